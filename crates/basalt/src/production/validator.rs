@@ -8,7 +8,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use basalt_config::{DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock, ValidatorSeeds};
+use basalt_config::{
+    DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock, VALIDATOR_ID_FILE_NAME,
+    ValidatorSeeds,
+};
 use basalt_files::{KeySeed, create_directory, remove_synced, write_atomically, write_json};
 use basalt_protocol::{load_vote_height, reset_vote_record};
 
@@ -127,6 +130,7 @@ fn generate_next_keys(home: &Home) -> Result<()> {
     let partial_directory = tempfile::tempdir_in(home.keys_directory())?;
     keys.create_files(partial_directory.path())?;
     write_json(&partial_directory.path().join(DESCRIPTOR_FILE_NAME), &descriptor)?;
+    write_json(&partial_directory.path().join(VALIDATOR_ID_FILE_NAME), &id)?;
     let directory = home.get_next_rotation_directory()?;
     std::fs::rename(partial_directory.keep(), &directory)?;
     std::fs::File::open(home.keys_directory())?.sync_all()?;

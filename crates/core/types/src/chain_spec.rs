@@ -177,6 +177,13 @@ impl ChainSpec {
         sets.rfind(|set| set.first_height() <= height).unwrap_or(&self.validators).clone()
     }
 
+    /// Returns the validators of each known epoch, from the genesis on.
+    pub fn list_validator_sets(&self) -> Vec<Arc<ValidatorSet>> {
+        let epochs = self.read_epochs();
+        let later_sets = epochs.iter().map(|epoch| &epoch.validators);
+        [&self.validators].into_iter().chain(later_sets).cloned().collect()
+    }
+
     /// The validators at height 0. Code that knows its height uses [`Self::get_validator_set`].
     pub fn genesis_validators(&self) -> &Arc<ValidatorSet> {
         &self.validators

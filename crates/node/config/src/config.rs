@@ -74,7 +74,7 @@ pub enum PeerTransport {
 pub struct NetworkConfig {
     /// Accepts mutually authenticated connections from other nodes.
     pub listen_address: SocketAddr,
-    /// The `host:port` that this validator announces. Peers prefer it to their `validator_addresses`.
+    /// The `host:port` that this validator announces. Peers try it before their `validator_addresses`.
     pub public_address: Option<String>,
     /// The protocol with which this node dials. It accepts TCP in either case.
     pub transport: PeerTransport,
@@ -82,7 +82,8 @@ pub struct NetworkConfig {
     pub repair_packets: bool,
     /// TCP congestion control of peer connections. Empty selects the system default.
     pub congestion_control: String,
-    /// Network keys of the observers that may connect. At the start, entry `i` has peer id `32768 + i`.
+    /// Network keys of the observers that may connect. At the start, distinct entry `i` has peer id
+    /// `32768 + i`.
     pub allowed_observers: Vec<PublicKey>,
     /// `host:port` of every genesis validator, and optionally of later ones, indexed by id.
     pub validator_addresses: Vec<String>,

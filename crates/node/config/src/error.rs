@@ -23,6 +23,10 @@ pub enum ConfigError {
     )]
     UnknownValidator { network_key: PublicKey },
     #[error(
+        "a change has revoked network key {network_key} of validator {validator}, and the home has no later one"
+    )]
+    RevokedKey { validator: ValidatorId, network_key: PublicKey },
+    #[error(
         "the configuration has an [observer] table, but the network key belongs to validator {validator}"
     )]
     ObserverIsValidator { validator: ValidatorId },

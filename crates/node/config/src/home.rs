@@ -1,14 +1,16 @@
 //! The layout of a node's home directory.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use basalt_files::{FileError, KeySeed, WithPath, read_spec, write_atomically};
-use basalt_types::{AddressRecord, BlsSecretKey, ChainSpec, Genesis, ShardId, ValidatorId};
+use basalt_files::{FileError, KeySeed, WithPath, read_json, read_spec, write_atomically};
+use basalt_types::{
+    AddressRecord, BlsSecretKey, ChainSpec, Genesis, PublicKey, ShardId, ValidatorId,
+};
 
 use crate::{ConfigError, ConfigOverride, NodeConfig, config::NetworkConfig};
 
@@ -17,6 +19,8 @@ pub const GENESIS_FILE_NAME: &str = "genesis.json";
 const NETWORK_KEY_NAME: &str = "network.key";
 const CONSENSUS_KEY_NAME: &str = "consensus.key";
 const ROTATION_PREFIX: &str = "rotation-";
+/// Name of the file in the directory of a rotation that holds the validator's id as a JSON number.
+pub const VALIDATOR_ID_FILE_NAME: &str = "validator-id.json";
 
 /// The directory that holds one node's configuration, genesis, keys and data.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,11 +142,6 @@ impl Home {
         write_atomically(&self.config_path(), text.as_bytes())
     }
 
-    /// Returns the path of the addresses that validators have announced.
-    pub fn addresses_path(&self) -> PathBuf {
-        self.path.join("addresses.json")
-    }
-
     /// Returns the directories of the keys that rotations have added, by their numbers.
     pub fn list_rotation_directories(&self) -> Result<BTreeMap<u32, PathBuf>, FileError> {
         let (path, mut directories) = (self.keys_directory(), BTreeMap::new());
@@ -180,7 +179,10 @@ impl Home {
         overrides: &[ConfigOverride],
         genesis: &Genesis,
     ) -> Result<NodeConfig, ConfigError> {
-        let config = overrides.iter().try_fold(self.read_config()?, NodeConfig::apply_override)?;
+        let mut config =
+            overrides.iter().try_fold(self.read_config()?, NodeConfig::apply_override)?;
+        let mut observer_keys = HashSet::new();
+        config.network.allowed_observers.retain(|&key| observer_keys.insert(key));
         let address_count = config.network.validator_addresses.len();
         let validator_count = genesis.validators.len();
         if address_count < validator_count {
@@ -227,53 +229,73 @@ impl Home {
         config: &NodeConfig,
         spec: &ChainSpec,
     ) -> Result<(NodeRole, KeySeed, Vec<ShardId>), ConfigError> {
-        let validators = spec.get_latest_validators();
-        let get_public_key = |seed: &KeySeed| seed.to_secret_key().get_public_key();
-        let find_validator = |seed: &KeySeed| {
-            let network_key = get_public_key(seed);
-            let index =
-                validators.members().iter().position(|entry| entry.network_key == network_key)?;
-            Some(ValidatorId(index as u16))
-        };
-        if !self.consensus_key_path().exists() && self.list_rotation_directories()?.is_empty()
-            || config.observer.is_some()
-        {
+        let has_validator_keys =
+            self.consensus_key_path().exists() || !self.list_rotation_directories()?.is_empty();
+        if !has_validator_keys || config.observer.is_some() {
             let seed = KeySeed::read_file(&self.network_key_path())?;
-            match (find_validator(&seed), &config.observer) {
-                (None, Some(observer)) => {
-                    return Ok((
-                        NodeRole::Observer,
-                        seed,
-                        observer.resolve_shards(spec.genesis())?,
-                    ));
-                }
-                (Some(validator), Some(_)) => {
+            let network_key = derive_public_key(&seed);
+            match (find_first_owner(spec, network_key), &config.observer) {
+                (Some(validator), Some(_)) if has_validator_keys => {
                     return Err(ConfigError::ObserverIsValidator { validator });
                 }
-                (None, None) => {
-                    return Err(ConfigError::UnknownValidator {
-                        network_key: get_public_key(&seed),
-                    });
+                // A change can name an observer's key without its consent.
+                (_, Some(observer)) => {
+                    let shards = observer.resolve_shards(spec.genesis())?;
+                    return Ok((NodeRole::Observer, seed, shards));
                 }
+                (None, None) => return Err(ConfigError::UnknownValidator { network_key }),
                 // The missing consensus key is reported below.
                 (Some(_), None) => {}
             }
         }
-        let all_keys = self.read_validator_keys()?;
-        let Some((id, keys)) =
-            all_keys.iter().find_map(|keys| Some((find_validator(&keys.network)?, keys)))
-        else {
-            return Err(ConfigError::UnknownValidator {
-                network_key: get_public_key(&all_keys[all_keys.len() - 1].network),
-            });
+        let (all_keys, validators) = (self.read_validator_keys()?, spec.get_latest_validators());
+        let newest_keys = &all_keys[all_keys.len() - 1];
+        let network_key = derive_public_key(&newest_keys.network);
+        // A change may have given a further key of this home to another id.
+        let find_owner =
+            |keys: &ValidatorSeeds| find_first_owner(spec, derive_public_key(&keys.network));
+        let id = match all_keys.iter().find_map(find_owner) {
+            Some(id) => Some(id),
+            None => self.read_recorded_id()?,
         };
-        let (entry, consensus_key) =
-            (validators.get_validator(id), keys.consensus.to_bls_secret_key());
-        if consensus_key.get_public_key() != entry.consensus_key {
-            return Err(ConfigError::ConsensusKey { validator: id });
-        }
+        let (id, entry) = id
+            .and_then(|id| Some((id, validators.members().get(id.as_index())?)))
+            .ok_or(ConfigError::UnknownValidator { network_key })?;
+        let is_current =
+            |keys: &&ValidatorSeeds| derive_public_key(&keys.network) == entry.network_key;
+        let keys = match all_keys.iter().find(is_current) {
+            Some(keys)
+                if keys.consensus.to_bls_secret_key().get_public_key() == entry.consensus_key =>
+            {
+                keys
+            }
+            Some(_) => return Err(ConfigError::ConsensusKey { validator: id }),
+            // The node has missed the activation of these keys, and learns of it from its peers.
+            None if find_owner(newest_keys).is_none() => newest_keys,
+            None => return Err(ConfigError::RevokedKey { validator: id, network_key }),
+        };
+        let consensus_key = keys.consensus.to_bls_secret_key();
         Ok((NodeRole::Validator { id, consensus_key }, keys.network.clone(), entry.shards.clone()))
     }
+
+    /// Returns the id for which the newest keys were generated. Release 0.3.0 recorded none.
+    fn read_recorded_id(&self) -> Result<Option<ValidatorId>, FileError> {
+        let directory = self.list_rotation_directories()?.into_values().next_back();
+        let path = directory.map(|directory| directory.join(VALIDATOR_ID_FILE_NAME));
+        path.filter(|path| path.exists()).map(|path| read_json(&path)).transpose()
+    }
+}
+
+fn derive_public_key(seed: &KeySeed) -> PublicKey {
+    seed.to_secret_key().get_public_key()
+}
+
+/// Returns the validator that has `network_key` in the earliest epoch in which any has it.
+fn find_first_owner(spec: &ChainSpec, network_key: PublicKey) -> Option<ValidatorId> {
+    spec.list_validator_sets().iter().find_map(|validators| {
+        let index = validators.members().iter().position(|one| one.network_key == network_key)?;
+        Some(ValidatorId(index as u16))
+    })
 }
 
 impl LoadedHome {

@@ -10,5 +10,7 @@ pub use config::{
     NetworkConfig, NodeConfig, ObserverConfig, PeerTransport, ThreadConfig,
 };
 pub use error::ConfigError;
-pub use home::{GENESIS_FILE_NAME, Home, LoadedHome, NodeRole, ValidatorSeeds};
+pub use home::{
+    GENESIS_FILE_NAME, Home, LoadedHome, NodeRole, VALIDATOR_ID_FILE_NAME, ValidatorSeeds,
+};
 pub use lock::ProcessLock;

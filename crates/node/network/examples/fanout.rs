@@ -54,7 +54,8 @@ fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
     let build_endpoint = |index| ValidatorEndpoint {
         public_key: derive_key(index),
         // The other validators do not listen.
-        address: if index == 0 { arguments.address.to_string() } else { String::new() },
+        pending_key: None,
+        addresses: Vec::from_iter((index == 0).then(|| arguments.address.to_string())),
         region: if index == 0 || !arguments.remote { "local" } else { "remote" }.into(),
         stake: 1,
     };
@@ -63,6 +64,7 @@ fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
         if index == 0 { Vec::from_iter(0..=arguments.peer_count) } else { vec![0, index] };
     NetworkConfig {
         chain_id: Hash([0; 32]),
+        local_id: Some(PeerId(index)),
         secret_seed: derive_seed(index),
         listen_address: (index == 0).then_some(arguments.address),
         validators: indexes.into_iter().map(build_endpoint).collect(),

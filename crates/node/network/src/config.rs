@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use basalt_types::{Hash, PublicKey};
+use basalt_types::{Hash, PeerId, PublicKey};
 
 pub(crate) const PRIORITY_COUNT: usize = Priority::ALL.len();
 /// Added to the length of each queued message, so that byte limits also bound empty messages.
@@ -46,8 +46,11 @@ pub enum Transport {
 pub struct ValidatorEndpoint {
     /// The network key.
     pub public_key: PublicKey,
-    /// `host:port`, resolved again while dials fail.
-    pub address: String,
+    /// The network key that an included change will activate. It is accepted too.
+    pub pending_key: Option<PublicKey>,
+    /// Each `host:port`, in descending order of preference. While dials fail, they are tried in turn
+    /// and resolved again.
+    pub addresses: Vec<String>,
     /// The region label. Traffic is paced per region, and repaired between regions.
     pub region: String,
     /// The weight of what the validator reports about its packet loss.
@@ -59,7 +62,9 @@ pub struct ValidatorEndpoint {
 pub struct NetworkConfig {
     /// Peers with another chain id fail the handshake.
     pub chain_id: Hash,
-    /// RFC 8032 seed of the local key. A node whose key is not in `validators` is an observer.
+    /// The local node's index in `validators`, or `None` for an observer.
+    pub local_id: Option<PeerId>,
+    /// RFC 8032 seed of the local key.
     pub secret_seed: [u8; 32],
     /// Where to accept connections. An observer needs none.
     pub listen_address: Option<SocketAddr>,

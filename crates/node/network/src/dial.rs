@@ -4,8 +4,10 @@
 //! Repeated dials to one region take turns at a low rate. Each answer admits several more at once,
 //! so a returning region is found within a few round trips. See `journal/dials.md`.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{io, net::SocketAddr, time::Duration};
 
+use basalt_types::PublicKey;
 use tokio::{
     sync::{Mutex, Semaphore},
     time::{Instant, sleep, sleep_until},
@@ -99,15 +101,25 @@ impl DialLimits {
 /// Where to dial a peer, and which end's connection wins.
 pub(crate) struct DialTarget {
     pub address: String,
+    /// The key that the peer is asked to present.
+    pub peer_key: PublicKey,
     pub is_primary: bool,
+    /// The handshakes since the peer was last connected. Each presents the next local key.
+    pub handshake_count: AtomicUsize,
     region_index: usize,
     /// The time and the result of the latest successful name resolution.
     resolution: parking_lot::Mutex<Option<(Instant, Vec<SocketAddr>)>>,
 }
 
 impl DialTarget {
-    pub fn new(address: String, is_primary: bool, region_index: usize) -> Self {
-        Self { address, is_primary, region_index, resolution: Default::default() }
+    pub fn new(
+        address: String,
+        peer_key: PublicKey,
+        is_primary: bool,
+        region_index: usize,
+    ) -> Self {
+        let (handshake_count, resolution) = Default::default();
+        Self { address, peer_key, is_primary, handshake_count, region_index, resolution }
     }
 
     /// Dials once, not before `dial_time`. `is_retry` means that the previous dial failed.
@@ -135,7 +147,8 @@ impl DialTarget {
             }
             mesh.dial_limits.wait_for_handshake_turn().await;
         }
-        reached.connect().await
+        let failure_count = self.handshake_count.fetch_add(1, Ordering::Relaxed);
+        reached.connect(mesh.authenticator.build_dial_config(&self.peer_key, failure_count)).await
     }
 
     /// Returns the first of the peer's addresses that answers.
@@ -199,7 +212,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn resolves_name_again_only_for_retry_with_old_address() {
-        let target = DialTarget::new("127.0.0.1:2".into(), true, 0);
+        let target = DialTarget::new("127.0.0.1:2".into(), PublicKey([0; 32]), true, 0);
         *target.resolution.lock() = Some((Instant::now(), vec![([127, 0, 0, 1], 1).into()]));
         let mut ports = vec![target.resolve_address(true).await.unwrap()[0].port()];
         sleep(ADDRESS_LIFETIME).await;

@@ -36,6 +36,7 @@ mod frame;
 pub mod fuzzing;
 mod inbound;
 mod listener;
+mod local_keys;
 mod membership;
 mod metrics;
 mod network;

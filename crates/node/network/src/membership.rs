@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak, atomic::Ordering};
 
-use basalt_types::{PeerId, PublicKey, SecretKey};
+use basalt_types::{PeerId, PublicKey};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, task::JoinSet};
 
@@ -22,7 +22,7 @@ pub(crate) struct Membership {
     regions: Vec<Option<String>>,
     /// The key of each observer id that was ever assigned.
     observers: Vec<PublicKey>,
-    allowed_keys: HashMap<PeerId, PublicKey>,
+    peers_by_key: HashMap<PublicKey, PeerId>,
     /// Where the tasks of new peers run, once the mesh has started.
     pub tasks: Option<(Handle, Weak<Mutex<JoinSet<()>>>)>,
 }
@@ -63,12 +63,16 @@ impl Mesh {
         let assign_id =
             |&key| PeerId::from_observer_index(intern_value(&mut membership.observers, key) as u16);
         let observer_ids = Vec::from_iter(observers.iter().map(assign_id));
-        let validator_keys = (0..).map(PeerId).zip(validators.iter().map(|one| one.public_key));
-        let allowed_keys: HashMap<_, _> =
-            (observer_ids.iter().copied().zip(observers.iter().copied()))
+        let validator_keys = (0..).map(PeerId).zip(validators).flat_map(|(id, endpoint)| {
+            endpoint.pending_key.into_iter().chain([endpoint.public_key]).map(move |key| (key, id))
+        });
+        // A later entry wins, so a key that an observer and a validator have is the validator's.
+        let mut peers_by_key: HashMap<_, _> =
+            (observers.iter().copied().zip(observer_ids.iter().copied()))
                 .chain(validator_keys)
-                .filter(|(id, _)| !excluded.contains(id) && Some(*id) != self.local_id)
+                .filter(|(_, id)| !excluded.contains(id))
                 .collect();
+        peers_by_key.retain(|_, id| Some(*id) != self.local_id);
 
         let all_observer_ids =
             (0..membership.observers.len() as u16).map(PeerId::from_observer_index);
@@ -89,25 +93,26 @@ impl Mesh {
             let peer = &self.peers[id];
             peer.weight
                 .store(endpoint.map_or(1, |endpoint| endpoint.stake.max(1)), Ordering::Relaxed);
-            let address = endpoint.map(|endpoint| &endpoint.address);
-            let address =
-                address.filter(|address| !address.is_empty() && allowed_keys.contains_key(&id));
-            let mut target = peer.dial_target.lock();
-            if target.as_ref().map(|target| &target.address) != address {
-                let is_primary = local.is_none_or(|(local_id, _)| is_primary_dialer(local_id, id));
-                *target = address.map(|address| {
-                    DialTarget::new(address.clone(), is_primary, peer.region.index).into()
-                });
-            }
+            let is_primary = local.is_none_or(|(local_id, _)| is_primary_dialer(local_id, id));
+            let mut targets = peer.dial_targets.lock();
+            let previous_targets = std::mem::take(&mut *targets);
+            let Some(endpoint) =
+                endpoint.filter(|one| peers_by_key.get(&one.public_key) == Some(&id))
+            else {
+                continue;
+            };
+            targets.extend(endpoint.addresses.iter().map(|address| {
+                let key = endpoint.public_key;
+                let mut known = previous_targets.iter();
+                let known = known.find(|one| one.address == *address && one.peer_key == key);
+                known.cloned().unwrap_or_else(|| {
+                    DialTarget::new(address.clone(), key, is_primary, peer.region.index).into()
+                })
+            }));
         }
-        // A validator's id is the lower one, and wins if an observer has the same key.
-        let mut peers_by_key = HashMap::new();
-        for &id in ids.iter().rev() {
-            peers_by_key.extend(allowed_keys.get(&id).map(|&key| (key, id)));
-        }
-        self.authenticator.set_peer_keys(peers_by_key);
-        for (id, key) in std::mem::replace(&mut membership.allowed_keys, allowed_keys) {
-            if membership.allowed_keys.get(&id) != Some(&key) {
+        self.authenticator.set_peer_keys(peers_by_key.clone());
+        for (key, id) in std::mem::replace(&mut membership.peers_by_key, peers_by_key) {
+            if membership.peers_by_key.get(&key) != Some(&id) {
                 self.peers[id].revoke_sessions();
             }
         }
@@ -131,7 +136,7 @@ impl Mesh {
 impl Network {
     /// Replaces the peers, and closes the connections of each key that is no longer allowed.
     ///
-    /// `validators` may only grow, and one with an empty address is not dialed. The `excluded` ones
+    /// `validators` may only grow, and one without an address is not dialed. The `excluded` ones
     /// may not connect. A known validator keeps its region, which affects only pacing and repair
     /// packets. Returns the ids of `observers`, which never change for a key.
     pub fn update_peers(
@@ -143,9 +148,9 @@ impl Network {
         self.mesh.update_peers(validators, excluded, observers)
     }
 
-    /// Makes later handshakes use the key with `secret_seed`. Established connections stay.
-    pub fn set_local_key(&self, secret_seed: &[u8; 32]) -> Result<(), NetworkError> {
-        let public_key = SecretKey::from_seed(secret_seed).get_public_key();
-        Ok(self.mesh.authenticator.set_local_key(secret_seed, public_key)?)
+    /// Lets later handshakes use the keys with `secret_seeds`, at least one, in descending order of
+    /// preference. Established connections stay.
+    pub fn set_local_keys(&self, secret_seeds: &[[u8; 32]]) -> Result<(), NetworkError> {
+        Ok(self.mesh.authenticator.local_keys.replace_keys(secret_seeds)?)
     }
 }

@@ -1,14 +1,14 @@
 //! The handle of the mesh and the state that its tasks share.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::BTreeSet,
     io,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering},
     time::Instant,
 };
 
-use basalt_types::{PeerId, PublicKey, SecretKey};
+use basalt_types::{PeerId, SecretKey};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -41,8 +41,6 @@ const MAX_PEER_COUNT: usize = PeerId::FIRST_OBSERVER.0 as usize;
 pub enum NetworkError {
     #[error("cannot listen for peers on {address}")]
     Listen { address: SocketAddr, source: io::Error },
-    #[error("network key {public_key} belongs to more than one validator or observer")]
-    DuplicateKey { public_key: PublicKey },
     #[error("peer_count {peer_count} exceeds the limit of {MAX_PEER_COUNT}")]
     TooManyPeers { peer_count: usize },
     #[error("cannot open the UDP socket for QUIC")]
@@ -78,10 +76,8 @@ pub(crate) struct Mesh {
 impl Mesh {
     /// Returns the mesh, and the driver of its QUIC endpoint if it has one. It starts no task.
     pub fn new(config: &NetworkConfig) -> Result<(Arc<Self>, Option<quic::Driver>), NetworkError> {
-        let mut peers_by_key = index_peer_keys(config)?;
         let local_key = SecretKey::from_seed(&config.secret_seed).get_public_key();
-        let local_id = peers_by_key.remove(&local_key);
-        let authenticator = Authenticator::new(config, local_key, peers_by_key)?;
+        let authenticator = Authenticator::new(config, local_key)?;
         let (quic_endpoint, quic_driver) = (config.transport != Transport::Tcp)
             .then(|| QuicEndpoint::bind(config.listen_address, &authenticator))
             .transpose()
@@ -107,7 +103,7 @@ impl Mesh {
             membership: membership.into(),
             unreachable_warnings: WarningLimit::default(),
             fallback_warnings: WarningLimit::default(),
-            local_id,
+            local_id: config.local_id,
             outbound_budget: OutboundBudget::default(),
             message_arrived: Notify::new(),
             handshake_warnings: WarningLimit::default(),
@@ -261,8 +257,9 @@ impl Network {
     /// Starts listening and dialing on the current tokio runtime.
     pub fn start(config: &NetworkConfig) -> Result<(Self, NetworkDriver), NetworkError> {
         let listen_address = config.listen_address.map(|address| {
-            let peer_addresses = config.validators.iter().map(|validator| &*validator.address);
-            socket::choose_listen_address(address, peer_addresses)
+            let peer_addresses =
+                config.validators.iter().flat_map(|validator| &validator.addresses);
+            socket::choose_listen_address(address, peer_addresses.map(String::as_str))
         });
         let config = &NetworkConfig { listen_address, ..config.clone() };
         let (mesh, quic_driver) = Mesh::new(config)?;
@@ -337,25 +334,4 @@ pub(crate) fn check_peer_count(peer_count: usize) -> Result<(), NetworkError> {
         return Err(NetworkError::TooManyPeers { peer_count });
     }
     Ok(())
-}
-
-pub(crate) fn index_peer_keys(
-    config: &NetworkConfig,
-) -> Result<HashMap<PublicKey, PeerId>, NetworkError> {
-    let peer_count = config.validators.len() + config.observers.len();
-    check_peer_count(peer_count)?;
-    let validator_keys = config.validators.iter().map(|validator| &validator.public_key);
-    let mut peers_by_key = HashMap::with_capacity(peer_count);
-    for (&public_key, id) in validator_keys.chain(&config.observers).zip(list_peer_ids(config)) {
-        if peers_by_key.insert(public_key, id).is_some() {
-            return Err(NetworkError::DuplicateKey { public_key });
-        }
-    }
-    Ok(peers_by_key)
-}
-
-/// Returns the ids of the validators, and then those of the observers.
-fn list_peer_ids(config: &NetworkConfig) -> Vec<PeerId> {
-    let observers = (0..config.observers.len() as u16).map(PeerId::from_observer_index);
-    (0..config.validators.len() as u16).map(PeerId).chain(observers).collect()
 }

@@ -65,8 +65,9 @@ pub(crate) struct Peer {
     pub is_connected: AtomicBool,
     /// Ends the current connection.
     pub eviction: Notify,
-    /// `None` for an observer, and for a validator that is excluded or has no known address.
-    pub dial_target: Mutex<Option<Arc<DialTarget>>>,
+    /// Dialed in turn. Empty for an observer, and for a validator that is excluded or has no known
+    /// address.
+    pub dial_targets: Mutex<Vec<Arc<DialTarget>>>,
     /// When a key of the peer was last revoked. An earlier handshake may have used that key.
     revoked_at: watch::Sender<Option<Instant>>,
     /// The newest authenticated inbound session that the task has not taken.
@@ -84,7 +85,7 @@ impl Peer {
             loss_budget: Mutex::default(),
             is_connected: AtomicBool::new(false),
             eviction: Notify::new(),
-            dial_target: Mutex::default(),
+            dial_targets: Mutex::default(),
             revoked_at: watch::Sender::new(None),
             offered_session: Mutex::default(),
             session_offered: Notify::new(),
@@ -122,16 +123,23 @@ impl Peer {
         }
     }
 
+    fn select_dial_target(&self, failure_count: usize) -> Option<Arc<DialTarget>> {
+        let targets = self.dial_targets.lock();
+        Some(targets[failure_count.checked_rem(targets.len())?].clone())
+    }
+
     /// Dials once, unless an inbound session arrives first.
     async fn obtain_session(&self, mesh: &Mesh, schedule: &DialSchedule) -> Option<TimedSession> {
-        let (started_at, dial_target) = (Instant::now(), self.dial_target.lock().clone());
+        let (started_at, dial_target) =
+            (Instant::now(), self.select_dial_target(schedule.failure_count));
         let connect = async {
             let Some(target) = &dial_target else {
                 sleep(MAX_DIAL_INTERVAL).await;
                 return None;
             };
             // Boxing keeps the state of the dial out of the task while the peer is connected.
-            let dial = Box::pin(target.dial_peer(mesh, schedule.dial_time, schedule.is_retry));
+            let is_retry = schedule.failure_count > 0;
+            let dial = Box::pin(target.dial_peer(mesh, schedule.dial_time, is_retry));
             let report_error = |error: &_| self.report_dial_failure(mesh, target, schedule, error);
             Some((target, dial.await.inspect_err(report_error).ok()?))
         };
@@ -177,6 +185,9 @@ impl Peer {
         (mut session, started_at): TimedSession,
     ) -> Option<TimedSession> {
         session.confirm().await.ok()?;
+        for target in self.dial_targets.lock().iter() {
+            target.handshake_count.store(0, Ordering::Relaxed);
+        }
         self.is_connected.store(true, Ordering::SeqCst);
         mesh.metrics.connected_peers.inc();
         let replacement_delay = session.get_replacement_delay();
@@ -209,17 +220,17 @@ struct DialSchedule {
     disconnected_at: Instant,
     interval: Duration,
     dial_time: Instant,
-    is_retry: bool,
+    failure_count: usize,
 }
 
 impl DialSchedule {
     fn new(now: Instant) -> Self {
-        Self { disconnected_at: now, interval: MIN_DIAL_INTERVAL, dial_time: now, is_retry: false }
+        Self { disconnected_at: now, interval: MIN_DIAL_INTERVAL, dial_time: now, failure_count: 0 }
     }
 
     fn record_failure(&mut self, now: Instant) {
         let delay = self.interval.mul_f64(rand::random_range(0.75..=1.0));
-        self.is_retry = true;
+        self.failure_count += 1;
         self.dial_time = now.max(self.dial_time.min(now) + delay);
         self.interval = MAX_DIAL_INTERVAL.min(2 * self.interval);
     }
@@ -232,7 +243,7 @@ fn choose_first_dial_delay(peer_count: usize, is_primary: bool) -> Duration {
 
 pub(crate) async fn run_peer(mesh: Arc<Mesh>, id: PeerId) {
     let peer = &mesh.peers[id];
-    let is_primary = peer.dial_target.lock().as_ref().is_some_and(|target| target.is_primary);
+    let is_primary = peer.dial_targets.lock().first().is_some_and(|target| target.is_primary);
     let drop_unsendable =
         || peer.outbound.lock().drop_unsendable(Instant::now().into_std(), &mesh.metrics);
     let first_dial_delay = choose_first_dial_delay(mesh.peers.iter().count(), is_primary);

@@ -3,10 +3,7 @@
 //! Each ALPN protocol name holds a wire version and the chain id. The dialer offers all its
 //! versions, and the listener selects the highest common one. Sessions are never resumed.
 
-use std::{
-    any::Any, collections::HashMap, io, net::Ipv4Addr, ops::RangeInclusive, sync::Arc,
-    time::Duration,
-};
+use std::{any::Any, collections::HashMap, io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_types::{Hash, PeerId, PublicKey};
 use parking_lot::RwLock;
@@ -21,10 +18,7 @@ use rustls::{
         CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key,
     },
     pki_types::{CertificateDer, ServerName, UnixTime},
-    server::{
-        ClientHello, ResolvesServerCert,
-        danger::{ClientCertVerified, ClientCertVerifier},
-    },
+    server::danger::{ClientCertVerified, ClientCertVerifier},
     sign::CertifiedKey,
     version::TLS13,
 };
@@ -35,6 +29,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::local_keys::{LocalKey, LocalKeys, PUBLIC_KEY_PREFIX, format_server_name};
 use crate::{config::NetworkConfig, socket};
 
 /// The peer protocol versions that this release speaks. Peers without a common one do not connect.
@@ -42,11 +37,6 @@ pub const WIRE_VERSIONS: RangeInclusive<u16> = 4..=5;
 
 /// Applies once the peer has answered. A retry would repeat the work that made a busy peer slow.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410).
-const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-/// DER encoding of an Ed25519 PKCS #8 private key up to the seed (RFC 8410).
-const SECRET_KEY_PREFIX: &[u8] =
-    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
@@ -137,21 +127,13 @@ impl ClientCertVerifier for PinnedKeys {
     }
 }
 
-/// The key with which the local node signs its next handshake.
+/// The key with which the local node signs the handshake of one dial.
 #[derive(Debug)]
-struct LocalKey(RwLock<Arc<CertifiedKey>>);
+struct DialKey(Arc<CertifiedKey>);
 
-fn certify_key(secret_seed: &[u8; 32], public_key: PublicKey) -> Result<Arc<CertifiedKey>, Error> {
-    let secret_key = [SECRET_KEY_PREFIX, secret_seed].concat();
-    Ok(Arc::new(CertifiedKey::new(
-        vec![[PUBLIC_KEY_PREFIX, &public_key.0].concat().into()],
-        aws_lc_rs::sign::any_eddsa_type(&secret_key.into())?,
-    )))
-}
-
-impl ResolvesClientCert for LocalKey {
+impl ResolvesClientCert for DialKey {
     fn resolve(&self, _hints: &[&[u8]], _schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
-        Some(self.0.read().clone())
+        Some(self.0.clone())
     }
 
     fn only_raw_public_keys(&self) -> bool {
@@ -163,19 +145,17 @@ impl ResolvesClientCert for LocalKey {
     }
 }
 
-impl ResolvesServerCert for LocalKey {
-    fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.0.read().clone())
-    }
-
-    fn only_raw_public_keys(&self) -> bool {
-        true
-    }
+/// The TLS parameters of one dial.
+#[derive(Clone)]
+pub(crate) struct DialConfig {
+    pub tls: Arc<ClientConfig>,
+    /// Names the key that the listener should present.
+    pub server_name: String,
 }
 
 /// Authenticates the peers of connections.
 pub(crate) struct Authenticator {
-    local_key: Arc<LocalKey>,
+    pub local_keys: Arc<LocalKeys>,
     pinned_keys: Arc<PinnedKeys>,
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
@@ -183,44 +163,41 @@ pub(crate) struct Authenticator {
 }
 
 impl Authenticator {
-    pub fn new(
-        config: &NetworkConfig,
-        local_key: PublicKey,
-        peers_by_key: HashMap<PublicKey, PeerId>,
-    ) -> Result<Self, Error> {
+    /// It accepts no peer before [`Self::set_peer_keys`].
+    pub fn new(config: &NetworkConfig, local_key: PublicKey) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
             ..aws_lc_rs::default_provider()
         });
         let algorithms = provider.signature_verification_algorithms;
-        let pinned_keys = Arc::new(PinnedKeys { peers_by_key: peers_by_key.into(), algorithms });
-        let identity = Arc::new(LocalKey(certify_key(&config.secret_seed, local_key)?.into()));
+        let pinned_keys = Arc::new(PinnedKeys { peers_by_key: RwLock::default(), algorithms });
+        let local_keys = Arc::new(LocalKeys::new(LocalKey::new(&config.secret_seed, local_key)?));
         let protocols = list_protocol_names(WIRE_VERSIONS, &config.chain_id);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(pinned_keys.clone())
-            .with_client_cert_resolver(identity.clone());
+            .with_no_client_auth();
         client.alpn_protocols = protocols.clone();
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(pinned_keys.clone())
-            .with_cert_resolver(identity.clone());
+            .with_cert_resolver(local_keys.clone());
         server.alpn_protocols = protocols;
         server.send_tls13_tickets = 0;
 
         Ok(Self {
             pinned_keys,
-            local_key: identity,
+            local_keys,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             socket_options: socket::SocketOptions {
                 congestion_control: config.congestion_control.clone(),
-                is_observer: config.validators.iter().all(|entry| entry.public_key != local_key),
+                is_observer: config.local_id.is_none(),
             },
         })
     }
@@ -229,26 +206,26 @@ impl Authenticator {
         *self.pinned_keys.peers_by_key.write() = peers_by_key;
     }
 
-    pub fn set_local_key(
-        &self,
-        secret_seed: &[u8; 32],
-        public_key: PublicKey,
-    ) -> Result<(), Error> {
-        *self.local_key.0.write() = certify_key(secret_seed, public_key)?;
-        Ok(())
+    /// Returns the parameters of a dial of the owner of `peer_key` that follows `failure_count`
+    /// failed handshakes.
+    pub fn build_dial_config(&self, peer_key: &PublicKey, failure_count: usize) -> DialConfig {
+        let mut tls = ClientConfig::clone(self.connector.config());
+        tls.client_auth_cert_resolver =
+            Arc::new(DialKey(self.local_keys.select_dial_key(failure_count)));
+        DialConfig { tls: tls.into(), server_name: format_server_name(peer_key) }
     }
 
     /// Authenticates `expected_peer` and waits until it calls [`confirm_stream`].
     pub async fn authenticate_outbound(
         &self,
         stream: TcpStream,
+        config: DialConfig,
         expected_peer: PeerId,
     ) -> io::Result<Box<TlsStream>> {
         socket::configure_stream(&stream, &self.socket_options)?;
         let handshake = async {
-            // The key identifies the server. An IP address as the name suppresses SNI.
-            let server_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-            let mut stream = self.connector.connect(server_name, stream).await?;
+            let server_name = ServerName::try_from(config.server_name).map_err(io::Error::other)?;
+            let mut stream = TlsConnector::from(config.tls).connect(server_name, stream).await?;
             let peer =
                 self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
             check_peer(peer, expected_peer)?;

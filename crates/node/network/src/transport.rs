@@ -14,7 +14,7 @@ use crate::{
     network::Mesh,
     peer::Peer,
     quic, socket,
-    tls::{self, HANDSHAKE_TIMEOUT, TlsStream},
+    tls::{self, DialConfig, HANDSHAKE_TIMEOUT, TlsStream},
 };
 
 /// Time for the first answer of the peer. Over TCP, it covers one retransmission of the SYN.
@@ -50,11 +50,11 @@ impl<'a> Reached<'a> {
         })
     }
 
-    pub async fn connect(self) -> io::Result<Dialed> {
+    pub async fn connect(self, config: DialConfig) -> io::Result<Dialed> {
         match self {
-            Self::Tcp(stream) => Ok(Dialed::Tcp(stream)),
+            Self::Tcp(stream) => Ok(Dialed::Tcp(stream, config)),
             Self::Quic(endpoint, address) => {
-                let connect = endpoint.connect(address);
+                let connect = endpoint.connect(address, config);
                 timeout(socket::ACKNOWLEDGEMENT_TIMEOUT, connect).await?.map(Dialed::Quic)
             }
         }
@@ -77,7 +77,7 @@ fn choose_quic_endpoint(mesh: &Mesh, address: SocketAddr) -> Option<&quic::QuicE
 
 /// An outbound connection that the dialer can still abandon without effect on the peer.
 pub(crate) enum Dialed {
-    Tcp(TcpStream),
+    Tcp(TcpStream, DialConfig),
     Quic(quic::Connection),
 }
 
@@ -85,9 +85,9 @@ impl Dialed {
     /// Authenticates `expected_peer` and waits until it calls [`Session::confirm`].
     pub async fn authenticate(self, mesh: &Mesh, expected_peer: PeerId) -> io::Result<Session> {
         match self {
-            Self::Tcp(stream) => mesh
+            Self::Tcp(stream, config) => mesh
                 .authenticator
-                .authenticate_outbound(stream, expected_peer)
+                .authenticate_outbound(stream, config, expected_peer)
                 .await
                 .map(Session::Tcp),
             Self::Quic(mut connection) => {

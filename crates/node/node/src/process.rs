@@ -118,7 +118,7 @@ impl RunningNode {
         // The store may have had later epochs than the home, in which the node has another key.
         let home = &mut home.clone();
         (home.role, home.network_key, _) = home.home.resolve_role(&home.config, &spec)?;
-        let membership = Membership::new(home.clone())?;
+        let membership = Membership::new(home.clone());
         let (network, network_driver) =
             Network::start(&build_network_config(home, membership.list_endpoints()))?;
         let membership =
@@ -292,6 +292,7 @@ fn build_network_config(home: &LoadedHome, validators: Vec<ValidatorEndpoint>) -
 
     NetworkConfig {
         chain_id: *home.spec.chain_id(),
+        local_id: home.role.find_validator_id().map(Into::into),
         secret_seed: home.network_key.0,
         listen_address: home.config.observer.is_none().then_some(config.listen_address),
         validators,

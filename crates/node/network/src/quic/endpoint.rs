@@ -24,7 +24,12 @@ use super::{
     udp::Socket,
     wakeups::Wakeups,
 };
-use crate::{connection::ConnectionError, network::Mesh, socket, tls::Authenticator};
+use crate::{
+    connection::ConnectionError,
+    network::Mesh,
+    socket,
+    tls::{Authenticator, DialConfig},
+};
 
 /// Requests for connections that the listener has not taken. Further ones are ignored.
 const MAX_QUEUED_REQUESTS: usize = 1024;
@@ -98,12 +103,16 @@ impl QuicEndpoint {
         Ok(())
     }
 
-    pub async fn connect(&self, mut address: SocketAddr) -> io::Result<Connection> {
+    pub async fn connect(
+        &self,
+        mut address: SocketAddr,
+        config: DialConfig,
+    ) -> io::Result<Connection> {
         let route_mtu = socket::estimate_route_mtu(address);
         if let (true, SocketAddr::V4(ipv4)) = (self.local_ip.is_ipv6(), address) {
             address.set_ip(ipv4.ip().to_ipv6_mapped().into());
         }
-        let dial = |engine: &mut Engine, now| engine.dial_address(address, route_mtu, now);
+        let dial = |engine: &mut Engine, now| engine.dial_address(address, config, route_mtu, now);
         Connection::complete_handshake(self.shared.clone(), self.shared.update_engine(dial)?).await
     }
 

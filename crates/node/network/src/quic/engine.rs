@@ -31,6 +31,7 @@ use super::{
 use crate::{
     config::{PRIORITY_COUNT, Priority},
     network::Mesh,
+    tls::DialConfig,
     warnings::WarningLimit,
 };
 
@@ -139,13 +140,13 @@ impl Engine {
     pub fn dial_address(
         &mut self,
         address: SocketAddr,
+        DialConfig { tls, server_name }: DialConfig,
         route_mtu: u32,
         now: Instant,
     ) -> io::Result<NewConnection> {
         let window = SharedWindow::default();
-        let config = self.settings.build_client_config(route_mtu, &window);
-        // The key identifies the server. An IP address as the name suppresses SNI.
-        match self.endpoint.connect(now, config, address, "0.0.0.0") {
+        let config = self.settings.build_client_config(tls, route_mtu, &window)?;
+        match self.endpoint.connect(now, config, address, &server_name) {
             Ok(connection) => Ok(self.insert_connection(connection, window)),
             Err(error) => Err(io::Error::new(io::ErrorKind::AddrNotAvailable, error)),
         }

@@ -38,7 +38,6 @@ pub(super) const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(10)
 const REPAIR_BUFFER_BYTES: usize = 256 << 10;
 
 pub(super) struct Settings {
-    client: ClientConfig,
     server: ServerConfig,
     pub keepalive_interval: Duration,
     /// Makes simulations reproducible. With `None`, the operating system supplies the seed.
@@ -47,10 +46,8 @@ pub(super) struct Settings {
 
 impl Settings {
     pub fn new(authenticator: &Authenticator) -> io::Result<Self> {
-        let client_tls = QuicClientConfig::try_from(authenticator.connector.config().clone());
         let server_tls = QuicServerConfig::try_from(authenticator.acceptor.config().clone());
         Ok(Self {
-            client: ClientConfig::new(Arc::new(client_tls.map_err(io::Error::other)?)),
             server: ServerConfig::with_crypto(Arc::new(server_tls.map_err(io::Error::other)?)),
             keepalive_interval: authenticator.socket_options.get_keepalive_idle_time(),
             random_seed: None,
@@ -64,10 +61,16 @@ impl Settings {
         Endpoint::new(Arc::new(config), server, true, self.random_seed)
     }
 
-    pub fn build_client_config(&self, route_mtu: u32, window: &SharedWindow) -> ClientConfig {
-        let mut config = self.client.clone();
+    pub fn build_client_config(
+        &self,
+        tls: Arc<rustls::ClientConfig>,
+        route_mtu: u32,
+        window: &SharedWindow,
+    ) -> io::Result<ClientConfig> {
+        let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
+        let mut config = ClientConfig::new(Arc::new(tls));
         config.transport_config(Arc::new(build_transport_config(route_mtu, window)));
-        config
+        Ok(config)
     }
 
     pub fn build_server_config(&self, route_mtu: u32, window: &SharedWindow) -> Arc<ServerConfig> {

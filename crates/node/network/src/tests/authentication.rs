@@ -58,11 +58,19 @@ async fn rejects_listener_with_unexpected_key() {
 }
 
 #[tokio::test]
-async fn rejects_observer_with_validator_key() {
-    let key = derive_public_key(1);
-    let config = NetworkConfig { observers: vec![key], ..TestMesh::new(2, Tcp).build_config(0) };
-    let result = Network::start(&config);
-    assert!(matches!(result, Err(NetworkError::DuplicateKey { public_key }) if public_key == key));
+async fn starts_with_repeated_keys_and_attributes_them_to_the_validator() {
+    let mesh = TestMesh::new(2, Tcp);
+    let observers = [1, 9, 9, 0].map(derive_public_key).into();
+    let node = TestNode::start(&NetworkConfig { observers, ..mesh.build_config(0) });
+    for (index, expected_id) in [(1, 1), (9, 32_769)] {
+        let peer = TestNode::start(&mesh.build_config(index));
+        peer.send_message(0, Priority::Sync, "message");
+        assert_eq!(node.receive_message().await, (expected_id, "message".into()));
+    }
+    assert_eq!(
+        get_dial_error(&mesh.build_config(0), 0).await,
+        "received fatal alert: AccessDenied"
+    );
 }
 
 #[tokio::test]
@@ -112,7 +120,7 @@ async fn accepts_peer_while_idle_sockets_fill_handshake_limit() {
     let config = mesh.build_config(1);
     let mut idle_sockets = Vec::new();
     for _ in 0..config.validators.len() + EXTRA_PENDING_HANDSHAKES {
-        idle_sockets.push(TcpStream::connect(&config.validators[0].address).await.unwrap());
+        idle_sockets.push(TcpStream::connect(&config.validators[0].addresses[0]).await.unwrap());
     }
     let _stream = dial_raw_stream(&config, 1).await.unwrap();
     assert!(node.network.is_connected(PeerId(1)));
@@ -130,14 +138,13 @@ async fn connects_only_if_the_version_ranges_overlap() {
     let cases =
         [(1..=first - 1, false), (last + 1..=last + 2, false), (first - 1..=last + 1, true)];
     for (versions, expected) in cases {
-        let mut authenticator =
-            Authenticator::new(&config, derive_public_key(1), index_peer_keys(&config).unwrap())
-                .unwrap();
+        let mut authenticator = build_authenticator(&config, 1);
         let mut client = authenticator.connector.config().as_ref().clone();
         client.alpn_protocols = crate::tls::list_protocol_names(versions.clone(), &config.chain_id);
         authenticator.connector = std::sync::Arc::new(client).into();
-        let stream = TcpStream::connect(&config.validators[0].address).await.unwrap();
-        let result = authenticator.authenticate_outbound(stream, PeerId(0)).await;
+        let stream = TcpStream::connect(&config.validators[0].addresses[0]).await.unwrap();
+        let dial_config = authenticator.build_dial_config(&derive_public_key(0), 0);
+        let result = authenticator.authenticate_outbound(stream, dial_config, PeerId(0)).await;
         assert_eq!(result.is_ok(), expected, "versions {versions:?}");
     }
 }

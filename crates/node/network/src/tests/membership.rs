@@ -12,7 +12,7 @@ async fn connect_joiner_and_rotate_its_key(transport: Transport) {
         ..mesh.build_config(0)
     });
     let joiner = TestNode::start(&mesh.build_config(1));
-    validators[1].address.clear();
+    validators[1].addresses.clear();
     first.network.update_peers(&validators, &BTreeSet::new(), &[]).unwrap();
     joiner.send_message(0, Priority::Sync, "old key");
     assert_eq!(first.receive_message().await, (1, "old key".into()));
@@ -26,7 +26,7 @@ async fn connect_joiner_and_rotate_its_key(transport: Transport) {
     .await;
     wait_until(|| !joiner.network.is_connected(PeerId(0))).await;
     assert!(!first.network.is_connected(PeerId(1)));
-    joiner.network.set_local_key(&[7; 32]).unwrap();
+    joiner.network.set_local_keys(&[[7; 32]]).unwrap();
     joiner.send_message(0, Priority::Sync, "new key");
     assert_eq!(first.receive_message().await, (1, "new key".into()));
 
@@ -39,6 +39,86 @@ async fn connects_joiner_and_revokes_its_previous_key() {
     for transport in [Tcp, Transport::Quic] {
         connect_joiner_and_rotate_its_key(transport).await;
     }
+}
+
+/// Starts validator 0, which never dials, and validator 1. Each gets the `edit` of its configuration.
+fn start_listener_and_dialer(
+    transport: Transport,
+    edit: impl Fn(u8, &mut NetworkConfig),
+) -> (TestMesh, [TestNode; 2]) {
+    let mesh = TestMesh::new(2, transport);
+    let nodes = [0, 1].map(|index| {
+        let mut config = mesh.build_config(index);
+        config.validators[1].addresses.clear();
+        edit(index, &mut config);
+        TestNode::start(&config)
+    });
+    (mesh, nodes)
+}
+
+async fn assert_delivery([listener, dialer]: &[TestNode; 2]) {
+    dialer.send_message(0, Priority::Sync, "message");
+    assert_eq!(listener.receive_message().await, (1, "message".into()));
+}
+
+#[rstest]
+#[tokio::test]
+async fn connects_if_each_end_holds_any_accepted_key(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, nodes) = start_listener_and_dialer(transport, |_, _| {});
+    nodes[0].network.set_local_keys(&[[10; 32], [11; 32], [0; 32]]).unwrap();
+    nodes[1].network.set_local_keys(&[[12; 32], [13; 32], [1; 32]]).unwrap();
+    assert_delivery(&nodes).await;
+    assert_eq!(nodes[1].network.mesh.metrics.handshake_failures.get(), 2);
+}
+
+#[rstest]
+#[tokio::test]
+async fn accepts_the_pending_keys_of_both_ends(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, nodes) = start_listener_and_dialer(transport, |index, config| {
+        config.secret_seed = [10 + index; 32];
+        for (validator, key_index) in config.validators.iter_mut().zip(10..) {
+            validator.pending_key = Some(derive_public_key(key_index));
+        }
+    });
+    assert_delivery(&nodes).await;
+}
+
+#[rstest]
+#[tokio::test]
+async fn dials_the_next_address_after_a_failure(#[values(Tcp, Quic)] transport: Transport) {
+    // Nothing listens on the first address, and the second belongs to another chain.
+    let other_mesh = TestMesh::new(2, transport);
+    let other_config = NetworkConfig { chain_id: Hash([2; 32]), ..other_mesh.build_config(1) };
+    let _other_node = TestNode::start(&other_config);
+    let (_mesh, nodes) = start_listener_and_dialer(transport, |_, config| {
+        let addresses = other_config.validators.iter().map(|one| one.addresses[0].clone());
+        config.validators[0].addresses.splice(..0, addresses);
+    });
+    assert_delivery(&nodes).await;
+}
+
+#[tokio::test]
+async fn presents_each_key_to_a_dialer_that_names_none() {
+    let mesh = TestMesh::new(2, Tcp);
+    let (node, config) = (TestNode::start(&mesh.build_config(0)), mesh.build_config(1));
+    node.network.set_local_keys(&[[10; 32], [0; 32]]).unwrap();
+    let authenticator = build_authenticator(&config, 1);
+    let mut dial_config = authenticator.build_dial_config(&derive_public_key(0), 0);
+    // An IP address as the name suppresses SNI.
+    dial_config.server_name = "0.0.0.0".into();
+    run_with_timeout(async {
+        loop {
+            let address = config.validators[0].addresses[0].parse().unwrap();
+            let stream = socket::connect_stream(address).await.unwrap();
+            let handshake =
+                authenticator.authenticate_outbound(stream, dial_config.clone(), PeerId(0));
+            if handshake.await.is_ok() {
+                break;
+            }
+        }
+    })
+    .await;
+    assert!(node.network.is_connected(PeerId(1)));
 }
 
 #[tokio::test]

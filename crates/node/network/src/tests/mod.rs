@@ -22,9 +22,7 @@ use tokio::net::TcpSocket;
 use crate::{
     Network, NetworkConfig, NetworkDriver, NetworkError, Priority,
     Transport::{self, Quic, Tcp},
-    ValidatorEndpoint,
-    network::index_peer_keys,
-    socket,
+    ValidatorEndpoint, socket,
     tls::{Authenticator, TlsStream},
 };
 
@@ -33,7 +31,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const TEST_PORTS: std::ops::Range<u16> = 2000..7000;
 const MAX_MESSAGE_BYTES: u32 = 4 << 20;
 
-fn derive_public_key(index: u8) -> PublicKey {
+pub(crate) fn derive_public_key(index: u8) -> PublicKey {
     SecretKey::from_seed(&[index; 32]).get_public_key()
 }
 
@@ -57,12 +55,14 @@ pub(crate) fn build_config(
 ) -> NetworkConfig {
     let validators = addresses.iter().zip(0..).map(|(address, index)| ValidatorEndpoint {
         public_key: derive_public_key(index),
-        address: address.to_string(),
+        pending_key: None,
+        addresses: vec![address.to_string()],
         region: String::new(),
         stake: 1,
     });
     NetworkConfig {
         chain_id: Hash([1; 32]),
+        local_id: (usize::from(index) < addresses.len()).then_some(PeerId(index.into())),
         secret_seed: [index; 32],
         validators: validators.collect(),
         listen_address: addresses.get(usize::from(index)).copied(),
@@ -158,11 +158,19 @@ impl TestNode {
     }
 }
 
+/// Returns an authenticator that presents the public key of `claimed_index`.
+fn build_authenticator(config: &NetworkConfig, claimed_index: u8) -> Authenticator {
+    let authenticator = Authenticator::new(config, derive_public_key(claimed_index)).unwrap();
+    let keys = config.validators.iter().map(|validator| validator.public_key);
+    authenticator.set_peer_keys(keys.zip((0..).map(PeerId)).collect());
+    authenticator
+}
+
 /// Dials validator 0 and presents the public key of `claimed_index`, without starting a mesh.
 async fn dial_raw_stream(config: &NetworkConfig, claimed_index: u8) -> io::Result<Box<TlsStream>> {
-    let peers_by_key = index_peer_keys(config).unwrap();
-    let authenticator =
-        Authenticator::new(config, derive_public_key(claimed_index), peers_by_key).unwrap();
-    let stream = socket::connect_stream(config.validators[0].address.parse().unwrap()).await?;
-    authenticator.authenticate_outbound(stream, PeerId(0)).await
+    let (authenticator, listener) =
+        (build_authenticator(config, claimed_index), &config.validators[0]);
+    let stream = socket::connect_stream(listener.addresses[0].parse().unwrap()).await?;
+    let dial_config = authenticator.build_dial_config(&listener.public_key, 0);
+    authenticator.authenticate_outbound(stream, dial_config, PeerId(0)).await
 }

@@ -8,9 +8,10 @@ use crate::{
 
 /// Dials validator 0 from a node that runs only its QUIC driver.
 async fn dial_raw_connection(config: NetworkConfig) -> io::Result<(Session, Network)> {
-    let address = config.validators[0].address.parse().unwrap();
+    let address = config.validators[0].addresses[0].parse().unwrap();
     let (network, _) = Network::start(&NetworkConfig { listen_address: None, ..config }).unwrap();
-    let dialed = Reached::probe_address(&network.mesh, address).await?.connect().await?;
+    let dial_config = network.mesh.authenticator.build_dial_config(&derive_public_key(0), 0);
+    let dialed = Reached::probe_address(&network.mesh, address).await?.connect(dial_config).await?;
     assert!(matches!(dialed, Dialed::Quic(_)));
     Ok((dialed.authenticate(&network.mesh, PeerId(0)).await?, network))
 }
@@ -96,7 +97,7 @@ async fn dials_loopback_over_tcp_and_accepts_quic_in_auto_mode() {
     let mesh = TestMesh::new(2, Transport::Auto);
     let config = NetworkConfig { transport: Quic, ..mesh.build_config(1) };
     let node = TestNode::start(&mesh.build_config(0));
-    let address = config.validators[0].address.parse().unwrap();
+    let address = config.validators[0].addresses[0].parse().unwrap();
     let reached = Reached::probe_address(&node.network.mesh, address).await;
     assert!(matches!(reached, Ok(Reached::Tcp(_))));
     let _connection = dial_raw_connection(config).await.unwrap();

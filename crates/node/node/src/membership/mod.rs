@@ -3,6 +3,7 @@
 //! It has a thread of its own, because it reads and writes files in the home.
 
 mod addresses;
+mod announcer;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
@@ -13,19 +14,17 @@ use basalt_config::LoadedHome;
 use basalt_files::{KeySeed, save_epochs};
 use basalt_network::{Network, Priority, ValidatorEndpoint};
 use basalt_protocol::Message;
-use basalt_types::{Height, PeerId, PublicKey, ValidatorId, ValidatorSet, encoding::encode};
+use basalt_types::{EpochConfig, PeerId, PublicKey, ValidatorId, ValidatorSet, encoding::encode};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 
-use self::addresses::{AddressBook, MAX_RECORDS_PER_MESSAGE};
+pub use self::addresses::AddressBook;
+use self::{addresses::MAX_RECORDS_PER_MESSAGE, announcer::Announcer};
 use crate::NodeError;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const ADDRESS_REQUEST_INTERVAL: Duration = Duration::from_secs(3);
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(10);
-/// A validator whose head stays the same for this long tries another of its keys. It exceeds the
-/// time between two dials.
-const KEY_TRIAL_TIME: Duration = Duration::from_secs(4);
 const MAX_QUEUED_MESSAGES: usize = 4096;
 /// A longer address message is dropped before it is queued.
 pub(crate) const MAX_ADDRESS_MESSAGE_BYTES: usize = 512 * MAX_RECORDS_PER_MESSAGE;
@@ -65,19 +64,19 @@ pub(crate) struct Membership {
     config_modified_at: Option<SystemTime>,
     /// The latest set that a proof shows.
     validators: Arc<ValidatorSet>,
+    /// The validators after the included change, if no proof shows their epoch yet.
+    pending_config: Option<Arc<EpochConfig>>,
     /// The latest epoch in the home's file, if this process has written it.
     stored_epoch: u32,
     released: BTreeSet<PeerId>,
     book: AddressBook,
     /// This validator's network keys, oldest first.
     keys: Vec<(PublicKey, KeySeed)>,
-    presented_key: PublicKey,
-    /// The connected peers that have been sent this validator's record.
-    informed_peers: BTreeSet<PeerId>,
+    /// The index in `keys` of the one that handshakes try first.
+    preferred_key_index: Option<usize>,
+    announcer: Announcer,
     /// The peers of which a request, or a list of records, has been handled in this interval.
     heard_peers: BTreeSet<(PeerId, bool)>,
-    /// The head's height, and since when it has that height.
-    progress: (Height, Instant),
     next_request_at: Instant,
 }
 
@@ -107,36 +106,41 @@ fn read_modification_time(home: &LoadedHome) -> Option<SystemTime> {
 
 impl Membership {
     /// `home.spec` must have the epochs of the store.
-    pub fn new(home: LoadedHome) -> Result<Self, NodeError> {
+    pub fn new(home: LoadedHome) -> Self {
         let validators = home.spec.get_latest_validators();
-        let book =
-            AddressBook::load(*home.spec.chain_id(), home.home.addresses_path(), &validators)?;
+        let book = AddressBook::load(*home.spec.chain_id(), &home.home.genesis_path(), &validators);
         let seeds = home.validator_keys.iter().map(|keys| keys.network.clone());
-        Ok(Self {
+        Self {
             // The first poll reads the file again, which may have changed since it was loaded.
             config_modified_at: None,
+            pending_config: None,
             stored_epoch: 0,
             released: BTreeSet::new(),
             keys: seeds.map(|seed| (seed.to_secret_key().get_public_key(), seed)).collect(),
-            presented_key: home.network_key.to_secret_key().get_public_key(),
-            informed_peers: BTreeSet::new(),
+            preferred_key_index: None,
+            announcer: Announcer::new(Instant::now()),
             heard_peers: BTreeSet::new(),
-            progress: (Height(0), Instant::now()),
             next_request_at: Instant::now(),
             home,
             validators,
             book,
-        })
+        }
     }
 
-    /// Returns every validator id of the latest set, with its announced or else configured address.
+    /// Returns every validator id of the latest set, with its announced and its configured address.
     pub fn list_endpoints(&self) -> Vec<ValidatorEndpoint> {
         let configured = &self.home.config.network.validator_addresses;
         let build_endpoint = |(id, member): (ValidatorId, &basalt_types::GenesisValidator)| {
-            let announced = self.book.find_record(id).map(|record| &record.address);
+            let addresses =
+                self.book.find_address(id).into_iter().chain(configured.get(id.as_index()));
+            let mut addresses = Vec::from_iter(addresses.filter(|one| !one.is_empty()).cloned());
+            addresses.dedup();
             ValidatorEndpoint {
                 public_key: member.network_key,
-                address: announced.or(configured.get(id.as_index())).cloned().unwrap_or_default(),
+                pending_key: (self.pending_config.as_ref())
+                    .and_then(|config| config.members.get(id.as_index()))
+                    .map(|pending| pending.network_key),
+                addresses,
                 region: member.region.clone(),
                 stake: member.stake,
             }
@@ -192,7 +196,8 @@ impl Membership {
                 }
             }
             Message::AddressRequest(validators) => {
-                let records = self.book.list_records(&validators);
+                let records =
+                    self.book.list_records(validators.into_iter().take(MAX_RECORDS_PER_MESSAGE));
                 if !records.is_empty() {
                     send_message(network, &[from], &Message::Addresses(records));
                 }
@@ -213,16 +218,24 @@ impl Membership {
         let is_new_epoch =
             std::mem::replace(&mut self.validators, latest).epoch() != self.validators.epoch();
         if is_new_epoch {
-            self.book.remove_revoked(&self.validators);
+            self.book.verify_records(&self.validators);
         }
+        let upcoming = head.state().epochs().get_upcoming_config(head.spec());
+        let pending = (upcoming.epoch > self.validators.epoch()).then(|| upcoming.clone());
+        let has_new_pending = pending.is_some() != self.pending_config.is_some();
+        self.pending_config = pending;
         self.select_key(network, head);
         let has_released = std::mem::replace(&mut self.released, released) != self.released;
         // A revocation does not wait for the disk.
-        if is_new_epoch || has_released {
+        if is_new_epoch || has_new_pending || has_released {
             self.update_peers(network, observers);
         }
         self.exchange_addresses(network, &observers.read().clone());
-        if self.reload_config() | self.book.save_changes() {
+        let has_new_addresses = self.book.save_changes().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot store the addresses of validators");
+            true
+        });
+        if self.reload_config() || has_new_addresses {
             self.update_peers(network, observers);
         }
         if self.stored_epoch < self.validators.epoch() {
@@ -264,26 +277,21 @@ impl Membership {
         self.keys.iter().position(|(key, _)| *key == member.network_key)
     }
 
-    /// Presents the new key from one block before its epoch, because the peers then close the
-    /// connections of the old one. A validator that has missed that block has no other way to learn
-    /// of it than to try its newer keys.
+    /// Prefers a new key from one block before its epoch, because the peers then close the
+    /// connections of the old one. Peers that are ahead of this node need one of the newer keys, and
+    /// peers that are behind one of the older ones.
     fn select_key(&mut self, network: &Network, head: &ChainHead) {
-        if self.progress.0 != head.height() {
-            self.progress = (head.height(), Instant::now());
-        }
         let following = head.following_duties().validators();
         let latest = std::cmp::max_by_key(following, &self.validators, |set| set.epoch());
-        let Some(known_index) = self.find_key_index(latest) else { return };
-        let block_interval =
-            Duration::from_millis(head.spec().parameters().block_interval_ms.into());
-        let trial_count =
-            self.progress.1.elapsed().div_duration_f64(KEY_TRIAL_TIME.max(2 * block_interval))
-                as usize;
-        let (public_key, seed) =
-            &self.keys[known_index + trial_count % (self.keys.len() - known_index)];
-        if std::mem::replace(&mut self.presented_key, *public_key) != *public_key
-            && let Err(error) = network.set_local_key(&seed.0)
-        {
+        let Some(index) = self.find_key_index(latest).or(self.keys.len().checked_sub(1)) else {
+            return;
+        };
+        if self.preferred_key_index.replace(index) == Some(index) {
+            return;
+        }
+        let (older, newer) = self.keys.split_at(index);
+        let seeds = Vec::from_iter(newer.iter().chain(older.iter().rev()).map(|(_, seed)| seed.0));
+        if let Err(error) = network.set_local_keys(&seeds) {
             tracing::error!(%error, "cannot switch the network key");
         }
     }
@@ -309,13 +317,12 @@ impl Membership {
             return;
         };
         if self.book.announce_address(own_id, &self.keys[key_index].1.to_secret_key(), address) {
-            self.informed_peers.clear();
+            self.announcer = Announcer::new(Instant::now());
         }
         let observers = observers.iter().copied().filter(|&peer| network.is_connected(peer));
         let peers = BTreeSet::from_iter(connected.into_iter().chain(observers));
-        let recipients = Vec::from_iter(peers.difference(&self.informed_peers).copied());
-        send_message(network, &recipients, &Message::Addresses(self.book.list_records(&[own_id])));
-        self.informed_peers = peers;
+        let recipients = self.announcer.select_recipients(peers, Instant::now());
+        send_message(network, &recipients, &Message::Addresses(self.book.list_records([own_id])));
     }
 }
 

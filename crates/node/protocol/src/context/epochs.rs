@@ -7,8 +7,7 @@
 //! later one.
 //!
 //! A validator signs each height with the keys of that height's set, with one vote record for all.
-//! At an activation its peers close the connections of the old network key. If it has missed the
-//! activation, it tries its newer keys in turn whenever its head has not advanced for 4 s.
+//! At an activation its peers close the connections of the old network key.
 
 use std::{collections::BTreeSet, sync::Arc};
 

@@ -24,7 +24,7 @@ use crate::{
         output::{OversizedDatagram, PacketSink},
         settings::{IPV4_AND_UDP_HEADER_BYTES, Settings},
     },
-    tests::build_config,
+    tests::{build_config, derive_public_key},
 };
 
 pub const PART_BYTES: usize = 58_000;
@@ -114,7 +114,7 @@ impl Simulation {
             receiver.region = "remote".into();
         }
         let create_node = |index| {
-            config.secret_seed = [index as u8; 32];
+            (config.local_id, config.secret_seed) = (Some(PeerId(index as u16)), [index as u8; 32]);
             let (mesh, _) = Mesh::new(&config).unwrap();
             let mut settings = Settings::new(&mesh.authenticator).unwrap();
             settings.random_seed = Some([index as u8; 32]);
@@ -143,7 +143,12 @@ impl Simulation {
         for sender in 0..self.sender_count {
             for receiver in self.sender_count..self.nodes.len() {
                 let node = &mut self.nodes[sender];
-                let connection = node.engine.dial_address(get_address(receiver), 1500, self.now);
+                let config = node
+                    .mesh
+                    .authenticator
+                    .build_dial_config(&derive_public_key(receiver as u8), 0);
+                let connection =
+                    node.engine.dial_address(get_address(receiver), config, 1500, self.now);
                 node.connections.push(connection.unwrap());
             }
         }
