@@ -6,9 +6,10 @@ use anyhow::{Result, ensure};
 use basalt_config::Home;
 use basalt_files::{KeySeed, create_directory, read_genesis, write_json};
 use basalt_genesis::Host;
+use basalt_node::AddressBook;
 use basalt_runtime::FrozenState;
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{ChainSpec, ShardId};
+use basalt_types::{AddressRecord, ChainSpec, ShardId};
 use unicode_normalization::UnicodeNormalization;
 
 /// Name of the file that describes a network to its clients.
@@ -39,6 +40,19 @@ pub fn install_genesis(path: &Path, spec: &ChainSpec) -> Result<()> {
         "{} has chain id {chain_id}, expected {expected}",
         path.display()
     );
+    Ok(())
+}
+
+/// Adds the valid ones of `records` to the addresses that are saved beside `genesis_path`.
+pub fn save_address_records(
+    genesis_path: &Path,
+    spec: &ChainSpec,
+    records: Vec<AddressRecord>,
+) -> Result<()> {
+    let validators = spec.get_latest_validators();
+    let mut book = AddressBook::load(*spec.chain_id(), genesis_path, &validators);
+    records.into_iter().for_each(|record| book.insert_record(record, &validators));
+    book.save_changes()?;
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! The `basalt` command line.
 
 mod change;
+mod epochs_repair;
 mod home_setup;
 mod node;
 mod options;

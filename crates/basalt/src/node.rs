@@ -24,6 +24,7 @@ impl NodeArguments {
     /// Runs the node until SIGINT or SIGTERM.
     pub fn run(self) -> Result<()> {
         let home = Home::new(self.home);
+        crate::epochs_repair::repair_epochs_file(&home)?;
         let loaded_home = home.load(&self.config.overrides)?;
         let _lock = ProcessLock::acquire(&home.lock_path())?;
         revoke_public_access(home.path());

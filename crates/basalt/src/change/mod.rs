@@ -15,7 +15,7 @@ use basalt_files::{NetworkFile, WithPath, format_amount, read_genesis, save_epoc
 use basalt_types::ChainSpec;
 use clap::{Args, Subcommand};
 
-use crate::output::print_line;
+use crate::{home_setup::save_address_records, output::print_line};
 use file::{ChangeFile, print_change};
 
 #[derive(Subcommand)]
@@ -26,7 +26,7 @@ pub enum ChangeCommand {
     Approve(ApproveArguments),
     /// Send an approved change, and wait until it is active
     Submit(submit::SubmitArguments),
-    /// Show the validators, the currencies and the pending change, and save the epoch proofs beside the genesis
+    /// Show the validators, the currencies and the pending change, and save the epoch proofs and addresses beside the genesis
     Status(NetworkArguments),
     /// Verify the blocks before version 3, and save the hashes that reads of them need beside the genesis
     LinkHistory(NetworkArguments),
@@ -62,9 +62,29 @@ impl Session {
         let client = Client::new(network.read_spec()?.into(), urls, ClientOptions::default())?;
         let session = Self { client, genesis_path: network.genesis };
         // The nodes that list the epochs may be behind the head.
-        session.client.get_head_height().await?;
+        let result = session.client.get_head_height().await;
+        if result.is_err() {
+            session.fetch_epochs().await;
+        }
         session.save_epochs();
+        result?;
         Ok(session)
+    }
+
+    /// Asks for epochs without reading the head. That fails while the chain is halted after the last
+    /// block of an epoch, when a new machine needs the proof to join.
+    async fn fetch_epochs(&self) {
+        let _ = self.client.update_epochs().await;
+    }
+
+    /// Saves the announced addresses, through which a new home finds the validators.
+    async fn save_addresses(&self) {
+        let records = self.client.list_address_records().await.map_err(anyhow::Error::from);
+        let save_records =
+            |records| save_address_records(&self.genesis_path, self.client.spec(), records);
+        if let Err(error) = records.and_then(save_records) {
+            eprintln!("warning: cannot save the addresses of the validators: {error}");
+        }
     }
 
     fn save_epochs(&self) {
@@ -160,7 +180,9 @@ fn print_missing_successors(spec: &ChainSpec, listing: &ShardListResponse) {
 }
 
 async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
-    let Session { client, .. } = Session::open(arguments).await?;
+    let session = Session::open(arguments).await?;
+    session.save_addresses().await;
+    let client = session.client;
     let listing = client.list_validators().await?;
     let validators = client.spec().get_latest_validators();
     let (epoch, total_stake) = (validators.epoch(), validators.total_stake());

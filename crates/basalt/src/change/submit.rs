@@ -4,13 +4,15 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use basalt_api::{ChangeResponse, ChangeState, Problem, ValidatorListResponse};
-use basalt_client::{Client, ClientError};
+use basalt_client::ClientError;
 use basalt_types::{AggregateSignature, ChainSpec, Change, Height};
 use clap::Args;
 use tokio::time::{sleep, timeout};
 
 use super::{NetworkArguments, Session, file::ChangeFile};
 use crate::output::print_line;
+
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -74,21 +76,46 @@ fn find_first_height(spec: &ChainSpec, change: &Change) -> Result<Option<Height>
     Ok(Some(proof.last_header.header.height.next()))
 }
 
+/// Returns once `epoch` is known, even if the chain has halted before its first block.
+async fn poll_epochs(session: &Session, epoch: u32) {
+    while session.client.spec().get_latest_validators().epoch() < epoch {
+        sleep(EPOCH_POLL_INTERVAL).await;
+        session.fetch_epochs().await;
+    }
+}
+
 /// Returns once a block of the change's epoch is final.
 async fn wait_for_epoch(
-    client: &Client,
+    session: &Session,
     change: &Change,
     approvals: &AggregateSignature,
 ) -> Result<Height> {
-    let (spec, mut last_message) = (client.spec(), String::new());
+    let (client, spec, mut last_message) = (&session.client, session.client.spec(), String::new());
+    let mut epoch_poll = std::pin::pin!(poll_epochs(session, change.epoch));
     loop {
         // The call verifies a head, and with it any new epoch.
-        let result = client.submit_change(change, Some(approvals)).await;
+        let result = tokio::select! {
+            result = client.submit_change(change, Some(approvals)) => Some(result),
+            () = &mut epoch_poll => None,
+        };
         if let Some(first_height) = find_first_height(spec, change)? {
-            client.wait_for_height(first_height).await?;
-            return Ok(first_height);
+            session.save_epochs();
+            session.save_addresses().await;
+            print_line!(
+                "Saved the proof of epoch {}; waiting for block {first_height}",
+                change.epoch
+            );
+            loop {
+                match client.wait_for_height(first_height).await {
+                    Err(ClientError::Unavailable { .. }) if !client.has_conflicting_epochs() => {
+                        sleep(Duration::from_millis(spec.parameters().block_interval_ms.into()))
+                            .await;
+                    }
+                    result => return Ok(result.map(|_| first_height)?),
+                }
+            }
         }
-        let message = match result {
+        let message = match result.expect("without a result, the epoch is known") {
             Ok(Ok(ChangeResponse {
                 state: ChangeState::Valid | ChangeState::Accepted, ..
             })) => "Submitted".to_owned(),
@@ -113,10 +140,13 @@ pub async fn submit_change(arguments: SubmitArguments) -> Result<()> {
     let file = merge_files(&arguments.paths, spec)?;
     let Change { epoch, expiry_height, .. } = file.change;
     let first_height = match find_first_height(spec, &file.change)? {
-        Some(first_height) => first_height,
+        Some(first_height) => {
+            session.save_addresses().await;
+            first_height
+        }
         None => {
             let approvals = file.aggregate_approvals(&spec.get_latest_validators())?;
-            let activation = wait_for_epoch(&session.client, &file.change, &approvals);
+            let activation = wait_for_epoch(&session, &file.change, &approvals);
             let seconds = arguments.timeout;
             timeout(Duration::from_secs(seconds.into()), activation).await.ok().with_context(
                 || {

@@ -11,7 +11,7 @@ use clap::Args;
 
 use super::{bundle::Bundle, descriptor::split_address};
 use crate::{
-    home_setup::{install_genesis, install_snapshot, open_store},
+    home_setup::{install_genesis, install_snapshot, open_store, save_address_records},
     output::print_line,
 };
 
@@ -51,8 +51,9 @@ impl JoinOptions {
         Ok(spec)
     }
 
-    /// Writes the genesis and the opening state of each of `shards` that has no snapshot yet.
-    /// Unless `requires_snapshots`, a shard that the bundle lacks is left for the node to sync.
+    /// Writes the genesis, the announced addresses and the opening state of each of `shards` that has no
+    /// snapshot yet. Unless `requires_snapshots`, a shard that the bundle lacks is left for the node to
+    /// sync.
     pub fn install_chain(
         &self,
         spec: &ChainSpec,
@@ -62,6 +63,8 @@ impl JoinOptions {
         let (home, bundle) = (self.get_home(), self.get_bundle());
         install_genesis(&home.genesis_path(), spec)?;
         basalt_files::save_epochs(&home.genesis_path(), spec)?;
+        let records = basalt_node::read_address_records(&bundle.genesis_path())?;
+        save_address_records(&home.genesis_path(), spec, records)?;
         let store = open_store(&home, spec, shards)?;
         let ledger = LedgerState::from_genesis(spec);
         for shard_store in store.iter_shards() {
@@ -84,7 +87,10 @@ impl JoinOptions {
         let home = self.get_home();
         let mut config =
             if home.config_path().exists() { home.read_config()? } else { initial_config };
-        config.network.validator_addresses = self.get_bundle().read_validator_addresses()?;
+        // A restored configuration is newer than the bundle's list, which dates from the genesis.
+        if config.network.validator_addresses.is_empty() {
+            config.network.validator_addresses = self.get_bundle().read_validator_addresses()?;
+        }
         config.network.listen_address = self.peer_listen.unwrap_or(config.network.listen_address);
         config.api.listen_address = self.api_listen.unwrap_or(config.api.listen_address);
         home.write_config(&config)?;

@@ -3,7 +3,8 @@
 //! An empty vote record asserts that a key has never voted. Writing one for a key that has voted
 //! lets the validator sign twice at one height. `init` alone knows that a key is new, but the record
 //! is bound to a chain id that does not exist yet. It therefore leaves a marker in `data/`, which
-//! `join` converts into the record once. Keys restored on another machine come without the marker.
+//! `join` converts into the record once. The marker names the network key, so keys that are restored
+//! into a home have none.
 
 use std::path::PathBuf;
 
@@ -12,9 +13,11 @@ use basalt_config::{
     DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock, VALIDATOR_ID_FILE_NAME,
     ValidatorSeeds,
 };
-use basalt_files::{KeySeed, create_directory, remove_synced, write_atomically, write_json};
+use basalt_files::{
+    KeySeed, WithPath, create_directory, remove_synced, write_atomically, write_json,
+};
 use basalt_protocol::{load_vote_height, reset_vote_record};
-
+use basalt_types::{Height, ValidatorSet};
 use clap::Subcommand;
 
 use super::{
@@ -22,7 +25,7 @@ use super::{
     join::JoinOptions,
 };
 use crate::{
-    home_setup::{create_key_files, open_store, write_empty_vote_record},
+    home_setup::{open_store, write_empty_vote_record},
     output::{print_chain_summary, print_line},
 };
 
@@ -87,15 +90,46 @@ fn get_marker_path(home: &Home) -> PathBuf {
     home.data_directory().join("never-voted")
 }
 
+/// Returns whether `init` has generated the home's first keys, and `join` has not yet used them.
+fn has_unused_keys(home: &Home) -> Result<bool> {
+    let path = get_marker_path(home);
+    if !path.exists() || !home.network_key_path().exists() {
+        return Ok(false);
+    }
+    let network_key =
+        KeySeed::read_file(&home.network_key_path())?.to_secret_key().get_public_key();
+    let marker = std::fs::read(&path).with_path(&path)?;
+    // The markers of release 0.3.0 and earlier are empty.
+    Ok(marker.is_empty() || marker == network_key.0)
+}
+
 fn generate_keys(home: &Home, peer_address: String, api_url: Option<String>) -> Result<()> {
     let (host, _) = split_address(&peer_address)?;
     let api_url = api_url.as_deref().map(parse_api_url).transpose()?;
     let api_url = api_url.unwrap_or_else(|| format!("http://{host}:{DEFAULT_API_PORT}"));
-    let (consensus_seed, network_seed) = (KeySeed::generate(), KeySeed::generate());
-    create_key_files(home, &network_seed, Some(&consensus_seed))?;
-    create_directory(&home.data_directory())?;
-    write_atomically(&get_marker_path(home), &[])?;
+    // The descriptor comes last, so a home without one continues an interrupted command.
     let descriptor_path = home.path().join(DESCRIPTOR_FILE_NAME);
+    create_directory(&home.keys_directory())?;
+    let has_keys = home.network_key_path().exists()
+        || home.consensus_key_path().exists()
+        || !home.list_rotation_directories()?.is_empty();
+    if !has_keys {
+        let seed = KeySeed::generate();
+        remove_synced(&descriptor_path)?;
+        create_directory(&home.data_directory())?;
+        write_atomically(&get_marker_path(home), &seed.to_secret_key().get_public_key().0)?;
+        seed.create_file(&home.network_key_path())?;
+    }
+    ensure!(
+        !descriptor_path.exists() && has_unused_keys(home)?,
+        "{} has keys, and a key file is never overwritten",
+        home.keys_directory().display()
+    );
+    if !home.consensus_key_path().exists() {
+        KeySeed::generate().create_file(&home.consensus_key_path())?;
+    }
+    let ValidatorSeeds { network: network_seed, consensus: consensus_seed } =
+        ValidatorSeeds::read_files(&home.keys_directory())?;
     write_json(
         &descriptor_path,
         &Descriptor::new(&consensus_seed, &network_seed, peer_address, api_url),
@@ -153,18 +187,27 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
         unreachable!("the default configuration has no [observer] table");
     };
 
-    let marker_path = get_marker_path(&home);
-    let has_new_keys = marker_path.exists() && !is_rejoining;
-    let store = options.install_chain(&spec, &shards, has_new_keys)?;
-    if has_new_keys {
+    let validators = spec.get_latest_validators();
+    let has_own_key = |set: &ValidatorSet| {
+        let member = set.members().get(id.as_index());
+        member.is_some_and(|member| member.network_key == validators.get_validator(id).network_key)
+    };
+    let first_set = spec.list_validator_sets().into_iter().find(|set| has_own_key(set));
+    let first_height = first_set.expect("the latest set has the key").first_height();
+    let has_genesis_keys = first_height == Height(0);
+    let has_new_keys = !is_rejoining && has_unused_keys(&home)?;
+    let store = options.install_chain(&spec, &shards, has_new_keys && has_genesis_keys)?;
+    if has_new_keys && has_genesis_keys {
         write_empty_vote_record(&store)?;
+    } else if has_new_keys && store.votes().load()?.is_none() {
+        // The validator's previous keys can have signed only below that height.
+        reset_vote_record(&store, first_height)?;
     }
     // The node cannot start before it has a configuration, so the marker never outlives a vote.
-    remove_synced(&marker_path)?;
+    remove_synced(&get_marker_path(&home))?;
 
     print_chain_summary(&spec);
     let shard_numbers: Vec<u16> = shards.iter().map(|shard| shard.0).collect();
-    let validators = spec.get_latest_validators();
     let (stake, total_stake) = (validators.get_validator(id).stake, validators.total_stake());
     print_line!("Validator:  id {id}, stake {stake} of {total_stake}, shards {shard_numbers:?}");
     if store.votes().load()?.is_none() {
@@ -174,8 +217,6 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
     }
     let (genesis_entry, descriptor_path) =
         (spec.genesis().validators.get(id.as_index()), home.path().join(DESCRIPTOR_FILE_NAME));
-    let has_genesis_keys = genesis_entry
-        .is_some_and(|entry| entry.network_key == validators.get_validator(id).network_key);
     if !has_genesis_keys && descriptor_path.exists() {
         // The bundle lacks this machine's address, so the validator announces it.
         let address = Descriptor::read(&descriptor_path)?.peer_address;

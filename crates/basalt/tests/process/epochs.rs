@@ -5,13 +5,13 @@ use serde_json::Value;
 
 use crate::harness::{Network, NetworkOptions, Process, wait_until};
 
-const NETWORK: &str = "--network net/network.json";
+pub const NETWORK: &str = "--network net/network.json";
 const INIT_ARGUMENTS: &str = "--block-interval-ms 500 --observer 127.0.0.1 --observer-shards 0";
 const QUIC: &str = "--set network.transport=quic";
-const VALIDATOR_COUNT: usize = 8;
+pub const VALIDATOR_COUNT: usize = 8;
 
 /// Proposes `edits` and has all genesis validators approve them. Returns the command that submits them.
-fn approve_change(network: &Network, name: &str, edits: &str) -> String {
+pub fn approve_change(network: &Network, name: &str, edits: &str) -> String {
     let workspace = &network.workspace;
     workspace.run_command(&format!("change propose {NETWORK} --output {name} {edits}"));
     let homes = Vec::from_iter((0..VALIDATOR_COUNT).map(|index| network.get_home(index)));
@@ -42,7 +42,7 @@ fn load_epochs(network: &Network) {
     basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
 }
 
-async fn get_json(url: String) -> Option<Value> {
+pub async fn get_json(url: String) -> Option<Value> {
     reqwest::get(url).await.ok()?.text().await.ok()?.parse().ok()
 }
 
@@ -174,6 +174,10 @@ async fn replaces_a_validator_under_load() {
     wait_for_acknowledgement(&network, joiner).await;
     network.workspace.run_command(&format!("load {NETWORK} --rate 100 --seconds 2"));
     network.workspace.run_command(&format!("audit {NETWORK}"));
+
+    // The bundle has gained the joiner's address, and passes it on to new homes.
+    network.workspace.run_command("observer init --home late --bundle net");
+    assert!(network.workspace.read_file("late/addresses.json").contains(&peer_address));
 }
 
 #[tokio::test]
@@ -201,12 +205,25 @@ async fn rotates_the_keys_of_a_running_and_of_a_stopped_validator() {
     wait_for_acknowledgement(&network, stopped).await;
 
     network.stop_node(running).await;
-    let keys_directory = network.workspace.resolve_path(&network.get_home(running)).join("keys");
-    for name in ["network.key", "consensus.key"] {
-        std::fs::remove_file(keys_directory.join(name)).unwrap();
+    network.stop_node(stopped).await;
+    let [running_home, stopped_home] =
+        [running, stopped].map(|index| network.workspace.resolve_path(&network.get_home(index)));
+    for home in [&running_home, &stopped_home] {
+        for name in ["keys/network.key", "keys/consensus.key"] {
+            std::fs::remove_file(home.join(name)).unwrap();
+        }
     }
-    network.start_nodes([running]).await;
+    // One home has damaged files, and the other knows no epoch with its keys.
+    for name in ["genesis.epochs.json", "addresses.json"] {
+        std::fs::write(running_home.join(name), "{").unwrap();
+    }
+    std::fs::remove_file(stopped_home.join("genesis.epochs.json")).unwrap();
+    std::fs::remove_dir_all(stopped_home.join("data")).unwrap();
+    network.start_nodes([running, stopped]).await;
     wait_for_acknowledgement(&network, running).await;
+    wait_for_acknowledgement(&network, stopped).await;
+    let spec = basalt_files::read_spec(&running_home.join("genesis.json")).unwrap();
+    assert_eq!(spec.get_latest_validators().epoch(), 1);
 }
 
 #[tokio::test]
@@ -238,6 +255,35 @@ async fn revokes_stolen_keys_and_moves_the_validator_to_a_new_machine() {
         std::fs::read_to_string(&addresses_path).is_ok_and(|text| text.contains(&peer_address))
     })
     .await;
+}
+
+#[tokio::test]
+async fn new_machine_ends_a_halt_at_the_activation_of_its_keys() {
+    let options =
+        NetworkOptions { init_arguments: "--block-interval-ms 500", ..Default::default() };
+    let mut network = Network::start(options).await;
+    let mut indexes = network.list_node_indexes();
+    indexes.sort_by_key(|&index| network.ledger.spec.genesis().validators[index].stake);
+    let [.., moved, stopped] = indexes[..] else { unreachable!() };
+    wait_for_acknowledgement(&network, stopped).await;
+    let api_port = network.get_spare_port();
+    let peer_address = format!("127.0.0.1:{}", api_port + 1);
+    network
+        .workspace
+        .run_command(&format!("validator init --home new --peer-address {peer_address}"));
+    let edits = format!("--rotate-keys {moved}=new/descriptor.json");
+    let submit = approve_change(&network, "move.json", &edits);
+    let mut submission = network.workspace.spawn_command("submit", &submit);
+    submission.wait_for_output("the epoch starts at height").await;
+    network.stop_node(stopped).await;
+
+    submission.wait_for_output("Saved the proof of epoch 1").await;
+    network.stop_node(moved).await;
+    network.workspace.run_command(&format!(
+        "validator join --home new --bundle net --api-listen 127.0.0.1:{api_port} --peer-listen {peer_address}"
+    ));
+    let _process = network.workspace.spawn_command("new", "node --home new");
+    wait_for_success(submission).await;
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ mod production;
 mod promises;
 mod proxy;
 mod repair;
+mod rotation_faults;
 mod shard_recovery;
 mod shutdown;
 mod testnet;

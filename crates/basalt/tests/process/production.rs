@@ -146,6 +146,55 @@ fn writes_empty_vote_record_only_at_first_join_of_generated_keys() {
 }
 
 #[test]
+fn completes_an_interrupted_init_and_binds_its_marker_to_the_keys() {
+    let ceremony = Ceremony::new(7100);
+    let workspace = &ceremony.workspace;
+    let remove_file = |path: &str| fs::remove_file(workspace.resolve_path(path)).unwrap();
+    // The command writes these files in the reverse order.
+    let names = ["descriptor.json", "keys/consensus.key", "keys/network.key"];
+    for id in 0..names.len() {
+        names[..=id].iter().for_each(|name| remove_file(&format!("v{id}/{name}")));
+        let init = format!("validator init --home v{id} --peer-address node-{id}:7101");
+        workspace.run_command(&init);
+        workspace.assert_failure(&init, "never overwritten");
+    }
+    workspace.run_command(&ceremony.format_create_command());
+    fs::remove_dir_all(workspace.resolve_path("v3/keys")).unwrap();
+    fs::rename(workspace.resolve_path("v4/keys"), workspace.resolve_path("v3/keys")).unwrap();
+    for (id, expected) in [true, true, true, false].into_iter().enumerate() {
+        workspace.run_command(&format!("validator join --home v{id} --bundle bundle"));
+        let record = open_store(&workspace.resolve_path(&format!("v{id}"))).votes().load().unwrap();
+        assert_eq!(record.is_some(), expected, "v{id}");
+    }
+}
+
+#[test]
+fn keeps_the_edited_addresses_of_a_restored_configuration() {
+    let ceremony = Ceremony::new(7100);
+    let (workspace, join) = (&ceremony.workspace, "validator join --home v0 --bundle bundle");
+    workspace.run_command(&ceremony.format_create_command());
+    workspace.run_command(join);
+    let config = workspace.read_file("v0/config.toml").replace("127.0.0.1:7103", "moved:7103");
+    workspace.write_file("v0/config.toml", config);
+    workspace.run_command(join);
+    assert!(workspace.read_file("v0/config.toml").contains("moved:7103"));
+}
+
+#[test]
+fn starts_an_observer_whose_key_is_repeated_or_belongs_to_a_validator() {
+    let ceremony = Ceremony::new(7100);
+    let workspace = &ceremony.workspace;
+    workspace.run_command(&ceremony.format_create_command());
+    workspace.run_command("observer init --home observer --bundle bundle");
+    workspace.write_file("observer/keys/network.key", workspace.read_file("v0/keys/network.key"));
+    let key = basalt_types::PublicKey([7; 32]);
+    let repeated_keys = format!("network.allowed_observers=['{key}','{key}']").parse().unwrap();
+    let home = Home::new(workspace.resolve_path("observer")).load(&[repeated_keys]).unwrap();
+    assert_eq!(home.role.find_validator_id(), None);
+    assert_eq!(home.config.network.allowed_observers, [key]);
+}
+
+#[test]
 fn generates_distinct_private_keys_and_binds_api_to_loopback() {
     let mut keys = BTreeSet::new();
     // Both ceremonies run the same commands, so derived keys would repeat.

@@ -109,6 +109,14 @@ pub struct CurrencyListResponse {
     pub currencies: Vec<Currency>,
 }
 
+/// The peer addresses that validators have announced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AddressListResponse {
+    /// Each with `validator`, `sequence`, `address` and a `signature` by the validator's network key.
+    #[schema(value_type = Vec<Object>)]
+    pub records: Vec<basalt_types::AddressRecord>,
+}
+
 /// A change to submit or to check.
 #[derive(
     Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,

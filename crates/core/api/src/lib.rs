@@ -34,8 +34,9 @@ pub use chain::{
 };
 pub use encoded::Encoded;
 pub use epochs::{
-    ChangeRequest, ChangeResponse, ChangeState, CurrencyListResponse, EpochJson, EpochListResponse,
-    EpochQuery, PendingChangeJson, ValidatorJson, ValidatorListResponse,
+    AddressListResponse, ChangeRequest, ChangeResponse, ChangeState, CurrencyListResponse,
+    EpochJson, EpochListResponse, EpochQuery, PendingChangeJson, ValidatorJson,
+    ValidatorListResponse,
 };
 pub use history::{
     Cursor, Direction, EventKind, HeightEvent, LedgerEvent, StatementEntry, StatementResponse,

@@ -58,6 +58,8 @@ pub const CHECKPOINT: &str = "/v1/checkpoints/{height}";
 pub const EPOCHS: &str = "/v1/epochs";
 /// `GET` [`crate::ReadQuery`] -> [`crate::ValidatorListResponse`].
 pub const VALIDATORS: &str = "/v1/validators";
+/// `GET` -> [`crate::AddressListResponse`].
+pub const ADDRESSES: &str = "/v1/addresses";
 /// `GET` -> [`crate::CurrencyListResponse`].
 pub const CURRENCIES: &str = "/v1/currencies";
 /// `POST` [`crate::ChangeRequest`], [`crate::ReadQuery`] -> [`crate::ChangeResponse`] (each JSON or

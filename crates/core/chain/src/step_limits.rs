@@ -3,8 +3,8 @@
 
 use basalt_runtime::{WitnessLimitError, validate_added_currencies};
 use basalt_types::{
-    ChainSpec, Change, ChangeError, Edit, EpochConfig, Height, Placement, ProtocolVersion,
-    SignedChange, ValidatorId, compute_max_seat_count,
+    ChainSpec, Change, ChangeError, Edit, EpochConfig, GenesisValidator, Height, Placement,
+    ProtocolVersion, SignedChange, ValidatorId, compute_max_seat_count,
 };
 
 use crate::{ChainState, repair::RepairInput};
@@ -64,6 +64,55 @@ fn check_fixed_committee(spec: &ChainSpec, next: &EpochConfig) -> Result<(), Cha
     }
 }
 
+fn check_online_stake(
+    current: &EpochConfig,
+    next: &EpochConfig,
+    is_online: impl Fn(ValidatorId) -> bool,
+) -> Result<(), ChangeError> {
+    let gains_offline = |&id: &_| next.get_stake(id) > current.get_stake(id) && !is_online(id);
+    if let Some(validator) = next.iter_validators().find(gains_offline) {
+        return Err(ChangeError::OfflineValidator { validator });
+    }
+    let [(previous_online, previous_total), (online_stake, total_stake)] =
+        [current, next].map(|config| {
+            let online = config.iter_validators().filter(|&id| is_online(id));
+            (online.map(|id| config.get_stake(id)).sum::<u64>(), config.sum_total_stake())
+        });
+    let is_falling = u128::from(online_stake) * u128::from(previous_total)
+        < u128::from(previous_online) * u128::from(total_stake);
+    if is_falling && 5 * online_stake <= 4 * total_stake {
+        return Err(ChangeError::OnlineStake { online_stake, total_stake });
+    }
+    Ok(())
+}
+
+/// Returns whether `next` adds or rekeys `validator`. A rotation replaces both keys.
+fn has_new_keys(current: &EpochConfig, next: &EpochConfig, validator: ValidatorId) -> bool {
+    let get_key =
+        |config: &EpochConfig| config.members.get(validator.as_index()).map(|one| one.network_key);
+    get_key(current) != get_key(next)
+}
+
+/// Checks that no new key of `next` belongs to an epoch before `current`. Whoever has the state of
+/// `current` knows those epochs.
+fn check_revoked_keys(
+    spec: &ChainSpec,
+    current: &EpochConfig,
+    next: &EpochConfig,
+) -> Result<(), ChangeError> {
+    let earlier_sets = spec.list_validator_sets().into_iter().take(current.epoch as usize);
+    let earlier_sets = Vec::from_iter(earlier_sets);
+    let has_revoked_key = |&id: &ValidatorId| {
+        let GenesisValidator { consensus_key, network_key, .. } = &next.members[id.as_index()];
+        has_new_keys(current, next, id)
+            && (earlier_sets.iter().flat_map(|set| set.members()))
+                .any(|one| one.consensus_key == *consensus_key || one.network_key == *network_key)
+    };
+    next.iter_validators()
+        .find(has_revoked_key)
+        .map_or(Ok(()), |validator| Err(ChangeError::Key { validator }))
+}
+
 impl ChainState {
     /// Checks that the next block may include `change`, apart from its signatures. Returns the
     /// configuration that it yields.
@@ -87,25 +136,44 @@ impl ChainState {
         }
         check_step_size(current, &next)?;
         check_fixed_committee(spec, &next)?;
-        self.check_online_stake(current, &next)?;
-        self.check_shards(spec, current, &next)?;
+        let has_acknowledged = |validator| self.has_recent_acknowledgement(validator);
+        check_online_stake(current, &next, has_acknowledged)?;
+        self.check_last_replicas(spec, current, has_acknowledged, |id| next.is_member(id))?;
+        self.check_snapshot_holders(spec, current, &next)?;
         self.check_currencies(spec, current, &next)?;
         Ok(next)
     }
 
-    /// Like [`Self::validate_change`], and checks that no shard would be suspended for lack of a
-    /// successor. That is no rule of blocks, because finalized ones have such changes.
+    /// Like [`Self::validate_change`], and checks what the change leads to. Nodes accept and propose
+    /// only changes that pass, and blocks of version 4 and later may include no others.
     pub fn validate_submitted_change(
         &self,
         spec: &ChainSpec,
         change: &Change,
     ) -> Result<(), ChangeError> {
-        let next = self.validate_change(spec, change)?;
-        let input = RepairInput { upcoming: &next, ..self.build_repair_input(spec) };
-        let is_online = |validator| self.is_online(validator);
-        self.repair.as_ref().map_or(Ok(()), |repair| {
-            repair.check_successors(input, self.epochs().get_config(spec), is_online)
-        })
+        self.check_consequences(spec, &self.validate_change(spec, change)?)
+    }
+
+    /// Checks that the chain and each shard keep running with `next`. New keys may be those of
+    /// another machine, so a rekeyed validator counts as stopped and without data.
+    fn check_consequences(&self, spec: &ChainSpec, next: &EpochConfig) -> Result<(), ChangeError> {
+        let (current, is_online) = (self.epochs().get_config(spec), |id| self.is_online(id));
+        check_revoked_keys(spec, current, next)?;
+        check_online_stake(current, next, is_online)?;
+        let is_staying = |id| next.is_member(id) && !has_new_keys(current, next, id);
+        if current.iter_validators().any(|id| has_new_keys(current, next, id)) {
+            let remaining = current.iter_validators().filter(|&id| is_staying(id) && is_online(id));
+            let (online_stake, total_stake) =
+                (remaining.map(|id| next.get_stake(id)).sum::<u64>(), next.sum_total_stake());
+            if 3 * online_stake <= 2 * total_stake {
+                return Err(ChangeError::RotationQuorum { online_stake, total_stake });
+            }
+        }
+        self.check_last_replicas(spec, current, is_online, is_staying)?;
+        let input = RepairInput { upcoming: next, ..self.build_repair_input(spec) };
+        self.repair
+            .as_ref()
+            .map_or(Ok(()), |repair| repair.check_successors(input, current, is_online))
     }
 
     /// Checks that each new treasury exists, and that the larger leaves cannot stop a shard.
@@ -130,14 +198,17 @@ impl ChainState {
         )
     }
 
-    /// Like [`Self::validate_change`], and checks that enough signers are ready for a new protocol
-    /// version. It does not verify their signatures.
+    /// Checks every rule for a change in the next block, including that enough signers are ready for a
+    /// new protocol version. It does not verify their signatures.
     pub fn validate_signed_change(
         &self,
         spec: &ChainSpec,
         signed: &SignedChange,
     ) -> Result<EpochConfig, ChangeError> {
         let next = self.validate_change(spec, &signed.change)?;
+        if self.version() >= ProtocolVersion::V4 {
+            self.check_consequences(spec, &next)?;
+        }
         self.check_version_readiness(spec, signed).map(|()| next)
     }
 
@@ -175,37 +246,44 @@ impl ChainState {
         self.draw_inputs[1].placement.as_ref().unwrap_or(spec.genesis_placement())
     }
 
-    /// Returns whether the chain holds a recent acknowledgement by `validator`.
-    pub fn is_online(&self, validator: ValidatorId) -> bool {
+    fn has_recent_acknowledgement(&self, validator: ValidatorId) -> bool {
         let height = self.get_acknowledged_height(validator);
         height > Height(0) && self.height().count_blocks_since(height) <= ONLINE_WINDOW_BLOCKS
     }
 
-    fn check_online_stake(
+    /// Returns whether the chain holds a recent acknowledgement by the current keys of `validator`.
+    pub fn is_online(&self, validator: ValidatorId) -> bool {
+        let is_rotation = |edit: &Edit| matches!(edit, Edit::RotateKeys { validator: id, .. } if *id == validator);
+        // The first block of an epoch holds the acknowledgements of its parent. An epoch outlasts the
+        // window, so no earlier rotation matters.
+        let is_by_revoked_keys = self.epochs().active.as_ref().is_some_and(|active| {
+            self.get_acknowledged_height(validator).next() < active.config.first_height
+                && active.change.edits.iter().any(is_rotation)
+        });
+        self.has_recent_acknowledgement(validator) && !is_by_revoked_keys
+    }
+
+    /// Checks that each shard that has an online replica keeps one.
+    fn check_last_replicas(
         &self,
+        spec: &ChainSpec,
         current: &EpochConfig,
-        next: &EpochConfig,
+        is_online: impl Fn(ValidatorId) -> bool,
+        is_staying: impl Fn(ValidatorId) -> bool,
     ) -> Result<(), ChangeError> {
-        let gains_offline =
-            |&id: &_| next.get_stake(id) > current.get_stake(id) && !self.is_online(id);
-        if let Some(validator) = next.iter_validators().find(gains_offline) {
-            return Err(ChangeError::OfflineValidator { validator });
-        }
-        let [(previous_online, previous_total), (online_stake, total_stake)] =
-            [current, next].map(|config| {
-                let online = config.iter_validators().filter(|&id| self.is_online(id));
-                (online.map(|id| config.get_stake(id)).sum::<u64>(), config.sum_total_stake())
-            });
-        let is_falling = u128::from(online_stake) * u128::from(previous_total)
-            < u128::from(previous_online) * u128::from(total_stake);
-        if is_falling && 5 * online_stake <= 4 * total_stake {
-            return Err(ChangeError::OnlineStake { online_stake, total_stake });
+        for shard in spec.iter_shards() {
+            let replicas = self.get_latest_placement(spec).get_replicas(shard).iter().copied();
+            let mut online =
+                replicas.filter(|&id| current.is_member(id) && is_online(id)).peekable();
+            if online.peek().is_some() && !online.any(&is_staying) {
+                return Err(ChangeError::LastReplica { shard });
+            }
         }
         Ok(())
     }
 
-    /// Checks that each shard keeps a running replica, and enough holders of its snapshot.
-    fn check_shards(
+    /// Checks that each shard keeps enough holders of its snapshot.
+    fn check_snapshot_holders(
         &self,
         spec: &ChainSpec,
         current: &EpochConfig,
@@ -213,15 +291,7 @@ impl ChainState {
     ) -> Result<(), ChangeError> {
         let (leaving_stake, total_stake) =
             (sum_retired_stake(current, next), current.sum_total_stake());
-        let placement = self.get_latest_placement(spec);
         for shard in spec.iter_shards() {
-            let online = placement
-                .get_replicas(shard)
-                .iter()
-                .filter(|&&id| current.is_member(id) && self.is_online(id));
-            if online.clone().count() > 0 && online.clone().all(|&id| !next.is_member(id)) {
-                return Err(ChangeError::LastReplica { shard });
-            }
             // A shard without a certified snapshot has no holders to lose.
             let Some(oldest_height) = self.find_oldest_needed_height(shard) else { continue };
             let retirements = self.epochs().retired_stakes.iter();

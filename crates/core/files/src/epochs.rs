@@ -27,7 +27,7 @@ struct EpochsFile {
 }
 
 /// Returns `genesis.epochs.json` for `genesis.json`.
-fn get_epochs_path(genesis_path: &Path) -> PathBuf {
+pub fn get_epochs_path(genesis_path: &Path) -> PathBuf {
     genesis_path.with_extension("epochs.json")
 }
 

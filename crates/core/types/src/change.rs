@@ -147,7 +147,7 @@ pub enum ChangeError {
         "the new stakes can fill at most {max_seat_count} seats, but the genesis fixes committees at {seat_count}"
     )]
     SeatCount { seat_count: u16, max_seat_count: u16 },
-    #[error("a new key of validator {validator} is malformed or already in use")]
+    #[error("a new key of validator {validator} is malformed, already in use or revoked")]
     Key { validator: ValidatorId },
     #[error("the possession_proof in the edit at index {edit_index} is invalid")]
     PossessionProof { edit_index: usize },
@@ -165,7 +165,11 @@ pub enum ChangeError {
         "the stake that acknowledges blocks would fall to {online_stake} of total_stake {total_stake}, which is not above 80%"
     )]
     OnlineStake { online_stake: u64, total_stake: u64 },
-    #[error("shard {shard} would keep no replica that acknowledges blocks")]
+    #[error(
+        "without the validators that get new keys, online_stake is {online_stake} of total_stake {total_stake}, so the chain would halt if they are not running with them; start the stopped validators or lower the rekeyed stake first"
+    )]
+    RotationQuorum { online_stake: u64, total_stake: u64 },
+    #[error("shard {shard} would keep no replica that acknowledges blocks with its present keys")]
     LastReplica { shard: ShardId },
     #[error(
         "shard {shard} would stop, with {replica_count} of the {required_count} online replicas that it needs and no validator that has room for it; add a validator first, and give it stake in this change"

@@ -40,6 +40,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the result of [`crate::Gateway::answer_peer_query`] on `peer`.
     fn query_peer(&self, peer: PeerId, request: Bytes) -> BoxFuture<'_, Option<Bytes>>;
 
+    /// Returns the valid address record of each validator that has announced one.
+    fn list_address_records(&self) -> Vec<basalt_types::AddressRecord>;
+
     /// Returns whether a connection to `peer` is open.
     fn is_peer_connected(&self, peer: PeerId) -> bool;
 

@@ -318,6 +318,13 @@ impl Network {
         peer.is_some_and(|peer| peer.is_connected.load(Ordering::SeqCst))
     }
 
+    /// Returns a number that changes with each new connection to `peer`, if one is established.
+    pub fn get_connection_id(&self, peer: PeerId) -> Option<u64> {
+        let peer = self.mesh.peers.get(peer)?;
+        let is_connected = peer.is_connected.load(Ordering::SeqCst);
+        is_connected.then(|| peer.connection_count.load(Ordering::SeqCst))
+    }
+
     /// Returns the number of established connections.
     pub fn count_connected_peers(&self) -> usize {
         self.mesh.metrics.connected_peers.get() as usize

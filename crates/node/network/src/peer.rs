@@ -63,6 +63,8 @@ pub(crate) struct Peer {
     pub outbound: Mutex<OutboundQueue>,
     pub loss_budget: Mutex<PeerLossBudget>,
     pub is_connected: AtomicBool,
+    /// The number of connections so far.
+    pub connection_count: AtomicU64,
     /// Ends the current connection.
     pub eviction: Notify,
     /// Dialed in turn. Empty for an observer, and for a validator that is excluded or has no known
@@ -84,6 +86,7 @@ impl Peer {
             outbound: Mutex::default(),
             loss_budget: Mutex::default(),
             is_connected: AtomicBool::new(false),
+            connection_count: AtomicU64::new(0),
             eviction: Notify::new(),
             dial_targets: Mutex::default(),
             revoked_at: watch::Sender::new(None),
@@ -188,6 +191,7 @@ impl Peer {
         for target in self.dial_targets.lock().iter() {
             target.handshake_count.store(0, Ordering::Relaxed);
         }
+        self.connection_count.fetch_add(1, Ordering::SeqCst);
         self.is_connected.store(true, Ordering::SeqCst);
         mesh.metrics.connected_peers.inc();
         let replacement_delay = session.get_replacement_delay();

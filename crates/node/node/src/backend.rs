@@ -98,6 +98,7 @@ pub(crate) struct NodeBackend {
     pub network: Network,
     /// The observers that may connect.
     pub observers: crate::membership::SharedObservers,
+    pub address_records: crate::membership::SharedAddressRecords,
     pub shard_views: SharedShardViews,
     pub phase: Arc<Mutex<Phase>>,
     /// Set once the gateway has registered its metrics.
@@ -119,6 +120,10 @@ impl Backend for NodeBackend {
             Err(TrySendError::Closed(_)) => AdmissionError::Unavailable,
         };
         std::future::ready(Some(vec![Err(refusal); transaction_count])).boxed()
+    }
+
+    fn list_address_records(&self) -> Vec<basalt_types::AddressRecord> {
+        self.address_records.read().clone()
     }
 
     fn submit_change(&self, signed: SignedChange) {

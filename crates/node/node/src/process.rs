@@ -121,6 +121,7 @@ impl RunningNode {
         let membership = Membership::new(home.clone());
         let (network, network_driver) =
             Network::start(&build_network_config(home, membership.list_endpoints()))?;
+        let address_records = membership.address_records.clone();
         let membership =
             membership.spawn(network.clone(), node.head().clone(), observers.clone())?;
 
@@ -129,6 +130,7 @@ impl RunningNode {
             client_requests: request_sender,
             network: network.clone(),
             observers: membership.observers.clone(),
+            address_records,
             shard_views: Arc::new(node.get_shard_views().into()),
             phase: Arc::default(),
             registry: OnceLock::new(),

@@ -3,13 +3,15 @@
 use basalt_api::{
     ChangeRequest, ChangeResponse, Encoded, ErrorCode, Problem, ReadQuery, ValidatorListResponse,
 };
-use basalt_types::{AggregateSignature, Change};
+use basalt_types::{AddressRecord, AggregateSignature, Change};
 
 use crate::client::{HEDGE_DELAY, build_call_options};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
 /// Number of nodes that receive a change.
 const SUBMISSION_COUNT: usize = 3;
+/// Number of nodes whose address records are combined.
+const ADDRESS_SOURCE_COUNT: usize = 3;
 
 impl Client {
     /// Returns the validators and the pending change. It has no proof: this is one node's answer.
@@ -18,6 +20,14 @@ impl Client {
             node.list_validators(ReadQuery { min_height: Some(height) })
         })
         .await
+    }
+
+    /// Returns the address records of up to three nodes. The caller must verify each of them.
+    pub async fn list_address_records(&self) -> Result<Vec<AddressRecord>, ClientError> {
+        let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
+        let request = |node: NodeClient| async move { node.list_addresses().await };
+        let answers = self.pool.poll_nodes(ADDRESS_SOURCE_COUNT, options, request).await?;
+        Ok(answers.into_iter().flat_map(|answer| answer.records).collect())
     }
 
     /// Submits `change` to up to three nodes, or only checks it if it has no `approvals`. Returns the

@@ -240,6 +240,11 @@ impl NodeClient {
         parse_json(&fetch_bytes(self.build_get(routes::VALIDATORS).query(&query)).await?)
     }
 
+    /// Reads the peer addresses that validators have announced.
+    pub async fn list_addresses(&self) -> Result<basalt_api::AddressListResponse, NodeError> {
+        fetch_json(self.build_get(routes::ADDRESSES)).await
+    }
+
     /// Submits or checks a change of the validator set.
     pub async fn submit_change(
         &self,

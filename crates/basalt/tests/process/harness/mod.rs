@@ -6,6 +6,7 @@ mod network;
 mod nginx;
 mod process;
 mod programs;
+mod relay;
 mod store;
 
 use std::{
@@ -21,6 +22,7 @@ pub use network::{Network, NetworkOptions};
 pub use nginx::Nginx;
 pub use process::{Process, Workspace};
 pub use programs::{has_programs, report_skipped_test};
+pub use relay::Relay;
 pub use store::open_store;
 use tokio::sync::{Semaphore, SemaphorePermit};
 

@@ -110,6 +110,10 @@ impl Network {
         futures::future::join_all(processes.map(Process::terminate)).await;
     }
 
+    pub fn signal_node(&self, node_index: usize, signal: Signal) {
+        self.processes[&node_index].send_signal(signal);
+    }
+
     /// Sends SIGKILL to all of `node_indexes`, then waits for them to exit.
     pub fn kill_nodes(&mut self, node_indexes: impl IntoIterator<Item = usize>) {
         let remove_process = |node_index| self.processes.remove(&node_index).unwrap();

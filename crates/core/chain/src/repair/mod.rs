@@ -26,7 +26,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use self::candidates::Candidates;
 pub use self::shard::MAX_LEARNERS_PER_SHARD;
 pub(crate) use self::shard::compute_durable_height;
-use self::shard::{MAX_REQUIRED_COPIES, ShardRepair, count_required_copies};
+use self::shard::{ShardRepair, count_required_copies};
 use crate::BlockError;
 
 /// A sync gets at least this many blocks, however low `repair_after_blocks` is.
@@ -112,24 +112,30 @@ impl RepairState {
     ) -> Result<(), ChangeError> {
         let is_staying = |&id: &ValidatorId| input.upcoming.is_member(id) && is_online(id);
         let is_leaving = |id| current.is_member(id) && is_online(id) && !is_staying(&id);
-        let count_learners =
-            |entry: &ShardRepair| entry.iter_active_learners().filter(is_staying).count();
-        // Shards compete for the candidates, and each gets one learner at a time.
-        let (mut entries, mut candidates) = (self.0.clone(), Candidates::new(input, &self.0));
-        for learner_count in 0..MAX_REQUIRED_COPIES {
-            for entry in &mut entries {
-                if count_learners(entry) == learner_count
-                    && entry.count_missing_replicas(input) > learner_count
-                {
-                    candidates.assign_learner(entry);
-                }
-            }
-        }
-        for (before, entry) in self.0.iter().zip(&entries) {
-            let (shard, live_replicas) = (entry.shard, entry.iter_live_replicas(input));
-            let replica_count = live_replicas.filter(is_staying).count() + count_learners(entry);
+        let count_copies = |entry: &ShardRepair| {
+            let members = entry.iter_live_replicas(input).chain(entry.iter_active_learners());
+            members.filter(is_staying).count()
+        };
+        let mut assigned = self.clone();
+        assigned.assign_learners(input, &self.list_withheld_shards(input));
+        for (before, entry) in self.0.iter().zip(&assigned.0) {
+            let shard = entry.shard;
             let required_count = count_required_copies(input.get_target_count(shard));
-            if replica_count < required_count && before.iter_members().any(is_leaving) {
+            if count_copies(entry) >= required_count || !before.iter_members().any(is_leaving) {
+                continue;
+            }
+            // Its further learners follow the readiness of the first ones. Any other shard may be
+            // faster, and may also replace replicas that are offline but not yet overdue.
+            let (mut entry, mut candidates) = (entry.clone(), Candidates::new(input, &assigned.0));
+            let mut fill_shard = |entry: &mut ShardRepair, copy_count: usize| {
+                (count_copies(entry)..copy_count).for_each(|_| candidates.assign_learner(entry));
+            };
+            for other in assigned.0.iter().filter(|other| other.shard != shard) {
+                fill_shard(&mut other.clone(), input.get_target_count(other.shard));
+            }
+            fill_shard(&mut entry, required_count);
+            let replica_count = count_copies(&entry);
+            if replica_count < required_count {
                 return Err(ChangeError::NoSuccessor { shard, replica_count, required_count });
             }
         }
@@ -150,20 +156,31 @@ impl RepairState {
             }
             self.validate_readiness(input.spec, signers, input.ledger.height(), statement)?;
         }
-        // Replicas that acknowledge can still withhold the shard's data. If most shards have no
-        // chunks, the cause is not their placement.
-        let is_idle = |shard| input.has_sync_timed_out(input.get_last_chunk_height(shard));
-        let idle_count = input.spec.iter_shards().filter(|&shard| is_idle(shard)).count();
-        let is_withheld = |shard| is_idle(shard) && 2 * idle_count <= self.0.len();
-        let withheld_shards = Vec::from_iter(input.spec.iter_shards().map(is_withheld));
-
-        let mut requests = Vec::new();
-        for (entry, is_withheld) in self.0.iter_mut().zip(withheld_shards) {
+        let withheld_shards = self.list_withheld_shards(input);
+        for (entry, &is_withheld) in self.0.iter_mut().zip(&withheld_shards) {
             let shard = entry.shard;
             let ready = readiness.iter().filter(|statement| statement.shard == shard);
             entry.update_members(input, ready.map(|statement| statement.validator), is_withheld);
+        }
+        self.assign_learners(input, &withheld_shards);
+        Ok(self)
+    }
+
+    /// Returns whether each shard is withheld, which replicas that acknowledge can still do. If most
+    /// shards have no chunks, the cause is not their placement.
+    fn list_withheld_shards(&self, input: RepairInput) -> Vec<bool> {
+        let is_idle = |shard| input.has_sync_timed_out(input.get_last_chunk_height(shard));
+        let idle_count = input.spec.iter_shards().filter(|&shard| is_idle(shard)).count();
+        let is_withheld = |shard| is_idle(shard) && 2 * idle_count <= self.0.len();
+        input.spec.iter_shards().map(is_withheld).collect()
+    }
+
+    /// Fills the free learner slots, in the order of the shards.
+    fn assign_learners(&mut self, input: RepairInput, withheld_shards: &[bool]) {
+        let mut requests = Vec::new();
+        for (entry, &is_withheld) in self.0.iter().zip(withheld_shards) {
             let request_count = entry.count_free_learner_slots(input, is_withheld);
-            requests.extend(std::iter::repeat_n(shard, request_count));
+            requests.extend(std::iter::repeat_n(entry.shard, request_count));
         }
         if !requests.is_empty() {
             let mut candidates = Candidates::new(input, &self.0);
@@ -171,6 +188,5 @@ impl RepairState {
                 candidates.assign_learner(&mut self.0[shard.as_index()]);
             }
         }
-        Ok(self)
     }
 }

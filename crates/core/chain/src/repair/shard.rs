@@ -15,7 +15,7 @@ pub const MAX_LEARNERS_PER_SHARD: usize = 2 * STALLED_SYNC_COUNT;
 const MAX_ADDED_REPLICAS: usize = 12;
 /// Number of departed replicas that stay known as sources of history.
 const MAX_FORMER_REPLICAS: usize = 24;
-pub(super) const MAX_REQUIRED_COPIES: usize = 3;
+const MAX_REQUIRED_COPIES: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Member {

@@ -28,6 +28,11 @@ fn remove_validator(id: u16) -> Edit {
     Edit::RemoveValidator { validator: ValidatorId(id) }
 }
 
+fn rotate_keys(id: u16) -> Edit {
+    let keys = derive_keys(ValidatorId(ROTATED_KEY_OFFSET + id));
+    Edit::RotateKeys { validator: ValidatorId(id), keys }
+}
+
 /// Validators with equal stakes, 16 by default, whose blocks have the acknowledgements of all but `silent`.
 struct Network {
     chain: TestChain,
@@ -42,7 +47,10 @@ impl Network {
     }
 
     fn with_shards(shard_count: u16, replicas_per_shard: u16) -> Self {
-        let chain = TestChain::new(build_genesis(shard_count, replicas_per_shard));
+        Self::from_chain(TestChain::new(build_genesis(shard_count, replicas_per_shard)))
+    }
+
+    fn from_chain(chain: TestChain) -> Self {
         let mut network =
             Self { chain, silent: Vec::new(), certifies_slices: false, last_block: None };
         network.append_blocks(2);
@@ -78,6 +86,11 @@ impl Network {
         self.validate_change(&self.sign_change(edits).change)
     }
 
+    fn submit_edits(&self, edits: Vec<Edit>) -> Result<(), ChangeError> {
+        let head = &self.chain.head;
+        head.state().validate_submitted_change(head.spec(), &self.sign_change(edits).change)
+    }
+
     fn append_block(&mut self, proposer: ValidatorId, change: Option<SignedChange>) {
         let acknowledgements = self.chain.acknowledge_without(&self.silent);
         let slices = self.chain.head.state().snapshot_cycles().iter_uncertified_slices();
@@ -88,6 +101,7 @@ impl Network {
         let slice_certificates =
             slices.filter(|_| self.certifies_slices).map(certify_slice).collect();
         let body = BlockBody {
+            version: self.chain.head.rules().version,
             acknowledgements,
             change: change.map(Box::new),
             slice_certificates,
@@ -384,17 +398,12 @@ fn releases_no_validator_while_a_shard_has_no_certified_snapshot() {
 #[test]
 fn refuses_to_submit_a_removal_that_would_suspend_a_shard() {
     let mut network = Network::with_shards(2, 3);
-    let submit_edits = |network: &Network, edits| {
-        let head = &network.chain.head;
-        head.state().validate_submitted_change(head.spec(), &network.sign_change(edits).change)
-    };
     let create_error =
         |shard| Err(ChangeError::NoSuccessor { shard, replica_count: 1, required_count: 2 });
     // Shard 0 has the even ids.
-    assert_eq!(submit_edits(&network, vec![remove_validator(0)]), Ok(()));
+    assert_eq!(network.submit_edits(vec![remove_validator(0)]), Ok(()));
     network.activate_change(vec![remove_validator(0)]);
-    assert_eq!(submit_edits(&network, vec![remove_validator(2)]), create_error(ShardId(0)));
-    assert_eq!(network.validate_edits(vec![remove_validator(2)]), Ok(()), "blocks stay valid");
+    assert_eq!(network.submit_edits(vec![remove_validator(2)]), create_error(ShardId(0)));
 
     let joiner = ValidatorId(6);
     network.activate_change(vec![Edit::AddValidator {
@@ -405,9 +414,95 @@ fn refuses_to_submit_a_removal_that_would_suspend_a_shard() {
     let stake = network.get_stake();
     let replace_validator =
         |id| vec![remove_validator(id), Edit::SetStake { validator: joiner, stake }];
-    assert_eq!(submit_edits(&network, replace_validator(2)), Ok(()));
+    assert_eq!(network.submit_edits(replace_validator(2)), Ok(()));
     // Shard 0 lacks a replica too, and would get the only candidate.
-    assert_eq!(submit_edits(&network, replace_validator(3)), create_error(ShardId(1)));
+    assert_eq!(network.submit_edits(replace_validator(3)), create_error(ShardId(1)));
+}
+
+#[test]
+fn refuses_a_replacement_whose_successors_a_stalled_shard_would_take() {
+    let (mut genesis, states) = build_genesis(2, 3);
+    genesis.validators[4..].iter_mut().for_each(|validator| validator.stake *= 10);
+    genesis.committee_sizes = vec![CommitteeSize { seat_count: 2, quorum: 2 }];
+    let mut network = Network::from_chain(TestChain::new((genesis, states)));
+    let joiners = [6, 7].map(ValidatorId);
+    let add_joiner = |id| Edit::AddValidator { keys: derive_keys(id), region: "0".into() };
+    network.activate_change(joiners.map(add_joiner).into());
+    network.append_blocks(1);
+    let stake = network.get_stake();
+    let mut edits = Vec::from(joiners.map(|validator| Edit::SetStake { validator, stake }));
+    edits.extend([remove_validator(1), remove_validator(3)]);
+    assert_eq!(network.submit_edits(edits.clone()), Ok(()));
+
+    // Shard 0 has the even ids. It has no chunks, so it is stalled and gets several learners at once.
+    network.silent = vec![ValidatorId(0), ValidatorId(2)];
+    network.append_blocks(network.chain.head.spec().parameters().get_repair_after_blocks() + 2);
+    let expected =
+        ChangeError::NoSuccessor { shard: ShardId(1), replica_count: 1, required_count: 2 };
+    assert_eq!(network.submit_edits(edits), Err(expected));
+}
+
+#[test]
+fn refuses_a_rotation_without_which_no_quorum_is_online() {
+    let mut network = Network::with_shards(2, 3);
+    let stake = network.get_stake();
+    let expected =
+        Err(ChangeError::RotationQuorum { online_stake: 4 * stake, total_stake: 6 * stake });
+    assert_eq!(network.submit_edits(vec![rotate_keys(0)]), Ok(()));
+    network.activate_change(vec![rotate_keys(0)]);
+    // The acknowledgements of its previous keys are recent, but the new machine has not started.
+    assert_eq!(network.submit_edits(vec![rotate_keys(1)]), expected);
+    network.append_blocks(1);
+    assert_eq!(network.submit_edits(vec![rotate_keys(1)]), Ok(()));
+
+    network.silent = vec![ValidatorId(2)];
+    network.append_blocks(33);
+    assert_eq!(network.submit_edits(vec![rotate_keys(1)]), expected);
+    assert_eq!(network.submit_edits(vec![rotate_keys(2)]), Ok(()));
+}
+
+#[test]
+fn refuses_a_rotation_of_the_last_online_replica() {
+    let mut network = Network::new();
+    let replicas = network.chain.head.placement().get_replicas(ShardId(0)).to_vec();
+    let expected_results = [(2, Ok(())), (1, Err(ChangeError::LastReplica { shard: ShardId(0) }))];
+    for (online_count, expected) in expected_results {
+        network.silent = replicas[online_count..].to_vec();
+        network.append_blocks(33);
+        assert_eq!(network.submit_edits(vec![rotate_keys(replicas[0].0)]), expected);
+    }
+}
+
+#[test]
+fn blocks_may_include_a_change_with_unsafe_consequences_only_before_version_4() {
+    let error = ChangeError::NoSuccessor { shard: ShardId(0), replica_count: 1, required_count: 2 };
+    for (version, expected) in [(ProtocolVersion::V3, Ok(())), (ProtocolVersion::V4, Err(error))] {
+        let (mut genesis, states) = build_genesis(2, 3);
+        genesis.version = version;
+        let mut network = Network::from_chain(TestChain::new((genesis, states)));
+        network.activate_change(vec![remove_validator(0)]);
+        let (head, signed) = (&network.chain.head, network.sign_change(vec![remove_validator(2)]));
+        assert_eq!(head.state().validate_signed_change(head.spec(), &signed).map(drop), expected);
+    }
+}
+
+#[test]
+fn refuses_keys_that_an_earlier_change_has_revoked() {
+    let mut network = Network::new();
+    network.activate_change(vec![rotate_keys(1)]);
+    let (revoked, unused) = (derive_keys(ValidatorId(1)), derive_keys(JOINER));
+    let consensus_only = ValidatorKeys { network_key: unused.network_key, ..revoked.clone() };
+    for keys in [ValidatorKeys { network_key: revoked.network_key, ..unused }, consensus_only] {
+        let validator = ValidatorId(2);
+        let rotation = Edit::RotateKeys { validator, keys: keys.clone() };
+        assert_eq!(network.submit_edits(vec![rotation]), Err(ChangeError::Key { validator }));
+        let addition = Edit::AddValidator { keys, region: "new".into() };
+        assert_eq!(
+            network.submit_edits(vec![addition]),
+            Err(ChangeError::Key { validator: JOINER })
+        );
+    }
+    assert_eq!(network.submit_edits(vec![add_joiner()]), Ok(()));
 }
 
 #[test]

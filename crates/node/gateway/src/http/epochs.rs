@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::{Json, extract::State, response::Response};
 use basalt_api::limits::MAX_LISTED_EPOCHS;
 use basalt_api::{
-    ChangeRequest, ChangeResponse, ChangeState, CurrencyListResponse, EpochListResponse,
-    EpochQuery, ErrorCode, PendingChangeJson, Problem, ReadQuery, ValidatorJson,
+    AddressListResponse, ChangeRequest, ChangeResponse, ChangeState, CurrencyListResponse,
+    EpochListResponse, EpochQuery, ErrorCode, PendingChangeJson, Problem, ReadQuery, ValidatorJson,
     ValidatorListResponse, routes, schema,
 };
 use basalt_chain::ChainHead;
@@ -34,6 +34,14 @@ pub(super) async fn list_epochs(
 )]
 pub(super) async fn list_currencies(State(gateway): GatewayState) -> Json<CurrencyListResponse> {
     Json(CurrencyListResponse { currencies: gateway.spec.iter_currencies().cloned().collect() })
+}
+
+/// List the peer addresses that validators have announced
+#[utoipa::path(get, path = routes::ADDRESSES, tag = "chain",
+    responses((status = 200, description = "The signed records", body = AddressListResponse)),
+)]
+pub(super) async fn list_addresses(State(gateway): GatewayState) -> Json<AddressListResponse> {
+    Json(AddressListResponse { records: gateway.backend.list_address_records() })
 }
 
 async fn select_chain_head(gateway: &Gateway, query: ReadQuery) -> Result<Arc<ChainHead>, Problem> {

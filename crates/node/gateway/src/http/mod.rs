@@ -79,6 +79,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(epochs::list_epochs))
         .routes(describe!(epochs::list_validators))
         .routes(describe!(epochs::list_currencies))
+        .routes(describe!(epochs::list_addresses))
         .routes(describe!(epochs::submit_change))
         .routes(describe!(chain::list_checkpoints))
         .routes(describe!(chain::get_checkpoint))

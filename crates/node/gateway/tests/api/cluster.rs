@@ -72,6 +72,10 @@ impl Backend for TestBackend {
 
     fn submit_change(&self, _: basalt_types::SignedChange) {}
 
+    fn list_address_records(&self) -> Vec<basalt_types::AddressRecord> {
+        Vec::new()
+    }
+
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Option<Height>> {
         let mut network = self.network.lock();
         network.barrier_count += 1;

@@ -37,7 +37,9 @@ pub struct AddressBook {
     has_changed: bool,
 }
 
-fn read_records(path: &Path) -> Result<Vec<AddressRecord>, FileError> {
+/// Returns the records in the file beside `genesis_path`, without verifying them.
+pub fn read_address_records(genesis_path: &Path) -> Result<Vec<AddressRecord>, FileError> {
+    let path = &genesis_path.with_file_name(FILE_NAME);
     if !path.exists() {
         return Ok(Vec::new());
     }
@@ -51,7 +53,7 @@ impl AddressBook {
     /// validators repeat their records.
     pub fn load(chain_id: Hash, genesis_path: &Path, validators: &ValidatorSet) -> Self {
         let path = genesis_path.with_file_name(FILE_NAME);
-        let records = read_records(&path)
+        let records = read_address_records(genesis_path)
             .inspect_err(|error| tracing::warn!(%error, "ignoring the stored addresses"))
             .unwrap_or_default()
             .into_iter()

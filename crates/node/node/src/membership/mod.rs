@@ -14,11 +14,13 @@ use basalt_config::LoadedHome;
 use basalt_files::{KeySeed, save_epochs};
 use basalt_network::{Network, Priority, ValidatorEndpoint};
 use basalt_protocol::Message;
-use basalt_types::{EpochConfig, PeerId, PublicKey, ValidatorId, ValidatorSet, encoding::encode};
+use basalt_types::{
+    AddressRecord, EpochConfig, PeerId, PublicKey, ValidatorId, ValidatorSet, encoding::encode,
+};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 
-pub use self::addresses::AddressBook;
+pub use self::addresses::{AddressBook, read_address_records};
 use self::{addresses::MAX_RECORDS_PER_MESSAGE, announcer::Announcer};
 use crate::NodeError;
 
@@ -31,6 +33,9 @@ pub(crate) const MAX_ADDRESS_MESSAGE_BYTES: usize = 512 * MAX_RECORDS_PER_MESSAG
 
 /// The observers that may connect.
 pub(crate) type SharedObservers = Arc<RwLock<Vec<PeerId>>>;
+
+/// The valid records of the address book.
+pub(crate) type SharedAddressRecords = Arc<RwLock<Vec<AddressRecord>>>;
 
 /// The event loop's end of the thread, which ends when this is dropped.
 pub(crate) struct MembershipHandle {
@@ -70,6 +75,7 @@ pub(crate) struct Membership {
     stored_epoch: u32,
     released: BTreeSet<PeerId>,
     book: AddressBook,
+    pub address_records: SharedAddressRecords,
     /// This validator's network keys, oldest first.
     keys: Vec<(PublicKey, KeySeed)>,
     /// The index in `keys` of the one that handshakes try first.
@@ -113,6 +119,7 @@ impl Membership {
         Self {
             // The first poll reads the file again, which may have changed since it was loaded.
             config_modified_at: None,
+            address_records: Arc::new(book.list_records(validators.iter_validators()).into()),
             pending_config: None,
             stored_epoch: 0,
             released: BTreeSet::new(),
@@ -235,6 +242,10 @@ impl Membership {
             tracing::warn!(%error, "cannot store the addresses of validators");
             true
         });
+        if is_new_epoch || has_new_addresses {
+            *self.address_records.write() =
+                self.book.list_records(self.validators.iter_validators());
+        }
         if self.reload_config() || has_new_addresses {
             self.update_peers(network, observers);
         }

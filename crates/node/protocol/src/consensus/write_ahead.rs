@@ -55,7 +55,7 @@ pub fn reset_vote_record(store: &Store, height: Height) -> Result<(), StoreError
 }
 
 /// Adds the stored epochs to `spec`, up to the first unreadable proof. Returns their number.
-pub(crate) fn load_epochs(spec: &ChainSpec, store: &Store) -> Result<u32, StoreError> {
+pub fn load_epochs(spec: &ChainSpec, store: &Store) -> Result<u32, StoreError> {
     let mut stored_epoch = 0;
     for height in store.epoch_proofs().list_keys(..) {
         let proof = store.epoch_proofs().get(&height)?;

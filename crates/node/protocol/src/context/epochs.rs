@@ -47,6 +47,7 @@ pub(crate) enum EpochJobResult {
 
 fn is_includable(head: &ChainHead, signed: &SignedChange) -> bool {
     head.state().validate_signed_change(head.spec(), signed).is_ok()
+        && head.state().validate_submitted_change(head.spec(), &signed.change).is_ok()
 }
 
 /// Returns the validators whose keys differ between the next heights of `old` and `new`.

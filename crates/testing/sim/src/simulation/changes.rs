@@ -28,7 +28,7 @@ impl Simulation {
         let (head, validators) = (self.head(), self.head().validators());
         let expiry_height = head.height().saturating_add(EXPIRY_BLOCKS);
         let change = Change { epoch: validators.epoch() + 1, expiry_height, edits };
-        head.state().validate_change(head.spec(), &change)?;
+        head.state().validate_submitted_change(head.spec(), &change)?;
         Ok(SignedChange { approvals: self.sign_by_all(validators, change.to_payload()), change })
     }
 
