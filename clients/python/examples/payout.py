@@ -34,6 +34,16 @@ def parse_arguments() -> argparse.Namespace:
     identity.add_argument("--payout-id", help="the payout's name, such as salaries-2027-01")
     identity.add_argument("--journal", type=Path, help="finish a payout of an earlier release")
     parser.add_argument("--date", type=parse_date, help="the --date of that earlier payout")
+    parser.add_argument(
+        "--new-payments",
+        action="store_true",
+        help="state that no release before 0.3.0 has paid an unpaid row",
+    )
+    parser.add_argument(
+        "--accept-changed-references",
+        action="store_true",
+        help="state that this is the file that the payout has paid, with other references",
+    )
     arguments = parser.parse_args()
     if has_secret_key_prefix(arguments.payout_id or ""):
         parser.error("--payout-id is a secret key")
@@ -60,7 +70,7 @@ def describe_result(row: Row, receipt: Receipt | None) -> str:
     if receipt.decline_reason:
         return f"declined: {receipt.decline_reason}"
     if isinstance(paid := receipt.operation, Transfer) and paid != row.transfer:
-        return f"credited with the reference {paid.reference!r}; a new payout needs a new name"
+        return f"credited with the reference {paid.reference!r}"
     return "credited"
 
 
@@ -76,7 +86,14 @@ def main() -> int:
                 client, arguments.journal, sender, rows, arguments.date or 0
             )
     receipts: list[Receipt | None] = []
-    with Payout(arguments.network, sender, payout_id, rows) as payout:
+    with Payout(
+        arguments.network,
+        sender,
+        payout_id,
+        rows,
+        new_payments=arguments.new_payments,
+        accept_changed_references=arguments.accept_changed_references,
+    ) as payout:
         receipts += payout.pay_rows(key) if rows else []
     results = dict(zip(map(id, rows), map(describe_result, rows, receipts), strict=True))
     for row in all_rows:

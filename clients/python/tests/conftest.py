@@ -60,7 +60,7 @@ class MockHandler(BaseHTTPRequestHandler):
     """Answers with the route whose key starts the path: JSON, bytes, or a callback."""
 
     def do_GET(self):
-        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.paths.append(path := self.path.removeprefix("/v1/"))
         reply = next(reply for key, reply in self.server.routes.items() if path.startswith(key))
         with suppress(ConnectionError):

@@ -17,6 +17,7 @@ import pytest
 
 from basalt_ledger import (
     Client,
+    NotAcceptedError,
     RotateKey,
     SigningKey,
     Transaction,
@@ -86,6 +87,7 @@ def write_rows(recipient_number, references, name="rows.csv"):
 def test_agrees_with_the_shared_vectors(vector):
     codes = ["USD", "EUR"]
     genesis = SimpleNamespace(currency_codes=codes, payment_id_window_ms=vector["window_ms"])
+    genesis.shard_count, genesis.get_shard = 1, lambda _sender: 0
 
     def build_transfer(to, currency, amount, reference):
         return Transfer(to, codes[currency], int(amount), reference)
@@ -94,10 +96,11 @@ def test_agrees_with_the_shared_vectors(vector):
     paid = [(build_transfer(**terms), UUID(payment_id)) for payment_id, terms in vector["paid"]]
     ids = PayoutIds(genesis, vector["sender"], vector["payout_id"], rows)
     payout_round = Round(ids.compute_window_start_ms(vector["chain_time_ms"]), vector["round"])
-    assignments = ids.assign_ids(payout_round, paid)
+    positions = ids.select_positions(paid)
+    lock, assignments = ids.compute_lock(positions), ids.assign_ids(payout_round, positions, paid)
     assert vector["expected"] == {
         "lock_id": str(ids.get_lock_id(payout_round)),
-        "lock_reference": ids.lock.to_transfer(genesis, vector["sender"]).reference,
+        "lock_reference": lock.to_transfer(genesis, vector["sender"]).reference,
         "matches": ids.match_payments(paid),
         "assignments": [[index, str(payment_id)] for index, payment_id in assignments.items()],
     }
@@ -161,25 +164,65 @@ def test_concurrent_programs_pay_each_row_once(start_example, wallet_command, ge
     for name, prefix in [("a.csv", ""), ("b.csv", "converted "), ("c.csv", "")]:
         recipient = write_rows(703, [prefix + reference for reference in references], name)
         references.reverse()
-    runs = [start_example(name, "--payout-id=concurrent") for name in ("a.csv", "b.csv")]
-    subprocess.check_call([*wallet_command, "c.csv", "--payout-id=concurrent"])
+    options = ["--payout-id=concurrent", "--accept-changed-references"]
+    runs = [start_example(name, *options) for name in ("a.csv", "b.csv")]
+    subprocess.check_call([*wallet_command, "c.csv", *options])
     for process in runs:
         assert (", 0 unpaid" in process.communicate()[0], process.returncode) == (True, 0)
     assert get_received_amount(recipient) == 2 * 522
 
 
-def write_network_file(localnet, client, mock_url):
-    """List a real node and `mock_url` as the replicas of the sender's shard."""
-    node = {"api_url": localnet.api_urls[0], "shards": [client.genesis.get_shard(SENDER)]}
-    nodes = [node, node | {"api_url": mock_url}]
+def write_network_file(localnet, client, *api_urls):
+    """List `api_urls` as the replicas of the sender's shard."""
+    nodes = [{"api_url": url, "shards": [client.genesis.get_shard(SENDER)]} for url in api_urls]
     genesis_path = str(localnet.directory / localnet.network["genesis"])
     Path("network.json").write_text(json.dumps({"genesis": genesis_path, "nodes": nodes}))
 
 
-def test_one_node_cannot_show_that_rows_are_unpaid(localnet, client, check_run, start_mock_node):
-    write_network_file(localnet, client, start_mock_node({"": b""}).url)
-    write_rows(711, ["rent"])
-    check_run(1, "cannot show what payout", "--network=network.json", "--payout-id=rent")
+def test_one_node_cannot_show_that_rows_are_unpaid(
+    localnet, client, check_run, start_mock_node, get_received_amount, monkeypatch
+):
+    """The other replica is down, so only the payout's locks can show what it has paid."""
+    write_network_file(localnet, client, localnet.api_urls[0], start_mock_node({"": b""}).url)
+    recipient = write_rows(739, ["rent"])
+    check_run(0, "1 paid during this run", "--network=network.json", "--payout-id=rent")
+    rows = [Row(Transfer(recipient, "USD", 2, reference)) for reference in ("rent", "added")]
+    monkeypatch.setattr(Client, "iter_statement", lambda *_arguments, **_bounds: iter([]))
+    refusal = pytest.raises(ValueError, match="had other rows, whose ids are unknown")
+    with Payout(Path("network.json"), SENDER, "rent", rows) as payout, refusal:
+        payout.pay_rows(KEY)
+    with Payout(Path("network.json"), SENDER, "rent", rows[:1]) as payout:
+        assert payout.pay_rows(KEY)[0].debit_height <= payout.start_height
+    assert get_received_amount(recipient) == 2
+
+
+def test_refuses_a_row_to_the_sender(check_run):
+    write_rows(700, ["loop"])
+    check_run(1, "is the sender", "--payout-id=loop")
+
+
+@pytest.mark.usefixtures("start_example")
+def test_keeps_the_outcomes_that_follow_an_expired_row(localnet, monkeypatch):
+    """The window ends while the first of a batch is open, and the ledger declines another."""
+    transfers = [Transfer(format_account_id(to), "USD", 2) for to in (741, 743, 10**9, 10**9 + 2)]
+    submit_attempts, unsent = Client.submit_attempts, []
+
+    def submit_all_but_first(client, attempts):
+        if len(attempts) < len(transfers):
+            return submit_attempts(client, attempts)
+        unsent.append(attempts[0].payment_id)
+        get_start_ms = payout._get_window_start_ms
+        starts_ms = iter([0])
+        payout._get_window_start_ms = lambda: next(starts_ms, get_start_ms())
+        return [NotAcceptedError("expired"), *submit_attempts(client, attempts[1:])]
+
+    monkeypatch.setattr(Client, "submit_attempts", submit_all_but_first)
+    with Payout(localnet.network_file, SENDER, "expired", list(map(Row, transfers))) as payout:
+        receipts = payout.pay_rows(KEY)
+    assert (len(unsent), receipts.count(None)) == (1, 1)
+    for transfer, receipt in zip(transfers, receipts, strict=True):
+        expected = "credited" if transfer in transfers[:2] else "declined"
+        assert receipt is None or (receipt.operation, receipt.state) == (transfer, expected)
 
 
 def test_refuses_pruned_history(localnet, client, check_run, start_mock_node):
@@ -187,11 +230,12 @@ def test_refuses_pruned_history(localnet, client, check_run, start_mock_node):
     problem["missing_heights"] = {"first": 1, "last": 1}
 
     def forward_request(handler):
-        return httpx.get(localnet.api_urls[0] + handler.path).json()
+        options = {"content": handler.body, "headers": {"Content-Type": "application/json"}}
+        return httpx.request(handler.command, localnet.api_urls[0] + handler.path, **options).json()
 
-    routes = {f"accounts/{SENDER}/statement": problem, "payments/": b"", "": forward_request}
-    mock = start_mock_node(routes)
-    write_network_file(localnet, client, mock.url)
+    routes = {f"accounts/{SENDER}/statement": problem, "blocks/": problem, "": forward_request}
+    mock_url = start_mock_node(routes).url
+    write_network_file(localnet, client, mock_url, mock_url)
     write_rows(711, ["rent"])
     check_run(1, "history from height 1:", "--network=network.json", "--payout-id=pruned")
 
@@ -204,11 +248,11 @@ def test_needs_only_the_history_since_the_upgrade(
     rows = [Row(Transfer(recipient := format_account_id(737), "USD", 2, "upgraded"))]
     get_block_version, iter_statement = Client.get_block_version, Client.iter_statement
 
-    def run_payout(upgrade_height, first_retained_height):
+    def run_payout(upgrade_height, first_retained_height, **options):
         def check_retention(height):
             if height < first_retained_height:
                 error = UnavailableError("mock")
-                error.code = "not_retained"
+                error.code, error.missing_heights = "not_retained", range(1, first_retained_height)
                 raise error
 
         def get_mock_version(node, height):
@@ -221,8 +265,9 @@ def test_needs_only_the_history_since_the_upgrade(
 
         with monkeypatch.context() as patch:
             patch.setattr(Client, "get_block_version", get_mock_version)
+            patch.setattr(Client, "get_block_timestamp_ms", lambda _, at: check_retention(at))
             patch.setattr(Client, "iter_statement", iter_mock_statement)
-            with Payout(localnet.network_file, SENDER, "upgraded", rows) as payout:
+            with Payout(localnet.network_file, SENDER, "upgraded", rows, **options) as payout:
                 payout._client.genesis.version = 2
                 return [receipt.state for receipt in payout.pay_rows(KEY)]
 
@@ -230,8 +275,11 @@ def test_needs_only_the_history_since_the_upgrade(
         run_payout(head_height + 10**6, 1)
     with pytest.raises(ValueError, match="history from height 1:"):
         run_payout(head_height - 2, head_height - 1)
-    for _ in range(2):
-        assert run_payout(head_height - 2, head_height - 3) == ["credited"]
+    with pytest.raises(ValueError, match="cannot show what earlier releases have paid"):
+        run_payout(head_height - 2, head_height - 3)
+    for new_payments in (True, False):
+        states = run_payout(head_height - 2, head_height - 3, new_payments=new_payments)
+        assert states == ["credited"]
     assert get_received_amount(recipient) == 2
 
 
@@ -241,7 +289,10 @@ def test_pays_a_file_once_for_each_name(check_run, get_received_amount):
     check_run(0, "2 paid during this run, 0 already paid", "--payout-id=january")
     check_run(0, "2 paid during this run, 0 already paid", "--payout-id=february")
     write_rows(705, ["123", "ene-27"])
-    check_run(0, "'123' credited with the reference", "--payout-id=january")
+    check_run(1, "its row has another reference", "--payout-id=january")
+    options = ["--payout-id=january", "--accept-changed-references"]
+    check_run(0, "'123' credited with the reference", *options)
+    check_run(1, "could be the look-alike", "--payout-id=j\u0430nuary")
     for name in ["\ufeffjanuary", "january\u200b", "janu\xa0ary", "january\ufe0f", "january\u3164"]:
         check_run(1, "without invisible characters", f"--payout-id={name}")
     check_run(1, "without invisible characters", "--payout-id=january\u0378")
@@ -298,7 +349,8 @@ def test_continues_a_journal_with_nonce_attempts(client, check_run, get_received
             stored = replace(attempt, id=attempt.id[:96]).to_json() if state != "not_sent" else None
             record = [reference, terms, stored, state]
             journal.execute("INSERT INTO payments VALUES (?, ?, ?, ?)", record)
-    check_run(0, "2 paid during this run, 2 already paid", "--journal=journal")
+    check_run(1, "an earlier release may have paid", "--journal=journal")
+    check_run(0, "2 paid during this run, 2 already paid", "--journal=journal", "--new-payments")
     check_run(0, "0 paid during this run, 4 already paid", "--journal=journal")
     assert get_received_amount(recipient) == 8
 
@@ -318,10 +370,19 @@ def test_continues_a_journal_with_payment_ids(client, check_run, get_received_am
             journal.execute("INSERT INTO payment_ids VALUES (?, ?, 0)", record)
     transfer = Transfer(recipient, "USD", 2, "unsigned")
     client.submit_attempt(client.prepare_attempt(SENDER, KEY, transfer))
-    check_run(1, "an earlier release may have paid", "--journal=journal")
+    check_run(1, "an earlier release may have paid", "--journal=journal", "--new-payments")
     write_rows(733, ["paid", "unconfirmed", "other"])
     check_run(1, "'paid' was paid before the date", "--journal=journal", "--date=2999-01-01")
-    check_run(0, "1 paid during this run, 2 already paid", "--journal=journal")
+    check_run(0, "1 paid during this run, 2 already paid", "--journal=journal", "--new-payments")
+    write_rows(733, ["next month"])
+    check_run(1, "its row has another reference", "--journal=journal")
+
+    # The chain lacks a recorded payment, as after a restore.
+    with closing(sqlite3.connect("journal")) as journal, journal:
+        record = [str(client.generate_payment_id()), "paid"]
+        journal.execute("UPDATE payment_ids SET payment_id = ? WHERE reference = ?", record)
+    write_rows(733, ["paid", "unconfirmed", "other"])
+    check_run(1, "as paid, but no node proves that", "--journal=journal")
     assert get_received_amount(recipient) == 8
 
 
@@ -331,11 +392,11 @@ def test_refuses_rows_that_an_unnamed_payout_has_paid(
     recipient, window_ms = format_account_id(735), client.genesis.payment_id_window_ms
     client.get_head_height()
     window_start_ms = (client.verified_timestamp_ms + 60_000) // window_ms * window_ms + 700
-    transfer, payment_id = Transfer(recipient, "USD", 2, "may"), create_payment_id(window_start_ms)
+    transfer, payment_id = Transfer(recipient, "USD", 2, "may "), create_payment_id(window_start_ms)
     client.submit_attempt(client.prepare_attempt(SENDER, KEY, transfer, payment_id=payment_id))
-    for reference in ["may", "", "june"]:
+    for reference, is_new in [("may", True), ("", True), ("May-27", False), ("june", True)]:
         rows = [Row(replace(transfer, reference=reference))]
-        with Payout(localnet.network_file, SENDER, "renamed", rows) as payout:
+        with Payout(localnet.network_file, SENDER, "renamed", rows, new_payments=is_new) as payout:
             payout._client.genesis.version = 2
             refusal = pytest.raises(ValueError, match="an earlier release may have paid")
             with nullcontext() if reference == "june" else refusal:

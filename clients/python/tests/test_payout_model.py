@@ -131,6 +131,7 @@ class Scenario:
             program = PACKAGE_DIRECTORY / "examples/payout.py"
             command = [sys.executable, program, "--sender", self.sender]
         command += [path, "--payout-id", name, "--key=key", "--network", network_file]
+        command.append("--accept-changed-references")
         environment = {**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY / "src")}
         options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
         return subprocess.Popen(command, cwd=self.directory, env=environment, **options)

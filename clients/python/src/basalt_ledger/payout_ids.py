@@ -6,7 +6,7 @@ import struct
 import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from typing import NamedTuple, Self
+from typing import Literal, NamedTuple, Self, get_args
 from uuid import UUID
 
 from blake3 import blake3
@@ -14,9 +14,11 @@ from blake3 import blake3
 from .genesis import Genesis
 from .keys import quote_input
 from .payment_ids import create_payment_id, get_created_ms
-from .transactions import Transfer, parse_account_id
+from .transactions import Transfer, format_account_id, parse_account_id
 
 MAX_ROW_COUNT = (1 << 24) - 1
+FIRST_HASHED_POSITION = 1 << 23
+"""Positions from this one on are hashes of row ids, unless a file has that many rows."""
 MAX_NAME_BYTES = 200
 ROUND_COUNT = 256
 DERIVED_NAME_PREFIX = "unnamed-"
@@ -26,6 +28,7 @@ _INVISIBLE_PATTERN = re.compile(
     r"\ufff0-\ufff8\U000e0000-\U000e0fff]"
 )
 """The blank Braille pattern, and Unicode's default-ignorable code points outside category Cf."""
+_CONTROL_PATTERN = re.compile(r"\r\n|[\x00-\x08\x0a-\x1f\x7f-\x9f\u2028\u2029]")
 _FOLDING_TABLE = {
     ord(character): replacement
     for characters, replacement in [
@@ -42,6 +45,8 @@ _FOLDING_TABLE = {
 RowKey = tuple[int, int, int, bytes]
 """The recipient, currency index, amount and id hash. Rows with equal keys are interchangeable."""
 SentPayment = tuple[Transfer, UUID]
+Positions = Literal["sorted", "hashed"]
+"""A row's position is its index in the sorted file, or a further hash of its `id`."""
 
 
 class Row(NamedTuple):
@@ -75,9 +80,10 @@ class Lock(NamedTuple):
         return cls(int(match[1]), match[2])
 
     def to_transfer(self, genesis: Genesis, sender: str) -> Transfer:
-        """Return a transfer of `sender` to itself that exceeds its balance, and so is declined."""
+        """Return a transfer to an account that can never be opened, which the ledger declines."""
+        to = format_account_id(((1 << 32) - 1) * genesis.shard_count + genesis.get_shard(sender))
         reference = f"payout lock {self.row_count} {self.digest}"
-        return Transfer(sender, genesis.currency_codes[0], (1 << 63) - 1, reference)
+        return Transfer(to, genesis.currency_codes[0], (1 << 63) - 1, reference)
 
 
 def parse_payout_id(text: str) -> str:
@@ -90,6 +96,12 @@ def parse_payout_id(text: str) -> str:
         expected = f"1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
         raise ValueError(f"payout_id is {quote_input(text)}, expected {expected}")
     return name
+
+
+def normalize_reference(reference: str) -> str:
+    """Return `reference` as a file has it. Earlier releases accepted spaces around it, and control
+    characters, for which a file must now have spaces."""
+    return _CONTROL_PATTERN.sub(" ", reference).strip()
 
 
 def fold_name(name: str) -> str:
@@ -119,17 +131,46 @@ class PayoutIds:
         self.is_migrated = payout_id.startswith(DERIVED_NAME_PREFIX)
         phase = self._sender_number + 1 if self.is_migrated else int.from_bytes(self._seed[-8:])
         self._phase_ms = phase % self._window_ms
+        hashes = [blake3(row.id.encode(), key=exact_seed).digest(5) for row in rows]
         self._keys = [
-            self._build_key(row.transfer, blake3(row.id.encode(), key=exact_seed).digest(2))
-            for row in rows
+            self._build_key(row.transfer, id_hash[:2])
+            for row, id_hash in zip(rows, hashes, strict=True)
+        ]
+        position_count = MAX_ROW_COUNT - FIRST_HASHED_POSITION
+        self._hashed_positions = [
+            FIRST_HASHED_POSITION + int.from_bytes(id_hash[2:]) % position_count
+            for id_hash in hashes
         ]
         self._sorted_indexes = sorted(
             range(len(rows)),
             key=lambda index: (self._keys[index], rows[index].id, rows[index].transfer.reference),
         )
-        keys = b"".join(struct.pack(">QQQ2s", *key) for key in sorted(self._keys))
+
+    def select_positions(self, paid: Sequence[SentPayment]) -> Positions:
+        """Return the positions for a new round.
+
+        Hashed ones need each of `paid` to identify its row, or concurrent runs could consider
+        different rows unpaid.
+        """
+        is_hashed = (
+            all(row.id for row in self._rows)
+            and len(self._rows) <= FIRST_HASHED_POSITION
+            and all(self._get_paid_position(payment_id) for _, payment_id in paid)
+        )
+        return "hashed" if is_hashed else "sorted"
+
+    def find_positions(self, lock: Lock) -> Positions | None:
+        """Return the positions of the round that has `lock`, unless that locks other rows."""
+        return next((item for item in get_args(Positions) if self.compute_lock(item) == lock), None)
+
+    def compute_lock(self, positions: Positions) -> Lock:
+        keys = b"".join(
+            struct.pack(">QQQ2s", *self._keys[index])
+            + (self._hashed_positions[index].to_bytes(4) if positions == "hashed" else b"")
+            for index in self._sorted_indexes
+        )
         digest = blake3(keys, derive_key_context="basalt payout rows").hexdigest(16)
-        self.lock = Lock(len(rows), digest)
+        return Lock(len(self._rows), digest)
 
     def compute_window_start_ms(self, chain_time_ms: int) -> int:
         """Return the start of the window that is open after a block at `chain_time_ms`."""
@@ -138,9 +179,17 @@ class PayoutIds:
         return time_ms - (time_ms - self._phase_ms) % self._window_ms
 
     def __contains__(self, payment_id: UUID) -> bool:
-        created_ms = get_created_ms(payment_id)
-        prefix = self.get_lock_id(Round(created_ms, 0)).bytes[:10]
-        return created_ms % self._window_ms == self._phase_ms and payment_id.bytes[:10] == prefix
+        """Return whether `payment_id` belongs to a row of this payout.
+
+        A lock of release 0.3.0 executed if the sender had the greatest possible balance.
+        """
+        payout_round = Round.from_id(payment_id)
+        lock_id = self.get_lock_id(payout_round)
+        return (
+            payout_round.window_start_ms % self._window_ms == self._phase_ms
+            and payment_id.bytes[:10] == lock_id.bytes[:10]
+            and payment_id != lock_id
+        )
 
     def has_legacy_phase(self, payment_id: UUID) -> bool:
         """Return whether a payout of release 0.2.0, or its continuation, may have used the id."""
@@ -150,45 +199,75 @@ class PayoutIds:
         return self._build_id(payout_round, MAX_ROW_COUNT, bytes(2))
 
     def match_payments(self, payments: Sequence[SentPayment]) -> list[int | None]:
-        """Return the index in `payments` for each row. Rows with an equal reference come first."""
+        """Return the index in `payments` for each row.
+
+        A payment gets a row with its key and any hashed position, preferably with its reference.
+        """
         matches: list[int | None] = [None] * len(self._rows)
         unmatched = dict(enumerate(payments))
-        for compares_references in (True, False):
+        for is_hashed, compares_references in itertools.product((True, False), repeat=2):
             free_rows = defaultdict(list)
             for index in reversed(self._sorted_indexes):
-                if matches[index] is None:
-                    reference = self._rows[index].transfer.reference if compares_references else ""
-                    free_rows[self._keys[index], reference].append(index)
+                if matches[index] is None and unmatched:
+                    text = self._rows[index].transfer.reference if compares_references else ""
+                    position = self._hashed_positions[index] if is_hashed else None
+                    free_rows[self._keys[index], position, normalize_reference(text)].append(index)
             for payment_index, (transfer, payment_id) in list(unmatched.items()):
                 key = self._build_key(transfer, payment_id.bytes[14:])
-                if indexes := free_rows[key, transfer.reference if compares_references else ""]:
+                text = normalize_reference(transfer.reference) if compares_references else ""
+                if indexes := free_rows.get((key, self._get_paid_position(payment_id), text)):
                     matches[indexes.pop()] = payment_index
                     del unmatched[payment_index]
         return matches
 
-    def assign_ids(self, payout_round: Round, paid: Sequence[SentPayment]) -> dict[int, UUID]:
+    def list_ids(self, payout_round: Round, positions: Positions) -> list[UUID]:
+        """Return every id that a run of these rows can use in `payout_round`, in sorted order."""
+        return [
+            self._build_id(
+                payout_round,
+                self._hashed_positions[index] if positions == "hashed" else sorted_index,
+                self._keys[index][3],
+            )
+            for sorted_index, index in enumerate(self._sorted_indexes)
+        ]
+
+    def assign_ids(
+        self, payout_round: Round, positions: Positions, paid: Sequence[SentPayment]
+    ) -> dict[int, UUID]:
         """Return the id in `payout_round` of each row that `paid` lacks, by row index.
 
-        If earlier rounds paid k of the rows with one key, the first k of their positions stay
-        unused. All runs of the round therefore use the same ids, whichever rows they have matched.
+        If earlier rounds paid k of the rows with one key, the first k of their sorted positions
+        stay unused. All runs of the round therefore use the same ids, whichever rows they have
+        matched. A row whose hashed position and id hash equal another's waits for the next round.
         """
         used_ids, matches = {payment_id for _, payment_id in paid}, self.match_payments(paid)
+        row_ids = self.list_ids(payout_round, positions)
+        assignments: dict[int, UUID] = {}
+        if positions == "hashed":
+            for index, payment_id in zip(self._sorted_indexes, row_ids, strict=True):
+                if matches[index] is None and payment_id not in used_ids:
+                    assignments[index] = payment_id
+                    used_ids.add(payment_id)
+            return assignments
         earlier_counts = Counter(
             self._build_key(transfer, payment_id.bytes[14:])
             for transfer, payment_id in paid
             if Round.from_id(payment_id) != payout_round
         )
-        assignments: dict[int, UUID] = {}
         start = 0
         for key, group in itertools.groupby(self._sorted_indexes, self._keys.__getitem__):
             indexes = list(group)
-            positions = range(start + earlier_counts[key], start + len(indexes))
-            ids = [self._build_id(payout_round, position, key[3]) for position in positions]
+            ids = row_ids[start + earlier_counts[key] : start + len(indexes)]
             unpaid = (index for index in indexes if matches[index] is None)
             free_ids = itertools.filterfalse(used_ids.__contains__, ids)
             assignments.update(zip(unpaid, free_ids, strict=False))
             start += len(indexes)
         return assignments
+
+    def _get_paid_position(self, payment_id: UUID) -> int | None:
+        """Return the position of `payment_id` if that is a hash."""
+        position = int.from_bytes(payment_id.bytes[11:14])
+        return position if position >= max(FIRST_HASHED_POSITION, len(self._rows)) else None
 
     def _build_key(self, transfer: Transfer, row_id_hash: bytes) -> RowKey:
         currency_index = self._genesis.currency_codes.index(transfer.currency)

@@ -3,21 +3,29 @@
 import sqlite3
 from collections.abc import Sequence
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
+from typing import NamedTuple
 from uuid import UUID
 
 from blake3 import blake3
 
 from .client import Client
-from .errors import NotAcceptedError, RejectedError
+from .errors import NotAcceptedError, OutcomeUnknownError, RejectedError
 from .keys import quote_input
 from .payment_ids import get_created_ms
-from .payout_files import REFUSED_CONTROL
-from .payout_ids import DERIVED_NAME_PREFIX, Row
+from .payout_ids import DERIVED_NAME_PREFIX, Row, normalize_reference
 from .receipts import Receipt
-from .transactions import Attempt
+from .transactions import Attempt, Transfer
 
 PAID_STATES = ("credited", "paid_by_another_run")
+
+
+class _Record(NamedTuple):
+    """What a journal has about a paid row."""
+
+    attempt: str | None
+    payment_id: UUID | None
 
 
 def settle_journal(
@@ -26,6 +34,7 @@ def settle_journal(
     """Record the outcomes of the open attempts. Return a name for the payout and its unpaid rows.
 
     A row that was paid before `from_time_ms` is refused, because it may belong to another payout.
+    So is one that the journal records as paid, unless the chain proves that.
     """
     with closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as journal:
         journal.executescript("""PRAGMA locking_mode = EXCLUSIVE;
@@ -33,7 +42,7 @@ def settle_journal(
                 (reference TEXT PRIMARY KEY, payment_id, is_repeat);""")
         path.chmod(path.stat().st_mode & ~0o007)
         terms = dict(journal.execute("SELECT reference, terms FROM payments ORDER BY reference"))
-        row_terms = {_replace_controls(reference): text for reference, text in terms.items()}
+        row_terms = {normalize_reference(reference): text for reference, text in terms.items()}
         for transfer, _ in rows:
             expected = f"{transfer.amount} {transfer.currency} from {sender} to {transfer.to}"
             expected += f" on chain {client.genesis.chain_id.hex()}"
@@ -44,26 +53,47 @@ def settle_journal(
         if len({row.transfer.reference for row in rows}) < len(rows):
             raise ValueError("the references are not unique, as the journal requires")
         _settle_attempts(client, journal)
-        query = """SELECT reference, state, payment_id
+        query = """SELECT reference, state, attempt, payment_id
             FROM payments LEFT JOIN payment_ids USING (reference)"""
-        paid_times_ms = {
-            _replace_controls(reference): get_created_ms(UUID(payment_id)) if payment_id else 0
-            for reference, state, payment_id in journal.execute(query)
+        records = {
+            normalize_reference(reference): _Record(attempt, payment_id and UUID(payment_id))
+            for reference, state, attempt, payment_id in journal.execute(query)
             if state in PAID_STATES
         }
-    for transfer, _ in rows:
-        if paid_times_ms.get(transfer.reference, from_time_ms) < from_time_ms:
+    paid = {
+        row.transfer: records[text] for row in rows if (text := row.transfer.reference) in records
+    }
+    for transfer, (_, payment_id) in paid.items():
+        if (get_created_ms(payment_id) if payment_id else 0) < from_time_ms:
             advice = "a new payment needs a new payout and a reference of its own"
             raise ValueError(
                 f"{quote_input(transfer.reference)} was paid before the date; {advice}"
             )
+    _prove_credits(client, sender, paid)
     name = DERIVED_NAME_PREFIX + blake3(repr(terms).encode()).hexdigest(16)
-    return name, [row for row in rows if row.transfer.reference not in paid_times_ms]
+    return name, [row for row in rows if row.transfer not in paid]
 
 
-def _replace_controls(reference: str) -> str:
-    """Earlier releases accepted control characters, for which a file must now have spaces."""
-    return REFUSED_CONTROL.sub(" ", reference.replace("\r\n", "\n")).strip()
+def _prove_credits(client: Client, sender: str, paid: dict[Transfer, _Record]) -> None:
+    """Raise `ValueError` unless the chain has each payment, which a restore may have undone."""
+    payment_ids = [record.payment_id for record in paid.values() if record.payment_id]
+    statuses = dict(zip(payment_ids, client.get_payments(sender, payment_ids), strict=True))
+    for transfer, (attempt, payment_id) in paid.items():
+        receipt, cause = statuses[payment_id].receipt if payment_id else None, ""
+        if attempt and not payment_id:
+            try:
+                receipt = client.get_receipt(Attempt.from_json(attempt).id)
+            except OutcomeUnknownError as error:
+                cause = f" ({error})"
+        operation = receipt.operation if receipt and receipt.state == "credited" else None
+        if not isinstance(operation, Transfer) or transfer != replace(
+            operation, reference=transfer.reference
+        ):
+            raise ValueError(
+                f"the journal records {transfer} as paid, but no node proves that{cause}. If "
+                "history is pruned, use an archive. After a restore from a backup, pay the rows "
+                "that the sender's statement lacks under a new --payout-id, without the journal"
+            )
 
 
 def _settle_attempts(client: Client, journal: sqlite3.Connection) -> None:

@@ -18,6 +18,7 @@ mod localnet;
 #[cfg(target_os = "linux")]
 mod mtu;
 mod payout_journals;
+mod payout_proofs;
 mod payouts;
 mod permissions;
 mod production;

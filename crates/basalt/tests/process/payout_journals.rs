@@ -1,6 +1,7 @@
 //! `basalt payout` finishes the journals that releases 0.1.0 and 0.2.0 recorded.
 
 use std::{
+    collections::HashMap,
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt,
 };
@@ -17,8 +18,9 @@ use crate::{
 };
 
 /// Moves the recorded journal `name` to the chain of `network`, and writes it with its payout file.
-/// Of the attempts without a recorded outcome, the first executes. Returns the payout's command.
-async fn install_journal(network: &Network, name: &str) -> String {
+/// Of the attempts without a recorded outcome, the first executes. The others execute unless
+/// `is_restored`. Returns the payout's command.
+async fn install_journal(network: &Network, name: &str, is_restored: bool) -> String {
     let (workspace, ledger) = (&network.workspace, &network.ledger);
     let path =
         format!("{}/crates/sdk/wallet/fixtures/{name}.payout-journal", env!("CARGO_MANIFEST_DIR"));
@@ -39,29 +41,40 @@ async fn install_journal(network: &Network, name: &str) -> String {
     let payments = Vec::from_iter(lists.flatten().cloned());
     let get_text = |index: usize, field| payments[index][field].as_str().unwrap();
 
-    let open_attempts =
-        records.last_mut().unwrap().get_mut("attempts").and_then(Value::as_array_mut);
-    for (number, attempt) in open_attempts.into_iter().flatten().enumerate() {
-        let (index, fields) = (attempt[0].as_u64().unwrap() as usize, &mut attempt[1]);
-        let expiry_height: Height = height.saturating_add(if number == 0 { 40 } else { 5 });
-        (fields["created_after"], fields["expiry_height"]) = (json!(height), json!(expiry_height));
-        let replay_key = if let Some(nonce) = fields["nonce"].as_str() {
-            Nonce(nonce.parse().unwrap()).into()
-        } else {
-            let id = PaymentId::new(block.header.timestamp_ms, rand::random());
-            fields["payment_id"] = json!(id);
-            id.into()
-        };
-        if number == 0 {
+    let (last_record_index, mut receipt_ids) = (records.len() - 1, HashMap::new());
+    for (record_index, record) in records.iter_mut().enumerate() {
+        let attempts = record.get_mut("attempts").and_then(Value::as_array_mut);
+        for (number, attempt) in attempts.into_iter().flatten().enumerate() {
+            let is_sent =
+                if record_index == last_record_index { number == 0 } else { !is_restored };
+            let (index, fields) = (attempt[0].as_u64().unwrap() as usize, &mut attempt[1]);
+            let expiry_height: Height = height.saturating_add(if is_sent { 40 } else { 5 });
+            (fields["created_after"], fields["expiry_height"]) =
+                (json!(height), json!(expiry_height));
+            let replay_key = if let Some(nonce) = fields["nonce"].as_str() {
+                Nonce(nonce.parse().unwrap()).into()
+            } else {
+                let id = PaymentId::new(block.header.timestamp_ms, rand::random());
+                fields["payment_id"] = json!(id);
+                id.into()
+            };
             let operation = Operation::Transfer {
                 to: get_text(index, "to").parse().unwrap(),
                 currency: CurrencyId(0),
                 amount: Amount(get_text(index, "amount").parse().unwrap()),
                 reference: get_text(index, "reference").parse().unwrap(),
             };
-            let key = ledger.file.test_accounts.unwrap().get_keys().derive_account_key(from);
             let transaction = Transaction { from, replay_key, expiry_height, operation };
-            ledger.submit_transaction(&transaction.sign(ledger.spec.chain_id(), &key)).await;
+            let id = transaction.compute_id(ledger.spec.chain_id());
+            receipt_ids.insert(json!(index), json!({"id": id, "payment_id": fields["payment_id"]}));
+            if is_sent {
+                let key = ledger.file.test_accounts.unwrap().get_keys().derive_account_key(from);
+                ledger.submit_transaction(&transaction.sign(ledger.spec.chain_id(), &key)).await;
+            }
+        }
+        let receipts = record.get_mut("receipts").and_then(Value::as_array_mut);
+        for receipt in receipts.into_iter().flatten() {
+            receipt[1] = receipt_ids[&receipt[0]].clone();
         }
     }
 
@@ -87,12 +100,12 @@ async fn finishes_the_journals_of_earlier_releases() {
     let network = Network::start(NetworkOptions::default()).await;
     let workspace = &network.workspace;
     for (name, [unpaid_count, paid_count]) in [
-        ("version-1-finished", [0, 3]),
         ("version-1-interrupted", [1, 1]),
+        ("version-1-finished", [0, 3]),
         ("version-2-finished", [0, 2]),
         ("version-2-interrupted", [2, 3]),
     ] {
-        let payout = install_journal(&network, name).await;
+        let payout = install_journal(&network, name, false).await;
         let path = workspace.resolve_path(&format!("{name}.payout-journal"));
         fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
         assert_failure(workspace, &format!("{payout} --payout-id a"), "omit --payout-id");
@@ -110,17 +123,27 @@ async fn finishes_the_journals_of_earlier_releases() {
         assert_eq!(run_payout(workspace, &copy), [0, unpaid_count + paid_count], "{name}");
         let rows = fs::read_to_string(workspace.resolve_path(&format!("{name}.csv"))).unwrap();
         workspace.write_file(&format!("{name}.csv"), format!("{}x\n", rows.trim_end()));
-        assert_failure(workspace, &payout, "the row had another reference");
+        assert_failure(workspace, &payout, "has another reference");
     }
-    let expected = [0, 0, 300, 800, 0, 0, 300, 400];
+    let expected = [200, 400, 300, 800, 200, 250, 300, 400];
     assert_eq!(network.ledger.get_balance_changes([1, 2, 3, 4, 21, 22, 23, 24]).await, expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn refuses_an_unnamed_payout_whose_row_another_run_may_have_paid() {
     let network = Network::start(NetworkOptions::default()).await;
-    let payout = install_journal(&network, "version-2-interrupted").await;
+    let payout = install_journal(&network, "version-2-interrupted", false).await;
     network.ledger.send_transfer(0, 4, 400).await;
     assert_failure(&network.workspace, &payout, "an earlier release may have paid that row");
     assert_eq!(network.ledger.get_balance_changes([3, 4]).await, [300, 400]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_journal_whose_payments_a_restore_has_undone() {
+    let network = Network::start(NetworkOptions::default()).await;
+    for name in ["version-1-finished", "version-2-finished"] {
+        let payout = install_journal(&network, name, true).await;
+        assert_failure(&network.workspace, &payout, "as paid, but no node proves transfer");
+    }
+    assert_eq!(network.ledger.get_balance_changes([1, 2, 21, 22]).await, [0; 4]);
 }

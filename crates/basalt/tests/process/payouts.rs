@@ -12,7 +12,7 @@ use basalt_api::{ErrorCode, HeightRange, Problem, routes};
 use basalt_types::Height;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
     harness::{Network, NetworkOptions, Workspace, wait_until},
@@ -157,15 +157,15 @@ async fn pays_a_file_once_for_each_name() {
         let has_cause = String::from_utf8_lossy(&output.stderr).contains("was spelled differently");
         assert_eq!((output.status.code(), has_cause), (Some(1), true), "{output:?}");
     }
-    let read_journal = || fs::read(workspace.resolve_path("rows.payout-journal")).unwrap();
-    let finished_journal = read_journal();
     let summary = workspace.run_command(&format!("{evening} {NETWORK}"));
-    assert_eq!(read_journal(), finished_journal);
     assert!(summary.contains("Payout \"evening\" is already paid, 0 sent"), "{summary}");
 
     workspace.write_file("rows.csv", "to,amount,reference\n1,1.00,ene-27\n1,1.00,123\n1,1.00,\n");
     for journal in ["rows.payout-journal", "lost"] {
-        let summary = workspace.run_command(&format!("{morning} --journal {journal} {NETWORK}"));
+        let command = format!("{morning} --journal {journal}");
+        assert_failure(workspace, &command, "line 2 has another reference");
+        let summary =
+            workspace.run_command(&format!("{command} --accept-changed-references {NETWORK}"));
         let expected = "0 paid now, 3 already paid, 0 declined, 0 not sent, 0 unknown\n\
                         warning: 2 row(s) were paid with another reference";
         assert!(summary.starts_with(expected), "{summary}");
@@ -266,9 +266,13 @@ async fn simultaneous_copies_pay_each_row_once() {
 pub enum Fault {
     /// The node has pruned the blocks and statements through this height, and all past transactions.
     Pruned(Height),
+    /// Like `Pruned`, but the node retains the block at this height and the one before it.
+    PrunedStatement(Height),
+    /// The replicas that have the statements through this height do not answer.
+    Outage(Height),
     /// The node claims that every statement is empty.
     OmitsEntries,
-    /// The node forwards no batch until the semaphore is closed.
+    /// The node forwards one batch for each permit of the semaphore, and all once that is closed.
     DelaysBatches(&'static Semaphore),
     /// The node answers every single submission with a temporary error.
     DropsSubmissions,
@@ -288,16 +292,25 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
             block_height => block_height,
         };
         let first_height = first_height.map(|text| Height(text.parse().unwrap()));
-        let last = if let Fault::Pruned(height) = fault { height } else { Height(0) };
+        let last = match fault {
+            Fault::PrunedStatement(height) if !is_statement => height.saturating_sub(2),
+            Fault::Pruned(height) | Fault::PrunedStatement(height) => height,
+            Fault::Outage(height) if is_statement => height,
+            _ => Height(0),
+        };
         let is_pruned = first_height.is_some_and(|height| (Height(1)..=last).contains(&height));
         let is_newest_page = query.contains("order=descending") && !query.contains("cursor=");
         if is_pruned && !is_newest_page {
-            let mut problem = Problem::new(ErrorCode::NotRetained, "mock");
+            let (status, code) = match fault {
+                Fault::Outage(_) => (StatusCode::SERVICE_UNAVAILABLE, ErrorCode::ShardUnavailable),
+                _ => (StatusCode::GONE, ErrorCode::NotRetained),
+            };
+            let mut problem = Problem::new(code, "mock");
             problem.missing_heights = Some(Box::new(HeightRange { first: Height(1), last }));
-            return (StatusCode::GONE, Json(problem)).into_response();
+            return (status, Json(problem)).into_response();
         }
         if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
-            gate.acquire().await.unwrap_err();
+            _ = gate.acquire().await.map(SemaphorePermit::forget);
         }
         if let (Fault::DropsSubmissions, routes::TRANSACTIONS) = (fault, path) {
             let problem = Problem::new(ErrorCode::Internal, "mock");
@@ -388,34 +401,15 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     let checked_height = read_checked_height(workspace, "rows.payout-journal");
     network.ledger.wait_for_blocks(2).await;
     let build_rerun = async |height| {
-        format!("{payout} --node {}", start_faulty_node(archive_url, Fault::Pruned(height)).await)
+        let url = start_faulty_node(archive_url, Fault::PrunedStatement(height)).await;
+        format!("{payout} --node {url}")
     };
     let unchecked_height = checked_height.next();
     let (refused, accepted) =
         (build_rerun(unchecked_height).await, build_rerun(checked_height).await);
     assert_failure(workspace, &refused, &format!("history from height {unchecked_height}."));
     assert_eq!(run_payout(workspace, &accepted), [1, 1]);
-    let head_height = network.ledger.wait_for_blocks(1).await;
-    assert_eq!(run_payout(workspace, &build_rerun(head_height).await), [0, 2]);
     assert_eq!(network.ledger.get_balance_changes([1, 3]).await, [100, 100]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn node_that_omits_the_debits_of_an_earlier_id_window_causes_no_second_payment() {
-    let init_arguments = "--payment-id-window-ms 10000";
-    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
-    let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0 --payout-id a");
-    let [first, second] = [0, 1].map(|index| network.ledger.nodes[index].api_url());
-    let lying = start_faulty_node(first, Fault::OmitsEntries).await;
-    let pruned = start_faulty_node(first, Fault::Pruned(Height(1))).await;
-    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
-    assert_eq!(run_payout(workspace, payout), [1, 0]);
-    network.ledger.wait_for_blocks(10).await;
-    let copy = format!("{payout} --journal copy --node {lying}");
-    assert_failure(workspace, &format!("{copy},{first}"), "the nodes list different entries");
-    assert_failure(workspace, &format!("{copy},{pruned},{pruned}"), "1 of 3 nodes agree");
-    assert_eq!(run_payout(workspace, &format!("{copy},{first},{second}")), [0, 1]);
-    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -234,7 +234,7 @@ impl RecordedNetwork {
     }
 
     /// Pays 1 JPY with an id of the payouts of 0.2.0. A named payout must refuse that row, and pay
-    /// one with another reference, after its lock. It needs no history below `switch_height`.
+    /// one with another reference only as a new payment, which needs no history below `switch_height`.
     async fn check_renamed_payout(&self, switch_height: u64) {
         let block = self.ledger.get_block(self.ledger.wait_for_blocks(1).await).await;
         let window_ms = self.ledger.spec.parameters().get_payment_id_window_ms();
@@ -244,28 +244,41 @@ impl RecordedNetwork {
         self.workspace.run_command(&format!(
             "transfer {options} --to BP95-1 --amount 1 --reference may --payment-id {id}"
         ));
-        let write_payout = |reference| {
-            self.workspace
-                .write_file("rows.csv", format!("to,amount,reference\nBP95-1,1,{reference}"));
-            format!("payout rows.csv {options} --payout-id renamed")
+        let write_payout = |rows: &str, new_payments| {
+            self.workspace.write_file("rows.csv", format!("to,amount,reference\n{rows}"));
+            format!("payout rows.csv {options} --payout-id renamed {new_payments}")
         };
-        for reference in ["may", ""] {
-            self.workspace
-                .assert_failure(&write_payout(reference), "an earlier release may have paid");
+        let assert_earlier_payment = |payout: &str| {
+            self.workspace.assert_failure(payout, "an earlier release may have paid");
+        };
+        // The fixture has paid 10 JPY with the reference año-10 and an id that no payout has.
+        for row in ["BP95-1,1,may", "BP95-1,1,", "BP95-1,10,año-10"] {
+            assert_earlier_payment(&write_payout(row, "--new-payments"));
         }
-        let build_pruned_run = async |reference, last_height| {
-            let fault = Fault::Pruned(Height(last_height));
+        for row in ["BP95-1,1,May-27", "BP95-1,10,converted"] {
+            assert_earlier_payment(&write_payout(row, ""));
+        }
+        let build_faulty_run = async |row, new_payments, fault| {
             let url = start_faulty_node(self.ledger.nodes[0].api_url(), fault).await;
-            format!("{} --node {url}", write_payout(reference))
+            format!("{} --node {url}", write_payout(row, new_payments))
         };
-        let payout = build_pruned_run("may", switch_height - 2).await;
-        self.workspace.assert_failure(&payout, "an earlier release may have paid");
-        let payout = build_pruned_run("june", switch_height).await;
+        let (june, last_height) = ("BP95-1,1,june", Height(switch_height - 2));
+        let pruned = Fault::Pruned(last_height);
+        assert_earlier_payment(&build_faulty_run("BP95-1,1,may", "--new-payments", pruned).await);
+        for (new_payments, fault) in [("", pruned), ("--new-payments", Fault::Outage(last_height))]
+        {
+            let payout = build_faulty_run("BP95-1,77,july", new_payments, fault).await;
+            self.workspace.assert_failure(&payout, "cannot show what earlier releases have paid");
+        }
+        let fault = Fault::Pruned(Height(switch_height));
+        let payout = build_faulty_run(june, "--new-payments", fault).await;
         self.workspace.assert_failure(&payout, "retain the sender's history from height");
-        let payout = build_pruned_run("june", switch_height - 2).await;
+        let payout = build_faulty_run(june, "--new-payments", pruned).await;
         for journal in ["first", "second"] {
             self.workspace.run_command(&format!("{payout} --journal {journal}"));
         }
+        // The journal has checked these heights only for the rows that the file had then.
+        assert_earlier_payment(&write_payout("BP95-1,1,june\nBP95-1,1,may", "--journal first"));
     }
 
     fn check_audit_and_backup(&self, min_height: Height, transaction_count: usize) {

@@ -1,13 +1,19 @@
-//! Answers without a proof that several replicas must confirm.
+//! Statements from every replica of a shard, so that one honest replica reveals each entry.
 
-use std::fmt::Display;
+use std::{fmt::Display, time::Duration};
 
 use basalt_api::{ReadQuery, StatementQuery, StatementResponse};
 use basalt_types::{AccountId, ShardId};
 use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, ClientError, ClientOptions, NodeClient, NodePool};
 use crate::{client::build_call_options, node_pool::MAX_COMPARED_NODES};
+
+/// A replica that has not shown the verified height after this time has failed.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
+/// The slower replicas may take this multiple of the time in which a majority has finished.
+const MAX_SLOWDOWN_FACTOR: u32 = 4;
 
 /// The nodes from which statement pages are read.
 #[derive(Clone, Copy)]
@@ -34,25 +40,23 @@ impl StatementSource<'_> {
     }
 }
 
-/// Too few nodes gave the same statement.
-#[derive(Debug, thiserror::Error)]
-#[error("{agreeing_count} of {node_count} nodes agree on it, expected a majority: {cause}")]
+/// A replica did not give its whole statement.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{answer_count} of {node_count} nodes have listed it, expected all: {cause}")]
 pub struct AgreementError {
-    agreeing_count: usize,
+    answer_count: usize,
     node_count: usize,
     cause: String,
 }
 
 impl Client {
-    /// Runs `read_statement` on each replica of `account`'s shard, so that one of them cannot omit
-    /// an entry. It must read a fixed range of heights.
-    ///
-    /// Returns the result of more than half of the replicas, or of half if all others fail.
-    pub async fn confirm_statement<T: PartialEq, E: Display>(
+    /// Runs `read_statement` on each replica of `account`'s shard, and fails unless it succeeds on
+    /// all. The caller must count every entry that any of them lists, because the others may lie.
+    pub async fn confirm_statement<E: Display>(
         &self,
         account: AccountId,
-        read_statement: impl AsyncFn(StatementSource) -> Result<T, E>,
-    ) -> Result<T, AgreementError> {
+        read_statement: impl AsyncFn(StatementSource) -> Result<(), E>,
+    ) -> Result<(), AgreementError> {
         let shard = self.spec.get_shard(account);
         let result = self.compare_statements(&self.pool, shard, &read_statement).await;
         if result.is_err()
@@ -87,35 +91,39 @@ impl Client {
             .ok()
     }
 
-    async fn compare_statements<T: PartialEq, E: Display>(
+    async fn compare_statements<E: Display>(
         &self,
         replicas: &NodePool,
         shard: ShardId,
-        read_statement: &impl AsyncFn(StatementSource) -> Result<T, E>,
-    ) -> Result<T, AgreementError> {
-        let pools = replicas.split_replicas(shard);
-        let sources = pools.iter().map(|pool| StatementSource { client: self, pool });
-        let mut reads = FuturesUnordered::from_iter(sources.map(|source| read_statement(source)));
-        let (node_count, mut answers, mut agreeing_count) = (pools.len(), Vec::new(), 0);
-        let mut cause = String::new();
-        while let Some(result) = reads.next().await {
+        read_statement: &impl AsyncFn(StatementSource) -> Result<(), E>,
+    ) -> Result<(), AgreementError> {
+        let (pools, started_at) = (replicas.split_replicas(shard), Instant::now());
+        let min_height = Some(self.verifier.get_min_height());
+        let mut reads = FuturesUnordered::from_iter(pools.iter().map(|pool| async move {
+            let options = build_call_options(None, REPLICA_TIMEOUT, REPLICA_TIMEOUT);
+            let head = pool.call_any(options, |node| self.fetch_head(node, min_height)).await;
+            head.map_err(|error| error.to_string())?;
+            let result = read_statement(StatementSource { client: self, pool }).await;
+            result.map_err(|error| format!("{error:#}"))
+        }));
+        let (node_count, mut answer_count, mut deadline) = (pools.len(), 0, None);
+        let mut cause = "a node is much slower than the others".to_owned();
+        loop {
+            let result = match deadline {
+                None => reads.next().await,
+                Some(deadline) => timeout_at(deadline, reads.next()).await.unwrap_or(None),
+            };
             match result {
-                Ok(answer) => {
-                    let equal_count = 1 + answers.iter().filter(|other| **other == answer).count();
-                    if 2 * equal_count > node_count {
-                        return Ok(answer);
-                    }
-                    agreeing_count = equal_count.max(agreeing_count);
-                    answers.push(answer);
-                }
-                Err(error) => cause = format!("{error:#}"),
+                Some(Ok(())) => answer_count += 1,
+                Some(Err(error)) => cause = error,
+                None if answer_count == node_count => return Ok(()),
+                None => return Err(AgreementError { answer_count, node_count, cause }),
+            }
+            // A faulty node can return further pages without end.
+            if deadline.is_none() && 2 * reads.len() < node_count {
+                let duration = started_at.elapsed() * MAX_SLOWDOWN_FACTOR;
+                deadline = Some(started_at + duration + self.options.read_timeout);
             }
         }
-        if agreeing_count < answers.len() {
-            cause = "the nodes list different entries".to_owned();
-        } else if 2 * agreeing_count == node_count {
-            return Ok(answers.remove(0));
-        }
-        Err(AgreementError { agreeing_count, node_count, cause })
     }
 }

@@ -1,79 +1,40 @@
 //! Finds a payout's payments in the sender's statement, and proves them.
+//!
+//! A node can omit a debit, so each debit that any replica lists counts, and the list is complete
+//! only if every replica has answered. Otherwise the payout's [locks](super::rounds) must prove it.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Mutex};
 
 use anyhow::{Context, bail, ensure};
-use basalt_api::{Direction, StatementEntry, StatementQuery, TransactionState};
-use basalt_client::{Attempt, ClientError};
-use basalt_types::{AccountId, Height, ProtocolVersion, Transaction};
-
-use super::{
-    ids::PayoutIds,
-    input::Payment,
-    journal::{Outcome, PayoutState},
+use basalt_api::{Direction, ErrorCode, StatementEntry, StatementQuery, TransactionState};
+use basalt_client::{
+    AgreementError, Attempt, ClientError, PaymentStatus, Receipt, StatementSource,
 };
+use basalt_types::{AccountId, Height, PaymentId, ProtocolVersion, Transaction};
+
+use super::journal::Outcome;
 use crate::{statement::StatementPages, wallet::Wallet};
 
-/// Returns the proved payments through `height` that `state` lacks. Fails if another debit
-/// satisfies `is_legacy`.
-pub async fn fetch_new_payments(
-    wallet: &Wallet,
-    state: &PayoutState,
-    ids: &PayoutIds,
-    height: Height,
-    is_legacy: impl Fn(&StatementEntry) -> bool,
-) -> anyhow::Result<Vec<Outcome>> {
-    let (from, unchecked_height) = (state.sender, state.checked_height.next());
-    let from_height = match unchecked_height > Height(1) || state.is_legacy() {
-        true => unchecked_height,
-        false => find_upgrade_height(wallet).await?,
-    };
-    let known_ids: HashSet<_> = state.paid.iter().map(|outcome| outcome.id).collect();
-    let is_new = |entry: &StatementEntry| {
-        !known_ids.contains(&entry.id)
-            && (entry.payment_id.is_some_and(|id| ids.contains(id)) || is_legacy(entry))
-    };
-    let listing = list_debits(wallet, from, [from_height, height], false, is_new).await;
-    let mut debits = listing.context(format!(
-        "the ledger cannot show what payout {:?} has paid; nothing was sent. It needs nodes or \
-         archives that retain the sender's history from height {from_height}. Name only those \
-         with --node, or pass the payout's latest journal as --journal",
-        state.payout_id
-    ))?;
-    // Earlier releases paid before the upgrade, as far back as history is retained.
-    let heights = [unchecked_height, from_height.saturating_sub(1)];
-    let listing = list_debits(wallet, from, heights, true, is_new).await;
-    debits.extend(listing.context("the payments of earlier releases are unavailable")?);
-
-    let mut attempts = Vec::new();
-    for &(created_after, Outcome { ref payment, id, payment_id, .. }) in &debits {
-        let Some(replay_key) = payment_id.filter(|&id| ids.contains(id)).map(Into::into) else {
-            bail!(
-                "transfer {id} of {} equals an unpaid row, and an earlier release may have paid \
-                 that row with it; nothing was sent. Finish such a payout with its journal, \
-                 without --payout-id and without the rows that others have paid. A new payment \
-                 needs a new payout and a reference of its own, such as the month",
-                payment.format_summary(wallet)
-            );
-        };
-        let (expiry_height, operation) = (id.expiry_height, payment.to_operation());
-        let transaction = Transaction { from, replay_key, expiry_height, operation };
-        attempts.push(Attempt { transaction, created_after });
-    }
-    let receipts = wallet.client.wait_for_outcomes(&attempts).await?;
-    for ((_, Outcome { id, .. }), receipt) in debits.iter().zip(&receipts) {
-        let is_proved = receipt.id == *id && receipt.status.credit_height.is_some();
-        ensure!(is_proved, "the statement lists transfer {id}, but no node proves its credit");
-    }
-    Ok(receipts.iter().map(Outcome::from).collect())
+/// What verified blocks show about the first height of protocol version 3.
+#[derive(Clone, Copy, Debug)]
+pub struct UpgradeBounds {
+    /// No named payout has a payment below this height.
+    pub min_height: Height,
+    /// No block from this height on has an earlier version.
+    pub max_height: Height,
 }
 
-/// Returns a height below which no named payout has a payment: the first of protocol version 3, or
-/// a lower one if verified blocks cannot show that. Fails if the chain has not reached that version.
-async fn find_upgrade_height(wallet: &Wallet) -> anyhow::Result<Height> {
-    let mut upgrade_height = Height(1);
+impl Default for UpgradeBounds {
+    fn default() -> Self {
+        Self { min_height: Height(1), max_height: Height(1) }
+    }
+}
+
+/// Fails if the chain has not reached protocol version 3.
+pub async fn find_upgrade_bounds(wallet: &Wallet) -> anyhow::Result<UpgradeBounds> {
+    let mut bounds = UpgradeBounds::default();
     if wallet.spec().genesis().version >= ProtocolVersion::V3 {
-        return Ok(upgrade_height);
+        return Ok(bounds);
     }
     let (mut low, mut high) = (Height(1), wallet.client.get_verified_height());
     let version = wallet.client.get_block(high).await?.header.version;
@@ -86,50 +47,98 @@ async fn find_upgrade_height(wallet: &Wallet) -> anyhow::Result<Height> {
         let middle = Height(low.0.midpoint(high.0));
         match wallet.client.get_block(middle).await {
             Ok(block) if block.header.version >= ProtocolVersion::V3 => high = middle,
-            Ok(_) => (low, upgrade_height) = (middle.next(), middle.next()),
+            Ok(_) => (low, bounds.min_height) = (middle.next(), middle.next()),
             // A pruned block proves nothing, but a later one may.
-            Err(_) => low = middle.next(),
+            Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => low = middle.next(),
+            Err(error) => return Err(error.into()),
         }
     }
-    Ok(upgrade_height)
+    Ok(UpgradeBounds { max_height: high, ..bounds })
 }
 
-/// Returns each debit from `from_height` through `to_height` that satisfies `predicate`, with its height.
-/// With `stops_at_gap`, heights that no node retains end the list instead of failing it.
-///
-/// An omitted debit would be paid again, so the replicas of the sender's shard must agree.
-async fn list_debits(
+/// The debits that the replicas of the sender's shard have listed. They have no proof.
+pub struct DebitListing {
+    pub debits: Vec<StatementEntry>,
+    /// Why the list may be incomplete.
+    pub error: Option<AgreementError>,
+}
+
+/// Returns the debits from `from_height` through `to_height` that satisfy `predicate`.
+/// With `skips_pruned_heights`, a replica may omit the heights that it calls `not_retained`.
+pub async fn list_debits(
     wallet: &Wallet,
     sender: AccountId,
     [from_height, to_height]: [Height; 2],
-    stops_at_gap: bool,
+    skips_pruned_heights: bool,
     predicate: impl Fn(&StatementEntry) -> bool,
-) -> anyhow::Result<Vec<(Height, Outcome)>> {
-    if from_height > to_height {
-        return Ok(Vec::new());
-    }
-    let (from_height, to_height) = (Some(from_height), Some(to_height));
-    let period = StatementQuery { from_height, to_height, ..Default::default() };
-    let ignore_gap = |error: anyhow::Error| {
-        let is_gap = error.downcast_ref().and_then(ClientError::get_missing_heights).is_some();
-        if stops_at_gap && is_gap { Ok(None) } else { Err(error) }
-    };
-    let debits = wallet.client.confirm_statement(sender, async |source| {
+) -> DebitListing {
+    // A faulty node can list a transaction's id with another payment id.
+    let listing = Mutex::new((HashSet::new(), Vec::new()));
+    let read_period = async |source: StatementSource<'_>, to_height| {
+        let (from_height, to_height) = (Some(from_height), Some(to_height));
+        let period = StatementQuery { from_height, to_height, ..Default::default() };
         let mut pages = StatementPages::new(source, sender, period);
-        let (mut seen_ids, mut debits) = (HashSet::new(), Vec::new());
-        while let Some(page) = pages.fetch_page(usize::MAX).await.or_else(ignore_gap)? {
-            for entry in page.entries.into_iter().filter(&predicate) {
-                let StatementEntry { id, payment_id, height, counterparty: to, amount, .. } = entry;
-                if entry.direction == Direction::Debit && seen_ids.insert(id) {
-                    let currency = wallet.parse_currency(&entry.currency)?;
-                    let payment =
-                        Payment { to, currency, amount, reference: entry.reference.parse()? };
-                    let status = TransactionState::Debited.into();
-                    debits.push((height, Outcome { payment, id, payment_id, status }));
-                }
-            }
+        while let Some(page) = pages.fetch_page(usize::MAX).await? {
+            let (seen_keys, debits) = &mut *listing.lock().expect("no holder panics");
+            debits.extend(page.entries.into_iter().filter(|entry| {
+                let terms = (entry.counterparty, entry.amount, &entry.currency, &entry.reference);
+                entry.direction == Direction::Debit
+                    && predicate(entry)
+                    && seen_keys.insert(format!("{:?}", (entry.id, entry.payment_id, terms)))
+            }));
         }
-        anyhow::Ok(debits)
-    });
-    Ok(debits.await?)
+        anyhow::Ok(())
+    };
+    let read_statement = async |source: StatementSource<'_>| {
+        let mut to_height = to_height;
+        while from_height <= to_height
+            && let Err(error) = read_period(source, to_height).await
+        {
+            let pruned_heights = (error.downcast_ref::<ClientError>())
+                .filter(|error| error.get_code() == Some(ErrorCode::NotRetained))
+                .and_then(ClientError::get_missing_heights)
+                .filter(|heights| skips_pruned_heights && heights.first <= to_height);
+            to_height = pruned_heights.ok_or(error)?.first.saturating_sub(1);
+        }
+        anyhow::Ok(())
+    };
+    let error = match from_height <= to_height {
+        true => wallet.client.confirm_statement(sender, read_statement).await.err(),
+        false => None,
+    };
+    DebitListing { debits: listing.into_inner().expect("no holder panics").1, error }
+}
+
+/// Returns the transfers that have used `payment_ids` and were not declined, once each is credited.
+/// Fails unless every other id is proved to have paid nothing.
+pub async fn fetch_credits(
+    wallet: &Wallet,
+    from: AccountId,
+    payment_ids: &[PaymentId],
+) -> anyhow::Result<Vec<Outcome>> {
+    let statuses = wallet.client.fetch_payments(from, payment_ids).await?;
+    let (mut credits, mut attempts) = (Vec::new(), Vec::new());
+    for (&payment_id, status) in payment_ids.iter().zip(statuses) {
+        let receipt = match status {
+            PaymentStatus::Executed(receipt) => receipt,
+            PaymentStatus::Pending { .. } | PaymentStatus::Expired => continue,
+            PaymentStatus::Unknown => bail!("no node proves the outcome of payment {payment_id}"),
+        };
+        let Receipt { id, status, ref operation, .. } = receipt;
+        if status.state == TransactionState::Credited {
+            credits.push(Outcome::from(&receipt));
+        } else if status.state == TransactionState::Debited {
+            let (replay_key, operation) = (payment_id.into(), operation.clone());
+            let transaction =
+                Transaction { from, replay_key, expiry_height: id.expiry_height, operation };
+            attempts.push(Attempt { transaction, created_after: Height(0) });
+        }
+    }
+    let receipts = wallet.client.wait_for_outcomes(&attempts).await;
+    for receipt in receipts.context("a row is debited, but its credit is not final")? {
+        let is_credited = receipt.status.state == TransactionState::Credited;
+        ensure!(is_credited, "no node proves the credit of transfer {}", receipt.id);
+        credits.push(Outcome::from(&receipt));
+    }
+    Ok(credits)
 }

@@ -1,12 +1,12 @@
 //! Decides which payout a run belongs to: the named one, or else that of an earlier release.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use basalt_api::ErrorCode;
 use basalt_types::AccountId;
 
 use super::{
     journal::{PayoutState, Record},
-    legacy::migrate_payout,
+    legacy::{migrate_payout, prove_recorded_credits},
 };
 use crate::wallet::Wallet;
 
@@ -35,7 +35,8 @@ pub async fn select_payout(
         );
     }
     if let Some(header) = headers.pop_if(|header| header.payout_id.is_empty()) {
-        return migrate_payout(wallet, header, legacy_records).await;
+        let state = migrate_payout(wallet, header, legacy_records).await?;
+        return prove_recorded_credits(wallet, &state).await.map(|()| state);
     }
     let last_name = headers.last().map(|header| header.payout_id.as_str());
     let name = payout_id.or(last_name).context(
@@ -56,9 +57,16 @@ pub async fn select_payout(
         is_latest_record: last_name == Some(name),
         ..Default::default()
     };
+    // Only from version 4 on does a header's block follow its credits. Release 0.3.0 copied those
+    // of earlier releases into such a header without a proof.
+    let mut needs_proofs = state.is_legacy();
     for header in headers.into_iter().filter(|header| header.payout_id == state.payout_id) {
+        needs_proofs |= header.previous_checksum.is_none();
         state.paid.extend(header.paid);
         (state.saved_count, state.checked_height) = (state.paid.len(), header.checked_height);
+    }
+    if needs_proofs {
+        prove_recorded_credits(wallet, &state).await?;
     }
     Ok(state)
 }
@@ -78,7 +86,11 @@ async fn check_header(
     let context = "the chain is unavailable, so keep the journal and run the command again";
     let is_same_chain = client.get_head_height().await.context(context)? >= header.height
         && match client.get_block(header.height).await {
-            Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => true,
+            Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => bail!(
+                "no node retains its block {}, so a restore from a backup may have undone its \
+                 payments; nothing was sent. Name an archive with --node",
+                header.height
+            ),
             block => block.context(context)?.header.compute_hash() == header.block_hash,
         };
     ensure!(

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | 4 | A hash of the [folded](fold_name) name. With the phase, it identifies the payout's debits |
 //! | 1 | The round within the window |
-//! | 3 | The position in the sorted file, or all ones for the round's [`Lock`] |
+//! | 3 | The row's [position](Positions), or all ones for the round's [`Lock`] |
 //! | 2 | A hash of the exact name and the row's `id` column, so no row matches another spelling's debit |
 
 use std::str::FromStr;
@@ -25,6 +25,8 @@ use super::input::Payment;
 
 /// Maximum number of rows in a file. The position after the last row is the lock's.
 pub const MAX_ROW_COUNT: usize = (1 << 24) - 1;
+/// Positions from this one on are hashes of row ids, unless a file has that many rows.
+pub const FIRST_HASHED_POSITION: usize = 1 << 23;
 const MAX_NAME_BYTES: usize = 200;
 /// Is shown as a space, although Unicode classifies it as a symbol.
 const BRAILLE_PATTERN_BLANK: char = '\u{2800}';
@@ -89,6 +91,12 @@ fn fold_name(name: &str) -> String {
     folded
 }
 
+/// Returns whether a new payout may have `name`. Other characters have look-alikes that
+/// [`fold_name`] keeps apart, and the look-alike of a paid name would pay again.
+pub fn has_ascii_folding(name: &str) -> bool {
+    fold_name(name).is_ascii()
+}
+
 /// Returns whether `id` has the phase of the payouts of release 0.2.0, or of their continuations.
 pub fn has_legacy_phase(id: PaymentId, sender: AccountId, window_ms: u64) -> bool {
     [0, 1].iter().any(|offset| id.get_created_ms() % window_ms == (sender.0 + offset) % window_ms)
@@ -101,6 +109,21 @@ pub struct RowKey {
     currency: CurrencyId,
     amount: Amount,
     row_id_hash: [u8; 2],
+}
+
+/// How the rows of a round get their positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Positions {
+    /// A row's position is its index in the sorted file. Release 0.3.0 had only these.
+    Sorted,
+    /// A row's position is a further hash of its `id`, which 16 bits do not identify.
+    Hashed,
+}
+
+/// Returns the position of `id` if that is a hash, given the `row_count` of the payout's file.
+pub fn get_hashed_position(id: PaymentId, row_count: usize) -> Option<usize> {
+    let position = u32::from_be_bytes([0, id.0[11], id.0[12], id.0[13]]) as usize;
+    (position >= FIRST_HASHED_POSITION.max(row_count)).then_some(position)
 }
 
 pub struct PayoutIds {
@@ -130,11 +153,13 @@ impl PayoutIds {
         elapsed_ms / self.window_ms * self.window_ms + self.phase_ms
     }
 
-    /// Returns whether `id` belongs to this payout.
+    /// Returns whether `id` belongs to a row of this payout. A lock of release 0.3.0 executed if
+    /// the sender had the greatest possible balance.
     pub fn contains(&self, id: PaymentId) -> bool {
         let round = Round { window_start_ms: id.get_created_ms(), index: 0 };
         round.window_start_ms % self.window_ms == self.phase_ms
             && self.get_lock_id(round).0[..10] == id.0[..10]
+            && self.get_lock_id(round).0[11..] != id.0[11..]
     }
 
     pub fn get_lock_id(&self, round: Round) -> PaymentId {
@@ -150,6 +175,12 @@ impl PayoutIds {
         let (hash, &Payment { to, currency, amount, .. }) =
             (blake3::keyed_hash(&self.exact_seed, row_id.as_bytes()), payment);
         RowKey { to, currency, amount, row_id_hash: [hash.as_bytes()[0], hash.as_bytes()[1]] }
+    }
+
+    pub fn compute_hashed_position(&self, row_id: &str) -> usize {
+        let hash = *blake3::keyed_hash(&self.exact_seed, row_id.as_bytes()).as_bytes();
+        let value = u32::from_be_bytes([0, hash[2], hash[3], hash[4]]) as usize;
+        FIRST_HASHED_POSITION + value % (MAX_ROW_COUNT - FIRST_HASHED_POSITION)
     }
 
     /// Returns the key of the row that `payment` was sent for.
@@ -169,7 +200,7 @@ impl PayoutIds {
 }
 
 /// One set of ids for the rows of one file. At most one round of a payout has usable ids.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Round {
     pub window_start_ms: u64,
     pub index: u8,
@@ -192,24 +223,28 @@ pub struct Lock {
 }
 
 impl Lock {
-    pub fn new(sorted_keys: impl ExactSizeIterator<Item = RowKey>) -> Self {
+    /// `sorted_keys` has each row's key, and its position if that is a hash.
+    pub fn new(sorted_keys: impl ExactSizeIterator<Item = (RowKey, Option<usize>)>) -> Self {
         let (row_count, mut bytes) = (sorted_keys.len(), Vec::new());
-        for RowKey { to, currency, amount, row_id_hash } in sorted_keys {
+        for (RowKey { to, currency, amount, row_id_hash }, position) in sorted_keys {
             bytes.extend([to.0, currency.0.into(), amount.0].map(u64::to_be_bytes).as_flattened());
             bytes.extend(row_id_hash);
+            bytes.extend(position.iter().flat_map(|&position| (position as u32).to_be_bytes()));
         }
         let hash = blake3::derive_key("basalt payout rows", &bytes);
         let digest = u128::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
         Self { row_count, digest }
     }
 
-    /// Returns a transfer of `sender` to itself that exceeds its balance. The ledger declines it,
-    /// so it is in no statement, but it uses its payment id and its terms are provable.
-    pub fn to_operation(self, sender: AccountId) -> Operation {
+    /// Returns a transfer to an account of the shard of `sender` that can never be opened. The
+    /// ledger declines it, so it is in no statement, but it uses its payment id and its terms are
+    /// provable. Its random amount shows a run whether the lock is its own.
+    pub fn to_operation(self, sender: AccountId, shard_count: u16) -> Operation {
         let reference = format!("payout lock {} {:032x}", self.row_count, self.digest);
         let reference = reference.parse().expect("the reference has at most 53 bytes");
-        let amount = Amount(i64::MAX.unsigned_abs());
-        Operation::Transfer { to: sender, currency: CurrencyId(0), amount, reference }
+        let to = AccountId::from_leaf_index(sender.get_shard(shard_count), u32::MAX, shard_count);
+        let amount = Amount(rand::random_range(1 << 62..1 << 63));
+        Operation::Transfer { to, currency: CurrencyId(0), amount, reference }
     }
 
     pub fn from_operation(operation: &Operation) -> Option<Self> {
@@ -231,6 +266,19 @@ mod tests {
         let end_ms = 5000 + ids.phase_ms;
         let starts = [end_ms, end_ms + 1].map(|time_ms| ids.compute_window_start_ms(time_ms));
         assert_eq!(starts, [end_ms - 1000, end_ms]);
+    }
+
+    #[test]
+    fn lock_goes_to_an_account_that_cannot_be_opened() {
+        let (sender, shard_count) = (AccountId(7), 4);
+        let to = Payment::from_operation(&Lock::default().to_operation(sender, shard_count)).to;
+        assert_eq!(to.get_shard(shard_count), sender.get_shard(shard_count));
+        assert_eq!(to.get_leaf_index(shard_count), u32::MAX.into());
+
+        let ids = PayoutIds::new(sender, "january", 1000);
+        let round = Round { window_start_ms: ids.compute_window_start_ms(5000), index: 3 };
+        let row_id = ids.build_id(round, 0, [0; 2]);
+        assert_eq!([row_id, ids.get_lock_id(round)].map(|id| ids.contains(id)), [true, false]);
     }
 
     #[test]

@@ -72,13 +72,22 @@ impl Payment {
         Operation::Transfer { to, currency, amount, reference }
     }
 
-    /// Returns whether these are the terms of `paid`. Earlier releases accepted control characters
-    /// in a reference, for which a file must now have spaces.
+    /// Returns the recipient, currency and amount.
+    pub fn get_terms(&self) -> (AccountId, CurrencyId, Amount) {
+        (self.to, self.currency, self.amount)
+    }
+
+    /// Returns the reference as a file has it. Earlier releases accepted surrounding spaces, and
+    /// control characters, for which a file must now have spaces.
+    pub fn normalize_reference(&self) -> String {
+        let text = self.reference.as_str().replace("\r\n", "\n");
+        text.replace(is_refused_control, " ").trim().to_owned()
+    }
+
+    /// Returns whether these are the terms and the reference of `paid`.
     pub fn is_row_of(&self, paid: &Self) -> bool {
-        let reference =
-            paid.reference.as_str().replace("\r\n", "\n").replace(is_refused_control, " ");
-        (self.to, self.currency, self.amount) == (paid.to, paid.currency, paid.amount)
-            && self.reference.as_str() == reference.trim()
+        self.get_terms() == paid.get_terms()
+            && self.normalize_reference() == paid.normalize_reference()
     }
 
     pub fn format_summary(&self, wallet: &Wallet) -> String {
@@ -125,6 +134,12 @@ pub fn read_file(
     let (required, optional) = (["to", "amount"], ["currency", "reference", "id"]);
     let mut reader = CsvReader::open_with_encoding(path, &required, &optional, format.encoding)?;
     let ignored_columns = format.ignored_columns.iter().map(String::as_str);
+    for column in ["to", "amount", "currency", "reference"] {
+        ensure!(
+            !ignored_columns.clone().any(|name| is_column_name(name, column)),
+            "--ignore-column cannot skip the column {column}; remove it from the file instead"
+        );
+    }
     let ignored_columns = Vec::from_iter(ignored_columns.chain(DESCRIPTIVE_COLUMNS.split(',')));
     if let Some(column) = reader.find_unknown_column(&ignored_columns) {
         bail!(
@@ -140,7 +155,7 @@ pub fn read_file(
     );
     let has_ids = reads_ids
         && reader.has_column("id")
-        && !format.ignored_columns.iter().any(|name| name.eq_ignore_ascii_case("id"));
+        && !format.ignored_columns.iter().any(|name| is_column_name(name, "id"));
     let amount_column = reader.get_column_name("amount");
     let titles = Vec::from_iter(reader.iter_titles());
     let mut notation = AmountNotation::new(reader.get_separator());
@@ -182,6 +197,11 @@ pub fn read_file(
     let skipped_lines =
         titles.into_iter().chain(totals).map(|(line, text)| SkippedLine { line, text });
     Ok(PayoutFile { rows, skipped_lines: skipped_lines.collect() })
+}
+
+/// Compares like the CSV reader, which ignores case, spaces and punctuation in a column's name.
+fn is_column_name(name: &str, column: &str) -> bool {
+    name.replace(|character: char| !character.is_alphanumeric(), "").eq_ignore_ascii_case(column)
 }
 
 fn parse_row_id(row: &CsvRow, lines_by_id: &mut HashMap<String, u64>) -> Result<String, FileError> {

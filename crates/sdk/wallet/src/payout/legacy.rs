@@ -1,22 +1,27 @@
 //! Payouts of releases 0.1.0 and 0.2.0, whose payments carry no name.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use basalt_api::{StatementEntry, TransactionState};
-use basalt_client::Attempt;
+use basalt_client::{Attempt, PaymentStatus};
 use basalt_types::{
     Height, Nonce, PaymentId, ProtocolVersion, ReplayKey, Transaction, TransactionId,
 };
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::{
+    history::list_debits,
     ids::{DERIVED_NAME_PREFIX, has_legacy_phase},
     input::Payment,
     journal::{Outcome, PayoutState, Record},
+    run::PayoutRun,
 };
 use crate::wallet::Wallet;
+
+const MAX_CONCURRENT_LOOKUPS: usize = 16;
 
 /// The fields of an [`Attempt`] that do not follow from its payment and sender.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -94,7 +99,7 @@ pub async fn migrate_payout(
     let hash = blake3::hash(json!([start, state.repeat_salt, payments]).to_string().as_bytes());
     state.payout_id = format!("{DERIVED_NAME_PREFIX}{:.32}", hash.to_hex());
 
-    use TransactionState::{Credited, Declined, Expired, Refused};
+    use TransactionState::{Credited, Declined, Expired, Refused, Unknown};
     let mut open_attempts = Vec::new();
     for (index, outcome) in rows.outcomes {
         match outcome.status.state {
@@ -103,8 +108,14 @@ pub async fn migrate_payout(
             _ => open_attempts.extend(rows.attempts.remove(&index)),
         }
     }
-    // If an attempt whose outcome is unknown has paid its row, the legacy filter finds that debit.
     let receipts = wallet.client.wait_for_outcomes(&open_attempts).await?;
+    if let Some(receipt) = receipts.iter().find(|receipt| receipt.status.state == Unknown) {
+        bail!(
+            "no node proves the outcome of its transfer {}; nothing was sent. Name an archive with \
+             --node",
+            receipt.id
+        );
+    }
     let credits = receipts.iter().filter(|receipt| receipt.status.state == Credited);
     state.paid.extend(credits.map(Outcome::from));
     let mut seen_ids = HashSet::new();
@@ -112,23 +123,109 @@ pub async fn migrate_payout(
     Ok(state)
 }
 
-/// Returns a predicate for the debits with which an earlier release may have paid `unpaid` rows.
-pub fn build_legacy_filter<'a>(
-    wallet: &Wallet,
-    state: &PayoutState,
-    unpaid: impl Iterator<Item = &'a Payment>,
-) -> impl Fn(&StatementEntry) -> bool {
-    let is_migrated = state.is_legacy();
-    let is_needed = is_migrated || wallet.spec().genesis().version < ProtocolVersion::V3;
-    // An empty reference matches any.
-    let terms = HashSet::<_>::from_iter(unpaid.take_while(|_| is_needed).map(|payment| {
-        (payment.to, payment.amount, if is_migrated { "" } else { payment.reference.as_str() })
-    }));
-    let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
-    move |entry| {
-        let has_row = |text| terms.contains(&(entry.counterparty, entry.amount, text));
-        let is_legacy_id = |id| has_legacy_phase(id, state.sender, window_ms);
-        (has_row("") || has_row(&entry.reference))
-            && (is_migrated || entry.payment_id.is_none_or(is_legacy_id))
+/// Fails unless the chain proves each credit of `state`, which a restore may have undone.
+pub async fn prove_recorded_credits(wallet: &Wallet, state: &PayoutState) -> anyhow::Result<()> {
+    let check_proof = |credit: &Outcome, is_proved: bool| {
+        ensure!(
+            is_proved,
+            "it records {} as paid, but no node proves transfer {}; nothing was sent. If history is \
+             pruned, name an archive with --node. After a restore from a backup, move the journal \
+             away, and pay the rows that the sender's statement lacks under a new --payout-id",
+            credit.payment.format_summary(wallet),
+            credit.id
+        );
+        Ok(())
+    };
+    let (with_ids, with_nonces): (Vec<_>, Vec<_>) =
+        state.paid.iter().partition(|credit| credit.payment_id.is_some());
+    let payment_ids = Vec::from_iter(with_ids.iter().filter_map(|credit| credit.payment_id));
+    let statuses = wallet.client.fetch_payments(state.sender, &payment_ids).await?;
+    for (credit, status) in with_ids.into_iter().zip(statuses) {
+        let is_proved = matches!(status, PaymentStatus::Executed(receipt)
+            if receipt.status.state == TransactionState::Credited
+                && Outcome::from(&receipt).payment.get_terms() == credit.payment.get_terms());
+        check_proof(credit, is_proved)?;
     }
+    let checks = with_nonces.into_iter().map(async |credit| {
+        let response = wallet.client.get_transaction(credit.id).await?;
+        check_proof(credit, response.status.state == TransactionState::Credited)
+    });
+    stream::iter(Vec::from_iter(checks))
+        .buffer_unordered(MAX_CONCURRENT_LOOKUPS)
+        .try_collect()
+        .await
+}
+
+/// Fails if an earlier release may have paid an unpaid row of `run` within `heights`.
+///
+/// That is any debit with the row's recipient, currency and amount from before the upgrade, or with
+/// the nonce or id of an earlier release's payout. A payout that such a release has started must
+/// suspect every debit. The journal shortens nothing here, since the rows may have changed.
+pub async fn check_earlier_payments(
+    run: &PayoutRun<'_>,
+    heights: [Height; 2],
+) -> anyhow::Result<()> {
+    let (wallet, state, are_payments_new) = (run.wallet, &run.state, run.options.new_payments);
+    if !state.is_legacy() && wallet.spec().genesis().version >= ProtocolVersion::V3 {
+        return Ok(());
+    }
+    let mut references = HashMap::<_, HashSet<_>>::new();
+    for payment in run.iter_unsent_rows() {
+        references.entry(payment.get_terms()).or_default().insert(payment.normalize_reference());
+    }
+    if references.is_empty() {
+        return Ok(());
+    }
+    let parse_payment = |entry: &StatementEntry| {
+        let (currency, reference) =
+            (wallet.spec().find_currency(&entry.currency)?, entry.reference.parse().ok()?);
+        Some(Payment { to: entry.counterparty, currency, amount: entry.amount, reference })
+    };
+    // A row without a reference equals any.
+    let has_equal_reference = |debit: &Payment| {
+        let texts = &references[&debit.get_terms()];
+        texts.contains("") || texts.contains(&debit.normalize_reference())
+    };
+    let known_ids = HashSet::<_>::from_iter(state.paid.iter().map(|outcome| outcome.id));
+    let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
+    let is_suspect = |entry: &StatementEntry| {
+        let is_earlier = state.is_legacy()
+            || entry.height < run.upgrade.max_height
+            || entry.payment_id.is_none_or(|id| has_legacy_phase(id, state.sender, window_ms));
+        is_earlier
+            && !known_ids.contains(&entry.id)
+            && !entry.payment_id.is_some_and(|id| run.matcher.ids.contains(id))
+            && parse_payment(entry).is_some_and(|debit| {
+                references.contains_key(&debit.get_terms())
+                    && (!are_payments_new || has_equal_reference(&debit))
+            })
+    };
+    let listing = list_debits(wallet, state.sender, heights, are_payments_new, is_suspect).await;
+    let debits = listing.debits.iter().filter_map(|entry| Some((entry.id, parse_payment(entry)?)));
+    if let Some((id, debit)) = debits.max_by_key(|(_, debit)| has_equal_reference(debit)) {
+        let advice = match has_equal_reference(&debit) {
+            true => "give it a reference of its own, such as the month, and pass --new-payments",
+            false => "pass --new-payments",
+        };
+        bail!(
+            "transfer {id} of {} equals an unpaid row, and an earlier release may have paid that \
+             row with it; nothing was sent. If so, finish that payout with its journal and without \
+             --payout-id, or remove the row. If the row is a new payment, {advice}",
+            debit.format_summary(wallet)
+        );
+    }
+    let advice = match are_payments_new {
+        true => "",
+        false => {
+            ". If that history is pruned and no earlier release has paid any of the unpaid \
+                  rows, pass --new-payments"
+        }
+    };
+    listing.error.map_or(Ok(()), Err).with_context(|| {
+        format!(
+            "the ledger cannot show what earlier releases have paid; nothing was sent. Run the \
+             command again once all replicas answer, or name only nodes that have the sender's whole \
+             history with --node{advice}"
+        )
+    })
 }

@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use basalt_types::PaymentId;
 
 use super::{
-    ids::{Lock, PayoutIds, Round, RowKey},
-    input::PayoutRow,
+    ids::{FIRST_HASHED_POSITION, Lock, PayoutIds, Positions, Round, RowKey, get_hashed_position},
+    input::{Payment, PayoutRow},
     journal::Outcome,
 };
 
@@ -15,6 +15,8 @@ pub struct RowMatcher<'a> {
     pub rows: &'a [PayoutRow],
     /// The key and index of each row, in an order that does not depend on the file's.
     sorted_rows: Vec<(RowKey, usize)>,
+    /// The hashed position of each row.
+    hashed_positions: Vec<usize>,
 }
 
 impl<'a> RowMatcher<'a> {
@@ -24,43 +26,94 @@ impl<'a> RowMatcher<'a> {
         sorted_rows.sort_by_key(|&(key, index): &(_, usize)| {
             (key, &rows[index].id, rows[index].payment.reference.as_str())
         });
-        Self { ids, rows, sorted_rows }
+        let hashed_positions =
+            rows.iter().map(|row| ids.compute_hashed_position(&row.id)).collect();
+        Self { ids, rows, sorted_rows, hashed_positions }
     }
 
-    pub fn compute_lock(&self) -> Lock {
-        Lock::new(self.sorted_rows.iter().map(|&(key, _)| key))
+    /// Returns the positions for a new round. Hashed ones need each of `paid` to identify its row,
+    /// or concurrent runs could consider different rows unpaid.
+    pub fn select_positions(&self, paid: &[Outcome]) -> Positions {
+        let is_hashed = self.rows.iter().all(|row| !row.id.is_empty())
+            && self.rows.len() <= FIRST_HASHED_POSITION
+            && paid.iter().all(|outcome| self.get_paid_position(outcome).is_some());
+        if is_hashed { Positions::Hashed } else { Positions::Sorted }
+    }
+
+    /// Returns the positions of the round that has `lock`, unless that is the lock of other rows.
+    pub fn find_positions(&self, lock: Lock) -> Option<Positions> {
+        [Positions::Sorted, Positions::Hashed]
+            .into_iter()
+            .find(|&positions| self.compute_lock(positions) == lock)
+    }
+
+    pub fn compute_lock(&self, positions: Positions) -> Lock {
+        Lock::new(self.sorted_rows.iter().map(|&(key, index)| {
+            (key, (positions == Positions::Hashed).then_some(self.hashed_positions[index]))
+        }))
+    }
+
+    fn get_paid_position(&self, outcome: &Outcome) -> Option<usize> {
+        get_hashed_position(
+            outcome.payment_id.filter(|&id| self.ids.contains(id))?,
+            self.rows.len(),
+        )
     }
 
     /// Returns the index in `payments` for each row. Each payment gets at most one row with its
-    /// key, preferably one with its reference. If rows are too few, earlier payments get them.
+    /// key and any hashed position, preferably one with its reference. If rows are too few, earlier
+    /// payments get them.
     pub fn match_payments(&self, payments: &[Outcome]) -> Vec<Option<usize>> {
         let mut matches = vec![None; self.rows.len()];
-        let mut unmatched = Vec::from_iter(0..payments.len());
-        for compares_references in [true, false] {
-            let mut free_rows = HashMap::<_, Vec<_>>::new();
-            for &(key, index) in self.sorted_rows.iter().rev() {
-                if matches[index].is_none() && !unmatched.is_empty() {
-                    let reference = &self.rows[index].payment.reference;
-                    let key = (key, compares_references.then_some(reference));
-                    free_rows.entry(key).or_default().push(index);
+        for is_hashed in [true, false] {
+            let mut unmatched =
+                Vec::from_iter((0..payments.len()).filter(|&index| {
+                    self.get_paid_position(&payments[index]).is_some() == is_hashed
+                }));
+            for compares_references in [true, false] {
+                let get_reference =
+                    |payment: &Payment| compares_references.then(|| payment.normalize_reference());
+                let mut free_rows = HashMap::<_, Vec<_>>::new();
+                for &(key, index) in self.sorted_rows.iter().rev() {
+                    if matches[index].is_none() && !unmatched.is_empty() {
+                        let position = is_hashed.then_some(self.hashed_positions[index]);
+                        let key = (key, position, get_reference(&self.rows[index].payment));
+                        free_rows.entry(key).or_default().push(index);
+                    }
                 }
+                unmatched.retain(|&payment_index| {
+                    let outcome = &payments[payment_index];
+                    let key = self.ids.recover_row_key(&outcome.payment, outcome.payment_id);
+                    let key =
+                        (key, self.get_paid_position(outcome), get_reference(&outcome.payment));
+                    let row_index = free_rows.get_mut(&key).and_then(Vec::pop);
+                    row_index.inspect(|&index| matches[index] = Some(payment_index)).is_none()
+                });
             }
-            unmatched.retain(|&payment_index| {
-                let Outcome { ref payment, payment_id: id, .. } = payments[payment_index];
-                let reference = compares_references.then_some(&payment.reference);
-                let rows = free_rows.get_mut(&(self.ids.recover_row_key(payment, id), reference));
-                let row_index = rows.and_then(Vec::pop);
-                row_index.inspect(|&index| matches[index] = Some(payment_index)).is_none()
-            });
         }
         matches
     }
 
+    /// Returns every id that a run of these rows can use in `round`, in the order of `sorted_rows`.
+    pub fn list_ids(&self, round: Round, positions: Positions) -> Vec<PaymentId> {
+        let get_id = |(sorted_index, (key, index)): (usize, &(RowKey, usize))| match positions {
+            Positions::Sorted => self.ids.get_row_id(round, sorted_index, key),
+            Positions::Hashed => self.ids.get_row_id(round, self.hashed_positions[*index], key),
+        };
+        self.sorted_rows.iter().enumerate().map(get_id).collect()
+    }
+
     /// Returns the index and the id in `round` of each row that `paid` lacks.
     ///
-    /// If earlier rounds paid k of the rows with one key, the first k of their positions stay
+    /// If earlier rounds paid k of the rows with one key, the first k of their sorted positions stay
     /// unused. All runs of the round therefore use the same ids, whichever rows they have matched.
-    pub fn assign_ids(&self, round: Round, paid: &[Outcome]) -> Vec<(usize, PaymentId)> {
+    /// A row whose hashed position and id hash equal another's waits for the next round.
+    pub fn assign_ids(
+        &self,
+        round: Round,
+        positions: Positions,
+        paid: &[Outcome],
+    ) -> Vec<(usize, PaymentId)> {
         let (mut used_ids, mut earlier_counts) = (HashSet::new(), HashMap::<_, usize>::new());
         for &Outcome { ref payment, payment_id: id, .. } in paid {
             match id.filter(|&id| self.ids.contains(id) && Round::from_id(id) == round) {
@@ -71,13 +124,19 @@ impl<'a> RowMatcher<'a> {
             }
         }
         let (matches, mut assignments, mut start) = (self.match_payments(paid), Vec::new(), 0);
+        let row_ids = self.list_ids(round, positions);
+        if positions == Positions::Hashed {
+            let rows = self.sorted_rows.iter().map(|row| row.1).zip(row_ids);
+            return rows
+                .filter(|&(index, id)| matches[index].is_none() && used_ids.insert(id))
+                .collect();
+        }
         for group in self.sorted_rows.chunk_by(|left, right| left.0 == right.0) {
-            let (key, end) = (&group[0].0, start + group.len());
-            let positions = start + earlier_counts.get(key).unwrap_or(&0)..end;
-            let ids = positions.map(|position| self.ids.get_row_id(round, position, key));
+            let ids = row_ids[start..start + group.len()].iter().copied();
+            let ids = ids.skip(earlier_counts.get(&group[0].0).copied().unwrap_or(0));
             let unpaid = group.iter().map(|row| row.1).filter(|&index| matches[index].is_none());
             assignments.extend(unpaid.zip(ids.filter(|id| !used_ids.contains(id))));
-            start = end;
+            start += group.len();
         }
         assignments
     }
@@ -90,7 +149,7 @@ mod tests {
     use serde::Deserialize;
 
     use super::*;
-    use crate::payout::{ids::parse_payout_id, input::Payment};
+    use crate::payout::ids::parse_payout_id;
 
     #[derive(Deserialize)]
     struct Vector {
@@ -125,14 +184,16 @@ mod tests {
             };
             let paid = Vec::from_iter(vector.paid.into_iter().map(build_outcome));
             let matcher = RowMatcher::new(ids, &rows);
-            let operation = matcher.compute_lock().to_operation(vector.sender);
-            assert_eq!(Lock::from_operation(&operation), Some(matcher.compute_lock()));
+            let positions = matcher.select_positions(&paid);
+            let operation = matcher.compute_lock(positions).to_operation(vector.sender, 4);
+            let lock = Lock::from_operation(&operation).unwrap();
+            assert_eq!(matcher.find_positions(lock), Some(positions));
             let Operation::Transfer { reference, .. } = operation else { unreachable!() };
             let actual = serde_json::json!({
                 "lock_id": matcher.ids.get_lock_id(round),
                 "lock_reference": reference,
                 "matches": matcher.match_payments(&paid),
-                "assignments": matcher.assign_ids(round, &paid),
+                "assignments": matcher.assign_ids(round, positions, &paid),
             });
             assert_eq!(actual, vector.expected, "{}", vector.description);
         }

@@ -12,6 +12,7 @@ mod journal;
 mod legacy;
 mod matching;
 mod report;
+mod rounds;
 mod run;
 
 use std::{
@@ -22,7 +23,12 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::Args;
 
-use self::{ids::PayoutIds, journal::Journal, matching::RowMatcher, run::PayoutRun};
+use self::{
+    ids::PayoutIds,
+    journal::{Journal, JournalError},
+    matching::RowMatcher,
+    run::{PayoutRun, RunOptions},
+};
 use crate::{
     output::{Output, print_progress},
     wallet::{NetworkArguments, Wallet},
@@ -41,6 +47,8 @@ pub struct PayoutArguments {
     /// another name pays again. Omit it only to finish a payout of a release before 0.3.0
     #[arg(long, value_name = "NAME", value_parser = ids::parse_payout_id)]
     payout_id: Option<String>,
+    #[command(flatten)]
+    options: RunOptions,
     #[command(flatten)]
     format: input::FormatArguments,
     /// The sender's key file [default: derived on a test network]
@@ -64,9 +72,6 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     let journal_file = journal.clone().unwrap_or_else(|| file.with_extension(JOURNAL_EXTENSION));
     let results_file = results.clone().unwrap_or_else(|| file.with_extension("results.csv"));
     let describe_journal = || format!("cannot use the journal {}", journal_file.display());
-    let wallet = Wallet::open(&arguments.network)?;
-    let from = wallet.parse_account_argument("--from", &arguments.from)?;
-    let sender = wallet.load_sender(from, arguments.key.as_deref())?;
     let journal_path = resolve_path(&journal_file)?;
     ensure!(
         ![&resolve_path(file)?, &journal_path].contains(&&resolve_path(&results_file)?),
@@ -74,7 +79,15 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     );
     basalt_files::refuse_protected_file(&results_file)?;
 
-    let (journal, records) = Journal::open(&journal_path).with_context(describe_journal)?;
+    let opened_journal = Journal::open(&journal_path);
+    if !arguments.dry_run && !matches!(opened_journal, Err(JournalError::Locked)) {
+        report::remove_results(&results_file)
+            .with_context(|| format!("cannot remove {}", results_file.display()))?;
+    }
+    let (journal, records) = opened_journal.with_context(describe_journal)?;
+    let wallet = Wallet::open(&arguments.network)?;
+    let from = wallet.parse_account_argument("--from", &arguments.from)?;
+    let sender = wallet.load_sender(from, arguments.key.as_deref())?;
     let selection = identity::select_payout(&wallet, from, payout_id.as_deref(), records).await;
     let state = selection.with_context(describe_journal)?;
     // Earlier releases ignored the id column.
@@ -84,7 +97,14 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     // The balance precedes the reconciliation, so that a concurrent run's debits do not count twice.
     let account = wallet.client.get_sender_account(&sender).await?;
     let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
+    let upgrade = match state.is_legacy() {
+        true => Default::default(),
+        false => history::find_upgrade_bounds(&wallet).await?,
+    };
+    let is_recorded = state.is_latest_record || state.saved_count > 0;
     let mut run = PayoutRun {
+        options: arguments.options,
+        upgrade,
         wallet: &wallet,
         sender: &sender,
         journal,
@@ -93,18 +113,27 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         outcomes: Vec::new(),
         batch_rows: Vec::new(),
         start_height: account.height,
+        compared_height: Default::default(),
+        listing_error: None,
+        locked_round: None,
+        has_sent_rows: false,
         new_credits: Default::default(),
         has_concurrent_run: false,
     };
     run.match_rows()?;
-    let step = run.reconcile_rows().await?;
+    let step = run.reconcile_rows().await;
+    // A refused run has checked the statement too, which may be pruned before the next one.
+    if is_recorded && !arguments.dry_run {
+        run.save_state().with_context(describe_journal)?;
+    }
+    let step = step?;
     let totals = input::check_funds(&wallet, &account, run.iter_unsent_rows())?;
     if arguments.dry_run {
         return Ok(report::report_plan(&run, &content.skipped_lines, &totals));
     }
     content.skipped_lines.iter().for_each(|line| print_progress(format_args!("{line}")));
     run.journal.create_file(&journal_path).with_context(describe_journal)?;
-    let error = run.send_rows(step).await.err();
+    let error = run.send_rows(step).await?;
     Ok(report::report_results(&run, &results_file, error.map(|error| format!("{error:#}"))))
 }
 

@@ -1,9 +1,9 @@
 //! The plan of a dry run, and the result of each row of a payout.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
 
 use basalt_api::TransactionState;
-use basalt_files::write_atomically;
+use basalt_files::{remove_synced, write_atomically};
 use basalt_types::{
     AccountId, Amount, CurrencyId, DeclineReason, Height, PaymentId, TransactionId,
 };
@@ -13,13 +13,29 @@ use serde_json::json;
 use super::{input::SkippedLine, run::PayoutRun};
 use crate::output::{ExitStatus, Output, format_csv, format_table, format_variant};
 
+const RESULT_COLUMNS: [&str; 11] = [
+    "line",
+    "to",
+    "amount",
+    "currency",
+    "reference",
+    "state",
+    "decline_reason",
+    "credit_height",
+    "id",
+    "payment_id",
+    "paid_now",
+];
+/// The results of every release start with this many of the columns.
+const SHARED_COLUMN_COUNT: usize = 6;
+
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum PaymentState {
     Credited,
     Declined,
     NotSent,
-    /// The latest attempt has no final outcome.
+    /// The latest attempt has no final outcome, or the run ended without knowing the state.
     Unknown,
 }
 
@@ -43,15 +59,16 @@ struct RowResult<'a> {
     paid_now: bool,
 }
 
-fn list_results<'a>(run: &'a PayoutRun) -> Vec<RowResult<'a>> {
+/// After an interruption, another run may have paid the rows that have no outcome.
+fn list_results<'a>(run: &'a PayoutRun, is_interrupted: bool) -> Vec<RowResult<'a>> {
     let (wallet, rows) = (run.wallet, run.matcher.rows);
     let results = rows.iter().zip(run.outcomes.iter().map(Option::as_ref)).map(|(row, entry)| {
         let (payment, status) = (&row.payment, entry.map(|entry| entry.status));
         let state = match status.map(|status| status.state) {
-            None => PaymentState::NotSent,
+            None if !is_interrupted => PaymentState::NotSent,
             Some(TransactionState::Credited) => PaymentState::Credited,
             Some(TransactionState::Declined) => PaymentState::Declined,
-            Some(_) => PaymentState::Unknown,
+            _ => PaymentState::Unknown,
         };
         RowResult {
             line: row.line,
@@ -92,7 +109,7 @@ pub fn report_plan(
     skipped_lines: &[SkippedLine],
     totals: &BTreeMap<CurrencyId, Amount>,
 ) -> Output {
-    let (wallet, rows) = (run.wallet, list_results(run));
+    let (wallet, rows) = (run.wallet, list_results(run, false));
     let cells = rows.iter().map(|row| {
         [
             row.line.to_string(),
@@ -136,7 +153,7 @@ struct Report<'a> {
 
 /// Writes the rows to `results_file` and summarizes them. `error` is why the run stopped early.
 pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String>) -> Output {
-    let (payout_id, rows) = (&run.state.payout_id, &list_results(run));
+    let (payout_id, rows) = (&run.state.payout_id, &list_results(run, error.is_some()));
     let mut report =
         Report { payout_id, rows, errors: Vec::from_iter(error), ..Default::default() };
     for row in rows {
@@ -182,20 +199,20 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
     Output::new(text, &report).with_exit_status(exit_status)
 }
 
+/// Removes the results of an earlier run, which this run may show to be untrue.
+pub fn remove_results(path: &Path) -> anyhow::Result<()> {
+    let header = RESULT_COLUMNS[..SHARED_COLUMN_COUNT].join(",");
+    let mut prefix = Vec::new();
+    if path.is_file() {
+        File::open(path)?.take(header.len() as u64).read_to_end(&mut prefix)?;
+    }
+    if prefix == header.as_bytes() {
+        remove_synced(path)?;
+    }
+    Ok(())
+}
+
 fn write_results(rows: &[RowResult], path: &Path) -> anyhow::Result<()> {
-    let header = [
-        "line",
-        "to",
-        "amount",
-        "currency",
-        "reference",
-        "state",
-        "decline_reason",
-        "credit_height",
-        "id",
-        "payment_id",
-        "paid_now",
-    ];
     let records = rows.iter().map(|row| {
         [
             row.line.to_string(),
@@ -211,5 +228,5 @@ fn write_results(rows: &[RowResult], path: &Path) -> anyhow::Result<()> {
             row.paid_now.to_string(),
         ]
     });
-    Ok(write_atomically(path, format_csv(header, records)?.as_bytes())?)
+    Ok(write_atomically(path, format_csv(RESULT_COLUMNS, records)?.as_bytes())?)
 }

@@ -9,55 +9,80 @@
 
 use std::{collections::HashSet, io};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use basalt_api::TransactionState::{Credited, Declined, Expired, Unknown};
-use basalt_client::{Attempt, BatchEntry, BatchJournal, PaymentStatus, Receipt, Sender};
+use basalt_client::{AgreementError, Attempt, BatchEntry, BatchJournal, Receipt, Sender};
 use basalt_types::{Height, TransactionId};
+use clap::Args;
 
 use super::{
-    history::fetch_new_payments,
-    ids::{Lock, Round},
+    history::{DebitListing, UpgradeBounds, fetch_credits, list_debits},
+    ids::{Lock, Positions, Round, has_ascii_folding},
     input::Payment,
     journal::{Journal, Outcome, PayoutState},
-    legacy::build_legacy_filter,
+    legacy::check_earlier_payments,
     matching::RowMatcher,
+    rounds::{UsedLock, fetch_locks, prove_new_payments},
 };
 use crate::{output::print_progress, wallet::Wallet};
 
 /// A run stops after this many consecutive locks and batches that pay no row.
 const MAX_IDLE_STEPS: usize = 12;
 
+/// What only the user can know about the rows.
+#[derive(Clone, Copy, Debug, Args)]
+pub struct RunOptions {
+    /// State that no release before 0.3.0 has paid an unpaid row, although it paid an equal amount
+    /// to that recipient or its history is pruned. An equal reference is still refused
+    #[arg(long)]
+    pub new_payments: bool,
+    /// State that this is the file that the payout has paid, although references have changed
+    #[arg(long)]
+    pub accept_changed_references: bool,
+}
+
 pub struct PayoutRun<'a> {
+    pub options: RunOptions,
+    pub upgrade: UpgradeBounds,
     pub wallet: &'a Wallet,
     pub sender: &'a Sender,
     pub journal: Journal,
     pub state: PayoutState,
     pub matcher: RowMatcher<'a>,
-    /// The credited transfer of each row, or else its open or declined one of the current round.
+    /// The credited transfer of each row, or else its open one or the decline of this run.
     pub outcomes: Vec<Option<Outcome>>,
     /// The row index of each entry of the current batch. It is empty for a lock.
     pub batch_rows: Vec<usize>,
     /// A verified height before the run sent anything.
     pub start_height: Height,
+    /// The unpaid rows were compared with the payments of earlier releases through this height.
+    pub compared_height: Height,
+    /// Why a replica's statement was unavailable. The run then relies on the payout's locks.
+    pub listing_error: Option<AgreementError>,
+    /// The latest round whose lock this run has signed.
+    pub locked_round: Option<Round>,
+    /// Whether the run has signed a row.
+    pub has_sent_rows: bool,
     /// The payments since then.
     pub new_credits: HashSet<TransactionId>,
-    /// Whether another run has made one of those. Two runs can sign a row with equal bytes, so
-    /// no payment is then certain to be this run's.
+    /// Whether another run has made one of those, or has locked a round that this run continues.
+    /// Two runs can sign a row with equal bytes, so no payment is then certain to be this run's.
     pub has_concurrent_run: bool,
 }
 
 /// What a run must send next.
 pub enum Step {
     Lock(Round),
-    Rows(Round),
+    Rows(Round, Positions),
     Done,
 }
 
 impl PayoutRun<'_> {
-    /// Returns the rows that have no outcome.
+    /// Returns the rows that have no outcome or were declined.
     pub fn iter_unsent_rows(&self) -> impl Iterator<Item = &Payment> {
         let rows = self.matcher.rows.iter().zip(&self.outcomes);
-        rows.filter(|(_, outcome)| outcome.is_none()).map(|(row, _)| &row.payment)
+        rows.filter(|(_, outcome)| outcome.as_ref().is_none_or(|one| one.status.state == Declined))
+            .map(|(row, _)| &row.payment)
     }
 
     fn add_credit(&mut self, credit: Outcome, is_from_other_run: bool) {
@@ -68,7 +93,7 @@ impl PayoutRun<'_> {
         self.state.paid.push(credit);
     }
 
-    fn save_state(&mut self) -> io::Result<()> {
+    pub fn save_state(&mut self) -> io::Result<()> {
         let block = self.wallet.client.get_verified_block();
         (self.state.height, self.state.block_hash) = block.expect("the sender's account is proved");
         self.journal.save_state(&mut self.state)
@@ -78,28 +103,51 @@ impl PayoutRun<'_> {
         self.state.paid.len() == self.matcher.rows.len()
     }
 
-    /// Sets `outcomes` to the payout's credits. Fails if a credit has no row: that row may have
-    /// been edited, and paying the new version would pay it twice.
+    fn is_new_decline(&self, Outcome { status, .. }: &Outcome) -> bool {
+        status.state == Declined && status.debit_height > Some(self.start_height)
+    }
+
+    /// Sets `outcomes` to the payout's credits and this run's declines. Fails if a credit has no
+    /// row: that row may have been edited, and paying the new version would pay it twice. A row with
+    /// another reference may be a new payment, which must not count as paid.
     pub fn match_rows(&mut self) -> anyhow::Result<()> {
-        // Without a name, a file with other references may be meant as a new payout.
-        let is_named = !self.state.is_legacy();
+        let accepts_references = self.options.accept_changed_references;
         let mut credits = Vec::from_iter(self.state.paid.iter().map(Some));
-        let matches = self.matcher.match_payments(&self.state.paid);
-        self.outcomes =
-            Vec::from_iter(self.matcher.rows.iter().zip(matches).map(|(row, index)| {
-                credits[index?]
-                    .take_if(|credit| is_named || row.payment.is_row_of(&credit.payment))
-                    .cloned()
-            }));
-        let Some(Outcome { payment, .. }) = credits.iter().flatten().next() else { return Ok(()) };
-        let get_terms = |payment: &Payment| (payment.to, payment.currency, payment.amount);
-        let cause = if self.iter_unsent_rows().all(|row| get_terms(row) != get_terms(payment)) {
-            "the file has no such row. Restore the row, and add any correction as a new row"
-        } else if !is_named {
-            "the row had another reference or id. Restore it"
-        } else {
-            "that run's name was spelled differently, or the row had another id. \
-             Restore that name or id"
+        let mut previous_outcomes = std::mem::take(&mut self.outcomes).into_iter();
+        let (matches, mut changed_row) = (self.matcher.match_payments(&self.state.paid), None);
+        for (row, index) in self.matcher.rows.iter().zip(matches) {
+            let decline = previous_outcomes.next().flatten().filter(|one| self.is_new_decline(one));
+            let outcome = match index.and_then(|index| credits[index].take()) {
+                None => decline,
+                Some(credit) if accepts_references || row.payment.is_row_of(&credit.payment) => {
+                    Some(credit.clone())
+                }
+                Some(credit) => {
+                    changed_row.get_or_insert((row.line, credit));
+                    None
+                }
+            };
+            self.outcomes.push(outcome);
+        }
+        let (payment, cause) = match (credits.iter().flatten().next(), changed_row) {
+            (None, None) => return Ok(()),
+            (None, Some((line, Outcome { payment, .. }))) => (
+                payment,
+                format!(
+                    "line {line} has another reference. If this is the same file, restore the \
+                     reference or pass --accept-changed-references"
+                ),
+            ),
+            (Some(Outcome { payment, .. }), _) => {
+                let has_terms = |row: &Payment| row.get_terms() == payment.get_terms();
+                let cause = if self.iter_unsent_rows().any(has_terms) {
+                    "that run's name was spelled differently, or the row had another id. \
+                     Restore that name or id"
+                } else {
+                    "the file has no such row. Restore the row, and add any correction as a new row"
+                };
+                (payment, cause.to_owned())
+            }
         };
         let (name, summary) = (&self.state.payout_id, payment.format_summary(self.wallet));
         bail!(
@@ -109,15 +157,24 @@ impl PayoutRun<'_> {
 
     /// Adopts the payments that the journal lacks, and returns the next step.
     pub async fn reconcile_rows(&mut self) -> anyhow::Result<Step> {
-        if self.is_paid() {
-            return Ok(Step::Done);
-        }
         let client = &self.wallet.client;
         client.get_head_height().await?;
         let round = Round { window_start_ms: self.get_window_start_ms(), index: 0 };
-        let last_lock = self.fetch_last_lock(round.window_start_ms).await?;
-        self.adopt_payments().await?;
-        let (index, lock) = match last_lock {
+        let (sender, ids) = (self.state.sender, &self.matcher.ids);
+        let last_lock = fetch_locks(self.wallet, sender, ids, round.window_start_ms).await?.pop();
+        let lock_height = last_lock.as_ref().map(|lock| lock.height).unwrap_or_default();
+        let height = client.wait_for_height(lock_height).await?;
+        self.adopt_payments(height).await?;
+        let name = &self.state.payout_id;
+        ensure!(
+            has_ascii_folding(name) || last_lock.is_some() || !self.state.paid.is_empty(),
+            "no payout has the name {name:?}, in which a character could be the look-alike of \
+             another; nothing was sent. To continue a payout, restore its exact name. A new name may \
+             have only ASCII characters and Latin letters with accents"
+        );
+        check_earlier_payments(self, [self.compared_height.next(), height]).await?;
+        self.compared_height = height;
+        let UsedLock { round, lock, .. } = match last_lock {
             _ if self.is_paid() => return Ok(Step::Done),
             None => return Ok(Step::Lock(round)),
             Some(last_lock) => last_lock,
@@ -126,86 +183,112 @@ impl PayoutRun<'_> {
         let (name, end_ms) = (&self.state.payout_id, round.window_start_ms + window_ms);
         let seconds = end_ms.saturating_sub(client.get_verified_timestamp_ms()) / 1000 + 1;
         if self.state.paid.len() >= lock.row_count {
-            let index = index.checked_add(1).with_context(|| {
+            let index = round.index.checked_add(1).with_context(|| {
                 format!("payout {name:?} has used all 256 rounds; run it again in {seconds} s")
             })?;
             return Ok(Step::Lock(Round { index, ..round }));
         }
-        ensure!(
-            lock == self.matcher.compute_lock(),
-            "a run of payout {name:?} with other rows ({} in all) or another spelling of the name \
-             is unfinished. Finish it with its own command, or run this one again in {seconds} s",
-            lock.row_count
-        );
-        Ok(Step::Rows(Round { index, ..round }))
+        let is_usable = |&positions: &Positions| {
+            [Positions::Sorted, self.matcher.select_positions(&self.state.paid)]
+                .contains(&positions)
+        };
+        let positions = self.matcher.find_positions(lock).filter(is_usable).with_context(|| {
+            format!(
+                "a run of payout {name:?} with other rows ({} in all) or another spelling of the \
+                 name is unfinished. Finish it with its own command, or run this one again in \
+                 {seconds} s",
+                lock.row_count
+            )
+        })?;
+        Ok(Step::Rows(round, positions))
     }
 
-    /// Continues from `step` until all rows are paid or the ledger declines one.
-    pub async fn send_rows(&mut self, mut step: Step) -> anyhow::Result<()> {
+    /// Continues from `step` until all rows are paid or the ledger declines one. Returns why the run
+    /// has stopped early, or fails if that is a refusal before any row was sent.
+    pub async fn send_rows(&mut self, mut step: Step) -> anyhow::Result<Option<anyhow::Error>> {
         let mut idle_step_count = 0;
         while idle_step_count < MAX_IDLE_STEPS {
-            self.save_state()?;
             let paid_count = self.state.paid.len();
-            match step {
-                Step::Done => return Ok(()),
-                Step::Lock(round) => self.send_lock(round, self.matcher.compute_lock()).await?,
-                Step::Rows(round) => self.send_round(round).await?,
-            }
-            let is_new_decline = |Outcome { status, .. }: &Outcome| {
-                status.state == Declined && status.debit_height > Some(self.start_height)
+            let is_declined = self.outcomes.iter().flatten().any(|one| self.is_new_decline(one));
+            let step_result = match (self.save_state(), step) {
+                (Err(error), _) => Err(error.into()),
+                (_, Step::Lock(round)) if !is_declined => {
+                    let positions = self.matcher.select_positions(&self.state.paid);
+                    self.send_lock(round, self.matcher.compute_lock(positions)).await
+                }
+                (_, Step::Rows(round, positions)) if !is_declined => {
+                    self.send_round(round, positions).await
+                }
+                _ => return Ok(None),
             };
-            if self.outcomes.iter().flatten().any(is_new_decline) {
-                return Ok(());
+            if step_result.is_err() || self.is_paid() {
+                return Ok(step_result.err());
             }
-            step = self.reconcile_rows().await?;
+            step = match self.reconcile_rows().await {
+                Err(error) if self.has_sent_rows => return Ok(Some(error)),
+                result => result?,
+            };
             let is_idle = self.state.paid.len() == paid_count;
             idle_step_count = if is_idle { idle_step_count + 1 } else { 0 };
         }
-        bail!("{MAX_IDLE_STEPS} consecutive steps paid no row")
+        Ok(Some(anyhow!("{MAX_IDLE_STEPS} consecutive steps paid no row")))
     }
 
     fn get_window_start_ms(&self) -> u64 {
         self.matcher.ids.compute_window_start_ms(self.wallet.client.get_verified_timestamp_ms())
     }
 
-    /// Returns the window's last lock with its round index, and verifies a height at or above it.
-    async fn fetch_last_lock(&self, window_start_ms: u64) -> anyhow::Result<Option<(u8, Lock)>> {
-        let get_id = |index| self.matcher.ids.get_lock_id(Round { window_start_ms, index });
-        let (client, ids) = (&self.wallet.client, Vec::from_iter((0..=u8::MAX).map(get_id)));
-        let statuses = client.fetch_payments(self.state.sender, &ids).await?;
-        for (index, status) in (0..=u8::MAX).zip(statuses).rev() {
-            if let PaymentStatus::Executed(Receipt { id, status, operation, .. }) = status {
-                client.wait_for_height(status.debit_height.unwrap_or_default()).await?;
-                let lock = Lock::from_operation(&operation)
-                    .with_context(|| format!("transaction {id} has used the payout's lock id"))?;
-                return Ok(Some((index, lock)));
-            }
+    /// Adds the payments through `height` that the journal has not checked.
+    async fn adopt_payments(&mut self, height: Height) -> anyhow::Result<()> {
+        let (wallet, sender) = (self.wallet, self.state.sender);
+        let from_height = self.state.checked_height.next().max(self.upgrade.min_height);
+        if self.listing_error.is_none() {
+            let mut known_ids =
+                HashSet::<_>::from_iter(self.state.paid.iter().filter_map(|one| one.payment_id));
+            let is_new = |id| self.matcher.ids.contains(id) && !known_ids.contains(&id);
+            let DebitListing { debits, error } =
+                list_debits(wallet, sender, [from_height, height], false, |entry| {
+                    entry.payment_id.is_some_and(is_new)
+                })
+                .await;
+            let payment_ids = debits.iter().rev().filter_map(|entry| entry.payment_id);
+            let payment_ids = Vec::from_iter(payment_ids.filter(|&id| known_ids.insert(id)));
+            let credits = fetch_credits(wallet, sender, &payment_ids).await?;
+            credits.into_iter().for_each(|credit| self.add_credit(credit, true));
+            self.listing_error = error;
         }
-        Ok(None)
-    }
-
-    /// Adds the payments in the part of the statement that the journal has not checked.
-    async fn adopt_payments(&mut self) -> anyhow::Result<()> {
-        let (wallet, state, ids) = (self.wallet, &self.state, &self.matcher.ids);
-        let height = wallet.client.get_verified_height();
-        let is_legacy = build_legacy_filter(wallet, state, self.iter_unsent_rows());
-        let credits = fetch_new_payments(wallet, state, ids, height, is_legacy).await?;
-        credits.into_iter().for_each(|credit| self.add_credit(credit, true));
+        if let Some(listing_error) = self.listing_error.clone() {
+            self.match_rows()?;
+            let credits = prove_new_payments(wallet, &self.state, &self.matcher, from_height).await;
+            let credits = credits.map_err(|error| {
+                anyhow!(
+                    "the ledger cannot show what payout {:?} has paid. It needs nodes or archives \
+                     that retain the sender's history from height {from_height}. Run the command \
+                     again once all replicas answer, name only such nodes with --node, or pass the \
+                     payout's latest journal as --journal: {listing_error}. Its locks do not prove \
+                     it either: {error:#}",
+                    self.state.payout_id
+                )
+            })?;
+            credits.into_iter().for_each(|credit| self.add_credit(credit, true));
+        }
         (self.state.checked_height, self.state.is_latest_record) = (height, false);
         self.match_rows()
     }
 
     async fn send_lock(&mut self, round: Round, lock: Lock) -> anyhow::Result<()> {
-        let id = self.matcher.ids.get_lock_id(round);
-        let entry = BatchEntry::Payment(id, lock.to_operation(self.state.sender));
+        let operation = lock.to_operation(self.state.sender, self.wallet.spec().shard_count());
+        let entry = BatchEntry::Payment(self.matcher.ids.get_lock_id(round), operation);
         self.batch_rows.clear();
         self.execute_batch(round, &[entry]).await.map(drop)
     }
 
-    async fn send_round(&mut self, round: Round) -> anyhow::Result<()> {
+    async fn send_round(&mut self, round: Round, positions: Positions) -> anyhow::Result<()> {
         let (rows, mut entries) = (self.matcher.rows, Vec::new());
+        self.has_sent_rows = true;
+        self.has_concurrent_run |= self.locked_round != Some(round);
         self.batch_rows.clear();
-        for (index, id) in self.matcher.assign_ids(round, &self.state.paid) {
+        for (index, id) in self.matcher.assign_ids(round, positions, &self.state.paid) {
             self.batch_rows.push(index);
             entries.push(BatchEntry::Payment(id, rows[index].payment.to_operation()));
         }
@@ -225,6 +308,10 @@ impl PayoutRun<'_> {
         entries: &[BatchEntry],
     ) -> anyhow::Result<bool> {
         let receipts = self.wallet.client.execute_batch(self.sender, entries, self).await?;
+        // The ledger declines a lock, and refuses it if another run's lock has used the id.
+        if self.batch_rows.is_empty() && receipts.iter().any(|one| one.status.state == Declined) {
+            self.locked_round = Some(round);
+        }
         let is_used = |receipt: &Receipt| !matches!(receipt.status.state, Expired | Unknown);
         let are_ids_used = receipts.iter().all(is_used);
         ensure!(

@@ -1,0 +1,152 @@
+"""Reads the debits of a payout's sender from every replica, since any of them could omit one."""
+
+import json
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import NamedTuple
+from uuid import UUID
+
+from .client import Client
+from .encoding import Json
+from .errors import UnavailableError
+from .receipts import Receipt
+from .transactions import Transfer
+
+# A replica that has not reached the verified height after this time has failed.
+REPLICA_TIMEOUT_SECONDS = 5
+
+
+class Debit(NamedTuple):
+    """An entry of a statement. It has no proof."""
+
+    id: str
+    height: int
+    payment_id: UUID | None
+    transfer: Transfer
+
+    @classmethod
+    def from_entry(cls, entry: Json) -> "Debit":
+        to, amount = entry["counterparty"], int(entry["amount"])
+        transfer = Transfer(to, entry["currency"], amount, entry["reference"])
+        payment_id = UUID(entry["payment_id"]) if "payment_id" in entry else None
+        return cls(entry["id"], int(entry["height"]), payment_id, transfer)
+
+
+class DebitReader:
+    """The replicas of the shard of `sender`. Their connections end with `stack`."""
+
+    def __init__(self, client: Client, network_file: Path, sender: str, stack: ExitStack) -> None:
+        self._client, self._sender, self._stack = client, sender, stack
+        self._nodes = nodes = json.loads(network_file.read_bytes())["nodes"]
+        self._shard = client.genesis.get_shard(sender)
+        self._connect_replicas(
+            [node for node in nodes if self._shard in node.get("shards", ())] or nodes
+        )
+
+    def list_debits(
+        self,
+        heights: range,
+        predicate: Callable[[Debit], bool],
+        skips_pruned_heights: bool = False,
+    ) -> tuple[list[Debit], BaseException | None]:
+        """Return each debit that any replica lists, and why that list may be incomplete.
+
+        With `skips_pruned_heights`, a replica may omit the heights that it calls `not_retained`.
+        """
+        debits: dict[Debit, None] = {}
+
+        def iter_entries(replica: Client) -> Iterator[Json]:
+            to_height = heights.stop - 1
+            while heights.start <= to_height:
+                try:
+                    yield from replica.iter_statement(
+                        self._sender, heights.start, to_height=to_height
+                    )
+                    return
+                except UnavailableError as error:
+                    pruned_heights = error.missing_heights if skips_pruned_heights else None
+                    if not pruned_heights or pruned_heights.start > to_height:
+                        raise
+                    to_height = pruned_heights.start - 1
+
+        def read_statement(replica: Client) -> None:
+            replica.wait_for_height(heights.stop - 1)
+            for entry in iter_entries(replica):
+                if entry["direction"] == "debit" and predicate(debit := Debit.from_entry(entry)):
+                    debits[debit] = None
+
+        def read_statements() -> BaseException | None:
+            with ThreadPoolExecutor(len(self._replicas)) as executor:
+                futures = [executor.submit(read_statement, replica) for replica in self._replicas]
+            return next(filter(None, (future.exception() for future in futures)), None)
+
+        if (error := read_statements() if heights else None) and self._find_moved_replicas():
+            error = read_statements()
+        return list(debits), error
+
+    def _connect_replicas(self, nodes: Sequence[Json]) -> None:
+        genesis, timeout_seconds = self._client.genesis, REPLICA_TIMEOUT_SECONDS
+        self._replica_nodes = nodes
+        self._replicas = [
+            self._stack.enter_context(
+                Client(genesis, [node["api_url"]], transaction_timeout_seconds=timeout_seconds)
+            )
+            for node in nodes
+        ]
+
+    def _find_moved_replicas(self) -> bool:
+        """Switch to the shard's current replicas. Return whether those are other, known nodes."""
+        if all("validator" not in node for node in self._nodes):
+            return False
+        ids = self._client.list_replicas(self._shard)
+        nodes = [node for node in self._nodes if node.get("validator") in ids]
+        if has_moved := 0 < len(nodes) == len(ids) and nodes != self._replica_nodes:
+            self._connect_replicas(nodes)
+        return has_moved
+
+
+def find_upgrade_bounds(client: Client) -> tuple[int, int]:
+    """Return the least and the greatest height that can be the first of protocol version 3."""
+    min_height, low, high = 1, 1, client.get_head_height()
+    if client.genesis.version >= 3:
+        return 1, 1
+    if client.get_block_version(high) < 3:
+        raise ValueError(
+            f"block {high} precedes protocol version 3, which a named payout needs. "
+            "Upgrade the nodes first"
+        )
+    while low < high:
+        middle = (low + high) // 2
+        try:
+            if client.get_block_version(middle) >= 3:
+                high = middle
+                continue
+            min_height = middle + 1
+        except UnavailableError as error:
+            # A pruned block proves nothing, but a later one may.
+            if error.code != "not_retained":
+                raise
+        low = middle + 1
+    return min_height, high
+
+
+def fetch_credits(
+    client: Client, sender: str, payment_ids: Sequence[UUID]
+) -> dict[UUID, tuple[Transfer, Receipt]]:
+    """Return the credited transfers that have used `payment_ids`.
+
+    Raises an error unless every other id is proved to have paid nothing.
+    """
+    credits = {}
+    statuses = client.get_payments(sender, payment_ids)
+    for payment_id, status in zip(payment_ids, statuses, strict=True):
+        if status.state == "unknown":
+            raise ValueError(f"no node proves the outcome of payment {payment_id}")
+        receipt = status.receipt
+        if receipt and receipt.state == "debited":
+            receipt = client.get_receipt(receipt.id)
+        if receipt and receipt.state == "credited" and isinstance(receipt.operation, Transfer):
+            credits[payment_id] = receipt.operation, receipt
+    return credits

@@ -1,0 +1,145 @@
+//! `basalt payout` reports only what the chain proves, and refuses whatever it cannot check.
+
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+use crate::{
+    harness::{Network, NetworkOptions, Workspace, wait_until},
+    payouts::{Fault, run_payout, start_faulty_node},
+    wallet::{NETWORK, assert_failure, run_json},
+};
+
+const PAYOUT: &str = "payout rows.csv --from 0 --currency USD";
+
+fn list_result_states(workspace: &Workspace) -> Vec<String> {
+    let results = workspace.read_file("rows.results.csv");
+    results.lines().skip(1).map(|line| line.split(',').nth(5).unwrap().to_owned()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_paid_row_that_another_order_has_replaced() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, payout) =
+        (&network.workspace, "payout rows.csv --from 140 --currency USD --payout-id jan");
+    // These ids have the same 16-bit hash for this sender and name.
+    workspace.write_file("rows.csv", "to,amount,id\n1,1.00,ORD-205\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    workspace.write_file("rows.csv", "to,amount,id\n1,1.00,ORD-441\n");
+    for command in [payout, &format!("{payout} --journal lost")] {
+        assert_failure(workspace, command, "the row had another id");
+    }
+    workspace.write_file("rows.csv", "to,amount,id\n1,1.00,ORD-441\n1,1.00,ORD-205\n");
+    let rows = &run_json(workspace, payout)["rows"];
+    assert_eq!([&rows[0]["paid_now"], &rows[1]["paid_now"]], [true, false]);
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [200]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_look_alike_names_and_ignored_terms() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
+    assert_eq!(run_payout(workspace, &format!("{PAYOUT} --payout-id nómina-d")), [1, 0]);
+    for name in ["nómin\u{430}-d", "nómina\u{30fc}d", "nómina-\u{257}"] {
+        assert_failure(workspace, &format!("{PAYOUT} --payout-id {name}"), "look-alike");
+    }
+    let command = format!("{PAYOUT} --payout-id b --ignore-column Currency");
+    assert_failure(workspace, &command, "cannot skip the column currency");
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn complete_journal_does_not_replace_the_chain() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    let fault = Fault::Pruned(network.ledger.wait_for_blocks(1).await);
+    let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    let rerun = format!("{payout} --node {pruned}");
+    assert_failure(workspace, &format!("{rerun} --dry-run"), "no node retains its block");
+    assert_eq!(list_result_states(workspace), ["credited"]);
+    assert_failure(workspace, &rerun, "no node retains its block");
+    assert!(!workspace.resolve_path("rows.results.csv").exists());
+
+    workspace.write_file("added.csv", "to,amount\n1,1\n2,1\n");
+    let other_machine = "payout added.csv --from 0 --currency USD --payout-id a";
+    assert_eq!(run_payout(workspace, other_machine), [1, 1]);
+    assert_failure(workspace, payout, "the file has no such row");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_run_advances_its_journal() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    let fault = Fault::Pruned(network.ledger.wait_for_blocks(2).await.saturating_sub(1));
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,10000000\n");
+    assert_failure(workspace, payout, "the unpaid rows total");
+    let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
+    assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), [1, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_omit_debits_or_fail_cause_no_second_payment() {
+    let init_arguments = "--payment-id-window-ms 10000";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
+    let honest = network.ledger.nodes[0].api_url();
+    let lying = start_faulty_node(honest, Fault::OmitsEntries).await;
+    let stopped = format!("http://127.0.0.1:{}", network.get_spare_port());
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    network.ledger.wait_for_blocks(10).await;
+    let build_copy = |journal, nodes: &[&str]| {
+        format!("{payout} --journal {journal} --node {}", nodes.join(","))
+    };
+    // A minority lists the debit. Without that node, the first run's lock reveals it.
+    for (journal, nodes) in [
+        ("outvoted", &[&*lying, &lying, honest][..]),
+        ("half", &[&lying, &stopped]),
+        ("majority", &[&lying, &lying, &stopped]),
+    ] {
+        assert_eq!(run_payout(workspace, &build_copy(journal, nodes)), [0, 1], "{journal}");
+    }
+    // The lock of another file does not reveal that file's ids.
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
+    let copy = build_copy("added", &[&lying, &lying, &stopped]);
+    assert_failure(workspace, &copy, "had other rows, whose ids are unknown");
+    assert_eq!(run_payout(workspace, &build_copy("added", &[honest, &stopped])), [1, 1]);
+    assert_eq!(network.ledger.get_balance_changes([1, 2]).await, [100, 100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_run_does_not_call_rows_unsent() {
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(0);
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, payout) = (&network.workspace, format!("{PAYOUT} --payout-id a"));
+    let fault = Fault::DelaysBatches(&SUBMISSION_GATE);
+    let url = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    let arguments = format!("{payout} {NETWORK} --node {url} --timeout 10");
+    let mut process = workspace.spawn_command("interrupted", &arguments);
+    assert_eq!(process.wait_for_exit().await.code(), Some(3), "{}", process.read_output());
+    assert_eq!(list_result_states(workspace), ["unknown"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_run_that_has_locked_a_round_calls_its_rows_paid_now() {
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(1);
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, payout) = (&network.workspace, format!("{PAYOUT} --payout-id a"));
+    let fault = Fault::DelaysBatches(&SUBMISSION_GATE);
+    let url = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    // The gate passes only the lock. The two runs could then sign the row with equal bytes.
+    let arguments = format!("{payout} {NETWORK} --node {url} --journal owner --results owner.csv");
+    let _owner = workspace.spawn_command("owner", &arguments);
+    wait_until("the lock is sent", async || SUBMISSION_GATE.available_permits() == 0).await;
+    network.ledger.wait_for_blocks(4).await;
+    let report = run_json(workspace, &payout);
+    let counts: [&Value; 2] = [&report["paid_now"], &report["paid_concurrently"]];
+    assert_eq!(counts, [&json!(0), &json!(1)]);
+}
