@@ -44,6 +44,11 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="state that this is the file that the payout has paid, with other references",
     )
+    parser.add_argument(
+        "--allow-hex-text",
+        action="store_true",
+        help="accept a value of 64 hexadecimal digits, which is public and no secret key",
+    )
     arguments = parser.parse_args()
     if has_secret_key_prefix(arguments.payout_id or ""):
         parser.error("--payout-id is a secret key")
@@ -80,7 +85,9 @@ def main() -> int:
     key = SigningKey.from_file(arguments.key)
     with Client.from_network_file(arguments.network) as client:
         client.get_head_height()  # Learns the currencies that were added after the genesis.
-        rows = all_rows = read_rows(client.genesis, arguments.file)
+        rows = all_rows = read_rows(
+            client.genesis, arguments.file, allow_hex_text=arguments.allow_hex_text
+        )
         if arguments.journal:
             payout_id, rows = settle_journal(
                 client, arguments.journal, sender, rows, arguments.date or 0

@@ -45,6 +45,17 @@ async fn refuses_look_alike_names_and_ignored_terms() {
     }
     let command = format!("{PAYOUT} --payout-id b --ignore-column Currency");
     assert_failure(workspace, &command, "cannot skip the column currency");
+
+    workspace.write_file("notes.txt", "keep");
+    let payout = format!("{PAYOUT} --payout-id b");
+    assert_failure(workspace, &format!("{payout} --results notes.txt"), "notes.txt");
+    assert_eq!(workspace.read_file("notes.txt"), "keep");
+    workspace.write_file("rows.csv", format!("to,amount,reference\n1,1.00,{}\n", "ab".repeat(32)));
+    assert_failure(workspace, &payout, "may be a secret key");
+    assert_eq!(
+        run_json(workspace, &format!("{payout} --allow-hex-text --dry-run"))["row_count"],
+        1
+    );
     assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 }
 

@@ -273,7 +273,7 @@ mod tests {
         let (sender, shard_count) = (AccountId(7), 4);
         let to = Payment::from_operation(&Lock::default().to_operation(sender, shard_count)).to;
         assert_eq!(to.get_shard(shard_count), sender.get_shard(shard_count));
-        assert_eq!(to.get_leaf_index(shard_count), u32::MAX.into());
+        assert_eq!(to.get_leaf_index(shard_count), u64::from(u32::MAX));
 
         let ids = PayoutIds::new(sender, "january", 1000);
         let round = Round { window_start_ms: ids.compute_window_start_ms(5000), index: 3 };

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use basalt_api::AccountResponse;
 use basalt_files::{
     AmountNotation, CsvError, CsvReader, CsvRow, Encoding, FileError, FileErrorKind,
-    is_refused_control,
+    is_refused_control, refuse_unmarked_key,
 };
 use basalt_types::{AccountId, Amount, CurrencyId, Operation, Reference};
 use clap::Args;
@@ -42,6 +42,9 @@ pub struct FormatArguments {
     /// The exact text of a title above the header that names no other unit or currency
     #[arg(long = "ignore-title", value_name = "TEXT")]
     ignored_titles: Vec<String>,
+    /// Accept a reference or id of 64 hexadecimal digits, which is public and no secret key
+    #[arg(long)]
+    allow_hex_text: bool,
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
@@ -176,6 +179,9 @@ pub fn read_file(
             if is_total {
                 totals.push((line, format!("total {}", row.get("amount"))));
                 return check_total(wallet, row, &rows);
+            }
+            for column in ["reference", "id"].into_iter().filter(|_| !format.allow_hex_text) {
+                row.parse_with(column, refuse_unmarked_key)?;
             }
             let payment = parse_payment(wallet, row, sender, default_currency)?;
             let currency = wallet.get_currency(payment.currency);

@@ -77,12 +77,12 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         ![&resolve_path(file)?, &journal_path].contains(&&resolve_path(&results_file)?),
         "--results must differ from the payout file and the journal"
     );
-    basalt_files::refuse_protected_file(&results_file)?;
+    basalt_files::check_output_file(&results_file, &report::IDENTIFYING_COLUMNS)?;
 
     let opened_journal = Journal::open(&journal_path);
     if !arguments.dry_run && !matches!(opened_journal, Err(JournalError::Locked)) {
-        report::remove_results(&results_file)
-            .with_context(|| format!("cannot remove {}", results_file.display()))?;
+        // This run may show that the previous results are untrue, and then end without new ones.
+        basalt_files::remove_synced(&results_file).context("cannot remove the previous results")?;
     }
     let (journal, records) = opened_journal.with_context(describe_journal)?;
     let wallet = Wallet::open(&arguments.network)?;

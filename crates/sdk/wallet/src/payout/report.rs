@@ -1,9 +1,9 @@
 //! The plan of a dry run, and the result of each row of a payout.
 
-use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
+use std::{collections::BTreeMap, path::Path};
 
 use basalt_api::TransactionState;
-use basalt_files::{remove_synced, write_atomically};
+use basalt_files::write_atomically;
 use basalt_types::{
     AccountId, Amount, CurrencyId, DeclineReason, Height, PaymentId, TransactionId,
 };
@@ -26,8 +26,8 @@ const RESULT_COLUMNS: [&str; 11] = [
     "payment_id",
     "paid_now",
 ];
-/// The results of every release start with this many of the columns.
-const SHARED_COLUMN_COUNT: usize = 6;
+/// The columns by which the results of every release are recognized.
+pub const IDENTIFYING_COLUMNS: [&str; 3] = ["line", "state", "decline_reason"];
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -197,19 +197,6 @@ pub fn report_results(run: &PayoutRun, results_file: &Path, error: Option<String
         _ => ExitStatus::OutcomeUnknown,
     };
     Output::new(text, &report).with_exit_status(exit_status)
-}
-
-/// Removes the results of an earlier run, which this run may show to be untrue.
-pub fn remove_results(path: &Path) -> anyhow::Result<()> {
-    let header = RESULT_COLUMNS[..SHARED_COLUMN_COUNT].join(",");
-    let mut prefix = Vec::new();
-    if path.is_file() {
-        File::open(path)?.take(header.len() as u64).read_to_end(&mut prefix)?;
-    }
-    if prefix == header.as_bytes() {
-        remove_synced(path)?;
-    }
-    Ok(())
 }
 
 fn write_results(rows: &[RowResult], path: &Path) -> anyhow::Result<()> {
