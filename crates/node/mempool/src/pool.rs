@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use basalt_runtime::{LedgerState, VerifiedTransaction};
-use basalt_types::{AccountId, ChainSpec, Credit, Hash, ShardId, Transaction};
+use basalt_runtime::{LedgerState, MAX_NONCE_RANGES, NonceError, ShardState, VerifiedTransaction};
+use basalt_types::{AccountId, ChainSpec, Credit, Hash, ShardId, SignedTransaction, Transaction};
 use foldhash::HashMap;
 
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms};
@@ -171,8 +171,7 @@ impl Mempool {
         }
     }
 
-    /// Removes the transactions that can no longer execute after `executed`: those with the same
-    /// sender and nonce, and those signed by a key that it replaced.
+    /// Removes the transactions with the same sender and nonce as `executed`.
     pub fn remove_conflicting(&mut self, executed: &Transaction) {
         let Some(queue) = self.queues.get(&executed.from) else {
             return;
@@ -180,12 +179,41 @@ impl Mempool {
         // Repeats of a payment id are found by the next chunk that this replica builds.
         let nonce = executed.replay_key.get_nonce();
         let later = queue.range(queue.partition_point(|entry| entry.key.0 < nonce)..);
-        let mut entries =
-            Vec::from_iter(later.take_while(|entry| nonce.is_some() && entry.key.0 == nonce));
-        if let Some(public_key) = executed.operation.get_replacement_key() {
-            entries.extend(queue.iter().filter(|entry| entry.transaction.public_key != public_key));
+        let entries = later.take_while(|entry| nonce.is_some() && entry.key.0 == nonce);
+        self.remove(&Vec::from_iter(entries.map(|entry| entry.transaction.hash)));
+    }
+
+    /// Removes what the senders of the `executed` transactions cannot execute on `state`: transactions
+    /// of a replaced key, and those whose nonces need too many gaps. It scans each queue at most once.
+    pub fn remove_unusable(&mut self, executed: &[SignedTransaction], state: &ShardState) {
+        let mut has_rotation: HashMap<AccountId, bool> = HashMap::default();
+        for SignedTransaction { transaction, .. } in executed {
+            if self.queues.contains_key(&transaction.from) {
+                *has_rotation.entry(transaction.from).or_default() |=
+                    transaction.operation.get_replacement_key().is_some();
+            }
         }
-        self.remove(&Vec::from_iter(entries.iter().map(|entry| entry.transaction.hash)));
+        let (height, max_expiry_blocks) =
+            (state.summary().last_chunk.height.next(), self.spec.parameters().max_expiry_blocks);
+        let mut hashes = Vec::new();
+        for (from, has_rotation) in has_rotation {
+            let Some(account) = state.get_account(&self.spec, from) else { continue };
+            // A sender with fewer gaps may yet receive the nonces that its queue lacks.
+            if !has_rotation && account.authority.nonces.range_count() < MAX_NONCE_RANGES / 2 {
+                continue;
+            }
+            let mut nonces = account.authority.nonces.clone();
+            let unusable = self.queues[&from].iter().filter(|entry| {
+                let insert_nonce = |nonce| nonces.insert(nonce, height, max_expiry_blocks);
+                entry.transaction.public_key != account.public_key()
+                    || matches!(
+                        entry.key.0.map(insert_nonce),
+                        Some(Err(NonceError::TooManyGaps { .. }))
+                    )
+            });
+            hashes.extend(unusable.map(|entry| entry.transaction.hash));
+        }
+        self.remove(&hashes);
     }
 
     fn find_entry(&mut self, hash: &Hash) -> Option<&mut Entry> {

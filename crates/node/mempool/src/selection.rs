@@ -19,6 +19,9 @@ const DECLINE_DELAY_BLOCKS: u64 = 8;
 /// Candidates exceed the budget by `byte_budget / SURPLUS_DIVISOR`, because their sizes are
 /// estimates and the producer may skip some.
 const SURPLUS_DIVISOR: usize = 4;
+/// An entry takes the age of a later one in its queue only if that is at most this much older.
+/// Otherwise one old entry would put all new ones of its sender before itself and all other senders.
+const MAX_INHERITED_BLOCKS: u64 = 4;
 const COST_ORDER: usize = 0;
 const AGE_ORDER: usize = 1;
 
@@ -30,7 +33,8 @@ struct RankedEntry<'a> {
     arrival: (Height, u64),
 }
 
-/// Returns all entries by age. In both orders, each sender's entries keep the order of its queue.
+/// Returns all entries by age. In both orders, a sender's entries of about the same age keep the
+/// order of its queue.
 fn rank_entries<'a>(queues: impl Iterator<Item = &'a VecDeque<Entry>>) -> Vec<RankedEntry<'a>> {
     let mut ranked: Vec<RankedEntry> = Vec::new();
     for (sender_index, queue) in queues.enumerate() {
@@ -45,8 +49,12 @@ fn rank_entries<'a>(queues: impl Iterator<Item = &'a VecDeque<Entry>>) -> Vec<Ra
             ranked.push(RankedEntry { entry, sender_index, class, arrival });
         }
         for index in (ranked.len() - queue.len()..ranked.len() - 1).rev() {
-            ranked[index].class = ranked[index].class.min(ranked[index + 1].class);
-            ranked[index].arrival = ranked[index].arrival.min(ranked[index + 1].arrival);
+            let RankedEntry { class, arrival, .. } = ranked[index + 1];
+            let earlier = &mut ranked[index];
+            earlier.class = earlier.class.min(class);
+            if earlier.entry.arrival_height.count_blocks_since(arrival.0) <= MAX_INHERITED_BLOCKS {
+                earlier.arrival = earlier.arrival.min(arrival);
+            }
         }
     }
     ranked.sort_by_key(|ranked| ranked.arrival);

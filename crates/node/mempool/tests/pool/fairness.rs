@@ -38,6 +38,37 @@ fn senders_with_many_nonce_ranges_do_not_delay_others() {
 }
 
 #[test]
+fn burst_with_sparse_nonces_leaves_the_pool_once_its_sender_has_too_many_gaps() {
+    let mut producer = Producer::new(4096, 2048, usize::MAX);
+    for index in 0..3000 {
+        assert_eq!(producer.submit_transfer(100, get_account(1, index), 2 * index + 1), Ok(()));
+    }
+    let executed_count: usize = (0..3).map(|_| producer.advance().len()).sum();
+    assert_eq!((executed_count, producer.pool.len()), (MAX_NONCE_RANGES, 3000 - MAX_NONCE_RANGES));
+    let executed = producer.sign_transfer(100, get_account(1, 0), 1).signed.clone();
+    producer.pool.remove_unusable(&[executed], &producer.fixture.states[0]);
+    assert!(producer.pool.is_empty());
+}
+
+#[test]
+fn lower_nonces_of_a_busy_sender_do_not_starve_its_older_transfer() {
+    let mut producer = Producer::new(64, 2048, 10_000);
+    let (old_nonce, mut nonces) = (1 << 20, 0..);
+    let has_executed = (0..20).any(|step| {
+        for nonce in nonces.by_ref().take(400) {
+            if nonce == 150 {
+                assert_eq!(producer.submit_transfer(1, AccountId(1), old_nonce), Ok(()));
+            }
+            _ = producer.submit_transfer(1, AccountId(1), nonce);
+        }
+        let executed = producer.advance();
+        assert!(producer.pool.len() > executed.len(), "step {step} has no backlog");
+        executed.contains(&(1, old_nonce))
+    });
+    assert!(has_executed);
+}
+
+#[test]
 fn declined_transfers_take_neither_grants_nor_bytes_from_others() {
     let mut producer = Producer::new(1024, 60, 20_000);
     // Each transfer alone is funded, but only a sender's first one is applied.

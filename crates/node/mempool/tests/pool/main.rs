@@ -351,6 +351,10 @@ fn removes_transactions_with_a_used_nonce_or_a_replaced_key() {
 
     let rotation =
         Operation::RotateKey { public_key: derive_account_key(AccountId(999)).get_public_key() };
-    producer.pool.remove_conflicting(&producer.fixture.build_transaction(sender, 3, rotation));
+    let rotation = producer.fixture.sign_operation(sender, 3, rotation);
+    producer.fixture.advance(std::slice::from_ref(&rotation));
+    producer
+        .pool
+        .remove_unusable(std::slice::from_ref(&rotation.signed), &producer.fixture.states[0]);
     assert!(producer.pool.is_empty());
 }

@@ -125,10 +125,18 @@ impl Ingress {
         _ = self.verifier.start_batch(context, follower, sender, transactions, chunk_count);
     }
 
-    pub(super) fn remove_executed(&mut self, chunk: &Chunk, transaction_hashes: Arc<[Hash]>) {
+    pub(super) fn remove_executed(
+        &mut self,
+        follower: &Follower,
+        chunk: &Chunk,
+        transaction_hashes: Arc<[Hash]>,
+    ) {
         self.mempool.remove(&transaction_hashes);
         for signed in &chunk.body.transactions {
             self.mempool.remove_conflicting(&signed.transaction);
+        }
+        if let Some(view) = follower.view.read().as_ref() {
+            self.mempool.remove_unusable(&chunk.body.transactions, &view.state);
         }
         self.recent_hashes.truncate(RECENT_CHUNK_COUNT - 1);
         self.recent_hashes.push_front(transaction_hashes);

@@ -108,7 +108,7 @@ impl Replica {
         mut applied: AppliedChunks,
     ) {
         for (chunk, transaction_hashes) in applied.chunks.iter().cloned() {
-            self.ingress.remove_executed(&chunk, transaction_hashes.clone());
+            self.ingress.remove_executed(&self.follower, &chunk, transaction_hashes.clone());
             outbox.report_event(Event::ChunkApplied { chunk: chunk.clone(), transaction_hashes });
             self.collect_credits(outbox, &chunk);
         }
