@@ -82,6 +82,10 @@ impl ChainView {
         self.0.borrow().views.front().map_or(Height(0), |view| view.height())
     }
 
+    pub fn get_head(&self) -> Option<Head> {
+        self.0.borrow().head.clone()
+    }
+
     pub fn get_head_position(&self) -> Option<ChainPosition> {
         self.0.borrow().head.as_ref().map(|head| head.ledger.position())
     }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Path, Query, resolve_wait_timeout};
+use crate::routing::build_unavailable_problem;
 use crate::{Gateway, concurrency::check_item_count, service::Confirmation};
 
 /// The JSON form of [`StatusRequest`], with the form of each id.
@@ -53,7 +54,10 @@ pub(super) async fn submit_transaction(
 ) -> ApiResult<(StatusCode, Json<TransactionResponse>)> {
     let wait = resolve_wait(&query);
     let (chain_id, signed) = match body {
-        Body::Json(request) => (request.chain_id, request.transaction.to_signed(&gateway.spec)?),
+        Body::Json(SubmitRequest { chain_id, transaction }) => (
+            chain_id,
+            gateway.convert_transactions(&[transaction], query.min_height).await?.remove(0),
+        ),
         Body::Binary(request) => request,
     };
     let transaction = signed.transaction.clone();
@@ -70,19 +74,27 @@ pub(super) async fn submit_transaction(
         TransactionResponse { id, payment_id, height, status, operation: None, proof: None };
     let mut result = error.map_or(Ok(response), Err);
 
-    if needs_read && let Ok(head) = gateway.select_head(height.or(query.min_height)).await {
-        let latest =
-            gateway.read_submission(&transaction, head.view, wait, query.proof == Some(true));
-        // The submission has taken effect, so a failed read falls back to its result.
-        match Box::pin(latest).await {
-            Ok(latest)
-                if latest.status.state.is_executed()
-                    || status.state == TransactionState::Accepted =>
-            {
-                result = Ok(latest);
-            }
+    if needs_read {
+        let is_accepted = status.state == TransactionState::Accepted;
+        let confirmation =
+            if is_accepted { Confirmation::ExpiredOnly } else { Confirmation::EveryAbsence };
+        let read_latest = async {
+            let view = gateway.select_head(height.or(query.min_height)).await?.view;
+            gateway
+                .read_submission(&transaction, view, wait, query.proof == Some(true), confirmation)
+                .await
+        };
+        match Box::pin(read_latest).await {
+            Ok(latest) if is_accepted || latest.status.state.is_executed() => result = Ok(latest),
             Err(problem) if problem.disposition == Disposition::Rejected => result = Err(problem),
-            _ => {}
+            // `accepted` is complete without the read. The result of an executed transaction is not:
+            // it lacks the proof, and for a repeat it has the wrong id.
+            Err(_) if is_accepted => {}
+            latest => {
+                let shard = gateway.spec.get_shard(transaction.from);
+                let problem = latest.err().unwrap_or_else(|| build_unavailable_problem(shard));
+                result = Err(Problem { disposition: Disposition::Unknown, ..problem });
+            }
         }
     }
     let response = result?;
@@ -108,8 +120,8 @@ pub(super) async fn submit_batch(
     let batch = match body {
         Body::Json(BatchRequest { chain_id, transactions }) => {
             let transactions =
-                transactions.iter().map(|transaction| transaction.to_signed(&gateway.spec));
-            BinaryBatch { chain_id, transactions: transactions.collect::<Result<_, _>>()? }
+                gateway.convert_transactions(&transactions, query.min_height).await?;
+            BinaryBatch { chain_id, transactions }
         }
         Body::Binary(batch) => batch,
     };
@@ -160,7 +172,10 @@ pub(super) async fn get_transaction(
 ) -> ApiResult<Response> {
     let wait = resolve_wait(&query);
     let view = gateway.select_head(query.min_height).await?.view;
-    let response = gateway.read_transaction(text.id, view, wait, query.proof == Some(true)).await?;
+    let confirmation = Confirmation::ExpiredOnly;
+    let response = gateway
+        .read_transaction(text.id, view, wait, query.proof == Some(true), confirmation)
+        .await?;
     if may_be_mistyped(&gateway, text, response.status.state) {
         let detail =
             format!("check the id: {text} has no check digits, and no executed transaction has it");

@@ -37,7 +37,7 @@ pub(crate) use outcomes::{OutcomesQuery, PaymentOutcomesQuery, ProvedChunk};
 pub(crate) use past_payments::PastPaymentSetQuery;
 pub(crate) use payment_set::PaymentSetQuery;
 pub(crate) use statement::{Anchor, StatementQuery, StatementReply};
-pub(crate) use submit::{Admission, SubmitQuery};
+pub(crate) use submit::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};
 pub(crate) use table::ReplicaTable;
 
 use crate::concurrency::report_internal_error;

@@ -6,11 +6,17 @@ use basalt_api::{Problem, limits::MAX_BATCH_TRANSACTIONS};
 use basalt_mempool::AdmissionError;
 use basalt_types::{Height, SignedTransaction};
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::{Instant, sleep};
 
-use super::{Audience, Query, QueryKind, Replica};
+use super::{Audience, CATCH_UP_TIMEOUT, Query, QueryKind, Replica, STATE_POLL_INTERVAL};
 use crate::Gateway;
 use crate::concurrency::check_item_count;
 use crate::routing::build_unavailable_problem;
+
+/// A replica admits transactions while it is at most this far behind the routing node's head, because
+/// waiting for that exact height could make them miss the next chunk. It does wait for a client's
+/// `min_height`, if that is at most this far ahead.
+pub(crate) const MAX_ADMISSION_LAG_BLOCKS: u64 = 2;
 
 /// A replica's verdict on one transaction. None is final, because the replica's state may be old.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -55,8 +61,15 @@ impl Query for SubmitQuery {
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
         check_item_count("transactions", self.transactions.len(), MAX_BATCH_TRANSACTIONS)?;
-        if replica.get_state_height() < Some(self.min_height) {
-            return Err(replica.build_behind_problem(self.min_height));
+        let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        let min_waiting_height = self.min_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS);
+        while let state_height = replica.get_state_height()
+            && state_height < Some(self.min_height)
+        {
+            if state_height < Some(min_waiting_height) || Instant::now() >= deadline {
+                return Err(replica.build_behind_problem(self.min_height));
+            }
+            sleep(STATE_POLL_INTERVAL).await;
         }
         let results = gateway.backend.submit_transactions(replica.shard, self.transactions).await;
         let results = results.ok_or_else(|| build_unavailable_problem(replica.shard))?;

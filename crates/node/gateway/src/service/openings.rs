@@ -1,18 +1,102 @@
 //! The registrar account from which the API accepts an opening.
 //!
 //! A payment id is single-use only for one sender, so the ledger would execute one id once for each
-//! registrar account. The API therefore accepts only the one that the id selects.
+//! registrar account. The API therefore accepts only the one that the id selects. Release 0.2.0
+//! accepted any, so an id of that time must also be unused by the other registrar accounts.
 
-use basalt_api::{ErrorCode, Problem, select_registrar};
-use basalt_types::{ChainPosition, ChainSpec, Operation, ProtocolVersion, Transaction};
+use std::sync::Arc;
 
-use crate::Gateway;
+use basalt_api::{
+    ErrorCode, PaymentKey, Problem, TransactionState, TransactionStatus, select_registrar,
+};
+use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
+use basalt_types::{ChainPosition, ChainSpec, Operation, PaymentId, ProtocolVersion, Transaction};
+
+use crate::{Gateway, chain_view::BlockView};
 
 impl Gateway {
     /// Fails if `transaction` is an opening whose payment id selects another registrar account.
     pub(super) fn check_registrar(&self, transaction: &Transaction) -> Result<(), Problem> {
         validate_registrar(&self.spec, transaction, || self.chain.get_head_position())
     }
+
+    /// Returns whether `transaction` is an opening whose id any registrar account may have used.
+    pub(super) fn may_repeat_old_opening(&self, transaction: &Transaction) -> bool {
+        let (Operation::OpenAccount { .. }, Some(payment_id)) =
+            (&transaction.operation, transaction.replay_key.get_payment_id())
+        else {
+            return false;
+        };
+        self.chain.get_head().is_some_and(|head| {
+            let timestamp_ms = head.view.finalized.block.header.timestamp_ms;
+            may_precede_upgrade(&self.spec, payment_id, head.ledger.position(), timestamp_ms)
+        })
+    }
+
+    /// Replaces the result of each opening with an unused id by an error, unless that id has opened
+    /// no account from another registrar account. That includes `payment_expired`, after which the
+    /// client would use another id.
+    pub(super) async fn refuse_repeated_openings(
+        self: &Arc<Self>,
+        transactions: &[&Transaction],
+        results: &mut [Result<TransactionStatus, Problem>],
+        view: &Arc<BlockView>,
+    ) {
+        let mut openings = Vec::new();
+        for (transaction, result) in transactions.iter().zip(results) {
+            let is_unused = result.as_ref().map_or_else(
+                |problem| problem.code == ErrorCode::PaymentExpired,
+                |status| status.state == TransactionState::Pending,
+            );
+            if is_unused
+                && self.may_repeat_old_opening(transaction)
+                && let Some(key) = PaymentKey::from_transaction(transaction)
+            {
+                let registrars =
+                    self.spec.iter_shards().map(|shard| self.spec.get_registrar_account(shard));
+                let others = registrars.filter(|&from| from != key.from);
+                openings
+                    .push((Vec::from_iter(others.map(|from| PaymentKey { from, ..key })), result));
+            }
+        }
+        let keys = Vec::from_iter(openings.iter().flat_map(|(keys, _)| keys).copied());
+        let findings = self.find_payments(&keys, view).await;
+        for (keys, result) in openings {
+            for key @ PaymentKey { from, payment_id } in keys {
+                match findings.get_status(&key).map(|payment| payment.status.opened_account) {
+                    Ok(None) => {}
+                    Ok(Some(account)) => {
+                        let detail = format!(
+                            "payment_id {payment_id} has opened account {account} from registrar \
+                             account {from}; repeat the opening from that account"
+                        );
+                        *result = Err(Problem::new(ErrorCode::MalformedRequest, detail));
+                        break;
+                    }
+                    Err(problem) => *result = Err(problem),
+                }
+            }
+        }
+    }
+}
+
+/// Returns whether a transaction that was signed before version 3 may have used `payment_id`. The
+/// block at `position` has `timestamp_ms`.
+fn may_precede_upgrade(
+    spec: &ChainSpec,
+    payment_id: PaymentId,
+    position: ChainPosition,
+    timestamp_ms: u64,
+) -> bool {
+    let parameters = spec.parameters();
+    let first_use_ms = payment_id.get_created_ms().saturating_sub(MAX_PAYMENT_ID_LEAD_MS);
+    // Timestamps are at least one block interval apart.
+    let max_age_blocks =
+        timestamp_ms.saturating_sub(first_use_ms) / u64::from(parameters.block_interval_ms);
+    let min_signing_height = position
+        .height
+        .saturating_sub(max_age_blocks + u64::from(parameters.max_expiry_blocks) + 1);
+    position.get_protocol_rules(min_signing_height).version < ProtocolVersion::V3
 }
 
 fn validate_registrar(
@@ -46,6 +130,24 @@ mod tests {
     use basalt_types::{Height, PaymentId, SecretKey, ShardId};
 
     use super::*;
+
+    #[test]
+    fn looks_up_other_registrars_only_for_an_id_that_may_precede_the_upgrade() {
+        let ledger = TestLedger::new(&TestConfig::default());
+        let (spec, parameters) = (ledger.spec(), ledger.spec().parameters());
+        let get_time_ms = |height: u64| height * u64::from(parameters.block_interval_ms);
+        let mut position = ChainPosition::from_genesis(ProtocolVersion::V2);
+        position.height = Height(500);
+        position.activate_version(ProtocolVersion::V3);
+        position.height = Height(9000);
+        let last_old_height = 501 + u64::from(parameters.max_expiry_blocks);
+        for (height, expected) in [(1, true), (last_old_height, true), (last_old_height + 2, false)]
+        {
+            let id = PaymentId::new(get_time_ms(height) + MAX_PAYMENT_ID_LEAD_MS, [0; 10]);
+            let actual = may_precede_upgrade(spec, id, position, get_time_ms(9000));
+            assert_eq!(actual, expected, "height={height}");
+        }
+    }
 
     #[test]
     fn accepts_any_registrar_only_if_the_signature_may_precede_the_upgrade() {

@@ -121,7 +121,8 @@ impl Gateway {
                     *status = Err(Problem::new(ErrorCode::Expired, detail));
                 }
                 (Ok(TransactionState::Pending), Some(sender)) => {
-                    let result = self.check_authority(transactions[index], sender);
+                    let result = (self.check_expiry(transaction, self.chain.get_head_height()))
+                        .and_then(|()| self.check_authority(transactions[index], sender));
                     match result.and_then(|()| self.check_registrar(transaction)) {
                         Err(problem) if problem.retryable => *status = Err(problem),
                         result => invalid.extend(result.err().map(|problem| (index, problem))),
@@ -143,6 +144,7 @@ impl Gateway {
                     |status| if status.state.is_executed() { Ok(status) } else { Err(problem) },
                 );
         }
+        Box::pin(self.refuse_repeated_openings(&unsigned, &mut explanations, &view)).await;
         for problem in explanations.iter_mut().filter_map(|explanation| explanation.as_mut().err())
         {
             problem.height = Some(view.height());

@@ -48,19 +48,22 @@ impl Gateway {
         view: Arc<BlockView>,
         wait: Wait,
         includes_proof: bool,
+        confirmation: Confirmation,
     ) -> Result<TransactionResponse, Problem> {
         let id = transaction.compute_id(self.spec.chain_id());
         let Some(key) = PaymentKey::from_transaction(transaction) else {
-            return self.read_transaction(id, view, wait, includes_proof).await;
+            return self.read_transaction(id, view, wait, includes_proof, confirmation).await;
         };
         let debit_wait = wait.map(|(_, deadline)| (WaitStage::Debit, deadline));
         let (view, findings) =
             self.wait_for_payment(key, view, debit_wait, Some(id.expiry_height)).await;
         let (payment, height) = (findings.get_status(&key)?, Some(view.height()));
+        // That transaction is proved to have executed, so no claim of its absence is accepted.
+        let read_first = |first_id, view, wait| {
+            self.read_transaction(first_id, view, wait, includes_proof, Confirmation::EveryAbsence)
+        };
         match (self.compare_with_payment(transaction, key, &payment, &view), payment.id) {
-            (Ok(_), Some(first_id)) => {
-                self.read_transaction(first_id, view, wait, includes_proof).await
-            }
+            (Ok(_), Some(first_id)) => read_first(first_id, view, wait).await,
             (Ok(status), None) => {
                 let payment_id = Some(key.payment_id);
                 Ok(TransactionResponse {
@@ -73,8 +76,12 @@ impl Gateway {
                 })
             }
             (Err(problem), Some(first_id)) => {
-                let first = self.read_transaction(first_id, view, None, includes_proof).await;
-                Err(Problem { height, first_transaction: first.ok().map(Box::new), ..problem })
+                let first = match read_first(first_id, view, None).await {
+                    Ok(first) => Some(Box::new(first)),
+                    Err(cause) if cause.code == ErrorCode::NotRetained => None,
+                    Err(cause) => return Err(cause),
+                };
+                Err(Problem { height, first_transaction: first, ..problem })
             }
             (Err(problem), None) => Err(Problem { height, ..problem }),
         }

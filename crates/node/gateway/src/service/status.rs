@@ -148,11 +148,11 @@ impl Gateway {
         mut view: Arc<BlockView>,
         wait: Wait,
         includes_proof: bool,
+        confirmation: Confirmation,
     ) -> Result<TransactionResponse, Problem> {
         let shard = self.spec.get_shard(id.from);
-        let mut found = self
-            .search_replicas(Route::new(self, shard), vec![id], &view, Confirmation::ExpiredOnly)
-            .await;
+        let mut found =
+            self.search_replicas(Route::new(self, shard), vec![id], &view, confirmation).await;
         let status = loop {
             let status = match found.get_execution(&id) {
                 Ok(Some(execution)) => {
@@ -168,12 +168,7 @@ impl Gateway {
             }
             if found.proved_chunks.is_empty() {
                 found = self
-                    .search_replicas(
-                        Route::new(self, shard),
-                        vec![id],
-                        &view,
-                        Confirmation::ExpiredOnly,
-                    )
+                    .search_replicas(Route::new(self, shard), vec![id], &view, confirmation)
                     .await;
             }
         };

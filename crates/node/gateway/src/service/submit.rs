@@ -9,25 +9,22 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use basalt_api::limits::MAX_BATCH_TRANSACTIONS;
 use basalt_api::{
-    BatchItem, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem, TransactionState,
-    TransactionStatus,
+    BatchItem, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem, TransactionJson,
+    TransactionState, TransactionStatus,
 };
 use basalt_runtime::{
     MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_payment_time,
     validate_transaction,
 };
-use basalt_types::{Height, SignedTransaction};
+use basalt_types::{Height, SignedTransaction, Transaction};
 use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::Gateway;
 use crate::concurrency::check_item_count;
-use crate::replica::{Admission, SubmitQuery};
+use crate::replica::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};
 use crate::routing::{Route, truncate_detail};
 
-/// A replica admits transactions while it is at most this far behind the greatest known height.
-/// Waiting for that exact height could make the transactions miss the next chunk.
-const MAX_ADMISSION_LAG_BLOCKS: u64 = 2;
 /// Time for which a response waits for the second replica: about the longest round trip.
 const SECOND_COPY_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -111,6 +108,18 @@ impl ShardSubmission<'_> {
 }
 
 impl Gateway {
+    /// Converts `transactions`. A currency is unknown only if the head for `min_height` lacks it.
+    pub(crate) async fn convert_transactions(
+        &self,
+        transactions: &[TransactionJson],
+        min_height: Option<Height>,
+    ) -> Result<Vec<SignedTransaction>, Problem> {
+        if transactions.iter().any(|json| json.operation.to_operation(&self.spec).is_err()) {
+            self.select_head(min_height).await?;
+        }
+        transactions.iter().map(|json| json.to_signed(&self.spec)).collect()
+    }
+
     pub(crate) async fn submit_batch(
         self: &Arc<Self>,
         batch: BinaryBatch,
@@ -126,8 +135,18 @@ impl Gateway {
             let detail = "the node's messages do not reach the validators; submit to another node";
             return Err(Problem::new(ErrorCode::NodeBehind, detail));
         }
-        let known_height = self.chain.get_head_height().max(min_height.unwrap_or_default());
-        let admission_height = known_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS);
+        let has_unknown_currency = transactions.iter().any(|signed| {
+            let result = validate_transaction(&self.spec, &signed.transaction);
+            matches!(result, Err(TransactionError::UnknownCurrency { .. }))
+        });
+        let client_height = min_height.unwrap_or_default();
+        // A change above this node's head may have added the currency.
+        if has_unknown_currency || client_height > self.chain.get_head_height() {
+            self.select_head(min_height).await?;
+        }
+        let known_height = self.chain.get_head_height();
+        let admission_height =
+            known_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS).max(client_height);
         let head = self.chain.wait_for_head(admission_height, Duration::ZERO).await;
         let timestamp_ms = head.ok().map(|head| head.view.finalized.block.header.timestamp_ms);
         let is_suspect = Box::pin(self.is_sender_suspect(&transactions)).await;
@@ -137,7 +156,13 @@ impl Gateway {
             let signed = transactions[index].clone();
             let verdict = match self.check_stateless_rules(&signed, known_height, timestamp_ms) {
                 Err(problem) => Verdict::Refused(problem),
-                Ok(()) if is_suspect || self.check_registrar(&signed.transaction).is_err() => {
+                // If it has executed, or its payment id is used, the answer is that outcome.
+                Ok(())
+                    if is_suspect
+                        || self.check_expiry(&signed.transaction, known_height).is_err()
+                        || self.check_registrar(&signed.transaction).is_err()
+                        || self.may_repeat_old_opening(&signed.transaction) =>
+                {
                     Verdict::Suspect
                 }
                 Ok(()) => Verdict::Undecided,
@@ -190,13 +215,8 @@ impl Gateway {
         timestamp_ms: Option<u64>,
     ) -> Result<(), Problem> {
         validate_transaction(&self.spec, &signed.transaction).map_err(|error| {
-            // A change may add the currency, or may have done so above this node's head.
+            // A later change may add the currency.
             let code = match error {
-                TransactionError::UnknownCurrency { .. }
-                    if known_height > self.chain.get_head_height() =>
-                {
-                    ErrorCode::NodeBehind
-                }
                 TransactionError::UnknownCurrency { .. } => ErrorCode::MalformedRequest,
                 _ => ErrorCode::InvalidTransaction,
             };
@@ -210,7 +230,16 @@ impl Gateway {
             let block_count = signed.transaction.expiry_height.count_blocks_since(known_height);
             return Err(self.build_early_problem(created_ms, timestamp_ms, block_count));
         }
-        match validate_expiry(&self.spec, signed.transaction.expiry_height, known_height.next()) {
+        Ok(())
+    }
+
+    /// Fails if the expiry of `transaction` is too far for the block after `head_height`.
+    pub(super) fn check_expiry(
+        &self,
+        transaction: &Transaction,
+        head_height: Height,
+    ) -> Result<(), Problem> {
+        match validate_expiry(&self.spec, transaction.expiry_height, head_height.next()) {
             Err(TransactionError::ExpiryTooFar { .. }) => {
                 let max_expiry_blocks = self.spec.parameters().max_expiry_blocks;
                 let detail = format!(

@@ -10,8 +10,8 @@ use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_runtime::{BuiltChunk, LedgerState, ShardState, VerifiedTransaction};
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::{
-    ChainSpec, Chunk, CreditDetails, FinalizedBlock, Height, PeerId, ShardId, SignedTransaction,
-    ValidatorId,
+    ChainSpec, Chunk, CreditDetails, FinalizedBlock, Genesis, Height, PeerId, ShardId,
+    SignedTransaction, ValidatorId,
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -163,12 +163,17 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(config: &TestConfig) -> Self {
+        Self::start_with_genesis(config, |_| {})
+    }
+
+    pub fn start_with_genesis(config: &TestConfig, edit_genesis: impl Fn(&mut Genesis)) -> Self {
         let states: Vec<_> =
             (0..config.shard_count).map(|shard| config.build_state(ShardId(shard))).collect();
         let mut genesis = config.build_genesis(&states);
         genesis.validators[states.len()..]
             .iter_mut()
             .for_each(|validator| validator.region = "remote".into());
+        edit_genesis(&mut genesis);
         let ledger = TestLedger::from_genesis(genesis, states);
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let mut cluster = Self {

@@ -11,6 +11,7 @@ mod past_reads;
 mod payments;
 mod periods;
 mod reads;
+mod repeats;
 mod requests;
 mod retention;
 mod retired_keys;
