@@ -326,6 +326,10 @@ pub struct SnapshotListResponse {
     pub shard: ShardId,
     /// In ascending order of height.
     pub snapshots: Vec<SnapshotJson>,
+    /// The `to_height` that lists the older ones. Absent if there are none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub next_to_height: Option<Height>,
 }
 
 /// The checkpoints that a node retains.
@@ -334,4 +338,8 @@ pub struct CheckpointListResponse {
     /// In ascending order.
     #[schema(value_type = Vec<u64>)]
     pub heights: Vec<Height>,
+    /// The `to_height` that lists the older ones. Absent if there are none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub next_to_height: Option<Height>,
 }

@@ -55,8 +55,8 @@ pub use proof::{
     TransactionProof,
 };
 pub use query::{
-    AccountQuery, BlockRangeQuery, EventsQuery, HeadQuery, HeaderRangeQuery, PaymentStatusQuery,
-    ReadQuery, StatementOrder, StatementQuery, TransactionQuery, WaitStage,
+    AccountQuery, ArchiveListQuery, BlockRangeQuery, EventsQuery, HeadQuery, HeaderRangeQuery,
+    PaymentStatusQuery, ReadQuery, StatementOrder, StatementQuery, TransactionQuery, WaitStage,
 };
 pub use status::{
     BatchItem, BatchResponse, StatusRequest, StatusResponse, TransactionResponse, TransactionState,

@@ -186,7 +186,7 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub height: Option<Height>,
-    /// For a statement or a stream: the heights that no node that answered retains.
+    /// For `not_retained`: the heights that no node retains.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing_heights: Option<Box<HeightRange>>,
     /// For `account_not_found` on request: proves the number of accounts in the shard.

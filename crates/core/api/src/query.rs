@@ -112,6 +112,16 @@ pub struct BlockRangeQuery {
     pub limit: Option<u32>,
 }
 
+/// Parameters for listing snapshots or checkpoints.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ArchiveListQuery {
+    /// The highest height to list. The default lists the newest.
+    #[param(value_type = Option<u64>)]
+    pub to_height: Option<Height>,
+}
+
 /// Parameters for reading consecutive headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

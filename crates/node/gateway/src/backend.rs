@@ -43,11 +43,16 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the valid address record of each validator that has announced one.
     fn list_address_records(&self) -> Vec<basalt_types::AddressRecord>;
 
-    /// Returns whether a connection to `peer` is open.
-    fn is_peer_connected(&self, peer: PeerId) -> bool;
+    /// Returns a number that changes with each new connection to `peer`, if one is open.
+    fn get_connection_id(&self, peer: PeerId) -> Option<u64>;
 
-    /// Returns the observers with an open connection. Any of them may be an archive.
-    fn list_connected_observers(&self) -> Vec<PeerId>;
+    /// Returns whether a connection to `peer` is open.
+    fn is_peer_connected(&self, peer: PeerId) -> bool {
+        self.get_connection_id(peer).is_some()
+    }
+
+    /// Returns the observers that may connect. Any of them may be an archive.
+    fn list_allowed_observers(&self) -> Vec<PeerId>;
 
     /// Calls `reader` with a finalized height and the state of `shard` as of that height. Does not
     /// call it if the node has no such state.

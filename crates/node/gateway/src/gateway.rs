@@ -22,6 +22,7 @@ use crate::metrics::Metrics;
 use crate::peer_ranking::PeerPenalties;
 use crate::replica::{PastStateCache, ReplicaTable};
 use crate::service::BlockCache;
+use crate::sources::{Departures, ObserverListCache};
 use crate::validator_probe::ValidatorProbe;
 
 /// The arguments of [`Gateway::start`].
@@ -55,6 +56,8 @@ pub struct Gateway {
     pub(crate) block_cache: BlockCache,
     pub(crate) past_state: Arc<PastStateCache>,
     pub(crate) peer_penalties: PeerPenalties,
+    pub(crate) departures: Mutex<Arc<Departures>>,
+    pub(crate) observer_lists: ObserverListCache,
     pub(crate) validator_probe: Mutex<ValidatorProbe>,
     /// The latest report for each shard and kind of record.
     pub(crate) history: Mutex<BTreeMap<(Option<ShardId>, String), StoredHistory>>,
@@ -80,6 +83,8 @@ impl Gateway {
             block_cache: BlockCache::new(spec.clone()),
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
+            departures: Mutex::default(),
+            observer_lists: ObserverListCache::default(),
             validator_probe: Mutex::default(),
             history: Mutex::default(),
             chain_head: Mutex::default(),
@@ -112,7 +117,13 @@ impl Gateway {
 
     /// Reports the chain state after the next reported block. Does not block.
     pub fn report_chain_head(&self, head: Arc<ChainHead>) {
+        self.report_departures(Departures::from_head(&head));
         *self.chain_head.lock() = Some(head);
+    }
+
+    /// Reports the part of the chain state that selects the nodes to ask for history.
+    pub fn report_departures(&self, departures: Departures) {
+        *self.departures.lock() = Arc::new(departures);
     }
 
     /// Returns the rules by which the committees of `height` were drawn.
@@ -137,6 +148,11 @@ impl Gateway {
 
     /// Reports what the store holds of one kind of record.
     pub fn report_history(&self, history: StoredHistory) {
+        if history.kind == "credit_details"
+            && let Some(replica) = history.shard.and_then(|shard| self.replicas.find_stored(shard))
+        {
+            *replica.retention_start.lock() = history.from_height;
+        }
         self.history.lock().insert((history.shard, history.kind.clone()), history);
     }
 

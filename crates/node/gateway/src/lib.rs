@@ -21,6 +21,7 @@ mod peer_ranking;
 mod replica;
 mod routing;
 mod service;
+mod sources;
 mod validator_probe;
 
 pub use backend::{Backend, NodeHealth};
@@ -29,3 +30,4 @@ pub use http::ServerOptions;
 #[cfg(feature = "fuzzing")]
 pub use index::fuzzing;
 pub use routing::MAX_PEER_MESSAGE_BYTES;
+pub use sources::Departures;

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use basalt_types::{PeerId, ValidatorId};
+use basalt_types::PeerId;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
@@ -36,25 +36,19 @@ impl PeerPenalties {
 }
 
 impl Gateway {
-    /// Returns the connected ones of `validators`, and of the observers if `audience` includes
-    /// them, in the order in which to ask them.
+    /// Returns the connected ones of `peers`, in the order in which to ask them.
     pub(crate) fn rank_peers(
         &self,
-        validators: impl Iterator<Item = ValidatorId>,
+        peers: impl Iterator<Item = PeerId>,
         audience: Audience,
     ) -> Vec<PeerId> {
-        const OBSERVER_DISTANCE: u8 = 2;
         let latest = self.spec.get_latest_validators();
-        let get_distance = |id: ValidatorId| {
-            let member = latest.members().get(id.as_index());
+        let get_distance = |peer: PeerId| {
+            let member = latest.members().get(peer.as_index());
             u8::from(member.is_none_or(|member| member.region != self.region))
         };
-        let mut peers = Vec::from_iter(validators.map(|id| (PeerId::from(id), get_distance(id))));
+        let mut peers = Vec::from_iter(peers.map(|peer| (peer, get_distance(peer))));
         peers.retain(|&(peer, _)| self.backend.is_peer_connected(peer));
-        if audience == Audience::Archives {
-            let observers = self.backend.list_connected_observers();
-            peers.extend(observers.into_iter().map(|peer| (peer, OBSERVER_DISTANCE)));
-        }
         peers.shuffle(&mut rand::rng());
         let penalties = self.peer_penalties.0.lock();
         peers.sort_by_cached_key(|&(peer, distance)| {

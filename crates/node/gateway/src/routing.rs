@@ -1,13 +1,19 @@
 //! Delivery of queries to the replicas of a shard: this node first, then its region, then others.
+//! A query for history continues with the other [sources](crate::sources).
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, HeightRange, Problem};
-use basalt_types::{PeerId, ShardId, ValidatorId, encoding::decode};
+use basalt_types::{ShardId, encoding::decode};
+use borsh::BorshDeserialize;
+use bytes::Bytes;
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
-use crate::replica::{Query, encode_query};
+use crate::replica::{
+    Audience, ObserverEntry, ObserverListQuery, Query, address_request, encode_query,
+};
+use crate::sources::{Source, SourceList};
 use crate::{Gateway, peer_ranking::Penalty};
 
 /// Maximum size of a query or a reply between two gateways. It fits the largest chunk.
@@ -15,20 +21,36 @@ pub const MAX_PEER_MESSAGE_BYTES: usize = (8 << 20) + (64 << 10);
 /// Maximum number of other nodes that one route asks, not counting those that answer `NotRetained`.
 const MAX_PEER_ATTEMPTS: usize = 4;
 
+/// The sources that a route lists next. Each group is listed on first use, so that a local answer
+/// costs no peer selection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Local,
+    Replicas,
+    FormerReplicas,
+    Observers,
+    /// Every node that could have the data is listed.
+    Complete,
+    /// The route asks no further node, although some could have the data.
+    Incomplete,
+}
+
 /// A bounded sequence of attempts on the replicas of one shard.
 pub(crate) struct Route<'a> {
     gateway: &'a Arc<Gateway>,
     pub shard: ShardId,
-    has_tried_local: bool,
-    /// Selected on first use, so that a local answer costs no peer selection.
-    peers: Option<std::vec::IntoIter<PeerId>>,
-    current_peer: Option<PeerId>,
-    queried_peer_count: usize,
-    /// The peers that answered `NotRetained`.
-    peers_without_data: Vec<PeerId>,
+    stage: Stage,
+    queue: VecDeque<Source>,
+    source: Source,
+    /// Whether `source` has answered `NotRetained`.
+    is_source_confirmed: bool,
+    /// The number of listed sources, reachable or not, that have not answered `NotRetained`.
+    unconfirmed_count: usize,
+    /// The number of those that are other nodes and have been asked.
+    attempt_count: usize,
     /// The intersection of the ranges that replicas reported as missing.
     missing_heights: Option<HeightRange>,
-    has_lost_reply: bool,
+    has_hidden_effect: bool,
     problem: Option<Problem>,
 }
 
@@ -37,77 +59,119 @@ impl<'a> Route<'a> {
         Self {
             gateway,
             shard,
-            has_tried_local: false,
-            peers: None,
-            current_peer: None,
-            queried_peer_count: 0,
-            peers_without_data: Vec::new(),
+            stage: Stage::Local,
+            queue: VecDeque::new(),
+            source: Source::Local,
+            is_source_confirmed: true,
+            unconfirmed_count: 0,
+            attempt_count: 0,
             missing_heights: None,
-            has_lost_reply: false,
+            has_hidden_effect: false,
             problem: None,
         }
     }
 
-    /// Creates a route that asks only `peer`.
-    pub fn new_to_peer(gateway: &'a Arc<Gateway>, shard: ShardId, peer: PeerId) -> Self {
-        let peers = Some(vec![peer].into_iter());
-        Self { peers, has_tried_local: true, ..Self::new(gateway, shard) }
+    /// Creates a route that asks only `source`. Its errors are retryable.
+    pub fn new_to_source(gateway: &'a Arc<Gateway>, shard: ShardId, source: Source) -> Self {
+        let (stage, queue) = (Stage::Incomplete, [source].into());
+        Self { stage, queue, source, unconfirmed_count: 1, ..Self::new(gateway, shard) }
     }
 
     /// Omits this node's own replica, which has just failed with `problem`.
     pub fn skip_local_replica(&mut self, problem: Problem) {
-        self.has_tried_local = true;
+        self.stage = Stage::Replicas;
         self.record_problem(problem);
     }
 
     /// Returns the reply of the next replica that answers, or `None` once no attempt remains.
     pub async fn fetch_next_reply<Q: Query>(&mut self, query: &Q) -> Option<Q::Reply> {
-        let gateway = self.gateway;
-        if !std::mem::replace(&mut self.has_tried_local, true)
-            && let Some(replica) = gateway.replicas.get(&self.shard)
+        let (gateway, shard, mut request) = (self.gateway, self.shard, None);
+        while self.attempt_count < MAX_PEER_ATTEMPTS
+            && let Some(source) = self.select_next_source(query.get_audience()).await
         {
-            let result = timeout(query.get_timeout(), query.clone().answer(gateway, replica)).await;
-            if let Some(reply) = self.record_result(result.ok()) {
-                return Some(reply);
-            }
-        }
-        let (shard, request) = (self.shard, encode_query(self.shard, query));
-        let select_peers = || {
-            gateway.rank_peers(iter_peer_replicas(gateway, shard), query.get_audience()).into_iter()
-        };
-        while self.queried_peer_count - self.peers_without_data.len() < MAX_PEER_ATTEMPTS
-            && let Some(peer) = self.peers.get_or_insert_with(select_peers).next()
-        {
-            self.current_peer = Some(peer);
-            self.queried_peer_count += 1;
-            let result = match gateway.limits.outgoing_queries.acquire().await {
-                Ok(_permit) => {
-                    let reply = timeout(
-                        query.get_timeout(),
-                        gateway.backend.query_peer(peer, request.clone()),
-                    );
-                    tokio::select! {
-                        biased;
-                        reply = reply => reply.ok().flatten().and_then(|bytes| decode(&bytes).ok()),
-                        () = gateway.wait_for_failed_probe(peer) => None,
+            (self.source, self.is_source_confirmed) = (source, false);
+            let result = if source == Source::Local {
+                let replica = gateway.replicas.find_stored(shard)?;
+                timeout(query.get_timeout(), query.clone().answer(gateway, replica)).await.ok()
+            } else {
+                let request = request.get_or_insert_with(|| encode_query(shard, query));
+                match self.send_request(source, request.clone(), query.get_timeout()).await {
+                    Ok(result) => result,
+                    Err(problem) => {
+                        self.record_problem(problem);
+                        return None;
                     }
                 }
-                Err(problem) => {
-                    self.record_problem(problem);
-                    return None;
-                }
             };
-            let label =
-                result.as_ref().map_or(
-                    "lost",
-                    |result: &Result<_, _>| if result.is_ok() { "answered" } else { "refused" },
-                );
-            gateway.metrics.peer_queries.get_or_create(&[("result", label)]).inc();
             if let Some(reply) = self.record_result(result) {
                 return Some(reply);
             }
         }
         None
+    }
+
+    /// Sends `query` to the only source of this route.
+    pub async fn fetch_observer_list(
+        &mut self,
+        query: ObserverListQuery,
+    ) -> Option<Vec<ObserverEntry>> {
+        let result = self.send_request(self.source, query.encode(), ObserverListQuery::TIMEOUT);
+        let result = result.await.ok()?;
+        self.record_result(result)
+    }
+
+    async fn select_next_source(&mut self, audience: Audience) -> Option<Source> {
+        let (gateway, shard) = (self.gateway, self.shard);
+        while self.queue.is_empty() {
+            let (sources, next_stage) = match self.stage {
+                Stage::Local => {
+                    let local = gateway.replicas.get(&shard).map(|_| Source::Local);
+                    let reachable = local.into_iter().collect();
+                    (SourceList { reachable, unreachable_count: 0 }, Stage::Replicas)
+                }
+                Stage::Replicas => {
+                    let is_last = audience != Audience::Archives;
+                    let next_stage =
+                        if is_last { Stage::Incomplete } else { Stage::FormerReplicas };
+                    (gateway.list_replica_sources(shard, audience), next_stage)
+                }
+                Stage::FormerReplicas => (gateway.list_former_sources(shard), Stage::Observers),
+                Stage::Observers => {
+                    (Box::pin(gateway.list_observer_sources(Some(shard))).await, Stage::Complete)
+                }
+                Stage::Complete | Stage::Incomplete => return None,
+            };
+            self.stage = next_stage;
+            self.unconfirmed_count += sources.reachable.len() + sources.unreachable_count;
+            self.queue.extend(sources.reachable);
+        }
+        self.queue.pop_front()
+    }
+
+    /// Returns the result from `source`, or `None` if it is lost. Fails if this node is overloaded.
+    async fn send_request<T: BorshDeserialize>(
+        &mut self,
+        source: Source,
+        request: Bytes,
+        duration: Duration,
+    ) -> Result<Option<Result<T, Problem>>, Problem> {
+        let (gateway, Some(peer)) = (self.gateway, source.get_peer()) else { return Ok(None) };
+        self.attempt_count += 1;
+        self.has_hidden_effect = true;
+        let _permit = gateway.limits.outgoing_queries.acquire().await?;
+        let reply = gateway.backend.query_peer(peer, address_request(source, request));
+        let result = tokio::select! {
+            biased;
+            reply = timeout(duration, reply) => reply.ok().flatten().and_then(|bytes| decode(&bytes).ok()),
+            () = gateway.wait_for_failed_probe(peer) => None,
+        };
+        let label = match result {
+            Some(Ok(_)) => "answered",
+            Some(Err(_)) => "refused",
+            None => "lost",
+        };
+        gateway.metrics.peer_queries.get_or_create(&[("result", label)]).inc();
+        Ok(result)
     }
 
     /// Returns the first reply for which `is_valid` holds.
@@ -127,23 +191,23 @@ impl<'a> Route<'a> {
 
     /// Returns whether the latest reply came from this node, and so needs no verification.
     pub fn is_local(&self) -> bool {
-        self.current_peer.is_none()
+        self.source == Source::Local
     }
 
-    /// Returns the peer that gave the latest reply, unless this node did.
-    pub fn get_current_peer(&self) -> Option<PeerId> {
-        self.current_peer
+    /// Returns a route that asks only the node that gave the latest reply.
+    pub fn repeat_source(&self) -> Self {
+        Self::new_to_source(self.gateway, self.shard, self.source)
     }
 
     /// Returns whether a query may have had an effect that the replies do not show: a reply was
     /// lost, or another node, which may be faulty, received the query.
     pub fn may_have_hidden_effect(&self) -> bool {
-        self.has_lost_reply || !self.is_local()
+        self.has_hidden_effect
     }
 
-    /// Records that the latest reply is invalid, or that the data to verify it is unavailable.
+    /// Records that the latest reply is invalid, which no honest node causes.
     pub fn reject_reply(&mut self) {
-        tracing::warn!(peer = ?self.current_peer, shard = %self.shard, "a replica's reply is invalid, or its proof is unavailable");
+        tracing::warn!(source = ?self.source, shard = %self.shard, "a replica's reply is invalid");
         self.record_result::<()>(None);
     }
 
@@ -152,28 +216,26 @@ impl<'a> Route<'a> {
     /// ones. So a congested shard gets one further query per replica and penalty, not per request.
     pub fn confirm_congestion(&self) -> bool {
         let penalties = &self.gateway.peer_penalties;
-        self.current_peer.is_none_or(|peer| penalties.penalize_peer(peer, Penalty::Congested))
+        self.source.get_peer().is_none_or(|peer| penalties.penalize_peer(peer, Penalty::Congested))
     }
 
     /// Makes each remaining replica equally likely to be asked next.
     pub fn shuffle_remaining_peers(&mut self) {
-        if let Some(peers) = &mut self.peers {
-            peers.as_mut_slice().shuffle(&mut rand::rng());
-        }
+        self.queue.make_contiguous().shuffle(&mut rand::rng());
     }
 
-    /// Returns the error of a route without a valid reply. It is retryable unless every replica
-    /// answered `NotRetained`, because a replica that was not asked may have the data.
+    /// Returns the error of a route without a valid reply. It is retryable unless every node that
+    /// could have the data answered `NotRetained`, about some height that they all lack.
     pub fn build_problem(&self) -> Problem {
         let shard = self.shard;
         let mut problem = self.problem.clone().unwrap_or_else(|| build_unavailable_problem(shard));
-        let unconfirmed_count = iter_peer_replicas(self.gateway, shard)
-            .filter(|&peer| !self.peers_without_data.contains(&peer.into()))
-            .count();
-        if problem.code == ErrorCode::NotRetained && unconfirmed_count > 0 {
+        let is_confirmed = self.stage == Stage::Complete
+            && self.unconfirmed_count == 0
+            && self.missing_heights.is_none_or(|gap| gap.first <= gap.last);
+        if problem.code == ErrorCode::NotRetained && !is_confirmed {
             let detail = format!(
-                "{unconfirmed_count} unavailable replicas of shard {shard} may have the data; on another, {}",
-                problem.detail
+                "an unavailable replica, former replica or allowed observer may have this history \
+                 of shard {shard}"
             );
             problem = Problem::new(ErrorCode::HistoryUnavailable, detail);
         }
@@ -190,9 +252,9 @@ impl<'a> Route<'a> {
     }
 
     fn record_failure(&mut self) {
-        self.has_lost_reply = true;
+        self.has_hidden_effect = true;
         self.problem = Some(build_unavailable_problem(self.shard));
-        if let Some(peer) = self.current_peer {
+        if let Source::Direct(peer) | Source::Stored(peer) = self.source {
             self.gateway.peer_penalties.penalize_peer(peer, Penalty::Failed);
         }
     }
@@ -204,8 +266,9 @@ impl<'a> Route<'a> {
         if !matches!(code, HistoryUnavailable | NodeBehind | NotRetained | Overloaded) {
             return self.record_failure();
         }
-        if code == NotRetained {
-            self.peers_without_data.extend(self.current_peer);
+        if code == NotRetained && !std::mem::replace(&mut self.is_source_confirmed, true) {
+            self.unconfirmed_count -= 1;
+            self.attempt_count -= usize::from(!self.is_local());
         }
         if let Some(reported) = missing_heights {
             let known = self.missing_heights.get_or_insert(*reported);
@@ -218,9 +281,10 @@ impl<'a> Route<'a> {
     }
 }
 
-fn iter_peer_replicas(gateway: &Gateway, shard: ShardId) -> impl Iterator<Item = ValidatorId> {
-    let replicas = gateway.replicas.get_placement().get_replicas(shard).to_vec();
-    replicas.into_iter().filter(|&peer| Some(peer) != gateway.validator)
+/// Removes the gap from a retryable `problem`. A client skips the heights that a problem names, and
+/// an unavailable node may have these.
+pub(crate) fn remove_unconfirmed_gap(problem: Problem) -> Problem {
+    Problem { missing_heights: problem.missing_heights.filter(|_| !problem.retryable), ..problem }
 }
 
 /// Bounds text from a peer, which a batch response may repeat for every item.

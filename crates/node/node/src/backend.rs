@@ -145,17 +145,12 @@ impl Backend for NodeBackend {
         response.map(Result::ok).boxed()
     }
 
-    fn is_peer_connected(&self, peer: PeerId) -> bool {
-        self.network.is_connected(peer)
+    fn get_connection_id(&self, peer: PeerId) -> Option<u64> {
+        self.network.is_connected(peer).then_some(0)
     }
 
-    fn list_connected_observers(&self) -> Vec<PeerId> {
-        self.observers
-            .read()
-            .iter()
-            .copied()
-            .filter(|&peer| self.network.is_connected(peer))
-            .collect()
+    fn list_allowed_observers(&self) -> Vec<PeerId> {
+        self.observers.read().clone()
     }
 
     fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState)) {

@@ -38,8 +38,8 @@ impl Reporter {
             Event::BlockFinalized { block, head } => {
                 self.head_advanced_at = Instant::now();
                 self.retirement = self.validator.and_then(|id| find_retirement(&head, id));
-                self.gateway.report_placement(head.placement().clone());
                 self.gateway.report_chain_head(head.clone());
+                self.gateway.report_placement(head.placement().clone());
                 self.gateway.report_block(block, head.ledger().clone())
             }
             Event::ChunkApplied { chunk, transaction_hashes } => {

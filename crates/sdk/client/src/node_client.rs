@@ -3,9 +3,9 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
-    AccountQuery, AccountResponse, BatchResponse, BlockRangeQuery, BlockRangeResponse,
-    ChangeRequest, ChangeResponse, CheckpointListResponse, EpochListResponse, EpochQuery,
-    EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery, HeaderRangeResponse,
+    AccountQuery, AccountResponse, ArchiveListQuery, BatchResponse, BlockRangeQuery,
+    BlockRangeResponse, ChangeRequest, ChangeResponse, CheckpointListResponse, EpochListResponse,
+    EpochQuery, EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery, HeaderRangeResponse,
     NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery, PaymentStatusResponse,
     ReadQuery, ShardListResponse, SnapshotListResponse, StatementQuery, StatementResponse,
     StatusResponse, SubmitRequest, TransactionQuery, TransactionResponse, ValidatorListResponse,
@@ -204,7 +204,10 @@ impl NodeClient {
 
     /// Lists the retained snapshots of `shard`.
     pub async fn list_snapshots(&self, shard: ShardId) -> Result<SnapshotListResponse, NodeError> {
-        fetch_json(self.build_get(&routes::format_snapshots_path(shard))).await
+        let path = routes::format_snapshots_path(shard);
+        let split_page = |page: SnapshotListResponse| (page.snapshots, page.next_to_height);
+        let snapshots = self.fetch_archive_list(&path, split_page).await?;
+        Ok(SnapshotListResponse { shard, snapshots, next_to_height: None })
     }
 
     /// Reads one part of a snapshot.
@@ -219,7 +222,30 @@ impl NodeClient {
 
     /// Lists the retained checkpoints.
     pub async fn list_checkpoints(&self) -> Result<CheckpointListResponse, NodeError> {
-        fetch_json(self.build_get(routes::CHECKPOINTS)).await
+        let split_page = |page: CheckpointListResponse| (page.heights, page.next_to_height);
+        let heights = self.fetch_archive_list(routes::CHECKPOINTS, split_page).await?;
+        Ok(CheckpointListResponse { heights, next_to_height: None })
+    }
+
+    /// Returns the items of all pages in ascending order. The first page has the newest ones.
+    async fn fetch_archive_list<P: serde::de::DeserializeOwned, T>(
+        &self,
+        path: &str,
+        split_page: impl Fn(P) -> (Vec<T>, Option<Height>),
+    ) -> Result<Vec<T>, NodeError> {
+        /// Bounds the memory that a faulty node can take. It fits 68 years of default snapshots.
+        const MAX_PAGE_COUNT: usize = 128;
+        let (mut pages, mut query) = (Vec::new(), ArchiveListQuery::default());
+        while pages.len() < MAX_PAGE_COUNT {
+            let (items, to_height) =
+                split_page(fetch_json(self.build_get(path).query(&query)).await?);
+            pages.push(items);
+            if to_height.is_none() {
+                return Ok(pages.into_iter().rev().flatten().collect());
+            }
+            query = ArchiveListQuery { to_height };
+        }
+        Err(NodeError::InvalidResponse(format!("the list has over {MAX_PAGE_COUNT} pages")))
     }
 
     /// Reads the encoded chain state after the block at `height`.

@@ -2,11 +2,11 @@
 
 use axum::response::{IntoResponse, Response};
 use axum::{Json, extract::State};
-use basalt_api::limits::MAX_RANGE_BLOCKS;
+use basalt_api::limits::{MAX_LISTED_CHECKPOINTS, MAX_RANGE_BLOCKS};
 use basalt_api::{
-    BlockRangeQuery, BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse,
-    Encoded, ErrorCode, HeadQuery, HeadResponse, HeaderRangeQuery, HeaderRangeResponse,
-    IncludedChunkJson, routes, schema,
+    ArchiveListQuery, BlockRangeQuery, BlockRangeResponse, BlockResponse, BlockSummary,
+    CheckpointListResponse, Encoded, ErrorCode, HeadQuery, HeadResponse, HeaderRangeQuery,
+    HeaderRangeResponse, IncludedChunkJson, routes, schema,
 };
 use basalt_types::{BlockBody, ChainSpec, FinalizedBlock, Height, IncludedChunk};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -206,12 +206,19 @@ fn describe_block(
     }
 }
 
-/// List the checkpoints that this node retains
-#[utoipa::path(get, path = routes::CHECKPOINTS, tag = "archive",
+/// List the newest checkpoints that this node retains
+#[utoipa::path(get, path = routes::CHECKPOINTS, tag = "archive", params(ArchiveListQuery),
     responses((status = 200, description = "The heights", body = CheckpointListResponse)),
 )]
-pub(super) async fn list_checkpoints(State(gateway): GatewayState) -> Json<CheckpointListResponse> {
-    Json(CheckpointListResponse { heights: gateway.store.checkpoints().list_keys(..) })
+pub(super) async fn list_checkpoints(
+    State(gateway): GatewayState,
+    Query(query): Query<ArchiveListQuery>,
+) -> Json<CheckpointListResponse> {
+    let range = Height(0)..=query.to_height.unwrap_or(Height(u64::MAX));
+    let mut keys = gateway.store.checkpoints().iter_keys_descending(range);
+    let mut heights = Vec::from_iter(keys.by_ref().take(MAX_LISTED_CHECKPOINTS));
+    heights.reverse();
+    Json(CheckpointListResponse { heights, next_to_height: keys.next() })
 }
 
 /// Download the chain state whose hash is a block's `chain_state_hash`

@@ -42,7 +42,8 @@ impl From<Problem> for ApiError {
 }
 
 impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
+    fn into_response(mut self) -> Response {
+        self.0 = crate::routing::remove_unconfirmed_gap(self.0);
         let status = StatusCode::from_u16(self.0.code.get_http_status())
             .expect("every code has a valid status");
         let mut response =

@@ -4,13 +4,13 @@
 use std::sync::Arc;
 
 use axum::{Json, Router, extract::State, routing::get};
-use basalt_api::{ErrorCode, Problem, SnapshotListResponse, routes};
+use basalt_api::{ArchiveListQuery, ErrorCode, Problem, SnapshotListResponse, routes};
 use basalt_store::{Store, StoreError};
 use basalt_types::{Height, ShardId, encoding::encode};
 
-use super::codec::{ApiResult, Path};
+use super::codec::{ApiResult, Path, Query};
 use super::{GatewayState, chain, epochs, node, shards};
-use crate::{Gateway, concurrency::report_internal_error};
+use crate::{Gateway, concurrency::report_internal_error, replica::SnapshotPageQuery};
 
 pub(super) fn build_local_router() -> Router<Arc<Gateway>> {
     let router = Router::new()
@@ -65,10 +65,11 @@ async fn get_chunk(
 async fn list_snapshots(
     State(gateway): GatewayState,
     Path(shard): Path<ShardId>,
+    Query(query): Query<ArchiveListQuery>,
 ) -> ApiResult<Json<SnapshotListResponse>> {
-    let list_summaries = move |store: &Store| {
-        Ok(store.get_shard(shard).map(|stored| stored.snapshots().list_complete()))
-    };
+    let query = SnapshotPageQuery(query.to_height.unwrap_or(Height(u64::MAX)));
+    let list_summaries =
+        move |store: &Store| Ok(store.get_shard(shard).map(|stored| query.list_summaries(stored)));
     let summaries = read_store(&gateway, format!("shard {shard}"), list_summaries).await?;
     Ok(Json(shards::describe_snapshots(shard, &summaries)))
 }

@@ -3,7 +3,7 @@
 use axum::{extract::State, response::Response};
 use basalt_api::limits::MAX_STATUS_PAYMENTS;
 use basalt_api::{
-    ErrorCode, PaymentIdText, PaymentResponse, PaymentStatusQuery, PaymentStatusRequest,
+    PaymentIdText, PaymentResponse, PaymentStatusQuery, PaymentStatusRequest,
     PaymentStatusResponse, TransactionQuery, TransactionState, routes, schema,
 };
 use basalt_types::AccountId;
@@ -28,10 +28,10 @@ pub(super) async fn get_payment(
     let key = text.verify_key(from).map_err(ApiError::from_parse_error)?;
     let (payment_id, wait) = (key.payment_id, resolve_wait(&query));
     let view = gateway.select_head(query.min_height).await?.view;
-    let (view, findings) = gateway.wait_for_payment(key, view, wait, None).await;
+    let (view, mut findings) = gateway.wait_for_payment(key, view, wait, None).await;
+    let proof = (query.proof == Some(true)).then(|| gateway.prove_payments(&mut findings));
+    let proof = OptionFuture::from(proof).await;
     let payment = findings.get_status(&key)?;
-    let proof = (query.proof == Some(true)).then(|| gateway.prove_payments(findings));
-    let proof = OptionFuture::from(proof).await.transpose()?;
     let response = PaymentResponse { from, payment_id, height: view.height(), payment, proof };
     Ok(format.build_response(response, |response| response))
 }
@@ -51,19 +51,18 @@ pub(super) async fn get_payment_statuses(
     let (Body::Json(request) | Body::Binary(request)) = body;
     check_item_count("payments", request.payments.len(), MAX_STATUS_PAYMENTS)?;
     let view = gateway.select_head(query.min_height).await?.view;
-    let (view, findings) = gateway.find_recent_payments(&request.payments, view).await;
-    // `unknown` would suggest missing history, although a repeat of the request makes progress.
+    let (view, mut findings) = gateway.find_recent_payments(&request.payments, view).await;
+    let proof = (query.proof == Some(true)).then(|| gateway.prove_payments(&mut findings));
+    let proof = OptionFuture::from(proof).await;
+    // Clients ask again for `unknown` payments, and take a response that decides none as final.
     let results = || request.payments.iter().map(|key| findings.get_status(key));
     if results().all(|result| result.is_err())
-        && let Some(problem) =
-            results().filter_map(Result::err).find(|problem| problem.code == ErrorCode::Overloaded)
+        && let Some(problem) = results().filter_map(Result::err).find(|problem| problem.retryable)
     {
         return Err(problem.into());
     }
     let get_status = |key| findings.get_status(key).unwrap_or(TransactionState::Unknown.into());
     let payments = request.payments.iter().map(get_status).collect();
-    let proof = (query.proof == Some(true)).then(|| gateway.prove_payments(findings));
-    let proof = OptionFuture::from(proof).await.transpose()?;
     let response = PaymentStatusResponse { height: view.height(), payments, proof };
     Ok(format.build_response(response, |response| response))
 }

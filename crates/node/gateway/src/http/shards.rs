@@ -1,18 +1,24 @@
 //! Routes that read shards, chunks and snapshots.
 
 use axum::{Json, extract::State, response::Response};
+use basalt_api::limits::MAX_LISTED_SNAPSHOTS;
 use basalt_api::{
-    ChunkResponse, CreditJson, ErrorCode, ExecutedTransaction, ReadQuery, ReceiptBatchJson,
-    ShardListResponse, ShardOverview, SnapshotJson, SnapshotListResponse, TransactionJson,
-    TransactionStatus, get_currency_code, routes, schema,
+    ArchiveListQuery, ChunkResponse, CreditJson, ErrorCode, ExecutedTransaction, ReadQuery,
+    ReceiptBatchJson, ShardListResponse, ShardOverview, SnapshotJson, SnapshotListResponse,
+    TransactionJson, TransactionStatus, get_currency_code, routes, schema,
 };
 use basalt_runtime::count_snapshot_parts;
 use basalt_types::{ChainSpec, Chunk, Height, ShardId, ShardSummary};
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Format, Path, Query};
-use crate::replica::{SnapshotListQuery, SnapshotPartQuery};
+use crate::replica::{
+    MAX_PAGE_BYTES, SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,
+};
 use crate::routing::Route;
+
+/// Bounds the download from a faulty replica. It exceeds the largest part of a valid state.
+const MAX_SNAPSHOT_PART_BYTES: usize = 96 << 20;
 
 pub(super) fn check_shard(spec: &ChainSpec, shard: ShardId) -> ApiResult<()> {
     let shard_count = spec.shard_count();
@@ -123,24 +129,32 @@ fn describe_chunk(
     }
 }
 
-/// List the snapshots that one replica of a shard retains
-#[utoipa::path(get, path = routes::SNAPSHOTS, tag = "archive", params(("shard" = u16, Path, example = 0)),
+/// List the newest snapshots that one replica of a shard retains
+#[utoipa::path(get, path = routes::SNAPSHOTS, tag = "archive", params(("shard" = u16, Path, example = 0), ArchiveListQuery),
     responses((status = 200, description = "The snapshots", body = SnapshotListResponse)),
 )]
 pub(super) async fn list_snapshots(
     State(gateway): GatewayState,
     Path(shard): Path<ShardId>,
+    Query(query): Query<ArchiveListQuery>,
 ) -> ApiResult<Json<SnapshotListResponse>> {
     check_shard(&gateway.spec, shard)?;
-    let summaries =
-        Route::new(&gateway, shard).fetch_valid_reply(&SnapshotListQuery, |_| true).await?;
+    let route = Route::new(&gateway, shard);
+    let summaries = match query.to_height {
+        Some(to_height) => route.fetch_valid_reply(&SnapshotPageQuery(to_height), |_| true).await?,
+        None => route.fetch_valid_reply(&SnapshotListQuery, |_| true).await?,
+    };
     Ok(Json(describe_snapshots(shard, &summaries)))
 }
 
+/// Describes the newest page of the ascending `summaries`.
 pub(super) fn describe_snapshots(
     shard: ShardId,
     summaries: &[ShardSummary],
 ) -> SnapshotListResponse {
+    let (older, summaries) =
+        summaries.split_at(summaries.len().saturating_sub(MAX_LISTED_SNAPSHOTS));
+    let next_to_height = older.last().map(|summary| summary.last_chunk.height);
     let snapshots = summaries.iter().map(|summary| SnapshotJson {
         height: summary.last_chunk.height,
         chunk_hash: summary.last_chunk.hash,
@@ -149,7 +163,7 @@ pub(super) fn describe_snapshots(
         payments: basalt_api::Encoded(summary.payments),
         part_count: count_snapshot_parts(summary),
     });
-    SnapshotListResponse { shard, snapshots: snapshots.collect() }
+    SnapshotListResponse { shard, snapshots: snapshots.collect(), next_to_height }
 }
 
 /// Download one part of a snapshot
@@ -169,6 +183,27 @@ pub(super) async fn get_snapshot_part(
 ) -> ApiResult<Vec<u8>> {
     check_shard(&gateway.spec, shard)?;
     let _permit = gateway.limits.downloads.acquire().await?;
-    let query = SnapshotPartQuery { height, index };
-    Ok(Route::new(&gateway, shard).fetch_valid_reply(&query, |_| true).await?)
+    let (part, mut route) = (SnapshotPartQuery { height, index }, Route::new(&gateway, shard));
+    'sources: while let Some(mut bytes) = route.fetch_next_reply(&part).await {
+        let mut page_length = bytes.len();
+        while page_length == MAX_PAGE_BYTES {
+            if bytes.len() > MAX_SNAPSHOT_PART_BYTES {
+                route.reject_reply();
+                continue 'sources;
+            }
+            let query = SnapshotRangeQuery { part: part.clone(), offset: bytes.len() as u32 };
+            match route.repeat_source().fetch_valid_reply(&query, |_| true).await {
+                Ok(page) => {
+                    page_length = page.len();
+                    bytes.extend(page);
+                }
+                Err(problem) => {
+                    route.record_problem(problem);
+                    continue 'sources;
+                }
+            }
+        }
+        return Ok(bytes);
+    }
+    Err(route.build_problem().into())
 }

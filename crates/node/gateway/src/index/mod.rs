@@ -20,8 +20,10 @@ mod tests;
 use std::{fs, io, ops::RangeInclusive, path::PathBuf, sync::Arc};
 
 use basalt_store::RecordLog;
+use basalt_types::encoding::build_invalid_data;
 use basalt_types::{ChainSpec, Chunk, Hash, Height, ShardId, TransactionId};
 use parking_lot::RwLock;
+use rustix::io::Errno;
 use tokio::sync::watch;
 
 pub(crate) use indexer::Indexer;
@@ -52,6 +54,19 @@ struct Segments {
     /// The first heights of the files that are not in `sealed` yet, in ascending order.
     unloaded: Vec<Height>,
     open: OpenSegment,
+    revision: Revision,
+}
+
+/// Counts read errors and repairs. If it changes during a search, a miss does not imply a gap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Revision(u64);
+
+impl Segments {
+    /// Adds a segment that was loaded or rebuilt, and returns true, unless it overlaps another.
+    fn insert_repaired(&mut self, segment: &SealedSegment) -> bool {
+        self.revision.0 += 1;
+        self.sealed.insert(Span::new(segment))
+    }
 }
 
 /// Returns the maximal contiguous ranges of `sealed` followed by `open_heights`, in ascending order.
@@ -102,7 +117,12 @@ impl ShardIndex {
     ) -> io::Result<Self> {
         let unloaded = list_segment_files(&directory, &(Height(0)..=Height(u64::MAX)))?;
         let open = OpenSegment::new(*spec.chain_id(), last_stored_height);
-        let segments = RwLock::new(Segments { sealed: SpanList::default(), unloaded, open });
+        let segments = RwLock::new(Segments {
+            sealed: SpanList::default(),
+            unloaded,
+            open,
+            revision: Revision::default(),
+        });
         let last_height = watch::Sender::new(last_stored_height);
         let mut index = Self { shard, spec, directory, segments, last_height };
         while index.segments.get_mut().sealed.as_slice().is_empty() && index.load_segments() {}
@@ -127,7 +147,7 @@ impl ShardIndex {
             }
             drop(segments);
             match SealedSegment::open(&self.directory, first_height, self.spec.chain_id()) {
-                Ok(segment) if self.segments.write().sealed.insert(Span::new(&segment)) => continue,
+                Ok(segment) if self.segments.write().insert_repaired(&segment) => continue,
                 Ok(_) => {}
                 Err(error) => {
                     tracing::warn!(directory = ?self.directory, %first_height, %error, "deleting an unreadable index segment")
@@ -183,6 +203,23 @@ impl ShardIndex {
     pub fn list_covered_ranges(&self) -> Vec<RangeInclusive<Height>> {
         let segments = self.segments.read();
         merge_ranges(segments.sealed.as_slice(), segments.open.header.get_heights())
+    }
+
+    pub fn get_revision(&self) -> Revision {
+        self.segments.read().revision
+    }
+
+    /// Deletes the sealed segment of the chunk at `height`, which contradicts it.
+    pub fn discard_segment(&self, height: Height) {
+        let spans = self.segments.read().sealed.find_overlapping(&(height..=height)).to_vec();
+        for span in &spans {
+            self.visit_segments(span, |segment| {
+                if segment.header.get_heights().contains(&height) {
+                    return Err(build_invalid_data(format!("a record contradicts chunk {height}")));
+                }
+                Ok(true)
+            });
+        }
     }
 
     /// Returns the last of [`Self::list_covered_ranges`].
@@ -354,7 +391,7 @@ impl ShardIndex {
         let chain_id = *self.spec.chain_id();
         let seal_segment = |open: &OpenSegment| -> io::Result<()> {
             if let Some(segment) = open.write_file(&self.directory)? {
-                self.segments.write().sealed.insert(Span::new(&segment));
+                self.segments.write().insert_repaired(&segment);
             }
             Ok(())
         };
@@ -399,14 +436,15 @@ impl ShardIndex {
     /// Deletes a damaged segment. [`Self::synchronize`] loads the rest of its span again, and
     /// rebuilds it.
     fn handle_read_error(&self, ReadError { first_height, cause }: ReadError) {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
         tracing::warn!(directory = ?self.directory, %first_height, %cause, "cannot read an index segment");
-        // Other errors, such as a lack of file descriptors, do not imply damage.
-        if !matches!(cause.kind(), InvalidData | NotFound | UnexpectedEof) {
-            return;
-        }
         // The lock is held during the deletion, because a rebuilt segment reuses the path.
         let mut segments = self.segments.write();
+        segments.revision.0 += 1;
+        // A lack of file descriptors or memory does not imply damage.
+        if matches!(Errno::from_io_error(&cause), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+        {
+            return;
+        }
         if let Some(heights) = segments.sealed.remove_containing(first_height) {
             self.remove_file(first_height);
             segments

@@ -75,10 +75,12 @@ impl Query for AccountQuery {
         gateway: &Gateway,
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
-        let reply = replica
-            .read_state(self.summary.last_chunk.height, |state| self.build_reply(replica, state));
-        if let Some(reply) = reply.await?.or_else(|| gateway.past_state.find_reply(replica, &self))
-        {
+        let mut reply = None;
+        if replica.is_current() {
+            let read_reply = |state: &ShardState| self.build_reply(replica, state);
+            reply = replica.read_state(self.summary.last_chunk.height, read_reply).await?;
+        }
+        if let Some(reply) = reply.or_else(|| gateway.past_state.find_reply(replica, &self)) {
             return Ok(reply);
         }
         let (cache, replica) = (gateway.past_state.clone(), replica.clone());

@@ -2,12 +2,17 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use basalt_api::{ErrorCode, Problem};
+use basalt_api::{ErrorCode, Problem, limits::MAX_LISTED_SNAPSHOTS};
+use basalt_store::ShardStore;
 use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Height, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BULK_QUERY_TIMEOUT, Query, QueryKind, Replica};
+use crate::routing::MAX_PEER_MESSAGE_BYTES;
 use crate::{Gateway, concurrency::report_internal_error};
+
+/// Maximum size of the data in one reply. Larger data takes further queries.
+pub(crate) const MAX_PAGE_BYTES: usize = MAX_PEER_MESSAGE_BYTES - 16;
 
 /// Returns the block at `height` from this node's memory or store.
 pub(crate) async fn read_block(gateway: &Gateway, height: Height) -> Result<BlockReply, Problem> {
@@ -18,11 +23,16 @@ pub(crate) async fn read_block(gateway: &Gateway, height: Height) -> Result<Bloc
     let store = gateway.store.clone();
     let read_record = move || store.blocks().get(&height).map_err(report_internal_error);
     let block = gateway.limits.disk_reads.run_blocking(read_record).await?;
-    let find_missing_heights = || {
-        let (lower, higher) = gateway.store.blocks().find_adjacent_keys(&height);
-        BlockReply::Missing(lower.unwrap_or_default().next()..higher.unwrap_or(height.next()))
-    };
-    Ok(block.map_or_else(find_missing_heights, BlockReply::Found))
+    Ok(block.map_or_else(
+        || BlockReply::Missing(find_missing_blocks(gateway, height)),
+        BlockReply::Found,
+    ))
+}
+
+/// Returns the heights around `height` between the adjacent blocks of this node's store.
+pub(crate) fn find_missing_blocks(gateway: &Gateway, height: Height) -> Range<Height> {
+    let (lower, higher) = gateway.store.blocks().find_adjacent_keys(&height);
+    lower.unwrap_or_default().next()..higher.unwrap_or(height.next())
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -70,7 +80,7 @@ impl Query for ChunkQuery {
     }
 }
 
-/// Asks for the transfers behind the credits of the chunk at this height.
+/// The first [`CreditDetailsPageQuery`] for this height, in the form that release 0.3.0 knows.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CreditDetailsQuery(pub Height);
 
@@ -87,11 +97,47 @@ impl Query for CreditDetailsQuery {
         gateway: &Gateway,
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
-        let replica = replica.clone();
-        gateway.limits.disk_reads.run_blocking(move || replica.read_credit_details(self.0)).await
+        CreditDetailsPageQuery { height: self.0, first_batch: 0 }.answer(gateway, replica).await
     }
 }
 
+/// Asks for the transfers behind the credits of a chunk, which have no size limit. The reply has
+/// as many batches as fit. Each does, because its transfers are part of one chunk.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CreditDetailsPageQuery {
+    pub height: Height,
+    pub first_batch: u32,
+}
+
+impl Query for CreditDetailsPageQuery {
+    const KIND: QueryKind = QueryKind::CreditDetailsPage;
+    type Reply = CreditDetails;
+
+    fn get_timeout(&self) -> Duration {
+        BULK_QUERY_TIMEOUT
+    }
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        let replica = replica.clone();
+        let read_page = move || {
+            let (cached, mut byte_count) = (replica.load_event_chunk(self.height, None)?, 0);
+            let batches =
+                cached.credit_details.get().into_iter().flat_map(|details| &details.batches);
+            let batches = batches.skip(self.first_batch as usize).take_while(|batch| {
+                byte_count += borsh::object_length(batch).expect("a batch is serializable");
+                byte_count <= MAX_PAGE_BYTES
+            });
+            Ok(CreditDetails { batches: batches.cloned().collect() })
+        };
+        gateway.limits.disk_reads.run_blocking(read_page).await
+    }
+}
+
+/// The [`SnapshotPageQuery`] without an upper limit, in the form that release 0.3.0 knows.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotListQuery;
 
@@ -99,11 +145,46 @@ impl Query for SnapshotListQuery {
     const KIND: QueryKind = QueryKind::SnapshotList;
     type Reply = Vec<ShardSummary>;
 
-    async fn answer(self, _: &Gateway, replica: &Arc<Replica>) -> Result<Self::Reply, Problem> {
-        Ok(replica.get_store().snapshots().list_complete())
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        SnapshotPageQuery(Height(u64::MAX)).answer(gateway, replica).await
     }
 }
 
+/// Asks for the newest snapshots through this height, in ascending order. One more than a page
+/// shows whether there are older ones.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SnapshotPageQuery(pub Height);
+
+impl SnapshotPageQuery {
+    pub fn list_summaries(&self, store: &ShardStore) -> Vec<ShardSummary> {
+        let summaries = store.snapshots().iter_descending();
+        let summaries = summaries.skip_while(|summary| summary.last_chunk.height > self.0);
+        let mut summaries = Vec::from_iter(summaries.take(MAX_LISTED_SNAPSHOTS + 1));
+        summaries.reverse();
+        summaries
+    }
+}
+
+impl Query for SnapshotPageQuery {
+    const KIND: QueryKind = QueryKind::SnapshotPage;
+    type Reply = Vec<ShardSummary>;
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        let replica = replica.clone();
+        let list_summaries = move || Ok(self.list_summaries(replica.get_store()));
+        gateway.limits.disk_reads.run_blocking(list_summaries).await
+    }
+}
+
+/// The first [`SnapshotRangeQuery`] for a part, in the form that release 0.3.0 knows.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotPartQuery {
     pub height: Height,
@@ -123,14 +204,40 @@ impl Query for SnapshotPartQuery {
         gateway: &Gateway,
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
-        let (Self { height, index }, replica) = (self, replica.clone());
+        SnapshotRangeQuery { part: self, offset: 0 }.answer(gateway, replica).await
+    }
+}
+
+/// Asks for [`MAX_PAGE_BYTES`] of a part. A shorter reply ends it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SnapshotRangeQuery {
+    pub part: SnapshotPartQuery,
+    pub offset: u32,
+}
+
+impl Query for SnapshotRangeQuery {
+    const KIND: QueryKind = QueryKind::SnapshotRange;
+    type Reply = Vec<u8>;
+
+    fn get_timeout(&self) -> Duration {
+        BULK_QUERY_TIMEOUT
+    }
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
+        let (SnapshotPartQuery { height, index }, replica) = (self.part, replica.clone());
         let read_part = move || {
             replica.get_store().snapshots().read_part(height, index).map_err(report_internal_error)
         };
-        gateway.limits.disk_reads.run_blocking(read_part).await?.ok_or_else(|| {
+        let part = gateway.limits.disk_reads.run_blocking(read_part).await?.ok_or_else(|| {
             let detail =
                 format!("no retained snapshot at height {height} has a part with index {index}");
             Problem::new(ErrorCode::NotRetained, detail)
-        })
+        })?;
+        let remainder = part.get(self.offset as usize..).unwrap_or_default();
+        Ok(remainder[..remainder.len().min(MAX_PAGE_BYTES)].to_vec())
     }
 }

@@ -6,7 +6,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use basalt_api::{Cursor, ErrorCode, Problem};
+use basalt_api::{Cursor, Problem};
 use basalt_types::{
     AccountId, ChainSpec, CreditDetails, Effect, Height, Outcome, Posting, ReceiptBatch,
     Transaction,
@@ -80,14 +80,14 @@ impl Replica {
 
     fn fill_event_page(&self, query: &EventsQuery, reply: &mut EventsReply) -> Result<(), Problem> {
         let first_height = get_resume_height(query.after);
-        let mut last_height = query.chunk_height;
+        let (mut last_height, revision) = (query.chunk_height, self.index.get_revision());
         // One further height shows whether the page is the last.
         let mut heights = Vec::new();
         match query.account {
             Some(account) => {
                 let range = self.find_account_range(account, first_height, first_height)?;
-                last_height = last_height.min(*range.end());
-                self.visit_activity(account, first_height..=last_height, |records| {
+                last_height = last_height.min(*range.heights.end());
+                self.visit_activity(account, range.indexed_from..=last_height, |records| {
                     heights.push(records[0].height);
                     heights.len() <= MAX_PAGE_CHUNKS
                 })?;
@@ -104,7 +104,7 @@ impl Replica {
             let cached = self.load_event_chunk(height, query.account)?;
             let resume_height = get_resume_height(reply.through);
             if query.account.is_none() && cached.chunk.header.previous.height >= resume_height {
-                return Err(self.build_history_problem(resume_height));
+                return Err(self.build_history_problem(resume_height, revision));
             }
             cached.visit_events(&self.spec, query.account, &mut |cursor, build_event| {
                 if cursor > query.after && reply.events.len() < MAX_PAGE_EVENTS {
@@ -120,14 +120,14 @@ impl Replica {
         // The shard has a chunk at `chunk_height`, so a complete listing ends with it.
         let end = Cursor::from_height_end(last_height);
         if query.account.is_none() && reply.through < end {
-            return Err(self.build_history_problem(get_resume_height(reply.through)));
+            return Err(self.build_history_problem(get_resume_height(reply.through), revision));
         }
         reply.through = end;
         Ok(())
     }
 
     /// Calls `visit` with the activity of `account` in each of its chunks at `heights`, in ascending
-    /// order, until it returns false. May read files.
+    /// order, until it returns false. The index must have had those heights. May read files.
     pub(super) fn visit_activity(
         &self,
         account: AccountId,
@@ -135,8 +135,8 @@ impl Replica {
         visit: impl FnMut(&[Activity]) -> bool,
     ) -> Result<(), Problem> {
         let leaf_index = account.get_leaf_index(self.spec.shard_count());
-        let is_complete = self.index.visit_activity(leaf_index, heights.clone(), visit);
-        is_complete.then_some(()).ok_or_else(|| self.build_history_problem(*heights.start()))
+        let is_complete = self.index.visit_activity(leaf_index, heights, visit);
+        is_complete.then_some(()).ok_or_else(|| self.build_rebuilding_problem())
     }
 
     /// Returns the chunk at `height`, with the credit details that the events of `filter` need.
@@ -153,16 +153,10 @@ impl Replica {
         Ok(cached)
     }
 
-    pub(super) fn read_credit_details(&self, height: Height) -> Result<CreditDetails, Problem> {
+    fn read_credit_details(&self, height: Height) -> Result<CreditDetails, Problem> {
         let details =
             self.get_store().credit_details().get(&height).map_err(report_internal_error)?;
-        details.ok_or_else(|| {
-            let detail = format!(
-                "the credit details of shard {} at height {height} have not arrived",
-                self.shard
-            );
-            Problem::new(ErrorCode::HistoryUnavailable, detail)
-        })
+        details.ok_or_else(|| self.build_details_problem(height))
     }
 }
 

@@ -9,6 +9,7 @@ mod events;
 mod outcomes;
 mod past_payments;
 mod payment_set;
+mod relay;
 mod statement;
 mod submit;
 mod table;
@@ -28,16 +29,19 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use account::{AccountQuery, PastStateCache};
 pub(crate) use archive::{
-    BlockQuery, BlockReply, ChunkQuery, CreditDetailsQuery, SnapshotListQuery, SnapshotPartQuery,
-    read_block,
+    BlockQuery, BlockReply, ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery, MAX_PAGE_BYTES,
+    SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,
+    find_missing_blocks, read_block,
 };
-pub(crate) use dispatch::{encode_ping, encode_query};
+pub(crate) use dispatch::{address_request, encode_ping, encode_query};
 pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
-pub(crate) use outcomes::{OutcomesQuery, PaymentOutcomesQuery, ProvedChunk};
+pub(crate) use outcomes::{OutcomesQuery, OutcomesReply, PaymentOutcomesQuery, ProvedChunk};
 pub(crate) use past_payments::PastPaymentSetQuery;
 pub(crate) use payment_set::PaymentSetQuery;
+pub(crate) use relay::{ObserverEntry, ObserverListQuery};
 pub(crate) use statement::{Anchor, StatementQuery, StatementReply};
 pub(crate) use submit::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};
+use table::Assignment;
 pub(crate) use table::ReplicaTable;
 
 use crate::concurrency::report_internal_error;
@@ -69,6 +73,14 @@ pub(crate) enum QueryKind {
     PaymentSet,
     PastPaymentSet,
     Ping,
+    /// Precedes a query to a former replica or a learner.
+    Stored,
+    /// Precedes an observer's id and a query to it.
+    Relayed,
+    ObserverList,
+    CreditDetailsPage,
+    SnapshotPage,
+    SnapshotRange,
 }
 
 /// The nodes that a query goes to.
@@ -78,7 +90,7 @@ pub(crate) enum Audience {
     Replicas,
     /// The shard's replicas, the congested ones last.
     Mempools,
-    /// The shard's replicas, then the connected observers.
+    /// The shard's replicas, then every other node that could have its history.
     Archives,
 }
 
@@ -109,6 +121,8 @@ pub(crate) struct CachedChunk {
     transaction_hashes: OnceLock<Arc<[Hash]>>,
     outcomes_trie: OnceLock<Trie>,
     pub credit_details: OnceLock<CreditDetails>,
+    /// The verified start of `credit_details` during its download. It outlasts a cancelled request.
+    pub downloaded_details: tokio::sync::Mutex<CreditDetails>,
 }
 
 impl CachedChunk {
@@ -118,6 +132,7 @@ impl CachedChunk {
             transaction_hashes,
             outcomes_trie: OnceLock::new(),
             credit_details: OnceLock::new(),
+            downloaded_details: Default::default(),
         })
     }
 
@@ -140,6 +155,9 @@ impl CachedChunk {
 pub(crate) struct Replica {
     pub shard: ShardId,
     pub index: Arc<ShardIndex>,
+    /// The node no longer backfills the credit details below this height.
+    pub retention_start: Mutex<Height>,
+    assignment: Arc<Assignment>,
     spec: Arc<ChainSpec>,
     backend: Arc<dyn Backend>,
     store: Arc<Store>,
@@ -160,6 +178,8 @@ impl Replica {
         Ok(Self {
             shard,
             index: Arc::new(index),
+            retention_start: Mutex::default(),
+            assignment: table.assignment.clone(),
             spec: table.spec.clone(),
             backend: table.backend.clone(),
             store: table.store.clone(),
@@ -172,8 +192,16 @@ impl Replica {
         self.index.append_chunk(&chunk, &transaction_hashes);
     }
 
-    /// Returns once the index has passed the chunk at `chunk_height`.
+    /// Returns false on a former replica or a learner, which answers only from what it has stored.
+    fn is_current(&self) -> bool {
+        self.assignment.is_replica(self.shard)
+    }
+
+    /// Returns once the index has passed the chunk at `chunk_height`, if this is a current replica.
     pub async fn wait_for_index(&self, chunk_height: Height) -> Result<(), Problem> {
+        if !self.is_current() {
+            return Ok(());
+        }
         let result = timeout(CATCH_UP_TIMEOUT, self.index.wait_for_chunk(chunk_height)).await;
         result.map_err(|_| self.build_behind_problem(chunk_height))
     }
@@ -217,8 +245,9 @@ impl Replica {
         if let Some(cached) = self.chunk_cache.lock().get(&height) {
             return Ok(cached.clone());
         }
+        let revision = self.index.get_revision();
         let chunk = self.get_store().chunks().get(&height).map_err(report_internal_error)?;
-        let chunk = chunk.ok_or_else(|| self.build_history_problem(height))?;
+        let chunk = chunk.ok_or_else(|| self.build_history_problem(height, revision))?;
         let cached = CachedChunk::new(Arc::new(chunk), OnceLock::new());
         self.cache_chunk(cached.clone());
         Ok(cached)

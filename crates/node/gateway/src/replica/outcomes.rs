@@ -10,7 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BULK_QUERY_TIMEOUT, CachedChunk, DEFAULT_QUERY_TIMEOUT, Query, QueryKind, Replica};
 use crate::concurrency::check_item_count;
-use crate::{Gateway, index::Lookup};
+use crate::{
+    Gateway,
+    index::{Lookup, Revision},
+};
 
 /// A reply stops adding chunks once it has hashed this many outcomes, counting each chunk as at
 /// least [`MIN_CHUNK_COST`]. The remaining ids are unknown until the next query.
@@ -56,6 +59,7 @@ impl Query for OutcomesQuery {
         replica.wait_for_index(self.chunk_height).await?;
         let replica = replica.clone();
         let build_reply = move || {
+            let revision = replica.index.get_revision();
             let lookups = replica.index.find_transactions(&self.ids, self.chunk_height);
             let positions = lookups.iter().filter_map(|lookup| match lookup {
                 Lookup::Executed(execution) => Some(Some((execution.height, execution.index))),
@@ -63,7 +67,7 @@ impl Query for OutcomesQuery {
                 Lookup::Absent => None,
             });
             let is_absent = lookups.iter().map(|lookup| *lookup == Lookup::Absent).collect();
-            Ok(OutcomesReply { is_absent, ..replica.prove_outcomes(positions) })
+            Ok(OutcomesReply { is_absent, ..replica.prove_outcomes(positions, revision) })
         };
         gateway.limits.disk_reads.run_blocking(build_reply).await
     }
@@ -95,17 +99,21 @@ impl Query for PaymentOutcomesQuery {
         let replica = replica.clone();
         let build_reply = move || {
             let keys = Vec::from_iter(self.keys.iter().map(|key| (key.from, key.payment_id)));
-            Ok(replica.prove_outcomes(replica.index.find_payments(&keys, self.chunk_height)))
+            let revision = replica.index.get_revision();
+            let positions = replica.index.find_payments(&keys, self.chunk_height);
+            Ok(replica.prove_outcomes(positions, revision))
         };
         gateway.limits.disk_reads.run_blocking(build_reply).await
     }
 }
 
 impl Replica {
-    /// Proves the transaction at each height and index. `None` stands for one that is not indexed.
+    /// Proves the transaction at each height and index. `None` stands for one that a search of the
+    /// index at `revision` did not find.
     fn prove_outcomes(
         &self,
         positions: impl IntoIterator<Item = Option<(Height, u32)>>,
+        revision: Revision,
     ) -> OutcomesReply {
         let mut indexes_by_height = BTreeMap::<Height, BTreeSet<u32>>::new();
         let (mut chunks, mut total_cost, mut problem) = (Vec::new(), 0, None);
@@ -114,7 +122,7 @@ impl Replica {
                 Some((height, index)) => {
                     _ = indexes_by_height.entry(height).or_default().insert(index)
                 }
-                None => _ = problem.get_or_insert_with(|| self.build_retention_problem()),
+                None => _ = problem.get_or_insert_with(|| self.build_retention_problem(revision)),
             }
         }
         for (height, indexes) in indexes_by_height {
@@ -124,13 +132,22 @@ impl Replica {
                 break;
             }
             match self.load_chunk(height) {
+                Ok(cached)
+                    if indexes.last() >= Some(&(cached.chunk.body.transactions.len() as u32)) =>
+                {
+                    self.index.discard_segment(height);
+                    problem = Some(self.build_rebuilding_problem());
+                }
                 Ok(cached) => {
                     chunks.push(
                         cached.prove_outcomes(self.spec.chain_id(), &Vec::from_iter(indexes)),
                     );
                     total_cost += cached.chunk.body.transactions.len().max(MIN_CHUNK_COST);
                 }
-                Err(cause) => problem = Some(Problem { missing_heights: None, ..cause }),
+                Err(cause) if cause.retryable || problem.is_none() => {
+                    problem = Some(Problem { missing_heights: None, ..cause })
+                }
+                Err(_) => {}
             }
         }
         OutcomesReply { is_absent: Vec::new(), chunks, problem }

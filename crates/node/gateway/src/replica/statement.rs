@@ -118,6 +118,11 @@ impl Replica {
     }
 
     async fn read_anchor(&self, query: &StatementQuery) -> Result<Anchor, Problem> {
+        if !self.is_current() {
+            let detail =
+                format!("the node does not have the current state of shard {}", self.shard);
+            return Err(Problem::new(ErrorCode::NotRetained, detail));
+        }
         let anchor = self.read_state(query.min_chunk_height, |state| {
             let balances = state.get_account(&self.spec, query.account)?.balances.clone();
             Some(Anchor { height: state.summary().last_chunk.height, balances })
@@ -144,7 +149,8 @@ impl Replica {
         if first_height > last_height {
             return Ok(reply);
         }
-        let start = *self.find_account_range(query.account, first_height, last_height)?.start();
+        let range = self.find_account_range(query.account, first_height, last_height)?;
+        let start = *range.heights.start();
         let revert_activity = |balances: &mut Balances, records: &[Activity]| {
             for record in records {
                 self.change_balance(balances, query.account, record.currency, -record.change);
@@ -152,7 +158,7 @@ impl Replica {
         };
         // The chunks of this page and one more, and the balances after the highest of them.
         let (mut page_activity, mut page_balances) = (VecDeque::new(), balances.clone());
-        self.visit_activity(query.account, start..=last_height, |records| {
+        self.visit_activity(query.account, range.indexed_from..=last_height, |records| {
             revert_activity(&mut balances, records);
             let is_full = page_activity.len() > MAX_PAGE_CHUNKS;
             let is_listed = query.is_after_cursor(query.get_end_cursor(records[0].height));
@@ -170,8 +176,9 @@ impl Replica {
         })?;
         let mut opening_balances = Vec::new();
         for records in page_activity.iter().rev() {
+            let anchor = Anchor { height: records[0].height, balances: page_balances.clone() };
             revert_activity(&mut page_balances, records);
-            opening_balances.push((records[0].height, page_balances.clone()));
+            opening_balances.push((anchor, page_balances.clone()));
         }
         let has_no_entries = opening_balances.is_empty() && first_height < start;
         if has_no_entries || query.starts_below(start) {
@@ -184,12 +191,17 @@ impl Replica {
         }
 
         let limit = query.limit.min(MAX_STATEMENT_ENTRIES) as usize;
-        for (chunk_count, (height, balances)) in opening_balances.into_iter().enumerate() {
+        for (chunk_count, (anchor, balances)) in opening_balances.into_iter().enumerate() {
+            let height = anchor.height;
             if chunk_count == MAX_PAGE_CHUNKS || reply.entries.len() == limit {
                 return Ok(reply);
             }
             match self.list_entries(query, height, balances) {
                 Ok(entries) => reply.entries.extend(entries),
+                // A former replica has no current state, and can continue only from an anchor.
+                Err(problem) if chunk_count == 0 && !problem.retryable && height < last_height => {
+                    return Ok(StatementReply { lower_anchor: Some(anchor), ..reply });
+                }
                 Err(problem) if chunk_count == 0 => return Err(problem),
                 // The page ends before the gap, and the next page reports it if it persists.
                 Err(_) => return Ok(reply),
@@ -205,14 +217,15 @@ impl Replica {
         Ok(reply)
     }
 
-    /// Returns the entries at `height` that follow the cursor, in the requested order.
+    /// Returns the entries at `height` that follow the cursor, in the requested order. It omits
+    /// those beyond one more than a page.
     fn list_entries(
         &self,
         query: &StatementQuery,
         height: Height,
         mut balances: Balances,
     ) -> Result<Vec<(ChunkEvent, Amount)>, Problem> {
-        let mut entries = Vec::new();
+        let (mut entries, max_count) = (VecDeque::new(), MAX_STATEMENT_ENTRIES as usize + 1);
         self.load_event_chunk(height, Some(query.account))?.visit_events(
             &self.spec,
             Some(query.account),
@@ -227,9 +240,16 @@ impl Replica {
                     let balance =
                         self.change_balance(&mut balances, query.account, currency, change);
                     entries.extend(query.is_after_cursor(cursor).then_some((event, balance)));
+                    if entries.len() > max_count {
+                        match query.order {
+                            StatementOrder::Ascending => entries.pop_back(),
+                            StatementOrder::Descending => entries.pop_front(),
+                        };
+                    }
                 }
             },
         );
+        let mut entries = Vec::from(entries);
         if query.order == StatementOrder::Descending {
             entries.reverse();
         }

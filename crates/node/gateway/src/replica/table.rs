@@ -11,14 +11,26 @@ use parking_lot::RwLock;
 use super::Replica;
 use crate::{Backend, GatewaySetup};
 
+/// The placement, and this node's id in it.
+pub(super) struct Assignment {
+    validator: Option<ValidatorId>,
+    placement: RwLock<Arc<Placement>>,
+}
+
+impl Assignment {
+    /// An observer is a replica of each shard that it stores.
+    pub fn is_replica(&self, shard: ShardId) -> bool {
+        self.validator.is_none_or(|id| self.placement.read().get_replicas(shard).contains(&id))
+    }
+}
+
 /// One [`Replica`] for each shard of the store. A learner's index is built while it syncs.
 pub(crate) struct ReplicaTable {
     pub(super) spec: Arc<ChainSpec>,
     pub(super) backend: Arc<dyn Backend>,
     pub(super) store: Arc<Store>,
     pub(super) index_directory: PathBuf,
-    validator: Option<ValidatorId>,
-    placement: RwLock<Arc<Placement>>,
+    pub(super) assignment: Arc<Assignment>,
     /// Indexed by shard.
     replicas: Vec<OnceLock<Arc<Replica>>>,
 }
@@ -30,8 +42,10 @@ impl ReplicaTable {
             backend: setup.backend.clone(),
             store: setup.store.clone(),
             index_directory: setup.index_directory.clone(),
-            validator: setup.validator,
-            placement: RwLock::new(setup.spec.genesis_placement().clone()),
+            assignment: Arc::new(Assignment {
+                validator: setup.validator,
+                placement: RwLock::new(setup.spec.genesis_placement().clone()),
+            }),
             replicas: setup.spec.iter_shards().map(|_| OnceLock::new()).collect(),
         };
         table.open_new_shards().map(|()| table)
@@ -49,17 +63,16 @@ impl ReplicaTable {
     }
 
     pub fn get_placement(&self) -> Arc<Placement> {
-        self.placement.read().clone()
+        self.assignment.placement.read().clone()
     }
 
     pub fn set_placement(&self, placement: Arc<Placement>) {
-        *self.placement.write() = placement;
+        *self.assignment.placement.write() = placement;
     }
 
     /// Returns the data of `shard`, unless this node is only its learner or has departed from it.
     pub fn get(&self, &shard: &ShardId) -> Option<&Arc<Replica>> {
-        let is_replica = |id| self.placement.read().get_replicas(shard).contains(&id);
-        self.find_stored(shard).filter(|_| self.validator.is_none_or(is_replica))
+        self.find_stored(shard).filter(|replica| replica.is_current())
     }
 
     /// Iterates over the results of [`Self::get`].

@@ -1,36 +1,70 @@
-//! The search for a block that this node does not retain. Every validator stores blocks, so the
-//! block is `NotRetained` only if all of them, and the connected observers, lack it.
+//! The search for a block that this node does not retain. Every node stores blocks, so the block is
+//! `NotRetained` only if all validators and allowed observers lack it.
 
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
-use basalt_api::{ErrorCode, Problem, ProofError};
-use basalt_types::{FinalizedBlock, Height, PeerId, ShardId};
+use basalt_api::{ErrorCode, HeightRange, Problem, ProofError};
+use basalt_types::{FinalizedBlock, Height, ShardId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::replica::{Audience, BlockQuery, BlockReply, read_block};
+use crate::replica::{BlockQuery, BlockReply, find_missing_blocks, read_block};
+use crate::sources::{RELAYED_REPLY_LIFETIME, Source, SourceList};
 use crate::{Gateway, routing::Route};
 
-/// Time for which a validator is not asked again about heights that it lacks. Only a restore from
-/// a backup, while it is stopped, can add them.
+/// Time for which a peer is not asked again about heights that it lacks, unless it reconnects. Only
+/// a restore, while it is stopped, can add heights that no other node has.
 const MISSING_RANGE_LIFETIME: Duration = Duration::from_secs(30);
+/// A source that has failed after this time is skipped for as long, so that a request for many
+/// blocks does not wait for it once per block.
+const SLOW_FAILURE_DURATION: Duration = Duration::from_secs(1);
 /// Each round of a search asks this many times as many validators as the previous one.
 const FAN_OUT_GROWTH_FACTOR: usize = 8;
 const MAX_FAN_OUT: usize = 256;
 
-/// The latest range of heights that each validator has reported as missing.
-#[derive(Default)]
-pub(super) struct MissingRanges(Mutex<HashMap<PeerId, (Range<Height>, Instant)>>);
+/// The latest reply of a source that did not supply a block.
+struct Miss {
+    /// The heights that it lacks, or `None` if it did not answer.
+    heights: Option<Range<Height>>,
+    connection_id: Option<u64>,
+    expires_at: Instant,
+}
 
-impl MissingRanges {
-    fn remove_peers_without_block(&self, peers: &mut Vec<PeerId>, height: Height) {
-        let (now, ranges) = (Instant::now(), self.0.lock());
-        peers.retain(|peer| {
-            ranges.get(peer).is_none_or(|(heights, reported_at)| {
-                !heights.contains(&height) || now - *reported_at >= MISSING_RANGE_LIFETIME
-            })
-        });
+#[derive(Default)]
+pub(super) struct MissingRanges(Mutex<HashMap<Source, Miss>>);
+
+/// The progress of one search.
+struct Search {
+    height: Height,
+    /// The heights around `height` that every source has lacked so far.
+    gap: Range<Height>,
+    unavailable_count: usize,
+}
+
+impl Search {
+    fn record_miss(&mut self, heights: Option<&Range<Height>>) {
+        match heights {
+            Some(heights) => {
+                self.gap = self.gap.start.max(heights.start)..self.gap.end.min(heights.end)
+            }
+            None => self.unavailable_count += 1,
+        }
+    }
+
+    fn build_problem(&self) -> Problem {
+        let Self { height, ref gap, unavailable_count } = *self;
+        if unavailable_count > 0 {
+            let detail =
+                format!("only {unavailable_count} unavailable nodes may retain height {height}");
+            return Problem::new(ErrorCode::HistoryUnavailable, detail);
+        }
+        let gap = HeightRange { first: gap.start, last: gap.end.saturating_sub(1) };
+        let detail = format!("no node retains the block at height {height}");
+        Problem {
+            missing_heights: Some(Box::new(gap)),
+            ..Problem::new(ErrorCode::NotRetained, detail)
+        }
     }
 }
 
@@ -68,57 +102,72 @@ impl Gateway {
         height: Height,
         is_final: impl Fn(&FinalizedBlock) -> bool + Copy + Send + Sync,
     ) -> Result<FinalizedBlock, Problem> {
-        let missing_ranges = &self.block_cache.missing_ranges;
-        let validators = self.spec.get_latest_validators();
-        let iter_validators =
-            || validators.iter_validators().filter(|&peer| Some(peer) != self.validator);
-        let mut unconfirmed_peers = Vec::from_iter(iter_validators().map(PeerId::from));
-        unconfirmed_peers.extend(self.backend.list_connected_observers());
-        missing_ranges.remove_peers_without_block(&mut unconfirmed_peers, height);
-        let mut queue = self.rank_peers(iter_validators(), Audience::Archives);
-        missing_ranges.remove_peers_without_block(&mut queue, height);
-        let (mut fan_out, mut permit) = (1, None);
+        let gap = find_missing_blocks(self, height);
+        let mut search = Search { height, gap, unavailable_count: 0 };
+        if let Some(block) =
+            self.ask_sources(&mut search, self.list_block_sources(), is_final).await?
+        {
+            return Ok(block);
+        }
+        let observers = self.list_observer_sources(None).await;
+        let block = self.ask_sources(&mut search, observers, is_final).await?;
+        block.ok_or_else(|| search.build_problem())
+    }
+
+    async fn ask_sources(
+        self: &Arc<Self>,
+        search: &mut Search,
+        SourceList { reachable: mut queue, unreachable_count }: SourceList,
+        is_final: impl Fn(&FinalizedBlock) -> bool + Copy + Send + Sync,
+    ) -> Result<Option<FinalizedBlock>, Problem> {
+        search.unavailable_count += unreachable_count;
+        self.remove_known_misses(search, &mut queue);
+        let (height, mut fan_out, mut permit) = (search.height, 1, None);
         while !queue.is_empty() {
             if fan_out > FAN_OUT_GROWTH_FACTOR && permit.is_none() {
                 permit = Some(self.limits.block_searches.acquire().await?);
                 // The search that held the permit may have asked about the same range.
-                missing_ranges.remove_peers_without_block(&mut unconfirmed_peers, height);
-                missing_ranges.remove_peers_without_block(&mut queue, height);
+                self.remove_known_misses(search, &mut queue);
             }
-            let peers = queue.drain(..fan_out.min(queue.len()));
-            let mut replies: FuturesUnordered<_> = peers
-                .map(|peer| async move { (peer, self.query_block(peer, height, is_final).await) })
-                .collect();
-            while let Some((peer, reply)) = replies.next().await {
-                match reply {
-                    Some(BlockReply::Found(block)) => return Ok(block),
-                    Some(BlockReply::Missing(heights)) => {
-                        missing_ranges.0.lock().insert(peer, (heights, Instant::now()));
-                        unconfirmed_peers.retain(|&other| other != peer);
-                    }
-                    None => {}
+            let sources = queue.drain(..fan_out.min(queue.len()));
+            let mut results = FuturesUnordered::from_iter(
+                sources.map(|source| self.query_block(source, height, is_final)),
+            );
+            while let Some(result) = results.next().await {
+                match result {
+                    Ok(block) => return Ok(Some(block)),
+                    Err(heights) => search.record_miss(heights.as_ref()),
                 }
             }
             fan_out = (fan_out * FAN_OUT_GROWTH_FACTOR).min(MAX_FAN_OUT);
         }
-        Err(match unconfirmed_peers.len() {
-            0 => Problem::new(
-                ErrorCode::NotRetained,
-                format!("no validator retains the block at height {height}"),
-            ),
-            peer_count => Problem::new(
-                ErrorCode::HistoryUnavailable,
-                format!("only {peer_count} unavailable nodes may retain height {height}"),
-            ),
-        })
+        Ok(None)
     }
 
+    fn find_connection_id(&self, source: Source) -> Option<u64> {
+        self.backend.get_connection_id(source.get_peer()?)
+    }
+
+    /// Records the cached replies of `sources` in `search`, and keeps the sources without one.
+    fn remove_known_misses(&self, search: &mut Search, sources: &mut Vec<Source>) {
+        let (now, mut misses) = (Instant::now(), self.block_cache.missing_ranges.0.lock());
+        misses.retain(|_, miss| now < miss.expires_at);
+        sources.retain(|&source| {
+            let miss = misses.get(&source).filter(|miss| {
+                miss.connection_id == self.find_connection_id(source)
+                    && miss.heights.as_ref().is_none_or(|heights| heights.contains(&search.height))
+            });
+            miss.inspect(|miss| search.record_miss(miss.heights.as_ref())).is_none()
+        });
+    }
+
+    /// Returns the block, or else the heights that `source` lacks, if it has answered.
     async fn query_block(
         self: &Arc<Self>,
-        peer: PeerId,
+        source: Source,
         height: Height,
         is_final: impl Fn(&FinalizedBlock) -> bool + Send + Sync,
-    ) -> Option<BlockReply> {
+    ) -> Result<FinalizedBlock, Option<Range<Height>>> {
         let is_valid = |reply: &BlockReply| match reply {
             BlockReply::Found(finalized @ FinalizedBlock { block, .. }) => {
                 block.header.height == height
@@ -127,7 +176,22 @@ impl Gateway {
             }
             BlockReply::Missing(heights) => heights.contains(&height),
         };
-        let route = Route::new_to_peer(self, ShardId(0), peer);
-        route.fetch_valid_reply(&BlockQuery(height), is_valid).await.ok()
+        let (started_at, connection_id) = (Instant::now(), self.find_connection_id(source));
+        let route = Route::new_to_source(self, ShardId(0), source);
+        let reply = route.fetch_valid_reply(&BlockQuery(height), is_valid).await;
+        let (heights, lifetime) = match (reply, source) {
+            (Ok(BlockReply::Found(block)), _) => return Ok(block),
+            // A reconnection of the observer to its relay is not visible here.
+            (Ok(BlockReply::Missing(heights)), Source::Relayed { .. }) => {
+                (Some(heights), RELAYED_REPLY_LIFETIME)
+            }
+            (Ok(BlockReply::Missing(heights)), _) => (Some(heights), MISSING_RANGE_LIFETIME),
+            (Err(_), _) if started_at.elapsed() < SLOW_FAILURE_DURATION => return Err(None),
+            (Err(_), _) => (None, SLOW_FAILURE_DURATION),
+        };
+        let miss =
+            Miss { heights: heights.clone(), connection_id, expires_at: Instant::now() + lifetime };
+        self.block_cache.missing_ranges.0.lock().insert(source, miss);
+        Err(heights)
     }
 }

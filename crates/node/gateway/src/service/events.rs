@@ -10,7 +10,10 @@ use basalt_types::{AccountId, ChainSpec, Effect, Height, ShardId};
 use tokio::time::{Instant, sleep};
 
 use crate::replica::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
-use crate::{Gateway, routing::Route};
+use crate::{
+    Gateway,
+    routing::{Route, remove_unconfirmed_gap},
+};
 
 /// Time without progress after which a stream ends with its latest error.
 const STREAM_STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,11 +28,14 @@ pub(super) fn describe_gap(
     let Some(gap) = problem.missing_heights.take() else { return problem };
     let (first, last) = (gap.first.max(*required.start()), gap.last.min(*required.end()));
     if first <= last {
-        let nodes = if problem.retryable { "available node" } else { "replica" };
-        problem.detail = format!(
-            "no {nodes} retains heights {first} through {last} of shard {shard}; from_height {} starts after them",
-            last.next()
-        );
+        problem.detail = if problem.retryable {
+            format!("heights {first} through {last} are unavailable: {}", problem.detail)
+        } else {
+            format!(
+                "no node retains heights {first} through {last} of shard {shard}; from_height {} starts after them",
+                last.next()
+            )
+        };
         problem.missing_heights = Some(Box::new(HeightRange { first, last }));
     }
     problem
@@ -85,7 +91,7 @@ impl EventSource {
                 Err(problem) if problem.retryable && Instant::now() < deadline => {
                     sleep(STREAM_RETRY_INTERVAL).await
                 }
-                result => return result,
+                result => return result.map_err(remove_unconfirmed_gap),
             }
         }
     }
@@ -128,13 +134,20 @@ impl EventSource {
                 && cursors.chain([reply.through, chunk_end]).is_sorted()
         };
         let mut route = Route::new(&self.gateway, self.shard);
-        while let Some(reply) = route.fetch_next_reply(query).await {
-            let events = reply.events.iter().collect();
-            if is_ordered(&reply) && self.gateway.verify_events(&route, self.account, events).await
+        while let Some(mut reply) = route.fetch_next_reply(query).await {
+            if !is_ordered(&reply) {
+                route.reject_reply();
+                continue;
+            }
+            let events = Vec::from_iter(&reply.events);
+            if let Some(count) = self.gateway.verify_events(&mut route, self.account, &events).await
             {
+                if count < reply.events.len() {
+                    reply.events.truncate(count);
+                    reply.through = reply.events[count - 1].cursor;
+                }
                 return Ok(reply);
             }
-            route.reject_reply();
         }
         Err(describe_gap(
             route.build_problem(),

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::{hash::Hash, sync::Arc};
 
-use basalt_api::Problem;
+use basalt_api::{ErrorCode, Problem};
 use basalt_trie::compute_root;
 use basalt_types::{Height, ShardId, Transaction, TransactionId};
 
@@ -27,14 +27,25 @@ pub(super) struct ShardLookups {
     executions: HashMap<TransactionId, Option<Execution>>,
     /// The verified proofs of the executions.
     pub proved_chunks: Vec<ProvedChunk>,
-    /// Why a transaction is unknown.
+    /// The transactions that are claimed absent, but whose validity windows are not retained.
+    unretained_ids: HashSet<TransactionId>,
+    /// Why any other transaction is unknown.
     problem: Problem,
 }
 
 impl ShardLookups {
     /// Returns the execution of `id`, or `None` if it is absent.
     pub fn get_execution(&self, id: &TransactionId) -> Result<Option<Execution>, Problem> {
-        self.executions.get(id).copied().ok_or_else(|| self.problem.clone())
+        self.executions.get(id).copied().ok_or_else(|| {
+            if !self.unretained_ids.contains(id) {
+                return self.problem.clone();
+            }
+            let detail = format!(
+                "the blocks or chunks before expiry_height {} are not retained",
+                id.expiry_height
+            );
+            Problem::new(ErrorCode::NotRetained, detail)
+        })
     }
 
     fn add_executions(&mut self, gateway: &Gateway, chunks: Vec<ProvedChunk>) {
@@ -92,14 +103,25 @@ impl Gateway {
         let shard = route.shard;
         let mut query = OutcomesQuery { chunk_height: view.get_chunk_height(shard), ids };
         let (executions, problem) = (HashMap::new(), route.build_problem());
-        let mut found = ShardLookups { executions, proved_chunks: Vec::new(), problem };
+        let mut found = ShardLookups {
+            executions,
+            proved_chunks: Vec::new(),
+            unretained_ids: HashSet::new(),
+            problem,
+        };
         let mut scan_problem = None;
         while !query.ids.is_empty()
-            && let Some(reply) = route.fetch_next_reply(&query).await
+            && let Some(mut reply) = route.fetch_next_reply(&query).await
         {
             let get_key = |id, _: &Transaction| Some(id);
             if !self
-                .accept_outcomes(&mut route, query.chunk_height, &query.ids, get_key, &reply.chunks)
+                .accept_outcomes(
+                    &mut route,
+                    query.chunk_height,
+                    &query.ids,
+                    get_key,
+                    &mut reply.chunks,
+                )
                 .await
             {
                 continue;
@@ -115,14 +137,21 @@ impl Gateway {
                     found.executions.insert(*id, None);
                 }
             }
+            unproved_ids.retain(|id| !found.unretained_ids.contains(id));
             if !unproved_ids.is_empty() && scan_problem.is_none() {
                 match Box::pin(self.scan_validity_windows(shard, &unproved_ids, query.chunk_height))
                     .await
                 {
-                    Ok(chunks) => {
-                        found.executions.extend(unproved_ids.iter().map(|id| (*id, None)));
+                    Ok((chunks, unretained_ids)) => {
+                        let absent_ids =
+                            unproved_ids.iter().filter(|id| !unretained_ids.contains(id));
+                        found.executions.extend(absent_ids.map(|id| (*id, None)));
+                        found.unretained_ids.extend(unretained_ids);
                         found.add_executions(self, chunks);
-                        if unproved_ids.iter().any(|id| found.executions[id].is_some()) {
+                        if unproved_ids
+                            .iter()
+                            .any(|id| matches!(found.executions.get(id), Some(Some(_))))
+                        {
                             route.reject_reply();
                         }
                     }
@@ -159,19 +188,21 @@ impl Gateway {
 
     /// Returns whether `chunks`, the latest reply of `route`, match this node's finalized headers
     /// and have only transactions with distinct ones of `keys`. Otherwise it records the failure.
+    /// It removes each chunk whose block is unavailable, and records that too.
     pub(super) async fn accept_outcomes<K: Copy + Eq + Hash>(
         self: &Arc<Self>,
         route: &mut Route<'_>,
         chunk_height: Height,
         keys: &[K],
         get_key: impl Fn(TransactionId, &Transaction) -> Option<K>,
-        chunks: &[ProvedChunk],
+        chunks: &mut Vec<ProvedChunk>,
     ) -> bool {
         if route.is_local() {
             return true;
         }
         let mut unproved: HashSet<K> = keys.iter().copied().collect();
-        for ProvedChunk { height, transactions, proof } in chunks {
+        for chunk in std::mem::take(chunks) {
+            let ProvedChunk { height, transactions, proof } = &chunk;
             let mut is_valid =
                 !transactions.is_empty() && (Height(1)..=chunk_height).contains(height);
             let mut leaves = Vec::with_capacity(transactions.len());
@@ -181,9 +212,12 @@ impl Gateway {
                 leaves.push((*index, outcome.compute_leaf_hash(&id.hash)));
             }
             if is_valid {
-                let block = self.load_block(*height).await;
-                let Ok(finalized) = block.map_err(|problem| route.record_problem(problem)) else {
-                    return false;
+                let finalized = match self.load_block(*height).await {
+                    Ok(finalized) => finalized,
+                    Err(problem) => {
+                        route.record_problem(Problem { missing_heights: None, ..problem });
+                        continue;
+                    }
                 };
                 is_valid = finalized.block.body.find_chunk(route.shard).is_some_and(|chunk| {
                     compute_root(chunk.header.transaction_count, &leaves, proof)
@@ -194,6 +228,7 @@ impl Gateway {
                 route.reject_reply();
                 return false;
             }
+            chunks.push(chunk);
         }
         true
     }

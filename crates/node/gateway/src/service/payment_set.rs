@@ -67,7 +67,7 @@ impl Gateway {
             let shard_proof = match self.load_view(reply.chunk_height).await {
                 Ok(view) => view.prove_shard(shard),
                 Err(problem) => {
-                    route.record_problem(problem);
+                    route.record_problem(Problem { missing_heights: None, ..problem });
                     continue;
                 }
             };

@@ -3,8 +3,8 @@
 //! The shard's payment set proves that an id is unused; for a pruned id, a past set does. The
 //! transaction that used an id comes from the history index, which outlasts the set.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{mem::take, sync::Arc};
 
 use basalt_api::{
     AbsenceProof, Encoded, ErrorCode, OperationJson, OutcomeLeaf, OutcomesProof, PaymentKey,
@@ -26,7 +26,8 @@ const MAX_PAST_SETS_PER_SHARD: usize = 4;
 pub(crate) struct PaymentFindings {
     statuses: HashMap<PaymentKey, Result<PaymentStatus, Problem>>,
     chunks: Vec<(ShardId, ProvedChunk)>,
-    credits: BTreeSet<(Height, ShardId)>,
+    /// The chunks that applied credits, each with its payments.
+    credits: BTreeMap<(Height, ShardId), Vec<PaymentKey>>,
     absences: Vec<AbsenceProof>,
     /// A block at which a further look-up may find a status that is unknown at this one.
     later_view: Option<Arc<BlockView>>,
@@ -36,6 +37,16 @@ impl PaymentFindings {
     /// Returns the status of `key`, which must be a requested one, or the reason why it is unknown.
     pub fn get_status(&self, key: &PaymentKey) -> Result<PaymentStatus, Problem> {
         self.statuses[key].clone()
+    }
+
+    /// Makes `problem` the result of `keys`, except for those that a retry may already decide.
+    fn record_problem(&mut self, keys: impl IntoIterator<Item = PaymentKey>, problem: &Problem) {
+        for key in keys {
+            let is_retryable = matches!(self.statuses.get(&key), Some(Err(old)) if old.retryable);
+            if problem.retryable || !is_retryable {
+                self.statuses.insert(key, Err(problem.clone()));
+            }
+        }
     }
 }
 
@@ -59,7 +70,9 @@ impl Gateway {
         {
             findings.statuses.extend(statuses);
             findings.chunks.extend(chunks);
-            findings.credits.extend(credits);
+            for (chunk, keys) in credits {
+                findings.credits.entry(chunk).or_default().extend(keys);
+            }
             findings.absences.extend(absences);
             findings.later_view =
                 findings.later_view.into_iter().chain(later_view).max_by_key(|view| view.height());
@@ -102,22 +115,38 @@ impl Gateway {
         }
     }
 
+    /// Takes the proof of `findings`. Each status that it cannot prove becomes an error.
     pub(crate) async fn prove_payments(
         self: &Arc<Self>,
-        PaymentFindings { chunks, credits, absences, .. }: PaymentFindings,
-    ) -> Result<PaymentsProof, Problem> {
-        let mut proof = PaymentsProof { absences, ..PaymentsProof::default() };
-        for (shard, ProvedChunk { height, transactions, proof: path }) in chunks {
-            let chunk = self.prove_chunk(shard, height).await?;
+        findings: &mut PaymentFindings,
+    ) -> PaymentsProof {
+        let mut proof =
+            PaymentsProof { absences: take(&mut findings.absences), ..PaymentsProof::default() };
+        // Each view is derived from the cached one below it.
+        findings.chunks.sort_by_key(|(_, chunk)| chunk.height);
+        for (shard, ProvedChunk { height, transactions, proof: path }) in take(&mut findings.chunks)
+        {
+            let chunk = match self.prove_chunk(shard, height).await {
+                Ok(chunk) => chunk,
+                Err(problem) => {
+                    let keys =
+                        transactions.iter().map(|entry| PaymentKey::from_transaction(&entry.1));
+                    findings.record_problem(keys.flatten(), &problem);
+                    continue;
+                }
+            };
             let leaves = transactions.into_iter().map(|(index, transaction, outcome)| {
                 OutcomeLeaf { index, transaction: Encoded(transaction), outcome: Encoded(outcome) }
             });
             proof.chunks.push(OutcomesProof { chunk, leaves: leaves.collect(), path });
         }
-        for (height, shard) in credits {
-            proof.credits.push(self.prove_chunk(shard, height).await?);
+        for ((height, shard), keys) in take(&mut findings.credits) {
+            match self.prove_chunk(shard, height).await {
+                Ok(chunk) => proof.credits.push(chunk),
+                Err(problem) => findings.record_problem(keys, &problem),
+            }
         }
-        Ok(proof)
+        proof
     }
 
     async fn find_shard_payments(
@@ -152,7 +181,7 @@ impl Gateway {
         };
         let (mut route, mut builder) = (Route::new(self, shard), StatusBuilder::new(self, view));
         while !query.keys.is_empty()
-            && let Some(reply) = route.fetch_next_reply(&query).await
+            && let Some(mut reply) = route.fetch_next_reply(&query).await
         {
             let get_key = |_, transaction: &Transaction| PaymentKey::from_transaction(transaction);
             if !self
@@ -161,7 +190,7 @@ impl Gateway {
                     query.chunk_height,
                     &query.keys,
                     get_key,
-                    &reply.chunks,
+                    &mut reply.chunks,
                 )
                 .await
             {
@@ -220,7 +249,7 @@ impl Gateway {
                 }
             }
         }
-        findings.statuses.extend(open_keys.into_iter().map(|key| (key, Err(problem.clone()))));
+        findings.record_problem(open_keys, &problem);
     }
 
     async fn add_executions(
@@ -238,14 +267,17 @@ impl Gateway {
                 *outcome,
                 self.spec.shard_count(),
             );
+            let key = PaymentKey::from_transaction(transaction);
             let payment = builder.build_status(shard, execution).await.map(|status| {
                 let destination = execution.destination.filter(|destination| *destination != shard);
-                findings.credits.extend(status.credit_height.zip(destination));
+                if let Some(chunk) = status.credit_height.zip(destination) {
+                    findings.credits.entry(chunk).or_default().extend(key);
+                }
                 let id = transaction.compute_id(self.spec.chain_id());
                 let operation = OperationJson::from_operation(&self.spec, &transaction.operation);
                 PaymentStatus { id: Some(id), status, operation: Some(operation) }
             });
-            findings.statuses.extend(PaymentKey::from_transaction(transaction).zip(Some(payment)));
+            findings.statuses.extend(key.zip(Some(payment)));
         }
         findings.chunks.push((shard, chunk));
     }

@@ -7,13 +7,15 @@ use std::{num::NonZeroUsize, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_runtime::compute_details_hash;
-use basalt_types::{AccountId, CreditDetails, Hash, Height, PeerId, ShardId, TransactionId};
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use basalt_types::{AccountId, CreditDetails, Hash, Height, ShardId, TransactionId};
+use futures::{StreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::replica::{CachedChunk, ChunkEvent, CreditDetailsQuery, ProvedChunk};
+use crate::replica::{
+    CachedChunk, ChunkEvent, CreditDetailsPageQuery, CreditDetailsQuery, ProvedChunk,
+};
 use crate::{Gateway, routing::Route};
 
 /// Number of chunks that one request downloads and examines at once.
@@ -72,13 +74,13 @@ impl Default for RemoteChunks {
 
 impl Gateway {
     /// Examines every chunk through `chunk_height` that could hold one of `ids`, and returns the
-    /// executions. All other ids are absent.
+    /// executions. Each other id is absent, unless it is among the returned unretained ones.
     pub(super) async fn scan_validity_windows(
         self: &Arc<Self>,
         shard: ShardId,
         ids: &[TransactionId],
         chunk_height: Height,
-    ) -> Result<Vec<ProvedChunk>, Problem> {
+    ) -> Result<(Vec<ProvedChunk>, HashSet<TransactionId>), Problem> {
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
         let mut heights = Vec::<Height>::new();
         for expiry_height in BTreeSet::from_iter(ids.iter().map(|id| id.expiry_height)) {
@@ -93,15 +95,31 @@ impl Gateway {
         }
         let fingerprints = &HashSet::from_iter(ids.iter().map(|id| get_fingerprint(&id.hash)));
         let hashes = &HashSet::from_iter(ids.iter().map(|id| id.hash));
-        let scans = stream::iter(heights)
-            .map(|height| self.scan_chunk(shard, height, hashes, fingerprints))
-            .buffer_unordered(MAX_CONCURRENT_CHUNKS_PER_REQUEST)
-            .try_filter_map(|proved| ready(Ok(proved)));
-        timeout(SCAN_TIMEOUT, scans.try_collect()).await.unwrap_or_else(|_| {
+        let mut scans = stream::iter(heights)
+            .map(|height| async move {
+                (height, self.scan_chunk(shard, height, hashes, fingerprints).await)
+            })
+            .buffer_unordered(MAX_CONCURRENT_CHUNKS_PER_REQUEST);
+        let (mut chunks, mut unretained_heights) = (Vec::new(), BTreeSet::new());
+        let collect_scans = async {
+            while let Some((height, result)) = scans.next().await {
+                match result {
+                    Err(problem) if !problem.retryable => _ = unretained_heights.insert(height),
+                    result => chunks.extend(result?),
+                }
+            }
+            Ok(())
+        };
+        timeout(SCAN_TIMEOUT, collect_scans).await.unwrap_or_else(|_| {
             let detail =
                 format!("the chunks of shard {shard} did not arrive within {SCAN_TIMEOUT:?}");
             Err(Problem::new(ErrorCode::HistoryUnavailable, detail))
-        })
+        })?;
+        let unretained_ids = ids.iter().copied().filter(|id| {
+            let window = id.expiry_height.saturating_sub(max_expiry_blocks)..=id.expiry_height;
+            unretained_heights.range(window).next().is_some()
+        });
+        Ok((chunks, unretained_ids.collect()))
     }
 
     /// Returns the transactions at `height` that have one of `hashes`, if there are any.
@@ -135,46 +153,65 @@ impl Gateway {
         Ok((!indexes.is_empty()).then(|| cached.prove_outcomes(chain_id, &indexes)))
     }
 
-    /// Returns whether each of `events`, the latest reply of `route`, is an event of `filter` in a
-    /// finalized chunk. The replica that listed the events must supply those chunks.
+    /// Checks that `events`, the latest reply of `route`, are events of `filter` in finalized chunks,
+    /// which the replica that listed them must supply. Returns the number that precede the first
+    /// height whose block or chunk is unavailable. If that leaves none, or if an event is false, it
+    /// records the failure instead.
     pub(super) async fn verify_events(
         self: &Arc<Self>,
-        route: &Route<'_>,
+        route: &mut Route<'_>,
         filter: Option<AccountId>,
-        mut events: Vec<&ChunkEvent>,
-    ) -> bool {
-        let Some(peer) = route.get_current_peer() else { return true };
-        events.sort_by_key(|event| event.cursor);
+        events: &[&ChunkEvent],
+    ) -> Option<usize> {
+        if route.is_local() {
+            return Some(events.len());
+        }
+        let source_route = &route.repeat_source();
         let groups = events.chunk_by(|left, right| left.cursor.height == right.cursor.height);
         let checks = Vec::from_iter(groups.map(|group| async move {
-            let height = group[0].cursor.height;
-            let Ok(cached) = self.fetch_event_chunk(peer, route.shard, height, filter).await else {
-                return false;
-            };
-            let mut unmatched = group.iter().peekable();
+            let cached =
+                self.fetch_event_chunk(source_route, group[0].cursor.height, filter).await?;
+            let mut sorted = group.to_vec();
+            sorted.sort_by_key(|event| event.cursor);
+            let mut unmatched = sorted.into_iter().peekable();
             cached.visit_events(&self.spec, filter, &mut |cursor, build_event| {
-                unmatched.next_if(|event| event.cursor == cursor && ***event == build_event());
+                unmatched.next_if(|event| event.cursor == cursor && **event == build_event());
             });
-            unmatched.peek().is_none()
+            Ok::<_, Problem>(unmatched.peek().is_none().then_some(group.len()))
         }));
-        stream::iter(checks).buffer_unordered(MAX_CONCURRENT_CHUNKS_PER_REQUEST).all(ready).await
+        let (mut results, mut verified_count) =
+            (stream::iter(checks).buffered(MAX_CONCURRENT_CHUNKS_PER_REQUEST), 0);
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(Some(event_count)) => verified_count += event_count,
+                Ok(None) | Err(Problem { code: ErrorCode::ChunkOmitted, .. }) => {
+                    route.reject_reply();
+                    return None;
+                }
+                Err(problem) if verified_count == 0 => {
+                    route.record_problem(problem);
+                    return None;
+                }
+                Err(_) => break,
+            }
+        }
+        Some(verified_count)
     }
 
+    /// Downloads a chunk and its credit details from the latest source of `route`.
     async fn fetch_event_chunk(
         self: &Arc<Self>,
-        peer: PeerId,
-        shard: ShardId,
+        route: &Route<'_>,
         height: Height,
         filter: Option<AccountId>,
     ) -> Result<Arc<CachedChunk>, Problem> {
-        let (cache, key) = (&self.block_cache.remote_chunks, (shard, height));
+        let (cache, key) = (&self.block_cache.remote_chunks, (route.shard, height));
         let _permit = self.limits.remote_chunks.acquire().await?;
-        let create_route = || Route::new_to_peer(self, shard, peer);
         let known = cache.chunks.lock().get(&key).cloned();
         let cached = match known {
             Some(cached) => cached,
             None => {
-                let chunk = self.fetch_chunk(create_route(), height).await?;
+                let chunk = self.fetch_chunk(route.repeat_source(), height).await?;
                 cache
                     .chunks
                     .lock()
@@ -182,16 +219,41 @@ impl Gateway {
                     .clone()
             }
         };
-        if cached.lacks_credit_details(filter) {
-            let is_valid = |details: &CreditDetails| {
-                let hashes =
-                    details.batches.iter().map(|batch| compute_details_hash(&self.spec, batch));
-                hashes.eq(cached.chunk.body.incoming.iter().map(|batch| batch.details_hash))
-            };
-            let details =
-                create_route().fetch_valid_reply(&CreditDetailsQuery(height), is_valid).await?;
-            cached.credit_details.get_or_init(|| details);
+        while cached.lacks_credit_details(filter) {
+            self.fetch_details_page(route.repeat_source(), &cached).await?;
         }
         Ok(cached)
+    }
+
+    /// Downloads the next page of the credit details of `cached`, unless they are complete.
+    async fn fetch_details_page(
+        &self,
+        route: Route<'_>,
+        cached: &CachedChunk,
+    ) -> Result<(), Problem> {
+        let mut details = cached.downloaded_details.lock().await;
+        if cached.credit_details.get().is_some() {
+            return Ok(());
+        }
+        let (height, first_batch) = (cached.chunk.header.height, details.batches.len());
+        let missing_batches = &cached.chunk.body.incoming[first_batch..];
+        let is_valid = |page: &CreditDetails| {
+            (1..=missing_batches.len()).contains(&page.batches.len())
+                && (page.batches.iter().zip(missing_batches)).all(|(transfers, batch)| {
+                    compute_details_hash(&self.spec, transfers) == batch.details_hash
+                })
+        };
+        let page = match first_batch as u32 {
+            0 => route.fetch_valid_reply(&CreditDetailsQuery(height), is_valid).await?,
+            first_batch => {
+                let query = CreditDetailsPageQuery { height, first_batch };
+                route.fetch_valid_reply(&query, is_valid).await?
+            }
+        };
+        details.batches.extend(page.batches);
+        if details.batches.len() == cached.chunk.body.incoming.len() {
+            cached.credit_details.get_or_init(|| std::mem::take(&mut details));
+        }
+        Ok(())
     }
 }

@@ -133,18 +133,24 @@ impl Gateway {
         query: &StatementQuery,
     ) -> Result<StatementReply, Problem> {
         let mut route = Route::new(self, self.spec.get_shard(query.account));
-        while let Some(reply) = route.fetch_next_reply(query).await {
+        while let Some(mut reply) = route.fetch_next_reply(query).await {
             // A false height would make the client's later requests fail.
             if self.select_head(Some(reply.last_height)).await.is_err() {
                 continue;
             }
-            let events = reply.entries.iter().map(|(event, _)| event).collect();
-            if is_well_formed(query, &reply)
-                && self.verify_events(&route, Some(query.account), events).await
+            if !is_well_formed(query, &reply) {
+                route.reject_reply();
+                continue;
+            }
+            let events = Vec::from_iter(reply.entries.iter().map(|(event, _)| event));
+            if let Some(count) = self.verify_events(&mut route, Some(query.account), &events).await
             {
+                if count < reply.entries.len() {
+                    reply.entries.truncate(count);
+                    reply.next_cursor = Some(reply.entries[count - 1].0.cursor);
+                }
                 return Ok(reply);
             }
-            route.reject_reply();
         }
         Err(route.build_problem())
     }

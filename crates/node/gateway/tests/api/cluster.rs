@@ -30,7 +30,9 @@ pub struct Network {
     /// Replaces the admission checks of single nodes, which then queue nothing.
     pub false_admissions: BTreeMap<usize, Result<(), AdmissionError>>,
     /// The observers that validators can query.
-    pub connected_observers: Vec<usize>,
+    pub allowed_observers: Vec<usize>,
+    /// The number of times that each node has reconnected.
+    pub reconnection_counts: BTreeMap<usize, u64>,
     pub barrier_height: Option<Height>,
     pub is_stalled: bool,
     pub barrier_count: usize,
@@ -44,11 +46,18 @@ pub struct Network {
     pub query_log: Option<Vec<Bytes>>,
 }
 
-struct TestBackend {
+pub struct TestBackend {
     node: usize,
     spec: Arc<ChainSpec>,
     network: Arc<Mutex<Network>>,
     state: RwLock<(Height, BTreeMap<ShardId, ShardState>)>,
+}
+
+impl TestBackend {
+    /// Stops following all shards, as a former replica does.
+    pub fn close_shards(&self) {
+        self.state.write().1.clear();
+    }
 }
 
 impl Backend for TestBackend {
@@ -92,30 +101,31 @@ impl Backend for TestBackend {
             network.gateways[&peer.as_index()].upgrade(),
             network.reply_faults.get(&peer.as_index()).cloned(),
         );
-        let reply_lock = network.reply_lock.clone();
+        let gateway = gateway.filter(|_| !network.disconnected_nodes.contains(&peer.as_index()));
+        let (reply_lock, sender) = (network.reply_lock.clone(), PeerId(self.node as u16));
         Box::pin(async move {
             drop(reply_lock.read().await);
-            let reply = gateway?.answer_peer_query(PeerId(0), request).await;
+            let reply = gateway?.answer_peer_query(sender, request).await;
             fault.map_or(Some(reply.clone()), |fault| fault(reply.to_vec()).map(Bytes::from))
         })
     }
 
-    fn is_peer_connected(&self, peer: PeerId) -> bool {
-        !self.network.lock().disconnected_nodes.contains(&peer.as_index())
+    fn get_connection_id(&self, peer: PeerId) -> Option<u64> {
+        let (network, node) = (self.network.lock(), peer.as_index());
+        let validator_count = self.spec.genesis_validators().validator_count();
+        // Observers have no connections to each other.
+        let is_connected =
+            !network.disconnected_nodes.contains(&node) && self.node.min(node) < validator_count;
+        is_connected.then(|| network.reconnection_counts.get(&node).copied().unwrap_or_default())
     }
 
-    fn list_connected_observers(&self) -> Vec<PeerId> {
-        let observers = &self.network.lock().connected_observers;
-        observers
-            .iter()
-            .filter(|&&node| node != self.node)
-            .map(|&node| PeerId(node as u16))
-            .collect()
+    fn list_allowed_observers(&self) -> Vec<PeerId> {
+        self.network.lock().allowed_observers.iter().map(|&node| PeerId(node as u16)).collect()
     }
 
     fn read_shard_state(&self, shard: ShardId, reader: &mut dyn FnMut(Height, &ShardState)) {
         let (height, states) = &*self.state.read();
-        reader(*height, &states[&shard]);
+        states.get(&shard).inspect(|state| reader(*height, state));
     }
 
     fn get_health(&self) -> NodeHealth {
@@ -141,8 +151,8 @@ pub struct TestNode {
     /// A paused node applies no new blocks.
     pub is_paused: bool,
     pub stores_credit_details: bool,
-    backend: Arc<TestBackend>,
-    _index_directory: TempDir,
+    pub backend: Arc<TestBackend>,
+    pub index_directory: TempDir,
 }
 
 pub struct FinalizedHeight {
@@ -242,7 +252,7 @@ impl Cluster {
             is_paused: false,
             stores_credit_details: true,
             backend,
-            _index_directory: index_directory,
+            index_directory,
         });
         self.nodes.len() - 1
     }

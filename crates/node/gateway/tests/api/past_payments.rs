@@ -104,7 +104,7 @@ async fn answers_from_an_archive_and_never_calls_a_used_id_expired() {
         let state = get_state(&cluster, OBSERVER, create_key_at(height, number)).await;
         assert_eq!(state, expected, "height={height} number={number}");
     }
-    cluster.network.lock().connected_observers = vec![archive];
+    cluster.network.lock().allowed_observers = vec![archive];
     assert_eq!(get_state(&cluster, 1, create_key_at(5, 0)).await, Ok(Credited));
     assert_eq!(get_state(&cluster, 1, create_key_at(5, 1)).await, Ok(Expired));
 }

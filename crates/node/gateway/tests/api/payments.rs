@@ -66,6 +66,21 @@ pub async fn get_proved_state(
     Ok(response.payment.status.state)
 }
 
+/// Returns the verified states of one proved look-up.
+pub async fn look_up_payments(
+    cluster: &Cluster,
+    node: usize,
+    keys: &[PaymentKey],
+) -> Result<Vec<TransactionState>, Problem> {
+    let url =
+        cluster.format_url(node, &format!("{}?min_height=1&proof=true", routes::PAYMENT_STATUS));
+    let body = PaymentStatusRequest { payments: keys.to_vec() };
+    let response: PaymentStatusResponse =
+        send_request(cluster.client.post(url).json(&body)).await?;
+    assert_eq!(ProofVerifier::new(cluster.spec().clone()).verify_payments(keys, &response), Ok(()));
+    Ok(response.payments.iter().map(|payment| payment.status.state).collect())
+}
+
 #[tokio::test]
 async fn answers_a_repeat_with_the_first_outcome_while_history_is_retained() {
     let mut cluster = start_gateways();

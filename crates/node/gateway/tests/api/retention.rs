@@ -29,7 +29,7 @@ pub fn prune_replicas(cluster: &Cluster, last_height: u64) {
     }
 }
 
-fn get_gap(problem: Problem) -> (ErrorCode, RangeInclusive<u64>) {
+pub fn get_gap(problem: Problem) -> (ErrorCode, RangeInclusive<u64>) {
     let gap = problem.missing_heights.unwrap();
     assert!(problem.detail.contains(&format!("heights {} through {}", gap.first, gap.last)));
     (problem.code, gap.first.0..=gap.last.0)
@@ -39,7 +39,7 @@ fn get_gap(problem: Problem) -> (ErrorCode, RangeInclusive<u64>) {
 async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
     let mut cluster = start_gateways();
     let archive = cluster.add_node(None, &[ShardId(0)]);
-    cluster.network.lock().connected_observers = vec![OBSERVER, archive];
+    cluster.network.lock().allowed_observers = vec![OBSERVER, archive];
     finalize_debits(&mut cluster, 2..=6);
     cluster.nodes[archive].is_paused = true;
     finalize_debits(&mut cluster, 7..=10);

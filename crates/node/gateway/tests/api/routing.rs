@@ -167,6 +167,7 @@ async fn asks_every_replica_of_a_congested_shard_only_once() {
 #[tokio::test]
 async fn reports_a_block_as_not_retained_only_if_every_validator_does() {
     const ARCHIVE: usize = 5;
+    const BLOCK_QUERY_KIND: u8 = 5;
     let mut cluster = start_gateways();
     cluster.finalize_blocks(70);
     // The archive lacks two ranges, as after two syncs from checkpoints.
@@ -178,6 +179,7 @@ async fn reports_a_block_as_not_retained_only_if_every_validator_does() {
         cluster.get_json::<BlockResponse>(node, &format!("/v1/blocks/{height}")).await
     };
     for node in [0, OBSERVER] {
+        cluster.network.lock().query_log = Some(Vec::new());
         cluster.network.lock().disconnected_nodes.insert(ARCHIVE);
         for height in 1..=30 {
             assert_eq!(
@@ -192,8 +194,11 @@ async fn reports_a_block_as_not_retained_only_if_every_validator_does() {
         for height in 5..=20 {
             assert_eq!(get_block(node, height).await.unwrap().height, Height(height));
         }
-        let queried_nodes = std::mem::take(&mut cluster.network.lock().queried_nodes);
-        assert_eq!(queried_nodes.iter().filter(|&&queried| queried == 1).count(), 1);
+        let mut network = cluster.network.lock();
+        let queries =
+            network.query_log.take().unwrap().into_iter().zip(network.queried_nodes.drain(..));
+        let block_queries = queries.filter(|(query, _)| query[1] == BLOCK_QUERY_KIND);
+        assert_eq!(block_queries.filter(|(_, queried)| *queried == 1).count(), 1);
     }
 }
 

@@ -1,0 +1,93 @@
+//! Listings and look-ups whose size or cost grows with the chain.
+
+use basalt_api::limits::{MAX_LISTED_CHECKPOINTS, MAX_LISTED_SNAPSHOTS};
+use basalt_api::{CheckpointListResponse, SnapshotListResponse, TransactionState, routes};
+use basalt_gateway::MAX_PEER_MESSAGE_BYTES;
+use basalt_runtime::testing::TestConfig;
+use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId, encoding::encode};
+
+use crate::history::{ACCOUNT, get_statement};
+use crate::payments::{create_key, look_up_payments, sign_payment};
+use crate::{Cluster, OBSERVER, start_gateways};
+
+#[tokio::test]
+async fn routes_a_statement_whose_credit_details_exceed_one_message() {
+    const CHUNK_TRANSFERS: u64 = 20_000;
+    let config = TestConfig { shard_count: 4, replicas_per_shard: 2, ..TestConfig::default() };
+    let mut cluster = Cluster::start(&config);
+    let (currency, reference) = (CurrencyId(0), "r".repeat(64).parse().unwrap());
+    let operation = Operation::Transfer { to: ACCOUNT, currency, amount: Amount(1), reference };
+    // The credits of six chunks pile up, because each block omits the recipient's shard.
+    for first_nonce in [0, CHUNK_TRANSFERS] {
+        let nonces = first_nonce..first_nonce + CHUNK_TRANSFERS;
+        let transfers = [0, 1, 3].into_iter().flat_map(|from| {
+            let (ledger, operation) = (&cluster.ledger, &operation);
+            nonces
+                .clone()
+                .map(move |nonce| ledger.sign_operation(AccountId(from), nonce, operation.clone()))
+        });
+        cluster.finalize_block(&Vec::from_iter(transfers), &[ShardId(2)]);
+    }
+    cluster.finalize_blocks(1);
+    let details_bytes = encode(&cluster.history[2].chunks[2].1).len();
+    assert!(details_bytes > MAX_PEER_MESSAGE_BYTES, "details_bytes={details_bytes}");
+    for query in ["limit=1000", "limit=1000&order=descending"] {
+        let expected = get_statement(&cluster, 2, query).await.unwrap();
+        assert!(expected.entries.len() == 1000 && expected.next_cursor.is_some());
+        assert_eq!(get_statement(&cluster, 0, query).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn reads_each_block_of_a_stall_once_for_a_look_up_of_many_payments() {
+    const PAYMENT_COUNT: usize = 150;
+    let config = TestConfig { shard_count: 3, replicas_per_shard: 2, ..TestConfig::default() };
+    let mut cluster = Cluster::start(&config);
+    cluster.finalize_blocks(1);
+    let keys = Vec::from_iter((0..PAYMENT_COUNT as u16).map(|number| create_key(6, number)));
+    for &key in &keys {
+        cluster.finalize_block(&[sign_payment(&cluster, key, 1)], &[ShardId(1)]);
+    }
+    cluster.finalize_blocks(40);
+    // This node has no blocks, so that each read is a query.
+    let observer = cluster.add_node(None, &[]);
+    let states = look_up_payments(&cluster, observer, &keys).await.unwrap();
+    assert_eq!(states, [TransactionState::Credited; PAYMENT_COUNT]);
+    let query_count = cluster.network.lock().queried_nodes.len();
+    assert!(query_count < 4 * PAYMENT_COUNT, "query_count={query_count}");
+}
+
+#[tokio::test]
+async fn pages_the_lists_of_snapshots_and_checkpoints() {
+    let cluster = start_gateways();
+    let (store, state) = (&cluster.nodes[0].store, &cluster.ledger.states[0]);
+    let last_height = MAX_LISTED_CHECKPOINTS as u64 + 2;
+    (1..=last_height).for_each(|height| store.checkpoints().put(Height(height), &vec![]).unwrap());
+    let page: CheckpointListResponse = cluster.get_json(0, routes::CHECKPOINTS).await.unwrap();
+    assert!(page.heights.into_iter().eq((3..=last_height).map(Height)));
+    assert_eq!(page.next_to_height, Some(Height(2)));
+    let path = format!("{}?to_height=2", routes::CHECKPOINTS);
+    let page: CheckpointListResponse = cluster.get_json(0, &path).await.unwrap();
+    assert_eq!((page.heights, page.next_to_height), (vec![Height(1), Height(2)], None));
+
+    let (mut ledger, snapshots) =
+        (cluster.ledger.clone(), store.get_shard(ShardId(0)).unwrap().snapshots());
+    snapshots.write(&state.freeze()).unwrap();
+    for _ in 0..MAX_LISTED_SNAPSHOTS {
+        ledger.include_chunks(&ledger.build_all_chunks(&[]));
+        snapshots.write(&ledger.states[0].freeze()).unwrap();
+    }
+    let path = routes::format_snapshots_path(ShardId(0));
+    for (node, prefix) in [(OBSERVER, ""), (0, routes::LOCAL_PREFIX)] {
+        let page: SnapshotListResponse =
+            cluster.get_json(node, &format!("{prefix}{path}")).await.unwrap();
+        assert_eq!(
+            (page.snapshots.len(), page.next_to_height),
+            (MAX_LISTED_SNAPSHOTS, Some(Height(1)))
+        );
+        let path = format!("{prefix}{path}?to_height=1");
+        let page: SnapshotListResponse = cluster.get_json(node, &path).await.unwrap();
+        assert!(page.snapshots.iter().map(|snapshot| snapshot.height.0).eq([0, 1]));
+        assert_eq!(page.next_to_height, None);
+    }
+}

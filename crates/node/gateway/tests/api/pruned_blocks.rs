@@ -1,0 +1,109 @@
+//! Answers when blocks, chunks, credit details and the index are pruned at different heights.
+
+use basalt_api::TransactionState::{Credited, Expired, Unknown};
+use basalt_api::{ErrorCode, StatementResponse, StatusResponse, StoredHistory, routes};
+use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId};
+
+use crate::history::{ACCOUNT, get_statement, read_events, request_events};
+use crate::payments::{create_key, look_up_payments, sign_payment};
+use crate::retention::{finalize_debits, get_gap};
+use crate::{Cluster, OBSERVER, send_request, start_gateways};
+
+fn prune_blocks(cluster: &Cluster, last_height: u64) {
+    for node in &cluster.nodes {
+        node.store.blocks().prune(|height| height.0 > last_height).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn lists_routed_entries_up_to_a_pruned_block_and_then_names_the_gap() {
+    let mut cluster = start_gateways();
+    finalize_debits(&mut cluster, 2..=2);
+    cluster.finalize_blocks(40);
+    finalize_debits(&mut cluster, 43..=43);
+    prune_blocks(&cluster, 4);
+    let page = get_statement(&cluster, OBSERVER, "order=descending").await.unwrap();
+    assert!(page.entries.iter().map(|entry| entry.height).eq([Height(43)]));
+    for query in ["", &format!("order=descending&cursor={}", page.next_cursor.unwrap())] {
+        let problem = get_statement(&cluster, OBSERVER, query).await.unwrap_err();
+        assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 1..=4));
+    }
+    let request = request_events(&cluster, OBSERVER, "shard=0&from_height=1");
+    assert_eq!(
+        get_gap(read_events(request, 43).await.unwrap_err()),
+        (ErrorCode::NotRetained, 1..=4)
+    );
+    // No honest replica has a penalty, so the one in the node's region is still asked first.
+    cluster.network.lock().queried_nodes.clear();
+    assert_eq!(get_statement(&cluster, OBSERVER, "from_height=5").await.unwrap().entries.len(), 1);
+    assert_eq!(cluster.network.lock().queried_nodes, [0]);
+}
+
+#[tokio::test]
+async fn decides_the_other_items_of_a_batch_that_has_one_in_a_pruned_block() {
+    let mut cluster = Cluster::start(&basalt_runtime::testing::TestConfig {
+        shard_count: 2,
+        replicas_per_shard: 3,
+        ..Default::default()
+    });
+    cluster.add_node(None, &[]);
+    let keys = [0, 1].map(|number| create_key(ACCOUNT.0, number));
+    for key in keys {
+        cluster.finalize_block(&[sign_payment(&cluster, key, 50)], &[]);
+        cluster.finalize_blocks(40);
+    }
+    prune_blocks(&cluster, 4);
+    for node in [0, OBSERVER] {
+        assert_eq!(look_up_payments(&cluster, node, &keys).await, Ok(vec![Unknown, Credited]));
+    }
+
+    let mut cluster = start_gateways();
+    let ids = [0, 1].map(|nonce| {
+        let unsent = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, nonce);
+        cluster.finalize_blocks(40);
+        cluster.compute_id(&unsent).to_string()
+    });
+    prune_blocks(&cluster, 4);
+    let request = cluster.client.post(cluster.format_url(OBSERVER, routes::TRANSACTION_STATUS));
+    let response: StatusResponse =
+        send_request(request.json(&serde_json::json!({ "ids": ids }))).await.unwrap();
+    assert!(response.statuses.iter().map(|status| status.state).eq([Unknown, Expired]));
+}
+
+#[tokio::test]
+async fn lists_an_account_that_was_opened_after_the_start_of_the_index() {
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(3);
+    let synced_node = cluster.add_node(None, &[ShardId(0)]);
+    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
+    let opening =
+        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
+    cluster.finalize_block(&[opening], &[]);
+    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+    cluster.network.lock().disconnected_nodes.extend([0, 2, 4]);
+    for order in ["ascending", "descending"] {
+        let path = format!("{}?order={order}", routes::format_statement_path(AccountId(32)));
+        let page: StatementResponse = cluster.get_json(synced_node, &path).await.unwrap();
+        assert_eq!((page.entries.len(), page.next_cursor), (1, None));
+    }
+    let request =
+        request_events(&cluster, synced_node, &format!("account={}&from_height=1", AccountId(32)));
+    assert_eq!(read_events(request, 6).await.unwrap().last().unwrap().height, Height(6));
+}
+
+#[tokio::test]
+async fn calls_credit_details_below_the_retention_window_not_retained() {
+    let mut cluster = start_gateways();
+    cluster.finalize_block(&[cluster.ledger.sign_transfer(AccountId(3), ACCOUNT, 5, 0)], &[]);
+    finalize_debits(&mut cluster, 3..=12);
+    for node in [0, 2, 4].map(|node| &cluster.nodes[node]) {
+        let details = node.store.get_shard(ShardId(0)).unwrap().credit_details();
+        details.prune(|height| height.0 > 4).unwrap();
+        let heights = Height(5)..=Height(12);
+        let history = StoredHistory::new("credit_details", Some(ShardId(0)), heights, Vec::new());
+        node.gateway.report_history(history);
+    }
+    let request = request_events(&cluster, OBSERVER, "shard=0&from_height=1");
+    let (code, gap) = get_gap(read_events(request, 12).await.unwrap_err());
+    assert_eq!((code, *gap.end()), (ErrorCode::NotRetained, 4));
+}
