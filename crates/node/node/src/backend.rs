@@ -146,7 +146,7 @@ impl Backend for NodeBackend {
     }
 
     fn get_connection_id(&self, peer: PeerId) -> Option<u64> {
-        self.network.is_connected(peer).then_some(0)
+        self.network.get_connection_id(peer)
     }
 
     fn list_allowed_observers(&self) -> Vec<PeerId> {

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroUsize, ops::Range, sync::Arc, time::Duration};
 
-use basalt_api::{ErrorCode, Problem};
+use basalt_api::Problem;
 use basalt_runtime::{
     AccountProof, MAX_SUBTREE_COUNT, ShardState, SubtreeReplay, find_subtree_leaves,
 };
@@ -150,7 +150,7 @@ impl PastStateCache {
         self.replay_subtree(replica, query).map_err(report_internal_error)?.ok_or_else(|| {
             let (shard, height) = (replica.shard, query.summary.last_chunk.height);
             let detail = format!("the state of shard {shard} at height {height} is not retained");
-            Problem::new(ErrorCode::NotRetained, detail)
+            replica.build_missing_problem(detail)
         })
     }
 

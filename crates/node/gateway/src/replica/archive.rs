@@ -29,6 +29,11 @@ pub(crate) async fn read_block(gateway: &Gateway, height: Height) -> Result<Bloc
     ))
 }
 
+/// Returns whether a read error may be hiding a block of `heights`.
+pub(crate) fn has_unreadable_blocks(gateway: &Gateway, heights: &Range<Height>) -> bool {
+    gateway.store.blocks().has_unreadable_records(heights.start..=heights.end.saturating_sub(1))
+}
+
 /// Returns the heights around `height` between the adjacent blocks of this node's store.
 pub(crate) fn find_missing_blocks(gateway: &Gateway, height: Height) -> Range<Height> {
     let (lower, higher) = gateway.store.blocks().find_adjacent_keys(&height);
@@ -45,12 +50,25 @@ pub(crate) enum BlockReply {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BlockQuery(pub Height);
 
+impl BlockQuery {
+    /// Answers a peer, which takes `Missing` as final.
+    pub(super) async fn build_reply(self, gateway: &Gateway) -> Result<BlockReply, Problem> {
+        match read_block(gateway, self.0).await? {
+            BlockReply::Missing(heights) if has_unreadable_blocks(gateway, &heights) => {
+                let detail = format!("the node cannot read its blocks around height {}", self.0);
+                Err(Problem::new(ErrorCode::HistoryUnavailable, detail))
+            }
+            reply => Ok(reply),
+        }
+    }
+}
+
 impl Query for BlockQuery {
     const KIND: QueryKind = QueryKind::Block;
     type Reply = BlockReply;
 
     async fn answer(self, gateway: &Gateway, _: &Arc<Replica>) -> Result<Self::Reply, Problem> {
-        read_block(gateway, self.0).await
+        self.build_reply(gateway).await
     }
 }
 
@@ -230,13 +248,14 @@ impl Query for SnapshotRangeQuery {
     ) -> Result<Self::Reply, Problem> {
         let (SnapshotPartQuery { height, index }, replica) = (self.part, replica.clone());
         let read_part = move || {
-            replica.get_store().snapshots().read_part(height, index).map_err(report_internal_error)
+            let part = replica.get_store().snapshots().read_part(height, index);
+            part.map_err(report_internal_error)?.ok_or_else(|| {
+                replica.build_missing_problem(format!(
+                    "no retained snapshot at height {height} has a part with index {index}"
+                ))
+            })
         };
-        let part = gateway.limits.disk_reads.run_blocking(read_part).await?.ok_or_else(|| {
-            let detail =
-                format!("no retained snapshot at height {height} has a part with index {index}");
-            Problem::new(ErrorCode::NotRetained, detail)
-        })?;
+        let part = gateway.limits.disk_reads.run_blocking(read_part).await?;
         let remainder = part.get(self.offset as usize..).unwrap_or_default();
         Ok(remainder[..remainder.len().min(MAX_PAGE_BYTES)].to_vec())
     }

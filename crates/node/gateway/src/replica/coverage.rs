@@ -74,6 +74,16 @@ impl Replica {
         })
     }
 
+    /// Returns `NotRetained` with `detail`, unless a read error may be hiding the data.
+    pub(super) fn build_missing_problem(&self, detail: String) -> Problem {
+        if self.get_store().has_unreadable_records(Height(0)..=Height(u64::MAX)) {
+            let detail =
+                format!("a replica of shard {} cannot read part of its history", self.shard);
+            return Problem::new(ErrorCode::HistoryUnavailable, detail);
+        }
+        Problem::new(ErrorCode::NotRetained, detail)
+    }
+
     pub(super) fn build_rebuilding_problem(&self) -> Problem {
         let detail = format!("the replica of shard {} is rebuilding its history index", self.shard);
         Problem::new(ErrorCode::HistoryUnavailable, detail)
@@ -93,7 +103,7 @@ impl Replica {
             return self.build_rebuilding_problem();
         }
         let detail = format!("the required history of shard {} is not retained", self.shard);
-        Problem::new(ErrorCode::NotRetained, detail)
+        self.build_missing_problem(detail)
     }
 
     /// Like [`Self::build_retention_problem`], with the gap around `height`. May read a file.
@@ -128,6 +138,6 @@ impl Replica {
         let detail =
             format!("the credit details of shard {shard} at height {height} are not retained");
         let missing_heights = Some(Box::new(HeightRange { first: height, last }));
-        Problem { missing_heights, ..Problem::new(ErrorCode::NotRetained, detail) }
+        Problem { missing_heights, ..self.build_missing_problem(detail) }
     }
 }

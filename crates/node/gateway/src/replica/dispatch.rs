@@ -13,7 +13,7 @@ use super::{
     AccountQuery, Audience, BlockQuery, ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery,
     EventsQuery, ObserverListQuery, OutcomesQuery, PastPaymentSetQuery, PaymentOutcomesQuery,
     PaymentSetQuery, Query, QueryKind, SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery,
-    SnapshotRangeQuery, StatementQuery, SubmitQuery, read_block,
+    SnapshotRangeQuery, StatementQuery, SubmitQuery,
 };
 use crate::Gateway;
 use crate::concurrency::{ClientId, Requester};
@@ -99,8 +99,8 @@ impl Gateway {
             QueryKind::Events => self.answer_query::<EventsQuery>(request, is_stored).await,
             QueryKind::Block => {
                 // A validator has blocks even if it stores no shard.
-                let (_, BlockQuery(height)) = decode_query(request)?;
-                Ok(encode(&read_block(self, height).await))
+                let (_, query) = decode_query::<BlockQuery>(request)?;
+                Ok(encode(&query.build_reply(self).await))
             }
             QueryKind::Chunk => self.answer_query::<ChunkQuery>(request, is_stored).await,
             QueryKind::CreditDetails => {

@@ -31,7 +31,7 @@ pub(crate) use account::{AccountQuery, PastStateCache};
 pub(crate) use archive::{
     BlockQuery, BlockReply, ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery, MAX_PAGE_BYTES,
     SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,
-    find_missing_blocks, read_block,
+    find_missing_blocks, has_unreadable_blocks, read_block,
 };
 pub(crate) use dispatch::{address_request, encode_ping, encode_query};
 pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};

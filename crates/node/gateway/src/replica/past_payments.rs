@@ -50,7 +50,7 @@ impl Query for PastPaymentSetQuery {
                     "the history of shard {shard} in the window of payment_id {} is not retained",
                     self.payment_id
                 );
-                Problem::new(ErrorCode::NotRetained, detail)
+                replica.build_missing_problem(detail)
             })?;
             PaymentSetReply::new(past.chunk_height, &past.set, &self.keys)
         };

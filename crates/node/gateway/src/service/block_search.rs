@@ -9,7 +9,9 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::replica::{BlockQuery, BlockReply, find_missing_blocks, read_block};
+use crate::replica::{
+    BlockQuery, BlockReply, find_missing_blocks, has_unreadable_blocks, read_block,
+};
 use crate::sources::{RELAYED_REPLY_LIFETIME, Source, SourceList};
 use crate::{Gateway, routing::Route};
 
@@ -103,7 +105,8 @@ impl Gateway {
         is_final: impl Fn(&FinalizedBlock) -> bool + Copy + Send + Sync,
     ) -> Result<FinalizedBlock, Problem> {
         let gap = find_missing_blocks(self, height);
-        let mut search = Search { height, gap, unavailable_count: 0 };
+        let unavailable_count = has_unreadable_blocks(self, &gap).into();
+        let mut search = Search { height, gap, unavailable_count };
         if let Some(block) =
             self.ask_sources(&mut search, self.list_block_sources(), is_final).await?
         {

@@ -123,7 +123,7 @@ impl Gateway {
                 (Ok(TransactionState::Pending), Some(sender)) => {
                     let result = (self.check_expiry(transaction, self.chain.get_head_height()))
                         .and_then(|()| self.check_authority(transactions[index], sender));
-                    match result.and_then(|()| self.check_registrar(transaction)) {
+                    match result.and_then(|()| self.check_api_rules(transaction)) {
                         Err(problem) if problem.retryable => *status = Err(problem),
                         result => invalid.extend(result.err().map(|problem| (index, problem))),
                     }

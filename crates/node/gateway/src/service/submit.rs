@@ -16,7 +16,7 @@ use basalt_runtime::{
     MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_payment_time,
     validate_transaction,
 };
-use basalt_types::{Height, SignedTransaction, Transaction};
+use basalt_types::{Height, Operation, SignedTransaction, Transaction};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -160,7 +160,7 @@ impl Gateway {
                 Ok(())
                     if is_suspect
                         || self.check_expiry(&signed.transaction, known_height).is_err()
-                        || self.check_registrar(&signed.transaction).is_err()
+                        || self.check_api_rules(&signed.transaction).is_err()
                         || self.may_repeat_old_opening(&signed.transaction) =>
                 {
                     Verdict::Suspect
@@ -231,6 +231,19 @@ impl Gateway {
             return Err(self.build_early_problem(created_ms, timestamp_ms, block_count));
         }
         Ok(())
+    }
+
+    /// Checks the rules that the API adds to those of the ledger. A transaction that violates them
+    /// could still execute, so the error is no rejection.
+    pub(super) fn check_api_rules(&self, transaction: &Transaction) -> Result<(), Problem> {
+        if let Operation::OpenAccount { public_key } | Operation::RotateKey { public_key } =
+            &transaction.operation
+            && !public_key.has_prime_order()
+        {
+            let detail = "public_key belongs to no secret key; it is mistyped, or is a secret key";
+            return Err(Problem::new(ErrorCode::MalformedRequest, detail));
+        }
+        self.check_registrar(transaction)
     }
 
     /// Fails if the expiry of `transaction` is too far for the block after `head_height`.

@@ -302,3 +302,17 @@ async fn replica_without_the_history_never_rejects_an_executed_transaction() {
         );
     }
 }
+
+#[tokio::test]
+async fn refuses_a_public_key_that_belongs_to_no_secret_key() {
+    let cluster = start_gateways();
+    let mut keys = (0..=u8::MAX).map(|byte| basalt_types::PublicKey([byte; 32]));
+    let public_key = keys.find(|key| key.is_usable() && !key.has_prime_order()).unwrap();
+    let operation = basalt_types::Operation::RotateKey { public_key };
+    let rotation = cluster.ledger.sign_operation(AccountId(2), 0, operation);
+    for node in [0, OBSERVER] {
+        let problem = cluster.submit_transaction(node, &rotation, "").await.unwrap_err();
+        let expected = (ErrorCode::MalformedRequest, Disposition::NotAccepted);
+        assert_eq!((problem.code, problem.disposition), expected);
+    }
+}
