@@ -6,6 +6,8 @@
 //! - When both dial at once, the primary's connection wins. The primary ignores inbound
 //!   connections during its own handshake, and the secondary abandons its handshake for one. The
 //!   dialer sends nothing before the acceptor confirms, so the losing connection holds no message.
+//! - The closing of the losing connection can arrive at any later time, but its handshake started
+//!   before the winner was established. Only a handshake that started later replaces a connection.
 //! - A starting node spreads its dials over up to about a second, those as the primary first. Nodes
 //!   that start together therefore rarely dial each other at once.
 
@@ -187,6 +189,7 @@ impl Peer {
         mesh: &Mesh,
         (mut session, started_at): TimedSession,
     ) -> Option<TimedSession> {
+        let established_at = Instant::now();
         session.confirm().await.ok()?;
         for target in self.dial_targets.lock().iter() {
             target.handshake_count.store(0, Ordering::Relaxed);
@@ -194,10 +197,13 @@ impl Peer {
         self.connection_count.fetch_add(1, Ordering::SeqCst);
         self.is_connected.store(true, Ordering::SeqCst);
         mesh.metrics.connected_peers.inc();
-        let replacement_delay = session.get_replacement_delay();
         let take_replacement = async {
-            sleep(replacement_delay).await;
-            self.take_offered_session().await
+            loop {
+                let (session, started_at) = self.take_offered_session().await;
+                if started_at >= established_at {
+                    return (session, started_at);
+                }
+            }
         };
         let mut revoked_at = self.revoked_at.subscribe();
         let revocation =

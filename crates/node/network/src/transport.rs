@@ -22,9 +22,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
 /// From this MTU, the initial window of TCP holds several witness parts, and TCP uses less CPU than
 /// QUIC. It excludes jumbo frames, which rarely survive between regions.
 const MIN_TCP_ROUTE_MTU: u32 = 16_000;
-/// Connections are not ordered with respect to each other: the peer's confirmation can arrive
-/// before the closing of the connection that it dialed at the same time and abandoned.
-const REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// An address that has answered. No cryptography has been spent on it yet.
 pub(crate) enum Reached<'a> {
@@ -160,15 +157,6 @@ impl Session {
         match self {
             Self::Tcp(stream) => socket::is_open_and_idle(stream.get_ref().0),
             Self::Quic { connection, .. } => connection.is_open(),
-        }
-    }
-
-    /// Returns the age below which no inbound session replaces this one.
-    pub fn get_replacement_delay(&self) -> Duration {
-        match self {
-            Self::Quic { is_outbound: true, .. } => REPLACEMENT_DELAY,
-            Self::Tcp(stream) if matches!(**stream, TlsStream::Client(_)) => REPLACEMENT_DELAY,
-            _ => Duration::ZERO,
         }
     }
 

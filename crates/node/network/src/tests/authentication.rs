@@ -115,6 +115,29 @@ async fn replaces_stale_connection() {
 }
 
 #[tokio::test]
+async fn keeps_its_connection_however_late_an_abandoned_dial_closes() {
+    // Validator 0 is the primary dialer for validator 2, whose part this test plays.
+    let mesh = TestMesh::new(3, Tcp);
+    let config = mesh.build_config(2);
+    let listener = socket::bind_listener(config.listen_address.unwrap()).unwrap();
+    let (node, authenticator) =
+        (TestNode::start(&mesh.build_config(0)), build_authenticator(&config, 2));
+    let inbound = listener.accept().await.unwrap().0;
+    let (_, mut inbound) = authenticator.authenticate_inbound(inbound).await.unwrap();
+
+    let stream = TcpStream::connect(&config.validators[0].addresses[0]).await.unwrap();
+    let dial_config = authenticator.build_dial_config(&derive_public_key(0), 0);
+    let connector = tokio_rustls::TlsConnector::from(dial_config.tls);
+    let mut abandoned =
+        connector.connect(dial_config.server_name.try_into().unwrap(), stream).await.unwrap();
+    crate::tls::confirm_stream(&mut inbound).await.unwrap();
+
+    assert!(run_with_timeout(abandoned.read_u8()).await.is_err(), "the node confirmed the dial");
+    assert!(node.network.is_connected(PeerId(2)));
+    assert_eq!(node.count_disconnections("replaced"), 0);
+}
+
+#[tokio::test]
 async fn accepts_peer_while_idle_sockets_fill_handshake_limit() {
     let (mesh, node) = start_first_validator();
     let config = mesh.build_config(1);

@@ -59,8 +59,18 @@ impl Simulation {
         else {
             return;
         };
+        let mut result = self.approve_change(planned.edits.clone());
+        // A validator that lasting faults have made indispensable may never rotate its keys.
+        if matches!(
+            result,
+            Err(ChangeError::RotationQuorum { .. } | ChangeError::LastReplica { .. })
+        ) && self.now > planned.start + CHANGE_TIMEOUT / 2
+        {
+            let is_kept = |edit: &&Edit| !matches!(edit, Edit::RotateKeys { .. });
+            result = self.approve_change(planned.edits.iter().filter(is_kept).cloned().collect());
+        }
         if planned.start <= self.now
-            && let Ok(signed) = self.approve_change(planned.edits.clone())
+            && let Ok(signed) = result
         {
             let node = self.scenario.iter_nodes().choose(&mut self.rng).expect("there is a node");
             let event = ProcessEvent::ClientRequest(Box::new(Input::SubmitChange(signed.into())));
