@@ -1,11 +1,15 @@
 """The client's answers when nodes lie, lack history or disagree with the local clock."""
 
 import json
+import multiprocessing
 import signal
+import sys
 import threading
 import time
+from contextlib import suppress
 from dataclasses import asdict
-from itertools import islice
+from itertools import count, islice
+from uuid import UUID
 
 import pytest
 
@@ -13,11 +17,16 @@ from basalt_ledger import (
     Attempt,
     NotAcceptedError,
     OutcomeUnknownError,
+    ProofVerifier,
     SigningKey,
     Transfer,
     UnavailableError,
+    create_payment_id,
+    events,
 )
-from basalt_ledger.payment_ids import get_created_ms
+from basalt_ledger.commits import CommitVerifier
+from basalt_ledger.event_loop import get_event_loop
+from basalt_ledger.payment_ids import format_payment_id, get_created_ms
 
 SENDER = "BP98-0"
 TRANSFER = Transfer("BP95-1", "USD", 1)
@@ -223,3 +232,133 @@ def test_reads_from_one_healthy_node_among_silent_ones(start_mock_node, create_c
         assert create_client(*silent_nodes, start_mock_node()).get_account(SENDER)
     finally:
         is_finished.set()
+
+
+@pytest.fixture
+def look_up_states(vectors, late_head, start_mock_node, create_client):
+    """Return a function that looks the vectors' payments up on one node for each edited proof."""
+    lookup = vectors["payment_lookup"]
+
+    def look_up(*edits, convert_id=str, **options):
+        response, proof = lookup["response"], lookup["response"]["proof"]
+        replies = [response | {"proof": proof | edit} for edit in edits]
+        nodes = [start_mock_node({"head": late_head, "payments/status": item}) for item in replies]
+        payment_ids = [convert_id(key["payment_id"]) for key in lookup["payments"]]
+        statuses = create_client(*nodes, **options).get_payments(SENDER, payment_ids)
+        return [status.state for status in statuses]
+
+    return look_up
+
+
+def test_used_id_without_its_outcome_spoils_no_other_id(vectors, genesis):
+    lookup = vectors["payment_lookup"]
+    keys = [(SENDER, UUID(key["payment_id"])) for key in lookup["payments"]]
+    response = lookup["response"] | {"proof": lookup["response"]["proof"] | {"chunks": []}}
+    states = [status.state for status in ProofVerifier(genesis).verify_payments(keys, response)]
+    assert states == ["unknown", "unknown", "expired", "pending"]
+
+
+def test_finds_a_credit_that_one_node_withholds(vectors, late_head, start_mock_node, create_client):
+    response = vectors["payment_lookup"]["response"]
+    proofs = [response["proof"] | {"absences": []} | edit for edit in ({"credits": []}, {})]
+    nodes = [
+        start_mock_node({"head": late_head, "payments/status": response | {"proof": proof}})
+        for proof in proofs
+    ]
+    payment_id = vectors["payment_lookup"]["payments"][0]["payment_id"]
+    assert create_client(nodes[0]).get_payment(SENDER, payment_id).state == "debited"
+    assert create_client(*nodes).get_payment(SENDER, payment_id).state == "credited"
+
+
+def test_id_whose_check_digits_omit_the_sender_is_never_unused(look_up_states):
+    states = look_up_states({}, convert_id=format_payment_id)
+    assert states == ["credited", "declined", "unknown", "unknown"]
+
+
+def test_look_up_continues_after_its_timeout_while_it_verifies_headers(look_up_states, monkeypatch):
+    verify_header, verified_headers = CommitVerifier.verify_header, set()
+
+    def verify_slowly(verifier, proof):
+        if "summary" in proof and proof["header"] not in verified_headers:
+            verified_headers.add(proof["header"])
+            time.sleep(2.1)
+        return verify_header(verifier, proof)
+
+    monkeypatch.setattr(CommitVerifier, "verify_header", verify_slowly)
+    monkeypatch.setattr("basalt_ledger.session.MAX_CONCURRENT_LINKS", 1)
+    states = look_up_states({}, read_timeout_seconds=2)
+    assert states == ["credited", "declined", "expired", "pending"]
+    assert len(verified_headers) > 1
+
+
+def test_held_chain_time_does_not_reject_an_id_of_the_local_time(
+    vectors, late_head, start_mock_node, create_client
+):
+    def get_head(handler):
+        return vectors["head"] if "min_height=1&" in handler.path else late_head
+
+    client = create_client(start_mock_node({"head": get_head, "accounts/": b""}))
+    payment_id = create_payment_id(time.time_ns() // 10**6)
+    with pytest.raises(UnavailableError, match="once the chain has resumed"):
+        client.prepare_attempt(SENDER, SigningKey(bytes(32)), TRANSFER, payment_id=payment_id)
+
+
+def test_events_pass_a_block_above_the_initial_size_limit(
+    start_mock_node, create_client, monkeypatch
+):
+    monkeypatch.setattr(events, "MAX_BULK_BYTES", 1000)
+    monkeypatch.setattr(events, "PROGRESS_BYTES", 100)
+    messages = [("transaction", {"height": 1, "cursor": f"1-{index}"}) for index in range(1, 401)]
+    messages.append(("height", {"height": 1}))
+    stream = "".join(f"event: {name}\ndata: {json.dumps(data)}\n\n" for name, data in messages)
+    client = create_client(start_mock_node({"events": stream.encode()}))
+    assert len(next(client.iter_events(1, SENDER)).events) == 400
+    monkeypatch.setattr(events, "MAX_BLOCK_BYTES", 8000)
+    with pytest.raises(UnavailableError, match="exceed 8000 bytes"):
+        next(client.iter_events(1, SENDER))
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_forked_worker_inherits_no_lock_of_the_event_loop(start_mock_node, create_client):
+    client, lock, is_held = create_client(start_mock_node()), threading.Lock(), threading.Event()
+
+    def hold_lock():
+        with lock:
+            is_held.set()
+            time.sleep(0.5)
+
+    def read_account():
+        assert not lock.locked()
+        client.get_account(SENDER)
+
+    get_event_loop().call_soon_threadsafe(hold_lock)
+    is_held.wait()
+    (worker := multiprocessing.get_context("fork").Process(target=read_account)).start()
+    worker.join()
+    assert worker.exitcode == 0
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_events_survive_exceptions_from_frequent_signals(start_mock_node, create_client):
+    """A profile function raises after one built-in call, where Python runs signal handlers."""
+    stream = b'event: height\ndata: {"height": 1}\n\n'
+    client = create_client(start_mock_node({"events": lambda _: time.sleep(0.01) or stream}))
+
+    def read_block(blocks, call_index):
+        call_indexes = count()
+
+        def interrupt_call(_frame, event, _argument):
+            if event == "c_return" and next(call_indexes) == call_index:
+                raise KeyboardInterrupt
+
+        with suppress(KeyboardInterrupt):
+            sys.setprofile(interrupt_call)
+            try:
+                return blocks.__next__()
+            finally:
+                sys.setprofile(None)
+        return next(blocks)
+
+    for call_index in range(40):
+        assert read_block(client.iter_events(1, SENDER), call_index).height == 1

@@ -85,6 +85,8 @@ def test_edited_receipt_has_the_proved_terms(vectors, genesis):
         (edited, "but the proof has .*'BP83-5'.*'75'"),
         (saved | {"timestamp_ms": 1}, "timestamp_ms is 1, but the proof has"),
         (vectors["payments"][1]["response"] | {"state": "credited"}, "the proof has 'declined'"),
+        (saved | {"height": 1}, "height is 1, but the proof has"),
+        (saved | {"amount": "7500"}, "does not support the field 'amount'"),
         (saved | {"proof": None}, "malformed or has no proof"),
         ([], "malformed or has no proof"),
     ]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
@@ -20,7 +21,13 @@ from .genesis import EPOCHS_FILE_VERSION, Genesis
 from .keys import has_prime_order, read_file
 from .node import Endpoint, Node, create_ssl_context, parse_api_url
 from .node_pool import NodePool, apply_deadline, system_random
-from .payment_ids import create_payment_id, derive_successor_id, get_created_ms, parse_payment_id
+from .payment_ids import (
+    create_payment_id,
+    derive_successor_id,
+    get_created_ms,
+    has_id_only_digits,
+    parse_payment_id,
+)
 from .proofs import Account, ProofVerifier
 from .receipts import PaymentStatus, Period, Receipt
 from .sender import check_sender_key, find_rule_violation
@@ -145,14 +152,24 @@ class Client:
         return self.get_payments(sender, [payment_id])[0]
 
     def get_payments(self, sender: str, payment_ids: Iterable[UUID | str]) -> list[PaymentStatus]:
-        """Like `get_payment`, with one read for each 4,096 `payment_ids`."""
+        """Like `get_payment`, with one read for each 4,096 `payment_ids`.
+
+        A read of several ids that makes progress is continued after its timeout.
+        """
         parse_account_id(sender)
-        keys = [(sender.upper(), parse_payment_id(item, sender)) for item in payment_ids]
+        items = list(payment_ids)
+        keys = [(sender.upper(), parse_payment_id(item, sender)) for item in items]
         statuses: list[PaymentStatus] = []
         for start in range(0, len(keys), MAX_GROUP_SIZE):
             group = keys[start : start + MAX_GROUP_SIZE]
-            statuses += self._read_at_head(partial(self._session.fetch_payments, group))
-        return statuses
+            with apply_deadline(self._read_timeout_seconds if len(keys) == 1 else math.inf):
+                self.get_head_height()
+                statuses += run_coroutine(self._session.fetch_confirmed_payments(group))
+        # A person has copied such an id, and may have named the wrong sender.
+        return [
+            status if status.receipt or not has_id_only_digits(item) else PaymentStatus("unknown")
+            for item, status in zip(items, statuses, strict=True)
+        ]
 
     def resolve_payment_id(self, sender: str, payment_id: UUID | str) -> UUID:
         """Return the id under which to send an order whose first id was `payment_id`.
@@ -425,11 +442,17 @@ class Client:
             )
         earliest_ms = get_created_ms(payment_id) - MAX_PAYMENT_ID_LEAD_MS
         if self.verified_timestamp_ms < earliest_ms <= time.time_ns() // 10**6:
-            # Only a further block distinguishes a fast local clock from a halted chain.
+            # The chain's time lags during a halt, and is held after a long outage.
             try:
                 self.wait_for_height(self.verified_height + 1)
             except UnavailableError:
                 return
+            if self.verified_timestamp_ms < earliest_ms:
+                raise UnavailableError(
+                    f"the chain's time is over 5 minutes before that of payment id {payment_id}; "
+                    "repeat the call with this id once the chain has resumed, and check the local "
+                    "clock"
+                )
         if self.verified_timestamp_ms < earliest_ms:
             raise RejectedError(
                 f"payment id {payment_id} has a creation time over 5 minutes after the latest "

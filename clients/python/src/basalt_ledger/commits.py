@@ -17,6 +17,8 @@ HEADER_DOMAINS = {
     3: Domain.BLOCK_HEADER_V3,
     4: Domain.BLOCK_HEADER_V4,
 }
+# Twice the debit and credit blocks of one look-up.
+MAX_CACHED_COMMITS = 16_384
 MAX_LINKED_HASHES = 65_536
 ZERO_HASH = bytes(HASH_BYTES)
 
@@ -97,7 +99,7 @@ class CommitVerifier:
         self._last_headers: list[BlockHeader] = []
         self._linked_hashes: dict[int, bytes] = {}
         self._conflicting_epoch: int | None = None
-        self._verify_cached_commit = lru_cache(maxsize=256)(self._verify_encoded_commit)
+        self._verify_cached_commit = lru_cache(MAX_CACHED_COMMITS)(self._verify_encoded_commit)
         self.latest_header = BlockHeader()
         """The highest header that this verifier has accepted."""
         self.epoch_proofs: list[str] = []
@@ -188,6 +190,8 @@ class CommitVerifier:
 
     def find_next_link(self, height: int) -> int:
         """Return the lowest linked height from `height` on, or else one of the latest epoch."""
+        if height in self._linked_hashes:
+            return height
         linked_heights = [linked for linked in self._linked_hashes if linked >= height]
         if trusted := self._find_next_trusted_block(height):
             linked_heights.append(trusted[0])

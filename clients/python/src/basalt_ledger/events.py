@@ -2,20 +2,25 @@
 
 import asyncio
 import json
+import math
 from collections.abc import AsyncGenerator, Iterator
-from concurrent.futures import Future
 from contextlib import aclosing
 from dataclasses import dataclass
 from functools import partial
+from time import monotonic
 
 from .encoding import Json
 from .errors import SHAPE_ERRORS, ProofError
-from .event_loop import start_coroutine
+from .event_loop import PendingResult
 from .node import MAX_BULK_BYTES, REQUEST_TIMEOUT_SECONDS, Node, NodeError, limit_duration
 from .node_pool import HEDGE_DELAY_SECONDS, apply_deadline
 from .session import BARRIER_BLOCKS, Session, check_min_height, parse_cursor
 
 MAX_EVENT_BYTES = 64 << 10
+# About 11 million events of one shard in one block.
+MAX_BLOCK_BYTES = 4 << 30
+# A stream that delivers this much of one block restarts its timeout.
+PROGRESS_BYTES = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -26,7 +31,7 @@ class BlockEvents:
     events: list[Json]
 
 
-_Connection = tuple[Node, AsyncGenerator[BlockEvents, None]]
+_Connection = tuple[Node, AsyncGenerator[BlockEvents | int, None]]
 
 
 class EventStream:
@@ -36,6 +41,8 @@ class EventStream:
         self._session, self._shard, self._query = session, shard, query
         self._connection: _Connection | None = None
         self._last_block = BlockEvents(0, [])
+        self._oversize_count = 0
+        self._progress_at = -math.inf
 
     async def peek_block(self, from_height: int, timeout_seconds: float) -> BlockEvents:
         """Return the first block from `from_height` on. Skipped heights have no events."""
@@ -58,22 +65,42 @@ class EventStream:
                 connection, block = await session.pool.call_any(
                     connect, timeout_seconds, self._shard, hedge_delay
                 )
-        self._connection, self._last_block = connection, block
+        self._connection, self._last_block, self._oversize_count = connection, block, 0
         return block
 
     async def _connect_to_node(
         self, from_height: int, node: Node
     ) -> tuple[_Connection, BlockEvents]:
+        # Concurrent copies of a large block would only delay each other.
+        while (delay := self._progress_at + HEDGE_DELAY_SECONDS - monotonic()) > 0:
+            await asyncio.sleep(delay)
         connection = (node, _iter_blocks(node, self._query, from_height))
         return connection, await self._read_block(connection)
 
     async def _read_block(self, connection: _Connection) -> BlockEvents:
         node, blocks = connection
-        async with limit_duration(REQUEST_TIMEOUT_SECONDS + self._session.block_interval_seconds):
-            block = await anext(blocks)
+        timeout_seconds = REQUEST_TIMEOUT_SECONDS + self._session.block_interval_seconds
+        while True:
+            async with limit_duration(timeout_seconds):
+                block = await anext(blocks)
+            if isinstance(block, BlockEvents):
+                break
+            self._check_byte_count(block)
+            self._progress_at = monotonic()
         # Otherwise one node could move the consumer's position past blocks that do not exist yet.
         await self._session.confirm_height(node, block.height)
         return block
+
+    def _check_byte_count(self, byte_count: int) -> None:
+        """Fail above the limit, which grows only if the next node to be asked exceeds it too.
+
+        The ledger does not bound a block's events, and a faulty node must not exhaust the memory.
+        """
+        max_bytes = min(MAX_BULK_BYTES * 8 ** (self._oversize_count // 2), MAX_BLOCK_BYTES)
+        if byte_count > max_bytes:
+            self._oversize_count += 1
+            message = f"invalid response: the events of one height exceed {max_bytes} bytes"
+            raise NodeError(message, is_temporary=max_bytes < MAX_BLOCK_BYTES)
 
 
 class EventIterator(Iterator[BlockEvents]):
@@ -84,13 +111,13 @@ class EventIterator(Iterator[BlockEvents]):
     ) -> None:
         self._streams, self._timeout_seconds = streams, timeout_seconds
         self._from_height = from_height
-        self._read: Future[BlockEvents] | None = None
+        self._read: PendingResult[BlockEvents] | None = None
 
     def __next__(self) -> BlockEvents:
         # A read outlives an interruption, so that frequent signals cannot prevent its progress.
-        if not self._read or (self._read.done() and self._read.exception()):
-            self._read = start_coroutine(self._read_block(self._from_height))
-        block = self._read.result()
+        if not self._read or self._read.has_failed():
+            self._read = PendingResult(self._read_block(self._from_height))
+        block = self._read.wait_for_result()
         self._from_height, self._read = block.height + 1, None
         return block
 
@@ -110,8 +137,11 @@ class EventIterator(Iterator[BlockEvents]):
 
 async def _iter_blocks(
     node: Node, query: Json, from_height: int
-) -> AsyncGenerator[BlockEvents, None]:
-    """Yield the events of each height once a later message shows that they are complete."""
+) -> AsyncGenerator[BlockEvents | int, None]:
+    """Yield the events of each height once a later message shows that they are complete.
+
+    Until then, it yields their size after each `PROGRESS_BYTES`.
+    """
     events: list[Json] = []
     position, byte_count = (from_height, 0), 0
     async with aclosing(_iter_messages(node, {**query, "from_height": from_height})) as messages:
@@ -132,8 +162,8 @@ async def _iter_blocks(
             cursor, byte_count = parse_cursor(message["cursor"]), byte_count + len(data)
             if cursor <= position or cursor[0] != height:
                 raise ProofError(f"the event with cursor {message['cursor']} is out of order")
-            if byte_count > MAX_BULK_BYTES:
-                raise ProofError(f"the events of height {height} exceed {MAX_BULK_BYTES} bytes")
+            if byte_count % PROGRESS_BYTES < len(data):
+                yield byte_count
             position = cursor
             events.append(message)
     raise NodeError("no response: the event stream ended", is_temporary=True)

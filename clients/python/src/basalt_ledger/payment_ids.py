@@ -37,11 +37,16 @@ def derive_successor_id(payment_id: UUID, window_ms: int) -> UUID:
 def format_payment_id(payment_id: UUID, sender: str | None = None) -> str:
     """Append a period and the check digits of `sender` and the id, for a person to copy.
 
-    Without `sender` they cover only the id, and the wallet never reports that id as unused.
+    Without `sender` they cover only the id, and no look-up reports that id as unused.
     """
     text = f"{sender.upper()} {payment_id}" if sender else str(payment_id)
     digit_count = CHECK_DIGIT_COUNT if sender else ID_ONLY_CHECK_DIGIT_COUNT
     return f"{payment_id}.{blake3(text.encode()).hexdigest()[:digit_count]}"
+
+
+def has_id_only_digits(payment_id: UUID | str) -> bool:
+    """Return whether `payment_id` has check digits that do not cover its sender."""
+    return len(str(payment_id).partition(".")[2]) == ID_ONLY_CHECK_DIGIT_COUNT
 
 
 def parse_payment_id(payment_id: UUID | str, sender: str | None = None) -> UUID:

@@ -1,6 +1,7 @@
 """Proofs of accounts and payments. Results are decoded from the proved bytes alone."""
 
 import json
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -22,6 +23,8 @@ from .transactions import (
 
 # The current payment set, and four past ones.
 MAX_ABSENCES_PER_SHARD = 5
+# The fields of a saved receipt besides those of `Receipt`.
+RECEIPT_FIELDS = ("from", "height", "proof", "epoch_proofs", "descendants")
 NONCE_MODULUS = 1 << 32
 DECLINE_REASONS = ("insufficient_funds", "unknown_recipient", "shard_full")
 
@@ -49,6 +52,10 @@ class Account:
             while nonce in nonces:
                 nonce += NONCE_MODULUS
         return nonce
+
+
+def _get_position(header: ChunkHeader) -> tuple[int, int]:
+    return header.shard, header.height
 
 
 class ProofVerifier(HeaderVerifier):
@@ -87,7 +94,7 @@ class ProofVerifier(HeaderVerifier):
 
     def verify_transaction(self, transaction_id: str, proof: Json) -> Receipt:
         """Return the proved terms and outcome of the transaction."""
-        credits = [self._verify_chunk(proof["credit"])[0]] if "credit" in proof else []
+        credits = self._verify_credits([proof["credit"]] if "credit" in proof else [])
         [receipt] = self._verify_outcomes(proof["debit"], [proof], proof["path"], credits)
         if transaction_id.lower() not in (receipt.id, receipt.id[:-8]):
             raise ProofError(f"the proof is not about transaction {transaction_id}")
@@ -108,7 +115,10 @@ class ProofVerifier(HeaderVerifier):
                     verifier._link_legacy_header(document["proof"][side]["shard"])
             for descendant in document.get("descendants", ()):
                 verifier.verify_descendant(*split_finalized_header(descendant))
-            return verifier.verify_status(document)
+            receipt = verifier.verify_status(document)
+            if names := document.keys() - ({*vars(receipt), *RECEIPT_FIELDS} - {"is_repeat"}):
+                raise ProofError(f"the proof does not support the field {min(names)!r}")
+            return receipt
         except SHAPE_ERRORS as error:
             raise ProofError(f"the receipt is malformed or has no proof: {error}") from error
 
@@ -126,12 +136,15 @@ class ProofVerifier(HeaderVerifier):
         for name, proved in proved_fields.items():
             if document.get(name) not in (None, proved):
                 raise ProofError(f"{name} is {document[name]!r}, but the proof has {proved!r}")
+        # The height of the answer has no proof, but a status holds at every height from its own on.
+        if document["height"] < (min_height := receipt.credit_height or receipt.debit_height):
+            raise ProofError(f"height is {document['height']}, but the proof has {min_height}")
         return receipt
 
     def verify_payments(self, keys: Sequence[PaymentKey], response: Json) -> list[PaymentStatus]:
         """Return the status of each of `keys` that a response of `/v1/payments/status` proves."""
         proof = response["proof"]
-        credits = [self._verify_chunk(credit)[0] for credit in proof["credits"]]
+        credits = self._verify_credits(proof["credits"])
         statuses = {
             (receipt.sender, receipt.payment_id): PaymentStatus(
                 receipt.state, receipt.credit_height or receipt.debit_height, receipt
@@ -157,9 +170,15 @@ class ProofVerifier(HeaderVerifier):
             if summary.block.height < response_height and (height is not None or not is_final):
                 continue  # A past set proves only expiry.
             if height is not None:
-                yield key, PaymentStatus("pending", height - 1)
+                # An id that was used by the response's height needs the proof of its outcome.
+                if height > response_height:
+                    yield key, PaymentStatus("pending", height - 1)
             elif get_created_ms(key[1]) >= summary.payments.pruned_before_ms:
                 yield key, PaymentStatus("expired" if is_final else "pending", summary.block.height)
+
+    def _verify_credits(self, proofs: list[Json]) -> list[ChunkHeader]:
+        """Return the chunk headers of `proofs`, sorted by shard and height."""
+        return sorted((self._verify_chunk(proof)[0] for proof in proofs), key=_get_position)
 
     def _verify_outcomes(
         self, chunk_proof: Json, leaves: list[Json], path: list[str], credits: list[ChunkHeader]
@@ -176,16 +195,14 @@ class ProofVerifier(HeaderVerifier):
         }
         verify_path(chunk.outcomes_root, chunk.transaction_count, hashes, path)
 
-        shard_credits: dict[int, list[ChunkHeader]] = {}
-        for credit in sorted(credits, key=lambda credit: credit.height):
-            shard_credits.setdefault(credit.shard, []).append(credit)
-
         def find_credit_height(transfer: Transfer) -> int | None:
             destination = genesis.get_shard(transfer.to)
             if destination == chunk.shard:
                 return chunk.height
             key = (parse_account_id(transfer.to), genesis.currency_codes.index(transfer.currency))
-            headers = shard_credits.get(destination, [])
+            start = bisect_left(credits, (destination, chunk.height), key=_get_position)
+            end = bisect_left(credits, (destination + 1, 0), key=_get_position)
+            headers = (credits[index] for index in range(start, end))
             return next((item.height for item in headers if item.covers_credit(chunk, key)), None)
 
         def decode_receipt(encoded: bytes, digest: bytes, outcome: bytes) -> Receipt:

@@ -34,7 +34,8 @@ class PaymentStatus:
     """What is proved about one payment id of one sender.
 
     `pending`: unused through `height`. `expired`: never used, and its window has ended.
-    `unknown`: no node retains the evidence, so it may have executed. Other states have a `receipt`.
+    `unknown`: no node has the evidence, or the id's check digits omit the sender, so the payment
+    may have executed. Other states have a `receipt`.
     """
 
     state: ExecutedState | Literal["pending", "expired", "unknown"]

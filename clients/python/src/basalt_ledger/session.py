@@ -28,6 +28,8 @@ T = TypeVar("T")
 MAX_STALENESS_SECONDS = 1.0
 # The number of nodes whose heads are compared, so that one of them may be stale.
 HEAD_CONFIRMATION_COUNT = 2
+CREDIT_CONFIRMATION_COUNT = 3
+MAX_CONCURRENT_LINKS = 16
 HEAD_WAIT_BLOCKS = 3
 BARRIER_BLOCKS = 2
 MAX_CREDIT_DELAY_BLOCKS = 10
@@ -163,41 +165,93 @@ class Session:
         return await self.call_any(fetch_from_node, self.genesis.get_shard(account_id))
 
     async def fetch_payments(self, keys: Sequence[PaymentKey]) -> list[PaymentStatus]:
-        """Look up at most 4,096 `keys`. `unknown` has no proof, so further nodes are asked."""
+        """Look up at most 4,096 `keys`. `unknown` has no proof, so further nodes are asked.
+
+        The read is repeated while it makes progress. One request reads only a few past payment
+        sets, and may prove more blocks than one read timeout can verify.
+        """
         statuses = [PaymentStatus("unknown")] * len(keys)
+        # The most headers that were verified in one response since a status was last decided.
+        verified_header_count = 0
 
         def list_unknown_indexes() -> list[int]:
             return [index for index, status in enumerate(statuses) if status.state == "unknown"]
 
+        def record_progress(header_count: int) -> None:
+            nonlocal verified_header_count
+            verified_header_count = max(verified_header_count, header_count)
+
+        def measure_progress() -> tuple[int, int]:
+            return len(keys) - len(list_unknown_indexes()), verified_header_count
+
         async def fetch_from_node(node: Node) -> None:
-            indexes, min_height = list_unknown_indexes(), self.min_height
-            open_keys = [keys[index] for index in indexes]
-            payments = [{"from": key[0], "payment_id": str(key[1])} for key in open_keys]
-            request, query = {"payments": payments}, {"min_height": min_height, "proof": True}
-            response = await node.fetch_json("payments/status", request, MAX_BULK_BYTES, **query)
-            verify = partial(self.verifier.verify_payments, open_keys, response)
-            proved = await self.verify_response(node, verify)
+            nonlocal verified_header_count
+            indexes = list_unknown_indexes()
+            proved = await self._fetch_statuses(node, [keys[i] for i in indexes], record_progress)
             for index, status in zip(indexes, proved, strict=True):
-                if status.state == "pending":
-                    check_min_height(status.height, min_height)
-                if status.state != "unknown":
-                    statuses[index] = status
-            overdue_height = min_height - MAX_CREDIT_DELAY_BLOCKS
-            if any(item.state == "debited" and item.height < overdue_height for item in proved):
-                self.pool.demote_node(node)  # It may be withholding the proof of a credit.
+                if status.state != "unknown" and statuses[index].state == "unknown":
+                    statuses[index], verified_header_count = status, 0
             if list_unknown_indexes():
                 raise NodeError.from_problem({"code": "not_retained", "detail": "unknown payment"})
 
-        # One request reads only a few past payment sets, so it is repeated while it decides any id.
-        open_count = len(keys) + 1
-        while 0 < len(list_unknown_indexes()) < open_count:
-            open_count = len(list_unknown_indexes())
+        while list_unknown_indexes():
+            progress = measure_progress()
             try:
                 await self.call_any(fetch_from_node, self.genesis.get_shard(keys[0][0]), 1)
             except UnavailableError as error:
+                if measure_progress() > progress:
+                    continue
                 if error.code != "not_retained":
                     raise
+                break
         return statuses
+
+    async def fetch_confirmed_payments(self, keys: Sequence[PaymentKey]) -> list[PaymentStatus]:
+        """Like `fetch_payments`. No proof excludes a credit, so `debited` needs three nodes."""
+        statuses = await self.fetch_payments(keys)
+        indexes = [index for index, status in enumerate(statuses) if status.state == "debited"]
+
+        async def fetch_credits(node: Node) -> None:
+            proved = await self._fetch_statuses(node, [keys[i] for i in indexes], lambda _: None)
+            for index, status in zip(indexes, proved, strict=True):
+                if status.state == "credited":
+                    statuses[index] = status
+
+        if indexes:
+            shard, timeout_seconds = self.genesis.get_shard(keys[0][0]), self.read_timeout_seconds
+            await self.pool.call_any(
+                fetch_credits, timeout_seconds, shard, response_count=CREDIT_CONFIRMATION_COUNT
+            )
+        return statuses
+
+    async def _fetch_statuses(
+        self, node: Node, keys: Sequence[PaymentKey], record_progress: Callable[[int], None]
+    ) -> list[PaymentStatus]:
+        """Return what `node` proves. `record_progress` gets the number of verified headers."""
+        min_height = self.min_height
+        payments = [{"from": key[0], "payment_id": str(key[1])} for key in keys]
+        request, query = {"payments": payments}, {"min_height": min_height, "proof": True}
+        response = await node.fetch_json("payments/status", request, MAX_BULK_BYTES, **query)
+        # Each header may need a link. Verifying the whole response after each one is quadratic.
+        proof = response["proof"]
+        chunks = [*(item["chunk"] for item in proof["chunks"]), *proof["credits"]][: 2 * len(keys)]
+        checks = [partial(self.verifier.verify_header, chunk["shard"]) for chunk in chunks]
+        for start in range(0, len(checks), MAX_CONCURRENT_LINKS):
+            group = checks[start : start + MAX_CONCURRENT_LINKS]
+            calls = (self.verify_response(node, check) for check in group)
+            for result in await asyncio.gather(*calls, return_exceptions=True):
+                if isinstance(result, BaseException):
+                    raise result
+            record_progress(start + len(group))
+        verify = partial(self.verifier.verify_payments, keys, response)
+        proved = await self.verify_response(node, verify)
+        for status in proved:
+            if status.state == "pending":
+                check_min_height(status.height, min_height)
+        overdue_height = min_height - MAX_CREDIT_DELAY_BLOCKS
+        if any(item.state == "debited" and item.height < overdue_height for item in proved):
+            self.pool.demote_node(node)  # It may be withholding the proof of a credit.
+        return proved
 
     async def fetch_receipt(self, transaction_id: str) -> tuple[Receipt, Json]:
         """Return the proved final receipt of a transaction, and the response with that proof."""

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from enum import IntEnum
-from functools import cached_property
+from functools import lru_cache
 
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
@@ -14,6 +14,7 @@ SIGNATURE_SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 CONSENSUS_KEY_BYTES = 96
 SIGNATURE_BYTES = 48
 NETWORK_KEY_BYTES = 32
+MAX_CACHED_KEYS = 16_384
 
 
 class Edit(IntEnum):
@@ -26,6 +27,12 @@ class Edit(IntEnum):
     ROTATE_KEYS = 4
     ACTIVATE_VERSION = 5
     ADD_CURRENCY = 6
+
+
+@lru_cache(maxsize=MAX_CACHED_KEYS)
+def _decode_key(key: bytes) -> G2Point:
+    # The genesis is trusted, and the chain has verified the keys of each change.
+    return G2Point.from_compressed_bytes_unchecked(key)
 
 
 def _read_consensus_key(reader: Reader) -> bytes:
@@ -47,11 +54,6 @@ class ValidatorSet:
     new_currencies: tuple[AddedCurrency, ...] = ()
     """The currencies that the change to this epoch adds."""
 
-    @cached_property
-    def _points(self) -> list[G2Point]:
-        # The genesis is trusted, and the chain has verified the keys of each change.
-        return [G2Point.from_compressed_bytes_unchecked(key) for key in self.keys]
-
     def verify_quorum(self, digest: bytes, bitmap: int, signature: bytes) -> list[int]:
         """Check that over two-thirds of stake signed `digest`, and return the signers."""
         signers = [index for index in range(len(self.keys)) if bitmap >> index & 1]
@@ -60,7 +62,9 @@ class ValidatorSet:
         signed_stake, total_stake = sum(self.stakes[index] for index in signers), sum(self.stakes)
         if 3 * signed_stake <= 2 * total_stake:
             raise ProofError(f"signed_stake {signed_stake} must exceed 2/3 of {total_stake}")
-        aggregate_key = sum((self._points[index] for index in signers), G2Point.identity())
+        aggregate_key = sum(
+            (_decode_key(self.keys[index]) for index in signers), G2Point.identity()
+        )
         try:
             signature_point = G1Point.from_compressed_bytes(signature)
         except ValueError as error:

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use basalt_files::{CsvReader, CsvRow, PublicKeyError, parse_amount};
+use basalt_files::{AmountNotation, CsvReader, CsvRow, PublicKeyError, parse_amount};
 use basalt_genesis::{CurrencyPlan, UserAccounts};
 use basalt_runtime::Account;
 use basalt_types::{AccountId, Amount, Currency, CurrencyId, MAX_CURRENCY_COUNT, PublicKey};
@@ -12,7 +12,7 @@ use rayon::prelude::*;
 /// Reads a CSV file with the columns `code`, `decimals`, `supply` and `treasury_key`.
 pub fn read_currencies(path: &Path) -> Result<Vec<CurrencyPlan>> {
     let mut reader = CsvReader::open(path, &["code", "decimals", "supply", "treasury_key"], &[])?;
-    let mut plans = Vec::new();
+    let (mut plans, mut notation) = (Vec::new(), AmountNotation::new(reader.get_separator()));
     while let Some(row) = reader.read_row()? {
         let mut currency = Currency {
             code: row.get("code").to_ascii_uppercase(),
@@ -21,10 +21,12 @@ pub fn read_currencies(path: &Path) -> Result<Vec<CurrencyPlan>> {
             treasury: AccountId::default(),
         };
         currency.supply = row.parse_with("supply", |text| parse_amount(text, &currency))?;
+        notation.add_amount(row.line(), row.get("supply"), &currency);
         let treasury_key = basalt_files::parse_public_key(row.get("treasury_key"))
             .with_context(|| format!("{}: line {}: treasury_key", path.display(), row.line()))?;
         plans.push(CurrencyPlan { currency, treasury_key });
     }
+    notation.check_consistency().with_context(|| path.display().to_string())?;
     ensure!(
         (1..=MAX_CURRENCY_COUNT).contains(&plans.len()),
         "{} lists {} currencies, expected 1 to {MAX_CURRENCY_COUNT}",
@@ -54,10 +56,14 @@ impl OpeningBalances {
     pub fn read(path: &Path, currencies: &[CurrencyPlan]) -> Result<Self> {
         let mut reader =
             CsvReader::open(path, &["account", "public_key", "currency", "amount"], &[])?;
-        let mut rows = Vec::new();
+        let (mut rows, mut notation) = (Vec::new(), AmountNotation::new(reader.get_separator()));
         while let Some(row) = reader.read_row()? {
-            rows.push(parse_row(row, currencies)?);
+            let balance = parse_row(row, currencies)?;
+            let currency = &currencies[usize::from(balance.currency.0)].currency;
+            notation.add_amount(row.line(), row.get("amount"), currency);
+            rows.push(balance);
         }
+        notation.check_consistency().with_context(|| path.display().to_string())?;
         ensure!(
             !rows.is_empty(),
             "{} lists no account; omit --balances for a genesis without user accounts",
@@ -205,6 +211,26 @@ mod tests {
         for (second_row, expected) in cases {
             let message = check_fields(&[(0, 1, 0), second_row]).unwrap_err();
             assert!(message.starts_with(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn rejects_a_period_that_may_group_thousands() {
+        let key = basalt_files::format_public_key(SecretKey::from_seed(&[1; 32]).get_public_key());
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let write_rows = |amount: &str| {
+            let header = "code;decimals;supply;treasury_key;account;public_key;currency;amount";
+            let row = format!("KWD;3;{amount};{key};0;{key};KWD;{amount}");
+            std::fs::write(&file, format!("{header}\n{row}\n")).unwrap();
+        };
+        write_rows("3000");
+        let plans = read_currencies(file.path()).unwrap();
+        OpeningBalances::read(file.path(), &plans).unwrap();
+        write_rows("3.000");
+        let errors =
+            [read_currencies(file.path()).err(), OpeningBalances::read(file.path(), &plans).err()];
+        for error in errors {
+            assert!(format!("{:#}", error.unwrap()).contains("line 2: the period in the amount"));
         }
     }
 }

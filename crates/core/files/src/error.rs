@@ -41,6 +41,8 @@ pub enum FileErrorKind {
     KeyAmbiguous,
     #[error("the file holds a public key, expected a secret key from `basalt key generate`")]
     KeyPublic,
+    #[error("the file has the name of a node's key, expected an account's key file")]
+    NodeKey,
     #[error("the file exists, and a key file is never overwritten")]
     KeyExists,
     #[error("the file is a payout journal or a database, which is never overwritten")]

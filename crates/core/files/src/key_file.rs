@@ -24,6 +24,7 @@ use crate::{
 
 const MAX_KEY_FILE_BYTES: u64 = 1024;
 const PUBLIC_KEY_PREFIX: &str = "basalt-public-key:";
+const NODE_KEY_NAMES: [&str; 2] = ["consensus.key", "network.key"];
 const CHECK_DIGIT_COUNT: usize = 8;
 const SEED_DIGIT_COUNT: usize = 64;
 
@@ -163,8 +164,12 @@ impl KeySeed {
     }
 
     /// Like [`Self::read_file`], for a key that is about to get control of an account. Fails if the
-    /// file may hold a public key, because anyone would then know the secret.
+    /// file may hold a public key, because anyone would then know the secret, or a node's key.
     pub fn read_unambiguous_file(path: &Path) -> Result<Self, FileError> {
+        // A node's key files have the same format, so only their names identify them.
+        if NODE_KEY_NAMES.iter().any(|name| path.ends_with(name)) {
+            return Err(FileErrorKind::NodeKey).with_path(path);
+        }
         Self::read_seed(path, false)
     }
 
@@ -322,5 +327,15 @@ mod tests {
             assert_eq!(refuse_unmarked_key(&digits), expected);
             assert_eq!(refuse_unmarked_key(&format!("key {digits}.")), expected);
         }
+    }
+
+    #[test]
+    fn never_takes_a_node_key_as_an_account_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, seed) = (directory.path().join("consensus.key"), KeySeed::generate());
+        seed.create_file(&path).unwrap();
+        assert_eq!(KeySeed::read_file(&path).unwrap(), seed);
+        let error = KeySeed::read_unambiguous_file(&path).unwrap_err();
+        assert!(matches!(error.kind, FileErrorKind::NodeKey), "{error}");
     }
 }

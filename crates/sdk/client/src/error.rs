@@ -55,7 +55,7 @@ pub enum Rejection {
     PaymentIdExpired { payment_id: PaymentId },
     #[error(
         "payment id {payment_id} has a creation time over 5 minutes after the latest block; \
-         expected a UUIDv7 or ULID from a correct clock, or a chain that has caught up after a halt"
+         expected a UUIDv7 or ULID from a correct clock"
     )]
     PaymentIdTooEarly { payment_id: PaymentId },
     #[error("invalid operation: {0}")]

@@ -1,7 +1,7 @@
 //! The client's view of the latest finalized block.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
     time::Duration,
 };
 
@@ -16,6 +16,7 @@ use crate::{
     Client, ClientError, NodeClient, NodeError,
     client::{HEDGE_DELAY, build_call_options},
     deadline::apply_deadline,
+    node_pool::MAX_COMPARED_NODES,
     verification::check_min_height,
 };
 
@@ -31,13 +32,49 @@ pub(crate) struct HeadCache {
     /// Locked during a refresh, so that concurrent calls share it.
     refreshed_at: Mutex<Option<Instant>>,
     has_passed_barrier: AtomicBool,
+    saved_height: AtomicU64,
 }
 
 impl Client {
     /// Returns the finalized height, asking two nodes unless it did so within `max_staleness`.
     /// One answer suffices if no other node gives a valid one. The first call uses a read barrier.
     pub async fn get_head_height(&self) -> Result<Height, ClientError> {
-        self.refresh_head(true).await
+        self.refresh_head(true).await?;
+        self.check_saved_height().await?;
+        Ok(self.get_verified_height())
+    }
+
+    /// Continues from the `height` that an earlier process has verified. Reads fail below it, unless
+    /// a majority of at least two nodes has a lower head, as after a restore of the chain.
+    pub fn with_saved_height(self, height: Height) -> Self {
+        self.head_cache.saved_height.store(height.0, Ordering::SeqCst);
+        self
+    }
+
+    /// Returns the height to save for [`Self::with_saved_height`].
+    pub fn get_saved_height(&self) -> Height {
+        Height(self.head_cache.saved_height.load(Ordering::SeqCst)).max(self.get_verified_height())
+    }
+
+    async fn check_saved_height(&self) -> Result<(), ClientError> {
+        let saved_height = self.get_saved_height();
+        if saved_height <= self.get_verified_height() {
+            return Ok(());
+        }
+        let hedge_delay = HEDGE_DELAY + self.get_block_interval() * BARRIER_BLOCKS;
+        let options = build_call_options(None, self.options.read_timeout, hedge_delay);
+        let node_count = self.pool.get_node_count().min(MAX_COMPARED_NODES);
+        let request = |node| self.fetch_head(node, None);
+        let head_count = self.pool.call_several(node_count, options, request).await?.len();
+        let height = self.get_verified_height();
+        if height < saved_height && head_count <= (node_count / 2).max(1) {
+            return Err(ClientError::from_several_nodes(NodeError::InvalidResponse(format!(
+                "height {height} is below the saved height {saved_height}, and only {head_count} of \
+                 {node_count} nodes answered; if the chain was restored, name more nodes"
+            ))));
+        }
+        self.head_cache.saved_height.store(height.0, Ordering::SeqCst);
+        Ok(())
     }
 
     /// Like [`Self::get_head_height`], but never waits for a read barrier.
@@ -64,7 +101,7 @@ impl Client {
     }
 
     async fn refresh_head(&self, requires_barrier: bool) -> Result<Height, ClientError> {
-        let HeadCache { refreshed_at, has_passed_barrier } = &self.head_cache;
+        let HeadCache { refreshed_at, has_passed_barrier, .. } = &self.head_cache;
         let called_at = Instant::now();
         let mut options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
         let mut refreshed_at = timeout_at(options.deadline, refreshed_at.lock()).await.ok();

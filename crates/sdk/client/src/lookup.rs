@@ -1,8 +1,8 @@
 //! Verified look-ups of transactions and payments.
 
 use basalt_api::{
-    ErrorCode, PaymentKey, Problem, TransactionQuery, TransactionResponse, TransactionState,
-    WaitStage, derive_successor_id, limits::MAX_STATUS_PAYMENTS,
+    ErrorCode, PaymentKey, Problem, ProofError, ShardProof, TransactionQuery, TransactionResponse,
+    TransactionState, WaitStage, derive_successor_id, limits::MAX_STATUS_PAYMENTS,
 };
 use basalt_runtime::MAX_CREDIT_DELAY_BLOCKS;
 use basalt_types::{AccountId, Height, PaymentId, TransactionId};
@@ -10,11 +10,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::{
-    Client, ClientError, NodeClient, NodeError, Receipt, client::build_call_options,
-    deadline::apply_deadline, verification::check_min_height,
+    Client, ClientError, NodeClient, NodeError, Receipt,
+    client::{HEDGE_DELAY, build_call_options},
+    deadline::apply_deadline,
+    verification::check_min_height,
 };
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
+const MAX_CONCURRENT_LINKS: usize = 16;
+/// Number of nodes that are asked for the credit of a debited payment.
+const CREDIT_CONFIRMATION_COUNT: usize = 3;
 /// Six weeks of the default id window.
 const MAX_SUCCESSOR_COUNT: usize = 1024;
 
@@ -47,7 +52,8 @@ impl PaymentStatus {
 }
 
 impl Client {
-    /// Returns the proved status of the payment that `from` made under `payment_id`.
+    /// Returns the proved status of the payment that `from` made under `payment_id`. No proof
+    /// excludes a credit, so the state is `Debited` only if none of three nodes proves one.
     pub async fn get_payment(
         &self,
         from: AccountId,
@@ -55,7 +61,17 @@ impl Client {
     ) -> Result<PaymentStatus, ClientError> {
         apply_deadline(self.options.read_timeout, async {
             self.get_head_height().await?;
-            Ok(self.fetch_payments(from, &[payment_id]).await?.remove(0))
+            let status = self.fetch_payments(from, &[payment_id]).await?.remove(0);
+            if status.get_state() != TransactionState::Debited {
+                return Ok(status);
+            }
+            let (keys, shard) = ([PaymentKey { from, payment_id }], self.spec.get_shard(from));
+            let options = build_call_options(Some(shard), self.options.read_timeout, HEDGE_DELAY);
+            let request = |node| self.fetch_statuses(node, &keys, |_| {});
+            let answers =
+                self.pool.call_several(CREDIT_CONFIRMATION_COUNT, options, request).await?;
+            let mut statuses = answers.into_iter().flatten();
+            Ok(statuses.find(|one| one.get_state() == TransactionState::Credited).unwrap_or(status))
         })
         .await
     }
@@ -189,27 +205,27 @@ impl Client {
         stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUPS).try_concat().await
     }
 
-    /// Repeats the look-up of the `Unknown` ones among `keys` for as long as that decides any,
-    /// because one request reads only a few past payment sets.
+    /// Repeats the look-up of the `Unknown` ones among `keys` for as long as that makes progress.
+    /// One request reads only a few past payment sets, and may prove more blocks than one
+    /// `read_timeout` can link.
     pub(crate) async fn fetch_payment_group(
         &self,
         keys: &[PaymentKey],
     ) -> Result<Vec<PaymentStatus>, ClientError> {
-        let statuses = Mutex::new(vec![PaymentStatus::Unknown; keys.len()]);
+        let statuses = vec![PaymentStatus::Unknown; keys.len()];
+        let lookup = Mutex::new(Lookup { statuses, verified_header_count: 0 });
         let shard = keys.first().map(|key| self.spec.get_shard(key.from));
-        let mut open_count = keys.len();
         loop {
+            let progress = lookup.lock().measure_progress();
             let options =
                 build_call_options(shard, self.options.read_timeout, self.get_block_interval());
-            let request = |node| self.fetch_unknown_payments(node, keys, &statuses);
-            let result = self.pool.call_any(options, request).await.map_err(ClientError::from);
-            let remaining_count = list_unknown_indexes(&statuses.lock()).len();
-            match result {
+            let request = |node| self.fetch_unknown_payments(node, keys, &lookup);
+            match self.pool.call_any(options, request).await.map_err(ClientError::from) {
+                Err(_) if lookup.lock().measure_progress() > progress => {}
                 Err(error) if error.get_code() != Some(ErrorCode::NotRetained) => {
                     return Err(error);
                 }
-                Err(_) if remaining_count < open_count => open_count = remaining_count,
-                _ => return Ok(statuses.into_inner()),
+                _ => return Ok(lookup.into_inner().statuses),
             }
         }
     }
@@ -219,31 +235,79 @@ impl Client {
         &self,
         node: &NodeClient,
         keys: &[PaymentKey],
-        statuses: &Mutex<Vec<PaymentStatus>>,
+        lookup: &Mutex<Lookup>,
     ) -> Result<(), NodeError> {
-        let (indexes, min_height) =
-            (list_unknown_indexes(&statuses.lock()), self.verifier.get_min_height());
+        let indexes = list_unknown_indexes(&lookup.lock().statuses);
         let keys = Vec::from_iter(indexes.iter().map(|&index| keys[index]));
-        let query =
-            basalt_api::PaymentStatusQuery { min_height: Some(min_height), proof: Some(true) };
-        let response = node.get_payment_statuses(&keys, query).await?;
-        check_min_height(response.height, Some(min_height))?;
-        let proved =
-            self.verify_response(node, || self.verifier.verify_payments(&keys, &response)).await?;
-        if proved.iter().any(|status| is_credit_overdue(status, min_height)) {
-            self.pool.demote_node(node);
-        }
-        let mut statuses = statuses.lock();
+        let record_progress = |header_count: usize| {
+            let lookup = &mut *lookup.lock();
+            lookup.verified_header_count = lookup.verified_header_count.max(header_count);
+        };
+        let proved = self.fetch_statuses(node, &keys, record_progress).await?;
+        let lookup = &mut *lookup.lock();
         for (index, status) in indexes.into_iter().zip(proved) {
             if status != PaymentStatus::Unknown {
-                statuses[index] = status;
+                if lookup.statuses[index] == PaymentStatus::Unknown {
+                    lookup.verified_header_count = 0;
+                }
+                lookup.statuses[index] = status;
             }
         }
-        if statuses.contains(&PaymentStatus::Unknown) {
+        if lookup.statuses.contains(&PaymentStatus::Unknown) {
             let problem = Problem::new(ErrorCode::NotRetained, "a payment is unknown");
             return Err(NodeError::Problem(problem));
         }
         Ok(())
+    }
+
+    /// Returns what `node` proves about `keys`. It passes the number of verified headers of
+    /// executed payments to `record_progress`.
+    async fn fetch_statuses(
+        &self,
+        node: &NodeClient,
+        keys: &[PaymentKey],
+        record_progress: impl Fn(usize),
+    ) -> Result<Vec<PaymentStatus>, NodeError> {
+        let min_height = self.verifier.get_min_height();
+        let query =
+            basalt_api::PaymentStatusQuery { min_height: Some(min_height), proof: Some(true) };
+        let response = node.get_payment_statuses(keys, query).await?;
+        check_min_height(response.height, Some(min_height))?;
+        // Each header may need a link. Verifying the whole response after each one is quadratic.
+        let proof = response.proof.as_ref().ok_or(ProofError::Missing)?;
+        let chunks = proof.chunks.iter().map(|one| &one.chunk).chain(&proof.credits);
+        let checks = Vec::from_iter(chunks.take(2 * keys.len()).map(|chunk| async move {
+            let ShardProof { header, commit, .. } = &chunk.shard;
+            tokio::task::consume_budget().await;
+            self.verify_response(node, || self.verifier.proofs.verify_header(&header.0, &commit.0))
+                .await
+        }));
+        let (mut checks, mut header_count) =
+            (stream::iter(checks).buffered(MAX_CONCURRENT_LINKS), 0);
+        while checks.try_next().await?.is_some() {
+            header_count += 1;
+            record_progress(header_count);
+        }
+        let proved =
+            self.verify_response(node, || self.verifier.verify_payments(keys, &response)).await?;
+        if proved.iter().any(|status| is_credit_overdue(status, min_height)) {
+            self.pool.demote_node(node);
+        }
+        Ok(proved)
+    }
+}
+
+/// The state of a look-up of several payments.
+struct Lookup {
+    statuses: Vec<PaymentStatus>,
+    /// The most headers that were verified in one response since a status was last decided.
+    verified_header_count: usize,
+}
+
+impl Lookup {
+    fn measure_progress(&self) -> (usize, usize) {
+        let decided = self.statuses.iter().filter(|status| **status != PaymentStatus::Unknown);
+        (decided.count(), self.verified_header_count)
     }
 }
 

@@ -165,6 +165,10 @@ impl NodePool {
         result
     }
 
+    pub(crate) fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
     /// Returns a pool for each known replica of `shard`, or for each node if none is known.
     pub(crate) fn split_replicas(&self, shard: ShardId) -> Vec<Self> {
         let has_replica = self.nodes.iter().any(|(_, shards)| shards.contains(&shard));

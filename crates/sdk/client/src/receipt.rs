@@ -12,6 +12,7 @@ use basalt_types::{
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
 use tokio::time::timeout;
 
 use crate::{Attempt, Client, ClientError, head::HEAD_WAIT_BLOCKS};
@@ -72,6 +73,8 @@ pub enum ReceiptError {
     RetiredKeys(ProofError),
     #[error("the receipt has no proof; save a response to a request with proof=true")]
     MissingProof,
+    #[error("the receipt is altered: the proof does not support its field {name:?}")]
+    AddedField { name: String },
 }
 
 /// The JSON of a receipt that can be verified without a network.
@@ -121,11 +124,25 @@ impl Client {
     }
 }
 
+/// Fails if `text` states more than `receipt`, its decoded form, and its true sender.
+fn check_added_fields(receipt: &SavedReceipt, text: &str) -> Result<(), ReceiptError> {
+    let stated: Map<String, Value> = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
+    let decoded = json!(receipt);
+    let is_supported = |(name, value): &(String, Value)| {
+        decoded.get(name).is_some()
+            || [Value::Null, json!([])].contains(value)
+            || (name == "from" && *value == json!(receipt.response.id.from))
+    };
+    let added_field = stated.into_iter().find(|field| !is_supported(field));
+    added_field.map_or(Ok(()), |(name, _)| Err(ReceiptError::AddedField { name }))
+}
+
 /// Verifies a saved receipt without a network, and returns its proved terms and outcome. `text` is
 /// the JSON of a [`SavedReceipt`]. Only the epochs that `spec` knows protect against retired keys.
 pub fn verify_receipt(spec: Arc<ChainSpec>, text: &str) -> Result<Receipt, ReceiptError> {
-    let SavedReceipt { response: saved, epoch_proofs, descendants } =
-        serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
+    let receipt: SavedReceipt = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
+    check_added_fields(&receipt, text)?;
+    let SavedReceipt { response: saved, epoch_proofs, descendants } = receipt;
     let proof = saved.proof.as_ref().ok_or(ReceiptError::MissingProof)?;
     // A receipt must not teach the caller's verifier an epoch.
     let spec = spec.clone_through_epoch(u32::MAX);

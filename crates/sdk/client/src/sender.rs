@@ -11,12 +11,13 @@ use basalt_types::{
     Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, PaymentStatus, Rejection, client::HEDGE_DELAY, deadline::apply_deadline,
-    lookup::check_decided,
+    Client, ClientError, NodeError, PaymentStatus, Rejection, client::HEDGE_DELAY,
+    deadline::apply_deadline, lookup::check_decided,
 };
 
 /// A generated id's creation time is at most this far after the latest verified block.
@@ -122,8 +123,10 @@ impl Client {
             {
                 return Ok(self.build_attempt(registrar, payment_id, operation));
             }
-            let rejection = match self.refresh_for_signing(sender).await {
-                Ok(()) => self.check_supplied_id(payment_id).await.err(),
+            let check =
+                self.refresh_for_signing(sender).and_then(|()| self.check_supplied_id(payment_id));
+            let rejection = match check.await {
+                Ok(()) => None,
                 Err(ClientError::Rejected(rejection)) => Some(rejection),
                 Err(error) => return Err(error),
             };
@@ -198,9 +201,9 @@ impl Client {
         Ok(())
     }
 
-    /// Like [`Self::check_creation_time`], but also refuses an id from a fast local clock. Only a
-    /// further block distinguishes that from a halted chain.
-    async fn check_supplied_id(&self, payment_id: PaymentId) -> Result<(), Rejection> {
+    /// Like [`Self::check_creation_time`], but also fails while blocks finalize with a time that is
+    /// too early for the id. That is no rejection: the chain holds its time after a long outage.
+    async fn check_supplied_id(&self, payment_id: PaymentId) -> Result<(), ClientError> {
         self.check_creation_time(payment_id)?;
         let is_early = || {
             payment_id.get_created_ms() > self.get_verified_timestamp_ms() + MAX_PAYMENT_ID_LEAD_MS
@@ -209,7 +212,10 @@ impl Client {
             && self.wait_for_height(self.get_verified_height().next()).await.is_ok()
             && is_early()
         {
-            return Err(Rejection::PaymentIdTooEarly { payment_id });
+            return Err(ClientError::from_several_nodes(NodeError::Transport(format!(
+                "the chain's time is over 5 minutes before that of payment id {payment_id}; repeat \
+                 the call with this id once the chain has resumed, and check the local clock"
+            ))));
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ mod key;
 mod output;
 mod payout;
 mod receipt;
+mod saved_height;
 mod statement;
 mod status;
 mod transfer;

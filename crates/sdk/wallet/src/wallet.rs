@@ -19,6 +19,7 @@ use clap::Args;
 use serde_json::json;
 
 use crate::output::{Output, UnknownOutcome, format_money, print_progress};
+use crate::saved_height::SavedHeight;
 
 #[derive(Debug, Args)]
 pub struct NetworkPath {
@@ -80,6 +81,7 @@ pub struct Wallet {
     pub client: Client,
     test_accounts: Option<TestAccounts>,
     genesis_path: PathBuf,
+    saved_height: SavedHeight,
     /// `--timeout` after the start of the command.
     deadline: Instant,
 }
@@ -87,6 +89,9 @@ pub struct Wallet {
 impl Drop for Wallet {
     fn drop(&mut self) {
         self.save_epochs();
+        if !self.client.has_conflicting_epochs() {
+            let _ = self.saved_height.store_height(self.client.get_saved_height());
+        }
     }
 }
 
@@ -117,9 +122,17 @@ impl Wallet {
             (ClientOptions::default(), Duration::from_secs(arguments.timeout.into()));
         let read_timeout = defaults.read_timeout.min(timeout);
         let options = ClientOptions { transaction_timeout: timeout, read_timeout, ..defaults };
-        let client =
-            Client::new(spec.into(), endpoints, options)?.with_validator_urls(validator_urls);
-        Ok(Self { client, test_accounts, genesis_path, deadline: Instant::now() + timeout })
+        let saved_height = SavedHeight::read(&genesis_path, *spec.chain_id());
+        let client = Client::new(spec.into(), endpoints, options)?
+            .with_validator_urls(validator_urls)
+            .with_saved_height(saved_height.height);
+        Ok(Self {
+            client,
+            test_accounts,
+            genesis_path,
+            saved_height,
+            deadline: Instant::now() + timeout,
+        })
     }
 
     /// Saves the learned epochs, so that later commands refuse retired keys whichever nodes answer.

@@ -14,8 +14,9 @@ use basalt_types::{
 
 use super::{ProofError, ProofVerifier, check_field};
 
-/// Number of verified headers that a verifier remembers. The lowest heights are evicted first.
-const MAX_CACHED_HEADERS: usize = 1024;
+/// Number of verified headers that a verifier remembers. It then forgets the lower half, and the
+/// other half holds the debit and credit blocks of four look-ups of 4,096 payments.
+const MAX_CACHED_HEADERS: usize = 65_536;
 /// Number of linked hashes at which a verifier forgets most of them.
 const MAX_LINKED_HASHES: usize = 65_536;
 /// It keeps those of multiples of this height, so that an ascending reader follows each link only twice.
@@ -44,7 +45,7 @@ impl ProofVerifier {
         }
         let final_headers = &mut self.headers.lock().final_headers;
         if final_headers.len() >= MAX_CACHED_HEADERS {
-            final_headers.pop_first();
+            *final_headers = final_headers.iter().skip(MAX_CACHED_HEADERS / 2).copied().collect();
         }
         final_headers.insert(cache_key);
         Ok(())

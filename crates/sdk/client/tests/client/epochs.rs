@@ -427,3 +427,22 @@ async fn a_deadline_does_not_shorten_the_wait_for_later_epochs() {
     basalt_client::apply_deadline(Duration::from_millis(400), read).await.unwrap_err();
     assert_eq!(get_received_amount(&client).await, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn looks_up_payments_in_many_blocks_of_an_ended_epoch() {
+    let (network, mut payment_ids) = (MockNetwork::new(), Vec::new());
+    for seed in 0..1200u16 {
+        let mut attempt = network.build_nonce_attempt(1, 0);
+        let created_ms = network.chain.lock().get_head().timestamp_ms;
+        let mut random_bytes = [0; 10];
+        random_bytes[..2].copy_from_slice(&seed.to_be_bytes());
+        payment_ids.push(PaymentId::new(created_ms, random_bytes));
+        attempt.transaction.replay_key = payment_ids[usize::from(seed)].into();
+        network.queue_attempt(&attempt);
+        network.chain.lock().finalize_blocks(1);
+    }
+    start_epoch(&mut network.chain.lock(), move_validator());
+    let client = network.create_client(&[Honest]).await;
+    let statuses = client.fetch_payments(SENDER, &payment_ids).await.unwrap();
+    assert!(statuses.iter().all(|status| status.get_state() == TransactionState::Credited));
+}

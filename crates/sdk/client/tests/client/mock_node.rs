@@ -76,6 +76,8 @@ pub enum Behavior {
     LacksBlock(usize),
     /// Reports every payment as unknown.
     LacksPayments,
+    /// Reports every executed payment as debited.
+    WithholdsCredits,
 }
 
 pub struct MockNetwork {
@@ -349,6 +351,13 @@ async fn get_payment_statuses(State((network, behavior)): Node, body: Bytes) -> 
             payments: vec![basalt_api::TransactionState::Unknown.into(); keys.len()],
             proof: Some(Default::default()),
         },
+        Behavior::WithholdsCredits => {
+            let mut response = chain.get_payments(&keys);
+            for PaymentStatus { status, .. } in &mut response.payments {
+                (status.state, status.credit_height) = (TransactionState::Debited, None);
+            }
+            response
+        }
         _ => chain.get_payments(&keys),
     })
 }

@@ -74,3 +74,33 @@ async fn reports_expiry_only_with_the_complete_history() {
     assert_eq!(get_state(absent_id).await, TransactionState::Expired);
     assert_eq!(get_state(executed_id).await, TransactionState::Credited);
 }
+
+#[tokio::test]
+async fn only_a_majority_of_nodes_can_report_a_height_below_the_saved_one() {
+    let network = MockNetwork::new();
+    execute_transfer(&network);
+    for (behaviors, expected) in [
+        (&[Stale][..], None),
+        (&[Stale, ForgesHeight, ForgesHeight], None),
+        (&[Stale, Stale, ForgesHeight, ForgesHeight], None),
+        (&[Stale, Stale, Honest], Some(Height(3))),
+        (&[Stale, Stale, ForgesHeight], Some(Height(1))),
+    ] {
+        let client = network.create_client(behaviors).await.with_saved_height(Height(3));
+        assert_eq!(client.get_head_height().await.ok(), expected, "{behaviors:?}");
+        assert_eq!(client.get_saved_height(), expected.unwrap_or(Height(3)));
+    }
+}
+
+#[tokio::test]
+async fn finds_a_credit_that_one_node_withholds() {
+    let network = MockNetwork::new();
+    let (payment_id, mut attempt) =
+        (network.create_payment_id(1), network.build_nonce_attempt(7, 0));
+    attempt.transaction.replay_key = payment_id.into();
+    network.queue_attempt(&attempt);
+    network.chain.lock().finalize_blocks(2);
+    let client = network.create_client(&[WithholdsCredits, Honest]).await;
+    let status = client.get_payment(SENDER, payment_id).await.unwrap();
+    assert_eq!(status.get_state(), TransactionState::Credited);
+}

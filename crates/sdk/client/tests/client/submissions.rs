@@ -187,7 +187,7 @@ async fn workers_move_an_expired_order_to_one_successor_id() {
 }
 
 #[tokio::test]
-async fn rejects_an_id_from_a_fast_local_clock_before_submitting() {
+async fn an_id_of_the_local_time_far_ahead_of_the_chain_is_neither_submitted_nor_rejected() {
     let network = MockNetwork::new();
     let client = network.create_client(&[Honest]).await;
     // The mock chain's time is decades before the local time.
@@ -195,11 +195,9 @@ async fn rejects_an_id_from_a_fast_local_clock_before_submitting() {
         PaymentId::new(network.create_payment_id(1).get_created_ms() + 420_000, [0; 10]);
     let result =
         client.execute_payment(&create_sender(), payment_id, build_transfer(RECIPIENT, 7)).await;
-    let expected = Rejection::PaymentIdTooEarly { payment_id };
-    assert!(
-        matches!(&result, Err(ClientError::Rejected(cause)) if *cause == expected),
-        "{result:?}"
-    );
+    let error = result.unwrap_err();
+    assert!(matches!(error, ClientError::Unavailable { .. }), "{error:?}");
+    assert!(error.to_string().contains("check the local clock"), "{error}");
     assert!(network.submissions.lock().is_empty());
 }
 

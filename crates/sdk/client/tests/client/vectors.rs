@@ -138,4 +138,11 @@ fn verifies_a_saved_receipt_and_refuses_each_edit() {
         let error = verify_receipt(spec.clone(), &edited.to_string()).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }
+    for (name, value, is_valid) in
+        [("from", "BP98-0", true), ("from", "BP95-1", false), ("amount", "7500", false)]
+    {
+        let mut edited = saved.clone();
+        edited[name] = json!(value);
+        assert_eq!(verify_receipt(spec.clone(), &edited.to_string()).is_ok(), is_valid, "{name}");
+    }
 }
