@@ -36,6 +36,7 @@ enum Stage {
 }
 
 /// A bounded sequence of attempts on the replicas of one shard.
+#[derive(Clone)]
 pub(crate) struct Route<'a> {
     gateway: &'a Arc<Gateway>,
     pub shard: ShardId,
@@ -120,7 +121,8 @@ impl<'a> Route<'a> {
         self.record_result(result)
     }
 
-    async fn select_next_source(&mut self, audience: Audience) -> Option<Source> {
+    /// Takes the next node to ask.
+    pub async fn select_next_source(&mut self, audience: Audience) -> Option<Source> {
         let (gateway, shard) = (self.gateway, self.shard);
         while self.queue.is_empty() {
             let (sources, next_stage) = match self.stage {
@@ -192,6 +194,11 @@ impl<'a> Route<'a> {
     /// Returns whether the latest reply came from this node, and so needs no verification.
     pub fn is_local(&self) -> bool {
         self.source == Source::Local
+    }
+
+    /// Returns the node that gave the latest reply.
+    pub fn get_source(&self) -> Source {
+        self.source
     }
 
     /// Returns a route that asks only the node that gave the latest reply.

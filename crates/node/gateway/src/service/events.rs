@@ -1,5 +1,5 @@
-//! Event streams. Each event from another node is verified against its chunk. That node is trusted
-//! for listing every event.
+//! Event streams. Each event from another node is verified against its chunk. A second node
+//! [confirms](super::cross_check) that none is omitted.
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -9,6 +9,7 @@ use basalt_api::{
 use basalt_types::{AccountId, ChainSpec, Effect, Height, ShardId};
 use tokio::time::{Instant, sleep};
 
+use super::cross_check::{Comparison, CrossCheck, build_conflict_problem};
 use crate::replica::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
 use crate::{
     Gateway,
@@ -134,6 +135,7 @@ impl EventSource {
                 && cursors.chain([reply.through, chunk_end]).is_sorted()
         };
         let mut route = Route::new(&self.gateway, self.shard);
+        let mut cross_check = CrossCheck::default();
         while let Some(mut reply) = route.fetch_next_reply(query).await {
             if !is_ordered(&reply) {
                 route.reject_reply();
@@ -146,7 +148,27 @@ impl EventSource {
                     reply.events.truncate(count);
                     reply.through = reply.events[count - 1].cursor;
                 }
-                return Ok(reply);
+                let compare = |other: EventsReply| {
+                    let through = reply.through.min(other.through);
+                    let is_shared = |event: &&ChunkEvent| event.cursor <= through;
+                    if !is_ordered(&other)
+                        || !reply
+                            .events
+                            .iter()
+                            .filter(is_shared)
+                            .eq(other.events.iter().filter(is_shared))
+                    {
+                        return Comparison::Different;
+                    }
+                    reply.events.retain(|event| event.cursor <= through);
+                    reply.through = through;
+                    Comparison::Equal
+                };
+                if Box::pin(cross_check.confirm_reply(&self.gateway, &route, query, compare)).await
+                {
+                    return Ok(reply);
+                }
+                route.record_problem(build_conflict_problem(self.shard));
             }
         }
         Err(describe_gap(

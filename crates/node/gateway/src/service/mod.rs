@@ -4,6 +4,7 @@
 mod account;
 mod block_search;
 mod blocks;
+mod cross_check;
 mod events;
 mod lookup;
 mod openings;

@@ -1,7 +1,7 @@
 //! Statements. A page comes from whichever replica or archive has its heights.
 //!
-//! Each entry from another node is verified against its chunk. That node is trusted for the
-//! balances, and for listing every entry.
+//! Each entry from another node is verified against its chunk. A second node
+//! [confirms](super::cross_check) the balances, and that no entry is omitted.
 
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use basalt_api::{
 };
 use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation, Outcome};
 
+use super::cross_check::{Comparison, CrossCheck, build_conflict_problem};
 use super::{events::describe_gap, period::is_period_unfinished};
 use crate::replica::{Anchor, ChunkEvent, StatementQuery, StatementReply};
 use crate::{Gateway, routing::Route};
@@ -133,6 +134,7 @@ impl Gateway {
         query: &StatementQuery,
     ) -> Result<StatementReply, Problem> {
         let mut route = Route::new(self, self.spec.get_shard(query.account));
+        let mut cross_check = CrossCheck::default();
         while let Some(mut reply) = route.fetch_next_reply(query).await {
             // A false height would make the client's later requests fail.
             if self.select_head(Some(reply.last_height)).await.is_err() {
@@ -149,7 +151,12 @@ impl Gateway {
                     reply.entries.truncate(count);
                     reply.next_cursor = Some(reply.entries[count - 1].0.cursor);
                 }
-                return Ok(reply);
+                let other_query = build_comparable_query(query, &reply);
+                let compare = |other| compare_pages(&self.spec, &other_query, &mut reply, &other);
+                if Box::pin(cross_check.confirm_reply(self, &route, &other_query, compare)).await {
+                    return Ok(reply);
+                }
+                route.record_problem(build_conflict_problem(route.shard));
             }
         }
         Err(route.build_problem())
@@ -201,6 +208,84 @@ fn is_well_formed(query: &StatementQuery, reply: &StatementReply) -> bool {
         && cursors
             .iter()
             .all(|&cursor| query.is_after_cursor(cursor) && heights.contains(&cursor.height))
+}
+
+/// Returns the query that makes another node state what `reply` claims in answer to `query`.
+fn build_comparable_query(query: &StatementQuery, reply: &StatementReply) -> StatementQuery {
+    let mut query = StatementQuery { min_chunk_height: reply.last_height, ..query.clone() };
+    if query.order == StatementOrder::Descending {
+        // The other node may be ahead.
+        let end = Cursor::from_height_start(reply.last_height.next());
+        query.cursor = query.cursor.filter(|cursor| *cursor < end).or(Some(end));
+    }
+    // An anchor claims its balances and, in descending order, that the page has no entry above it.
+    if let Some(anchor) = &reply.lower_anchor {
+        query.from_height = anchor.height.next();
+        if query.order == StatementOrder::Ascending {
+            (query.cursor, query.limit) = (None, 0);
+        }
+    }
+    query
+}
+
+/// Compares `reply` with `other`, the answer to its comparable `query`.
+fn compare_pages(
+    spec: &ChainSpec,
+    query: &StatementQuery,
+    reply: &mut StatementReply,
+    other: &StatementReply,
+) -> Comparison {
+    let compare_balances = |balances| {
+        let describe =
+            |balances| describe_balances(spec, query.account, reply.last_height, balances);
+        if describe(balances) == describe(&other.opening_balances) {
+            Comparison::Equal
+        } else {
+            Comparison::Different
+        }
+    };
+    if let Some(anchor) = &other.lower_anchor {
+        // The other node has the heights above its anchor, so the next page can be compared.
+        let end = Cursor::from_height_end(anchor.height);
+        if query.order == StatementOrder::Ascending
+            && reply.next_cursor.is_none_or(|cursor| cursor > end)
+            && (query.get_first_height()..reply.last_height).contains(&anchor.height)
+        {
+            reply.entries.retain(|(event, _)| event.cursor <= end);
+            reply.next_cursor = Some(end);
+        }
+        return Comparison::Unknown;
+    }
+    match &reply.lower_anchor {
+        Some(_) if !other.entries.is_empty() => return Comparison::Different,
+        Some(_) if other.next_cursor.is_some() => return Comparison::Unknown,
+        Some(anchor) => return compare_balances(&anchor.balances),
+        None if query.limit == 0 => return compare_balances(&reply.opening_balances),
+        None => {}
+    }
+    // The end of the shorter page, unless both reach through the last height of `reply`.
+    let last_cursor = Cursor::from_height_end(reply.last_height);
+    let other_end = other.next_cursor.filter(|cursor| *cursor <= last_cursor);
+    let ends = reply.next_cursor.into_iter().chain(other_end);
+    let (end, range) = match query.order {
+        StatementOrder::Ascending => {
+            let end = ends.min();
+            (end, Cursor::from_height_start(Height(0))..=end.unwrap_or(last_cursor))
+        }
+        StatementOrder::Descending => {
+            let end = ends.max();
+            (end, end.unwrap_or(Cursor::from_height_start(Height(0)))..=last_cursor)
+        }
+    };
+    let is_shared = |entry: &&(ChunkEvent, Amount)| range.contains(&entry.0.cursor);
+    if !is_well_formed(query, other)
+        || !reply.entries.iter().filter(is_shared).eq(other.entries.iter().filter(is_shared))
+    {
+        return Comparison::Different;
+    }
+    reply.entries.retain(|entry| is_shared(&entry));
+    reply.next_cursor = end;
+    Comparison::Equal
 }
 
 fn build_statement_entry(

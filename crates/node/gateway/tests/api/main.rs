@@ -2,6 +2,7 @@
 
 mod cluster;
 mod coalitions;
+mod cross_check;
 mod divided_batches;
 mod history;
 mod large_listings;

@@ -36,7 +36,7 @@ async fn lists_routed_entries_up_to_a_pruned_block_and_then_names_the_gap() {
     // No honest replica has a penalty, so the one in the node's region is still asked first.
     cluster.network.lock().queried_nodes.clear();
     assert_eq!(get_statement(&cluster, OBSERVER, "from_height=5").await.unwrap().entries.len(), 1);
-    assert_eq!(cluster.network.lock().queried_nodes, [0]);
+    assert_eq!(cluster.network.lock().queried_nodes[0], 0);
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! An open-loop client. It never retries, except in a light run.
+//! An open-loop client. It never retries, except after a retryable error in a light run.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,6 +6,7 @@ use anyhow::{Context, Error, Result, ensure};
 use basalt_api::{
     SubmitRequest, TransactionJson, TransactionQuery, TransactionState, WaitStage, routes,
 };
+use basalt_client::NodeError;
 use basalt_types::{Amount, Height};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
@@ -83,10 +84,20 @@ async fn retry_request<F: Future<Output = Result<()>>>(
 ) -> Result<()> {
     loop {
         match send_request().await {
-            Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
+            Err(error) if !is_final_error(&error) && Instant::now() < deadline => {
+                sleep(RETRY_DELAY).await
+            }
             result => return result,
         }
     }
+}
+
+fn is_final_error(error: &Error) -> bool {
+    if let Some(NodeError::Problem(problem)) = error.downcast_ref() {
+        return !problem.retryable;
+    }
+    let status = error.downcast_ref().and_then(reqwest::Error::status);
+    status.is_some_and(|status| status.is_client_error() && !matches!(status.as_u16(), 408 | 429))
 }
 
 async fn wait_for_credit(target: &Target, transaction: TransactionJson) -> Result<()> {

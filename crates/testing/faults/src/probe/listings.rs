@@ -21,15 +21,15 @@ const MAX_SHARD_STREAM_ITEMS: usize = 8192;
 
 /// What one connection delivered.
 #[derive(Default, Serialize)]
-struct StreamSegment {
+pub(super) struct StreamSegment {
     events: Vec<LedgerEvent>,
     /// The last `height` event.
     height: Option<Height>,
     #[serde(skip)]
-    cursor: Option<Cursor>,
+    pub cursor: Option<Cursor>,
 }
 
-async fn read_stream_segment(
+pub(super) async fn read_stream_segment(
     node: &NodeClient,
     query: EventsQuery,
     item_count: usize,

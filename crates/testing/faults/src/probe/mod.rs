@@ -15,8 +15,11 @@
 //! Except for the SDK, each request goes to a random node. The history adds the operations
 //! `payments`, `statement` and `events`, whose requests hold the query. An `events` response has
 //! one connection's `events` and last `height`. `node` is `null` for an SDK call.
+//!
+//! A client repeats a request after a retryable error. Any other error [must be true](final_errors).
 
 mod conflicts;
+mod final_errors;
 mod history;
 mod listings;
 mod reads;
@@ -41,6 +44,7 @@ use serde::Serialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
+use self::final_errors::FinalErrors;
 use self::history::{Call, History, describe_node_reply};
 
 const SDK_CLIENT_COUNT: usize = 8;
@@ -80,6 +84,7 @@ pub struct Probe {
     endpoints: Vec<Endpoint>,
     nodes: Vec<NodeClient>,
     history: History,
+    final_errors: FinalErrors,
     /// The key of all `accounts`.
     secret_key: SecretKey,
     accounts: Vec<AccountId>,
@@ -119,6 +124,7 @@ impl Probe {
             endpoints,
             nodes,
             history: History::create(history_path)?,
+            final_errors: FinalErrors::default(),
             secret_key: keys.derive_account_key(treasury),
             accounts: Vec::new(),
             start_height: Height(0),
@@ -135,9 +141,12 @@ impl Probe {
             );
             let receipt =
                 sdk.execute_operation(&registrar, Operation::OpenAccount { public_key }).await?;
-            receipt.status.opened_account.context("the receipt has no opened_account")
+            let opening = receipt.status.opened_account.zip(receipt.status.debit_height);
+            opening.context("the receipt has no opened_account or debit_height")
         });
-        probe.accounts = try_join_all(openings).await.context("cannot open the probe accounts")?;
+        let openings = try_join_all(openings).await.context("cannot open the probe accounts")?;
+        probe.accounts = openings.iter().map(|&(account, _)| account).collect();
+        probe.final_errors.opening_heights.extend(openings);
         let sender = Sender::new(treasury, probe.secret_key.clone());
         let fundings = probe.accounts.iter().map(async |&account| {
             let receipt =
@@ -177,7 +186,8 @@ impl Probe {
             result = async { workload.await?; self.wait_for_progress().await } => result,
         };
         self.history.flush()?;
-        result
+        result?;
+        self.final_errors.check_unretained(&self.nodes).await
     }
 
     async fn wait_for_progress(&self) -> Result<()> {
@@ -242,19 +252,23 @@ impl<'a> ProbeClient<'a> {
         Height(rand::random_range(self.probe.start_height.0..=self.seen_height.0))
     }
 
-    /// Sends and records one request to a random node. Returns `None` if the request fails.
+    /// Sends and records one request to a random node. Returns `None` if the request fails, unless
+    /// the error is final and false.
     async fn call_random_node<T: Serialize, F: Future<Output = Result<T, NodeError>>>(
         &self,
         operation: &'static str,
         request: Value,
         send_request: impl FnOnce(&'a NodeClient) -> F,
     ) -> Result<Option<T>> {
-        let Probe { nodes, history, .. } = self.probe;
+        let Probe { nodes, history, final_errors, .. } = self.probe;
         let node = rand::random_range(..nodes.len());
         let call = Call { client: &self.name, node: Some(node), operation };
         let result = history
-            .record_call(call, request, send_request(&nodes[node]), describe_node_reply)
+            .record_call(call, request.clone(), send_request(&nodes[node]), describe_node_reply)
             .await?;
+        if let Err(NodeError::Problem(problem)) = &result {
+            final_errors.check_problem(node, operation, request, problem)?;
+        }
         sleep(REQUEST_INTERVAL).await;
         Ok(result.ok())
     }
