@@ -183,9 +183,10 @@ pub struct ReceiptBatchJson {
     /// Shard of the senders.
     #[schema(value_type = u16)]
     pub source_shard: ShardId,
-    /// Height of the block whose chunk debited the senders.
-    #[schema(value_type = u64)]
-    pub debit_height: Height,
+    /// Height of the block whose chunk debited the senders. Absent if no node retains that block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub debit_height: Option<Height>,
     /// Height at which that chunk executed: up to 2 below `debit_height`.
     #[serde(default)]
     #[schema(value_type = u64)]
@@ -298,8 +299,9 @@ pub struct SnapshotJson {
     pub state_root: Hash,
     /// Number of accounts.
     pub account_count: u32,
-    /// The encoded summary of the payment set, in hexadecimal.
-    #[schema(value_type = String)]
+    /// The encoded summary of the payment set, in hexadecimal. Release 0.1.0 omits it.
+    #[serde(default)]
+    #[schema(value_type = String, required = true)]
     pub payments: Encoded<PaymentSetSummary>,
     /// Number of parts.
     pub part_count: u32,

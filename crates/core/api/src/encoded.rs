@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// A value whose JSON form is its canonical encoding in hexadecimal: the bytes that a verifier
 /// hashes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Encoded<T>(pub T);
 
 impl<T: BorshSerialize> Serialize for Encoded<T> {

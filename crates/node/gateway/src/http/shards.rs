@@ -93,7 +93,7 @@ pub(super) async fn get_chunk(
 fn describe_chunk(
     spec: &ChainSpec,
     Chunk { header, body }: &Chunk,
-    debit_heights: Vec<Height>,
+    debit_heights: Vec<Option<Height>>,
 ) -> ChunkResponse {
     let applied_batches = body.incoming.iter().zip(debit_heights).map(|(batch, debit_height)| {
         let credits = batch.credits.iter().map(|credit| CreditJson {

@@ -10,10 +10,11 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use super::{
-    AccountQuery, Audience, BlockQuery, ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery,
-    EventsQuery, ObserverListQuery, OutcomesQuery, PastPaymentSetQuery, PaymentOutcomesQuery,
-    PaymentSetQuery, Query, QueryKind, SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery,
-    SnapshotRangeQuery, StatementQuery, SubmitQuery,
+    AccountQuery, Audience, BlockQuery, CheckpointSummariesQuery, ChunkQuery,
+    CreditDetailsPageQuery, CreditDetailsQuery, EventsQuery, ObserverListQuery, OutcomesQuery,
+    PastPaymentSetQuery, PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind,
+    SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery, StatementQuery,
+    SubmitQuery,
 };
 use crate::Gateway;
 use crate::concurrency::{ClientId, Requester};
@@ -128,6 +129,9 @@ impl Gateway {
             }
             QueryKind::SnapshotRange => {
                 self.answer_query::<SnapshotRangeQuery>(request, is_stored).await
+            }
+            QueryKind::CheckpointSummaries => {
+                self.answer_query::<CheckpointSummariesQuery>(request, is_stored).await
             }
             QueryKind::ObserverList if self.validator.is_some() => {
                 let query = decode(request).map_err(build_malformed_problem)?;

@@ -3,6 +3,7 @@
 
 mod account;
 mod archive;
+mod checkpoints;
 mod coverage;
 mod dispatch;
 mod events;
@@ -33,6 +34,7 @@ pub(crate) use archive::{
     SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,
     find_missing_blocks, has_unreadable_blocks, read_block,
 };
+pub(crate) use checkpoints::{CheckpointSummariesQuery, read_checkpoint_summaries};
 pub(crate) use dispatch::{address_request, encode_ping, encode_query};
 pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
 pub(crate) use outcomes::{OutcomesQuery, OutcomesReply, PaymentOutcomesQuery, ProvedChunk};
@@ -81,6 +83,7 @@ pub(crate) enum QueryKind {
     CreditDetailsPage,
     SnapshotPage,
     SnapshotRange,
+    CheckpointSummaries,
 }
 
 /// The nodes that a query goes to.

@@ -3,18 +3,14 @@
 use std::{num::NonZeroUsize, sync::Arc};
 
 use basalt_api::{ChunkProof, Encoded, ErrorCode, Problem, ProofVerifier};
-use basalt_chain::ChainState;
-use basalt_runtime::LedgerState;
-use basalt_types::encoding::decode;
 use basalt_types::{
     BatchId, Block, ChainSpec, Chunk, ChunkHeader, CreditKey, FinalizedBlock, Height,
-    MAX_CREDIT_KEY, ShardId, ShardSummary,
+    MAX_CREDIT_KEY, ShardId,
 };
 use lru::LruCache;
 use parking_lot::Mutex;
 
 use super::{block_search::MissingRanges, remote_chunks::RemoteChunks};
-use crate::concurrency::report_internal_error;
 use crate::replica::{BlockReply, ChunkQuery, read_block};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
@@ -24,7 +20,7 @@ const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 /// Recently requested blocks that are older than those of the chain view.
 pub(crate) struct BlockCache {
     blocks: Mutex<LruCache<Height, FinalizedBlock>>,
-    views: Mutex<LruCache<Height, Arc<BlockView>>>,
+    pub(super) views: Mutex<LruCache<Height, Arc<BlockView>>>,
     /// Verifies the blocks of peers.
     pub(super) proofs: ProofVerifier,
     pub(super) missing_ranges: MissingRanges,
@@ -106,72 +102,10 @@ impl Gateway {
             return Ok(view);
         }
         let finalized = self.load_block(height).await?;
-        let summaries = Box::pin(self.find_summaries(height, &head.view)).await?;
+        let summaries = Box::pin(self.find_summaries(&finalized.block.header, &head.view)).await?;
         let view = Arc::new(BlockView::new(finalized, summaries));
         self.block_cache.views.lock().put(height, view.clone());
         Ok(view)
-    }
-
-    /// Returns each shard's summary at `height`, which is that of its latest chunk at or below it.
-    ///
-    /// During a stall that chunk is far below. The scan for it ends at the first cached view or
-    /// checkpoint, so it reads at most one checkpoint interval, and ascending heights share it.
-    async fn find_summaries(
-        self: &Arc<Self>,
-        height: Height,
-        head: &BlockView,
-    ) -> Result<Vec<ShardSummary>, Problem> {
-        let mut summaries = head.summaries.clone();
-        let is_open = |summary: &ShardSummary| summary.last_chunk.height > height;
-        let complete_from = |summaries: &mut [ShardSummary], known: &[ShardSummary]| {
-            for (summary, known) in summaries.iter_mut().zip(known) {
-                if is_open(summary) {
-                    *summary = *known;
-                }
-            }
-        };
-        for (_, view) in self.block_cache.views.lock().iter().filter(|(other, _)| **other > height)
-        {
-            complete_from(&mut summaries, &view.summaries);
-        }
-        let mut scanned_height = height;
-        while summaries.iter().any(is_open) {
-            if scanned_height < height
-                && let Some(known) = self.find_known_summaries(scanned_height).await?
-            {
-                complete_from(&mut summaries, &known);
-                break;
-            }
-            for chunk in &self.load_block(scanned_height).await?.block.body.chunks {
-                let summary = &mut summaries[chunk.header.shard.as_index()];
-                if is_open(summary) {
-                    *summary = chunk.header.compute_summary();
-                }
-            }
-            scanned_height = scanned_height.saturating_sub(1);
-        }
-        Ok(summaries)
-    }
-
-    /// Returns the summaries at `height` if the genesis, a cached view or a checkpoint has them.
-    async fn find_known_summaries(
-        &self,
-        height: Height,
-    ) -> Result<Option<Vec<ShardSummary>>, Problem> {
-        if height == Height(0) {
-            return Ok(Some(LedgerState::from_genesis(&self.spec).shards().to_vec()));
-        }
-        let view = self.block_cache.views.lock().get(&height).cloned();
-        if view.is_some() || !self.store.checkpoints().contains(&height) {
-            return Ok(view.map(|view| view.summaries.clone()));
-        }
-        let store = self.store.clone();
-        let read_summaries = move || {
-            let bytes = store.checkpoints().get(&height).map_err(report_internal_error)?;
-            let state = bytes.map(|bytes| decode::<ChainState>(&bytes)).transpose();
-            Ok(state.map_err(report_internal_error)?.map(|state| state.ledger().shards().to_vec()))
-        };
-        self.limits.disk_reads.run_blocking(read_summaries).await
     }
 
     /// Returns `view`, or the block at `state_height` if a replica's state is above `view`. This
@@ -220,20 +154,25 @@ impl Gateway {
     }
 
     /// Returns the height of the block that includes the source chunk of `batch`, which the chunk
-    /// with `credit_header` has applied.
+    /// with `credit_header` has applied, unless no node retains the blocks that show it.
     pub(crate) async fn find_debit_height(
         self: &Arc<Self>,
         batch: BatchId,
         credit_header: &ChunkHeader,
-    ) -> Result<Height, Problem> {
+    ) -> Result<Option<Height>, Problem> {
         let last_height =
             credit_header.version.get_last_inclusion_height(batch.height).min(credit_header.height);
         for height in (batch.height.0..last_height.0).map(Height) {
-            if self.load_block(height).await?.block.body.find_chunk(batch.source).is_some() {
-                return Ok(height);
+            match self.load_block(height).await {
+                Err(problem) if problem.code == ErrorCode::NotRetained => return Ok(None),
+                result => {
+                    if result?.block.body.find_chunk(batch.source).is_some() {
+                        return Ok(Some(height));
+                    }
+                }
             }
         }
-        Ok(last_height)
+        Ok(Some(last_height))
     }
 
     /// Returns the heights through `view` at which `destination` applied credits from the chunk of

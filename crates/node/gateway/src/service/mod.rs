@@ -17,6 +17,7 @@ mod repeats;
 mod statement;
 mod status;
 mod submit;
+mod summaries;
 
 use std::{collections::BTreeMap, time::Duration};
 

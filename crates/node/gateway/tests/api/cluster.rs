@@ -158,7 +158,7 @@ pub struct TestNode {
 pub struct FinalizedHeight {
     pub block: FinalizedBlock,
     pub chunks: Vec<(Arc<Chunk>, CreditDetails)>,
-    ledger: Arc<LedgerState>,
+    pub ledger: Arc<LedgerState>,
 }
 
 /// Node `v` is validator `v`, which stores shard `v % shard_count`. Observers follow. The first

@@ -40,7 +40,7 @@ async fn every_answer_names_the_block_that_included_the_chunk() {
         let path = routes::format_chunk_path(ShardId(1), Height(5));
         let batch =
             &cluster.get_json::<ChunkResponse>(node, &path).await.unwrap().applied_batches[0];
-        assert_eq!((batch.execution_height, batch.debit_height), (Height(2), Height(4)));
+        assert_eq!((batch.execution_height, batch.debit_height.unwrap()), (Height(2), Height(4)));
         let path = format!("{}?from_height=4&limit=1", routes::BLOCKS);
         let range: BlockRangeResponse = cluster.get_json(node, &path).await.unwrap();
         assert_eq!(range.blocks[0].delay_blocks, [Some(2), None]);

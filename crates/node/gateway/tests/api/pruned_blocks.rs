@@ -1,8 +1,11 @@
 //! Answers when blocks, chunks, credit details and the index are pruned at different heights.
 
 use basalt_api::TransactionState::{Credited, Expired, Unknown};
-use basalt_api::{ErrorCode, StatementResponse, StatusResponse, StoredHistory, routes};
-use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId};
+use basalt_api::{
+    AccountResponse, ChunkResponse, ErrorCode, ProofVerifier, StatementResponse, StatusResponse,
+    StoredHistory, routes,
+};
+use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId, encoding::encode};
 
 use crate::history::{ACCOUNT, get_statement, read_events, request_events};
 use crate::payments::{create_key, look_up_payments, sign_payment};
@@ -106,4 +109,41 @@ async fn calls_credit_details_below_the_retention_window_not_retained() {
     let request = request_events(&cluster, OBSERVER, "shard=0&from_height=1");
     let (code, gap) = get_gap(read_events(request, 12).await.unwrap_err());
     assert_eq!((code, *gap.end()), (ErrorCode::NotRetained, 4));
+}
+
+#[tokio::test]
+async fn proves_a_height_at_which_another_shard_had_its_last_chunk_in_a_pruned_block() {
+    // Shard 1 has no chunk at heights 3 to 20. The blocks through height 8 are pruned.
+    for checkpoint_height in [2, 6, 10, 18] {
+        let mut cluster = start_gateways();
+        cluster.finalize_blocks(1);
+        (3..=20).for_each(|_| cluster.finalize_block(&[], &[ShardId(1)]));
+        cluster.finalize_blocks(40);
+        prune_blocks(&cluster, 8);
+        let path = format!("{}?height=14&proof=true", routes::format_account_path(ACCOUNT));
+        let problem = cluster.get_json::<AccountResponse>(0, &path).await.unwrap_err();
+        assert_eq!(problem.code, ErrorCode::NotRetained);
+        let checkpoint = encode(&cluster.history[checkpoint_height - 1].ledger);
+        let checkpoints = cluster.nodes[3].store.checkpoints();
+        checkpoints.put(Height(checkpoint_height as u64), &checkpoint).unwrap();
+        for node in [0, 3, OBSERVER] {
+            let response: AccountResponse = cluster.get_json(node, &path).await.unwrap();
+            let verifier = ProofVerifier::new(cluster.spec().clone());
+            assert_eq!(verifier.verify_account(ACCOUNT, &response), Ok(()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn describes_a_chunk_whose_credits_were_debited_in_a_pruned_block() {
+    let mut cluster = start_gateways();
+    cluster.finalize_block(
+        &[cluster.ledger.sign_transfer(AccountId(3), ACCOUNT, 5, 0)],
+        &[ShardId(0)],
+    );
+    cluster.finalize_blocks(40);
+    prune_blocks(&cluster, 2);
+    let chunk: ChunkResponse = cluster.get_json(0, "/v1/shards/0/chunks/3").await.unwrap();
+    let batch = &chunk.applied_batches[0];
+    assert_eq!((batch.execution_height, batch.debit_height), (Height(2), None));
 }

@@ -146,7 +146,7 @@ async fn describes_included_and_omitted_chunks() {
     let chunk: ChunkResponse = cluster.get_json(node, "/v1/shards/1/chunks/3").await.unwrap();
     let batch = &chunk.applied_batches[0];
     assert_eq!(
-        (batch.debit_height, batch.credits[0].account, batch.credits[0].amount),
+        (batch.debit_height.unwrap(), batch.credits[0].account, batch.credits[0].amount),
         (Height(2), AccountId(3), Amount(7))
     );
     assert_eq!(
