@@ -142,13 +142,31 @@ fn approve_change(ApproveArguments { path, homes }: &ApproveArguments) -> Result
     Ok(())
 }
 
+fn print_unconfirmed_history(history: &basalt_api::UnconfirmedHistoryJson) {
+    let name =
+        history.shard.map_or("the blocks".into(), |shard| format!("the history of shard {shard}"));
+    let ids = Vec::from_iter(history.validators.iter().map(ToString::to_string));
+    if ids.is_empty() {
+        print_line!("  too few validators are online to take over {name}");
+    } else {
+        print_line!(
+            "  these validators have not confirmed that they have {name}: {}",
+            ids.join(", ")
+        );
+    }
+}
+
 /// Prints which retired validators are released, and what the others wait for.
 fn print_releases(listing: &ValidatorListResponse) {
     let mut released_ids = Vec::new();
-    for ValidatorJson { id, dependent_shards, .. } in &listing.validators {
+    for ValidatorJson { id, dependent_shards, unconfirmed_history, .. } in &listing.validators {
         match dependent_shards.as_deref() {
             None => {}
             Some([]) => released_ids.push(id.to_string()),
+            Some(_) if !unconfirmed_history.is_empty() => {
+                print_line!("Validator {id} is not released, so keep its node running:");
+                unconfirmed_history.iter().for_each(print_unconfirmed_history);
+            }
             Some(shards @ [first_shard, ..]) => print_line!(
                 "Validator {id} is not released, so keep its node running: shard {first_shard} and {} more lack a newer certified snapshot or have earlier pending credits",
                 shards.len() - 1

@@ -65,11 +65,27 @@ pub struct ValidatorJson {
     pub is_retired: bool,
     /// Whether the chain holds its acknowledgement of one of the latest 32 blocks.
     pub is_online: bool,
-    /// The shards that need a retired validator until they have a newer certified snapshot and no
-    /// earlier pending credit. Empty once it is released, and null unless it is retired.
+    /// The shards that need a retired validator until they have a newer certified snapshot, no earlier
+    /// pending credit and other copies of its history. Empty once it is released, and null unless it
+    /// is retired.
     #[serde(default)]
     #[schema(value_type = Option<Vec<u16>>)]
     pub dependent_shards: Option<Vec<ShardId>>,
+    /// The history of a retired validator that others must confirm before its release. It is listed
+    /// once nothing else is outstanding.
+    #[serde(default)]
+    pub unconfirmed_history: Vec<UnconfirmedHistoryJson>,
+}
+
+/// History of which a retired validator may have the only copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnconfirmedHistoryJson {
+    /// Null for the blocks.
+    #[schema(value_type = Option<u16>)]
+    pub shard: Option<ShardId>,
+    /// The online validators that should have it and have not confirmed that.
+    #[schema(value_type = Vec<u16>)]
+    pub validators: Vec<ValidatorId>,
 }
 
 /// A change that a block has included, and whose epoch has not started.

@@ -35,8 +35,8 @@ pub use chain::{
 pub use encoded::Encoded;
 pub use epochs::{
     AddressListResponse, ChangeRequest, ChangeResponse, ChangeState, CurrencyListResponse,
-    EpochJson, EpochListResponse, EpochQuery, PendingChangeJson, ValidatorJson,
-    ValidatorListResponse,
+    EpochJson, EpochListResponse, EpochQuery, PendingChangeJson, UnconfirmedHistoryJson,
+    ValidatorJson, ValidatorListResponse,
 };
 pub use history::{
     Cursor, Direction, EventKind, HeightEvent, LedgerEvent, StatementEntry, StatementResponse,

@@ -1,7 +1,8 @@
 //! The release of retired validators, after which peers refuse their connections.
 //!
-//! A retired validator holds snapshot slices and endorsed chunks from before its removal. It is
-//! released once no shard needs those. Its entry in the placement does not matter: it neither
+//! A retired validator holds snapshot slices and endorsed chunks from before its removal, and perhaps
+//! the only copy of some history. The chain shows when no shard needs the former, and each node asks
+//! the remaining validators about the latter. Its entry in the placement does not matter: it neither
 //! produces nor confirms chunks, and the entry stays for as long as no validator can succeed it.
 
 use std::collections::BTreeMap;
@@ -9,6 +10,45 @@ use std::collections::BTreeMap;
 use basalt_types::{Height, ShardId, ValidatorId};
 
 use crate::{ChainHead, ChainState};
+
+/// What the network still needs from a retired validator, as far as one node knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Dependencies {
+    /// See [`ChainHead::list_dependent_shards`].
+    pub unrenewed_shards: Vec<ShardId>,
+    /// Each history that is not handed over, with the online validators that have not confirmed it.
+    /// The key `None` stands for the blocks. It is filled only once `unrenewed_shards` is empty.
+    pub unconfirmed_history: BTreeMap<Option<ShardId>, Vec<ValidatorId>>,
+}
+
+impl Dependencies {
+    /// Returns whether `shard` depends on the validator. Every shard's history includes the blocks.
+    pub fn contains_shard(&self, shard: ShardId) -> bool {
+        self.unrenewed_shards.contains(&shard)
+            || [None, Some(shard)].iter().any(|key| self.unconfirmed_history.contains_key(key))
+    }
+
+    /// Returns whether the validator is released.
+    pub fn is_empty(&self) -> bool {
+        self.unrenewed_shards.is_empty() && self.unconfirmed_history.is_empty()
+    }
+}
+
+/// The dependencies of each retired validator. One that is absent is not released.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Retirements(pub BTreeMap<ValidatorId, Dependencies>);
+
+impl Retirements {
+    /// Returns whether `validator` is released.
+    pub fn is_released(&self, validator: ValidatorId) -> bool {
+        self.0.get(&validator).is_some_and(Dependencies::is_empty)
+    }
+
+    /// Iterates over the released validators.
+    pub fn iter_released(&self) -> impl Iterator<Item = ValidatorId> {
+        self.0.keys().copied().filter(|&validator| self.is_released(validator))
+    }
+}
 
 impl ChainState {
     /// Returns the oldest height whose validators hold data that the recovery of `shard` or a
@@ -21,8 +61,18 @@ impl ChainState {
 }
 
 impl ChainHead {
-    /// Returns each retired validator with the shards that still depend on it. One without any is
-    /// released, and stays so.
+    /// Returns the last height of which the retired `validator` was a member.
+    pub fn find_retirement_height(&self, validator: ValidatorId) -> Height {
+        let (mut validators, mut height) = (self.validators().clone(), self.height());
+        while validators.config().retired.contains(&validator) {
+            height = validators.first_height().saturating_sub(1);
+            validators = self.spec().get_validator_set(height);
+        }
+        height
+    }
+
+    /// Returns each retired validator with the shards whose recovery or pending credits still depend
+    /// on it. An empty list stays empty.
     pub fn list_dependent_shards(&self) -> BTreeMap<ValidatorId, Vec<ShardId>> {
         let retired = self.validators().config().retired.iter();
         let mut dependent_shards = BTreeMap::from_iter(retired.map(|&id| (id, Vec::new())));

@@ -62,6 +62,7 @@ pub struct Gateway {
     /// The latest report for each shard and kind of record.
     pub(crate) history: Mutex<BTreeMap<(Option<ShardId>, String), StoredHistory>>,
     pub(crate) chain_head: Mutex<Option<Arc<ChainHead>>>,
+    pub(crate) retirements: Mutex<Arc<basalt_chain::Retirements>>,
     pub(crate) limits: Limits,
     pub(crate) metrics: Metrics,
     pub(crate) shutdown: CancellationToken,
@@ -88,6 +89,7 @@ impl Gateway {
             validator_probe: Mutex::default(),
             history: Mutex::default(),
             chain_head: Mutex::default(),
+            retirements: Mutex::default(),
             limits: Limits::new(&metrics),
             metrics,
             shutdown: CancellationToken::new(),
@@ -117,13 +119,18 @@ impl Gateway {
 
     /// Reports the chain state after the next reported block. Does not block.
     pub fn report_chain_head(&self, head: Arc<ChainHead>) {
-        self.report_departures(Departures::from_head(&head));
+        self.report_departures(Departures::from_head(&head, &self.retirements.lock()));
         *self.chain_head.lock() = Some(head);
     }
 
     /// Reports the part of the chain state that selects the nodes to ask for history.
     pub fn report_departures(&self, departures: Departures) {
         *self.departures.lock() = Arc::new(departures);
+    }
+
+    /// Reports what the network still needs from the retired validators. Does not block.
+    pub fn report_retirements(&self, retirements: Arc<basalt_chain::Retirements>) {
+        *self.retirements.lock() = retirements;
     }
 
     /// Returns the rules by which the committees of `height` were drawn.

@@ -71,13 +71,11 @@ pub struct Departures {
 }
 
 impl Departures {
-    pub(crate) fn from_head(head: &ChainHead) -> Self {
+    pub(crate) fn from_head(head: &ChainHead, retirements: &basalt_chain::Retirements) -> Self {
         let get_entry = |shard| (shard, head.state().get_former_replicas(shard).to_vec());
-        let retired = head.list_dependent_shards().into_iter();
-        let released = retired.filter(|(_, shards)| shards.is_empty());
         Self {
             former_replicas: head.spec().iter_shards().map(get_entry).collect(),
-            released_validators: released.map(|(validator, _)| validator).collect(),
+            released_validators: retirements.iter_released().collect(),
         }
     }
 }

@@ -237,6 +237,9 @@ impl EventLoop {
                         Event::BlockFinalized { head, .. } => {
                             self.membership.report_head(head.clone())
                         }
+                        Event::RetirementsChanged(retirements) => {
+                            self.membership.report_retirements(retirements.clone())
+                        }
                         Event::EpochLearned { .. } => self.membership.report_epoch(),
                         _ => {}
                     }

@@ -119,6 +119,7 @@ impl RunningNode {
         let home = &mut home.clone();
         (home.role, home.network_key, _) = home.home.resolve_role(&home.config, &spec)?;
         let membership = Membership::new(home.clone());
+        *membership.retirements.lock() = node.retirements().clone();
         let (network, network_driver) =
             Network::start(&build_network_config(home, membership.list_endpoints()))?;
         let address_records = membership.address_records.clone();
@@ -171,7 +172,7 @@ impl RunningNode {
         let validator = home.role.find_validator_id();
         let reporter = Reporter {
             validator,
-            retirement: validator.and_then(|id| find_retirement(node.head(), id)),
+            retirement: validator.and_then(|id| find_retirement(node.retirements(), id)),
             gateway,
             metrics,
             phase: backend.phase.clone(),

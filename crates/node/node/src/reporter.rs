@@ -37,7 +37,6 @@ impl Reporter {
         match event {
             Event::BlockFinalized { block, head } => {
                 self.head_advanced_at = Instant::now();
-                self.retirement = self.validator.and_then(|id| find_retirement(&head, id));
                 self.gateway.report_chain_head(head.clone());
                 self.gateway.report_placement(head.placement().clone());
                 self.gateway.report_block(block, head.ledger().clone())
@@ -49,6 +48,10 @@ impl Reporter {
                 self.gateway.report_history(StoredHistory::new(kind.into(), shard, heights, gaps))
             }
             Event::ShardClosed { shard } => self.gateway.report_closed_shard(shard),
+            Event::RetirementsChanged(retirements) => {
+                self.retirement = self.validator.and_then(|id| find_retirement(&retirements, id));
+                self.gateway.report_retirements(retirements)
+            }
             Event::Halted(_) => {
                 *self.phase.lock() = Phase::Halted;
                 self.metrics.record_readiness(false);

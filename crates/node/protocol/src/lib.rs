@@ -42,5 +42,6 @@ pub use recovery::{
 };
 pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};
 pub use sync::departure::HistoryCopy;
+pub use sync::handover::{HistoryReport, HistoryReports};
 pub use sync::large_part::{PartKey, PartRange};
 pub use sync::retention::MIN_ENDORSED_RETENTION_BLOCKS;

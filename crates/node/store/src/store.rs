@@ -1,10 +1,12 @@
 //! The data directory of one node.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use basalt_types::encoding::decode;
+use basalt_types::encoding::{decode, encode};
 use basalt_types::{
     Chunk, ChunkPointer, EpochProof, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT, ShardId,
+    ValidatorId,
 };
 use parking_lot::Mutex;
 
@@ -17,6 +19,8 @@ use crate::{FileSystem, RecordLog, Result, ShardStore, StoreError, VoteLog};
 
 const ARCHIVE_MARKER_PATH: &str = "archive";
 const CONFLICTING_COMMITS_PATH: &str = "conflicting-commits";
+const RELEASED_PATH: &str = "released-validators";
+const RELEASED_MAGIC: Magic = b"BSLTRLSD";
 const CHAIN_ID_PATH: &str = "chain-id";
 const CHAIN_ID_MAGIC: Magic = b"BSLTCHID";
 
@@ -162,6 +166,24 @@ impl Store {
     /// Durably stores the encoded `proof` of a fork.
     pub fn write_conflicting_commits(&self, proof: &[u8]) -> Result<()> {
         self.volume.replace_file(CONFLICTING_COMMITS_PATH, proof).map(drop)
+    }
+
+    /// Returns the set of the last [`Self::write_released_validators`], or an empty one if its file is
+    /// missing, corrupt or unreadable.
+    pub fn read_released_validators(&self) -> Result<BTreeSet<ValidatorId>> {
+        let Some(file) = self.volume.open_file(RELEASED_PATH)? else { return Ok(BTreeSet::new()) };
+        let bytes = allow_read_error(file.read_contents())?.unwrap_or_default();
+        let checksummer = self.volume.get_checksummer(RELEASED_PATH);
+        let payload =
+            bytes.get(FILE_HEADER_BYTES..).and_then(|rest| checksummer.strip_checksum(rest));
+        Ok(payload.and_then(|payload| decode(payload).ok()).unwrap_or_default())
+    }
+
+    /// Durably stores the retired validators that this node has released.
+    pub fn write_released_validators(&self, validators: &BTreeSet<ValidatorId>) -> Result<()> {
+        let mut bytes = [encode_file_header(RELEASED_MAGIC), encode(validators)].concat();
+        self.volume.get_checksummer(RELEASED_PATH).append_checksum(&mut bytes, FILE_HEADER_BYTES);
+        self.volume.replace_file(RELEASED_PATH, &bytes).map(drop)
     }
 
     /// Opens or creates the data of `shard`, which must be below [`MAX_SHARD_COUNT`].

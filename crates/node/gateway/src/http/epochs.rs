@@ -10,7 +10,7 @@ use basalt_api::{
     ValidatorListResponse, routes, schema,
 };
 use basalt_chain::ChainHead;
-use basalt_types::{ChangeError, SignedChange, ValidatorId};
+use basalt_types::{ChangeError, ShardId, SignedChange, ValidatorId};
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Query};
@@ -59,7 +59,21 @@ pub(super) async fn list_validators(
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<ValidatorListResponse>> {
     let head = select_chain_head(&gateway, query).await?;
-    let (config, mut dependent_shards) = (head.validators().config(), head.list_dependent_shards());
+    let (config, retirements) = (head.validators().config(), gateway.retirements.lock().clone());
+    let list_dependent_shards = |id| {
+        let is_dependent = |&shard: &ShardId| {
+            retirements.0.get(&id).is_none_or(|dependencies| dependencies.contains_shard(shard))
+        };
+        gateway.spec.iter_shards().filter(is_dependent).collect()
+    };
+    let list_unconfirmed_history = |id| {
+        let entries = retirements.0.get(&id).into_iter().flat_map(|one| &one.unconfirmed_history);
+        let build_entry = |(&shard, validators): (_, &Vec<_>)| basalt_api::UnconfirmedHistoryJson {
+            shard,
+            validators: validators.clone(),
+        };
+        entries.map(build_entry).collect()
+    };
     let validators =
         config.members.iter().zip((0..).map(ValidatorId)).map(|(member, id)| ValidatorJson {
             id,
@@ -68,7 +82,8 @@ pub(super) async fn list_validators(
             consensus_key: member.consensus_key,
             is_retired: !config.is_member(id),
             is_online: head.state().is_online(id),
-            dependent_shards: dependent_shards.remove(&id),
+            dependent_shards: (!config.is_member(id)).then(|| list_dependent_shards(id)),
+            unconfirmed_history: list_unconfirmed_history(id),
         });
     let pending_change = head.state().epochs().pending().map(|pending| PendingChangeJson {
         change: pending.change.as_ref().clone(),

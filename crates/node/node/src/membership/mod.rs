@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 
-use basalt_chain::ChainHead;
+use basalt_chain::{ChainHead, Retirements};
 use basalt_config::LoadedHome;
 use basalt_files::{KeySeed, save_epochs};
 use basalt_network::{Network, Priority, ValidatorEndpoint};
@@ -40,6 +40,7 @@ pub(crate) type SharedAddressRecords = Arc<RwLock<Vec<AddressRecord>>>;
 /// The event loop's end of the thread, which ends when this is dropped.
 pub(crate) struct MembershipHandle {
     head: Arc<Mutex<Arc<ChainHead>>>,
+    retirements: Arc<Mutex<Arc<Retirements>>>,
     /// `None` only wakes the thread.
     sender: mpsc::SyncSender<Option<(PeerId, Message)>>,
     pub observers: SharedObservers,
@@ -52,6 +53,10 @@ impl MembershipHandle {
         if is_changing {
             self.report_epoch();
         }
+    }
+
+    pub fn report_retirements(&self, retirements: Arc<Retirements>) {
+        *self.retirements.lock() = retirements;
     }
 
     pub fn report_epoch(&self) {
@@ -67,6 +72,7 @@ impl MembershipHandle {
 pub(crate) struct Membership {
     home: LoadedHome,
     config_modified_at: Option<SystemTime>,
+    pub retirements: Arc<Mutex<Arc<Retirements>>>,
     /// The latest set that a proof shows.
     validators: Arc<ValidatorSet>,
     /// The validators after the included change, if no proof shows their epoch yet.
@@ -86,24 +92,21 @@ pub(crate) struct Membership {
     next_request_at: Instant,
 }
 
-/// Returns the retired validators on which no shard depends any longer.
-fn list_released_validators(head: &ChainHead) -> BTreeSet<PeerId> {
-    let retired = head.list_dependent_shards().into_iter();
-    retired.filter(|(_, shards)| shards.is_empty()).map(|(id, _)| id.into()).collect()
-}
-
 /// The state of a removed validator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Retirement {
-    /// A shard may still depend on it.
+    /// The network may still depend on it.
     Pending,
     Released,
 }
 
-/// Returns `None` unless `validator` is removed at `head`.
-pub(crate) fn find_retirement(head: &ChainHead, validator: ValidatorId) -> Option<Retirement> {
-    let shards = head.list_dependent_shards().remove(&validator)?;
-    Some(if shards.is_empty() { Retirement::Released } else { Retirement::Pending })
+/// Returns `None` unless `validator` is removed.
+pub(crate) fn find_retirement(
+    retirements: &Retirements,
+    validator: ValidatorId,
+) -> Option<Retirement> {
+    let dependencies = retirements.0.get(&validator)?;
+    Some(if dependencies.is_empty() { Retirement::Released } else { Retirement::Pending })
 }
 
 fn read_modification_time(home: &LoadedHome) -> Option<SystemTime> {
@@ -117,6 +120,7 @@ impl Membership {
         let book = AddressBook::load(*home.spec.chain_id(), &home.home.genesis_path(), &validators);
         let seeds = home.validator_keys.iter().map(|keys| keys.network.clone());
         Self {
+            retirements: Arc::default(),
             // The first poll reads the file again, which may have changed since it was loaded.
             config_modified_at: None,
             address_records: Arc::new(book.list_records(validators.iter_validators()).into()),
@@ -164,7 +168,12 @@ impl Membership {
     ) -> Result<MembershipHandle, NodeError> {
         let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_MESSAGES);
         let (head, observers) = (Arc::new(Mutex::new(head)), Arc::new(RwLock::new(observers)));
-        let handle = MembershipHandle { head: head.clone(), sender, observers: observers.clone() };
+        let handle = MembershipHandle {
+            head: head.clone(),
+            retirements: self.retirements.clone(),
+            sender,
+            observers: observers.clone(),
+        };
         let run_thread = move || {
             let mut next_poll_at = Instant::now();
             loop {
@@ -215,8 +224,9 @@ impl Membership {
 
     fn poll(&mut self, network: &Network, head: &ChainHead, observers: &SharedObservers) {
         self.heard_peers.clear();
-        let (latest, mut released) =
-            (self.home.spec.get_latest_validators(), list_released_validators(head));
+        let latest = self.home.spec.get_latest_validators();
+        let mut released =
+            BTreeSet::from_iter(self.retirements.lock().iter_released().map(PeerId::from));
         if self.find_own_id().is_some_and(|id| released.contains(&id.into())) {
             // Every validator would refuse this node's dials.
             released

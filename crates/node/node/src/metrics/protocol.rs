@@ -140,6 +140,7 @@ impl ProtocolMetrics {
             Event::InvalidChunkFinalized { .. } => &self.invalid_chunks,
             Event::ChunkApplied { .. }
             | Event::ChunkBuildFailed { .. }
+            | Event::RetirementsChanged(_)
             | Event::CreditDetailsStored { .. } => return,
         };
         counter.inc();

@@ -119,6 +119,11 @@ impl ProtocolConfig {
         Ok(())
     }
 
+    /// Returns the height of the checkpoint from which the chain state at `height` is replayed.
+    pub(crate) fn get_checkpoint_height(&self, height: Height) -> Height {
+        height.saturating_sub(height.0 % self.snapshot_interval_blocks)
+    }
+
     /// Returns the length of the retention window, which is `u64::MAX` without a limit.
     pub(crate) fn get_retention_blocks(&self) -> u64 {
         self.retention_blocks.filter(|_| !self.archive).unwrap_or(u64::MAX)

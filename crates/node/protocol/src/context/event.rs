@@ -37,6 +37,8 @@ pub enum Event {
     ChunkBuildFailed { shard: ShardId, height: Height, error: BuildError },
     /// The latest epoch of the node's [`basalt_types::ChainSpec`] has changed. It may be above the head.
     EpochLearned { epoch: u32, first_height: Height },
+    /// The network depends on other retired validators, or for other reasons, than before.
+    RetirementsChanged(Arc<basalt_chain::Retirements>),
     /// Consensus left round 0.
     RoundEntered { height: Height, round: Round },
     /// `peer` sent something that no honest node sends, and is ignored for a while.

@@ -125,6 +125,7 @@ pub(crate) enum JobResult {
         comparison: HeadComparison,
     },
     ConflictWritten,
+    ReleaseWritten,
     StorePruned(Vec<crate::sync::departure::Inquiry>),
 }
 

@@ -36,6 +36,7 @@ pub(crate) struct Context {
     delayed_messages: Vec<(Duration, Vec<ValidatorId>, Message)>,
     /// The observers that may connect.
     pub observers: Vec<PeerId>,
+    pub retirements: Arc<basalt_chain::Retirements>,
 }
 
 impl Context {
@@ -53,6 +54,7 @@ impl Context {
             rng,
             delayed_messages: Vec::new(),
             observers,
+            retirements: Arc::default(),
         }
     }
 

@@ -66,6 +66,14 @@ impl Node {
             // A replica that will delete the history sooner than the former one confirms nothing.
             (Message::Request(Request::HistoryCopy(copy)), _)
                 if context.chain.config.get_retention_blocks() < copy.retention_blocks => {}
+            (Message::Request(Request::HistoryReports), _) => {
+                if context.peers.quotas.admit_request(&context.timers, peer, 1) {
+                    let released = context.retirements.iter_released().collect();
+                    let answer =
+                        crate::HistoryReports { reports: self.backfill.list_reports(), released };
+                    context.send_answer(peer, Message::HistoryReports(answer));
+                }
+            }
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),
             (Message::Safety(message), _) => {
                 let (record, consensus) = (self.write_ahead.record(), &self.current.consensus);
@@ -178,6 +186,9 @@ impl Node {
                         .into_iter()
                         .for_each(|message| self.dispatch_message(origin, message));
                 }
+            }
+            (Message::HistoryReports(reports), Some(from)) => {
+                self.handover.handle_reports(&context.chain.head, from, reports)
             }
             (Message::HistoryKept(copy), Some(from)) => {
                 self.retention.confirmations.handle_confirmation(context, from, copy)

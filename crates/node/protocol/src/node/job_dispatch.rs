@@ -42,7 +42,7 @@ impl Node {
             JobResult::HeadCompared { from, comparison } => {
                 self.recovery.finish_comparison(context, from, comparison)
             }
-            JobResult::ConflictWritten | JobResult::Expired => {}
+            JobResult::ConflictWritten | JobResult::ReleaseWritten | JobResult::Expired => {}
             JobResult::StorePruned(departed) => self.retention.finish_pruning(context, departed),
         }
     }

@@ -22,6 +22,7 @@ use crate::node::height_schedule::HeightSchedule;
 use crate::peer::isolation_detector::IsolationDetector;
 use crate::recovery::{ReadBarrier, Recovery};
 use crate::slices::Slices;
+use crate::sync::handover::Handover;
 use crate::{
     Action, Event, HaltCause, HeightMessage, HeightStep, Input, Message, NodeSetup, NodeStatus,
     Now, Role, SharedShardView, VotingState, context::Context, node::early_messages::EarlyMessages,
@@ -76,6 +77,7 @@ pub struct Node {
     pub(crate) server: Server,
     pub(crate) backfill: Backfill,
     pub(crate) retention: Retention,
+    pub(crate) handover: Handover,
     pub(crate) slices: Slices,
     pub(crate) replicas: BTreeMap<ShardId, Replica>,
     /// The shards of `replicas` that the placement no longer assigns to this node.
@@ -136,6 +138,7 @@ impl Node {
             server: Server::default(),
             backfill: Backfill::default(),
             retention: Retention::default(),
+            handover: Handover::new(&mut context, &store.read_released_validators()?),
             slices: Slices::default(),
             reported_status: None,
             closing_shards: Vec::new(),
@@ -229,6 +232,11 @@ impl Node {
             .iter()
             .map(|(&shard, replica)| (shard, replica.follower.view.clone()))
             .collect()
+    }
+
+    /// What the network still needs from each retired validator.
+    pub fn retirements(&self) -> &Arc<basalt_chain::Retirements> {
+        &self.context.retirements
     }
 
     /// The latest finalized block.
@@ -327,6 +335,7 @@ impl Node {
         let is_caught_up = self.recovery.is_caught_up(&context.chain);
         self.backfill.poll(context, &self.replicas, is_caught_up);
         self.retention.poll(context);
+        self.handover.poll(context, is_caught_up);
         self.write_ahead.poll(context);
         self.report_status();
     }

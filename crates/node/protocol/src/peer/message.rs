@@ -155,6 +155,8 @@ pub enum Request {
     HistoryCopy(HistoryCopy),
     /// The range at `offset` of a part that a [`Message::SnapshotRange`] has announced.
     SnapshotRange { key: PartKey, offset: u32 },
+    /// How complete the recipient's history is, for the release of retired validators.
+    HistoryReports,
 }
 
 /// A validator's answer to [`Message::HeadQuery`].
@@ -274,6 +276,8 @@ pub enum Message {
     HistoryKept(HistoryCopy),
     /// Answers a request for a snapshot part that is too large for one message.
     SnapshotRange(PartRange),
+    /// Answers a [`Request::HistoryReports`].
+    HistoryReports(crate::HistoryReports),
 }
 
 impl Message {
@@ -340,6 +344,7 @@ impl Message {
             | Self::Addresses(_)
             | Self::History { .. }
             | Self::HistoryKept(_)
+            | Self::HistoryReports(_)
             | Self::Inventory { .. }
             | Self::SnapshotOffer { .. }
             | Self::SnapshotPart { .. }

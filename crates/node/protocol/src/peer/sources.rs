@@ -19,6 +19,14 @@ impl Context {
         other.or_else(|| self.choose_replica(shard, attempt_index).map(PeerId::from))
     }
 
+    /// Chooses whom to ask for past blocks: a current validator in three of four attempts.
+    pub fn choose_block_source(&mut self, attempt_index: u32) -> Option<PeerId> {
+        let retired = (attempt_index % 4 == 3).then(|| self.list_unreleased_validators());
+        let retired = retired.and_then(|retired| retired.choose(&mut self.rng).copied());
+        let validators = self.chain.head.validators().iter_validators();
+        retired.or_else(|| self.choose_peer(validators, attempt_index)).map(PeerId::from)
+    }
+
     /// Chooses a peer that may store `shard` and is not its replica.
     pub(super) fn choose_other_source(&mut self, shard: ShardId) -> Option<PeerId> {
         self.list_other_sources(shard).choose(&mut self.rng).copied()
@@ -39,7 +47,9 @@ impl Context {
 
     fn list_other_sources(&self, shard: ShardId) -> Vec<PeerId> {
         let former_replicas = self.chain.head.state().get_former_replicas(shard).iter().copied();
-        let others = former_replicas.filter(|&id| Some(id) != self.chain.find_own_id());
+        let others = former_replicas.filter(|&id| {
+            Some(id) != self.chain.find_own_id() && !self.retirements.is_released(id)
+        });
         let sources = others.map(PeerId::from).chain(self.observers.iter().copied());
         sources.filter(|&peer| !self.peers.is_banned(&self.timers, peer)).collect()
     }

@@ -83,7 +83,6 @@ fn prune_store(
     let (is_archive, mut departed) = (config.archive, Vec::new());
     let retention_start =
         if is_archive { Height(0) } else { config.get_retention_start(head.height()) };
-    let mut first_needed = retention_start;
     for shard in spec.iter_shards() {
         let Some(stored) = store.get_shard(shard) else { continue };
         if !is_archive
@@ -110,7 +109,11 @@ fn prune_store(
     // A restart replays the blocks after the newest checkpoint, and peers get the second-newest.
     let mut checkpoint_heights =
         store.checkpoints().iter_keys_descending(Height(0)..=Height(u64::MAX));
-    first_needed = first_needed.min(checkpoint_heights.nth(1).unwrap_or_default());
+    // The chain state at `retention_start` is replayed from the last checkpoint at or below it.
+    let base_heights = store.checkpoints().iter_keys_descending(Height(0)..=retention_start);
+    let first_needed = (base_heights.take(1))
+        .fold(config.get_checkpoint_height(retention_start), Ord::min)
+        .min(checkpoint_heights.nth(1).unwrap_or_default());
     store.checkpoints().prune(|&height| height >= first_needed)?;
     // The recovery of a shard reads the headers of the chunks after its snapshot from the blocks.
     // Without a certified snapshot, it starts at the opening state.

@@ -159,6 +159,7 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
                 spec.list_epoch_proofs(known_epoch, crate::context::epochs::MAX_EPOCH_PROOFS);
             Ok((!proofs.is_empty()).then_some(Message::EpochProofs(proofs)))
         }
+        Request::HistoryReports => unreachable!("the node answers from memory"),
         Request::HistoryCopy(copy) => {
             Ok(copy.is_stored_in(store)?.then_some(Message::HistoryKept(copy)))
         }

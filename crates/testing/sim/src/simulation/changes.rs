@@ -79,6 +79,13 @@ impl Simulation {
         self.schedule_task(self.now + SUBMISSION_INTERVAL, Task::SubmitChange);
     }
 
+    /// Submits `edits` as the next change, and runs until it is active.
+    pub fn apply_change(&mut self, edits: Vec<Edit>) -> Result<(), Violation> {
+        self.scenario.plan_change(edits);
+        self.schedule_task(self.now, Task::SubmitChange);
+        self.finish_changes()
+    }
+
     /// Runs until every planned change is active.
     pub fn finish_changes(&mut self) -> Result<(), Violation> {
         while let epoch = self.head().validators().epoch()

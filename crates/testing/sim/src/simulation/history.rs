@@ -36,6 +36,11 @@ impl Simulation {
         self.machines[node.as_index()].process.as_ref()?.history_gaps.get(&(kind.into(), shard))
     }
 
+    /// Returns what the running `node` knows to depend on each retired validator.
+    pub fn get_retirements(&self, node: PeerId) -> Option<&basalt_chain::Retirements> {
+        Some(&self.machines[node.as_index()].process.as_ref()?.retirements)
+    }
+
     /// Opens a copy of the store of `node`. A read of the store itself would find corrupt records
     /// in place of the node's scrubber.
     pub fn copy_store(&self, node: PeerId) -> Store {

@@ -41,7 +41,8 @@ pub(super) struct Process {
     pub lanes: Lanes,
     pub status: Option<NodeStatus>,
     pub halt_cause: Option<HaltCause>,
-    /// Whether the last report of each kind of record and shard listed a gap.
+    pub retirements: std::sync::Arc<basalt_chain::Retirements>,
+    /// The last report of each kind of record and shard.
     pub history_gaps: BTreeMap<(&'static str, Option<ShardId>), basalt_protocol::HistoryStatus>,
     views: BTreeMap<ShardId, SharedShardView>,
     timer_deadline: Duration,
@@ -128,6 +129,7 @@ impl Simulation {
             status: None,
             halt_cause: None,
             history_gaps: BTreeMap::new(),
+            retirements: Default::default(),
             views,
             timer_deadline: deadline,
         });
@@ -335,6 +337,9 @@ impl Simulation {
                 for (&shard, view) in process.views.iter().filter(|_| is_honest) {
                     self.checker.check_view(node, shard, view)?;
                 }
+            }
+            Event::RetirementsChanged(retirements) => {
+                self.get_process(node).retirements = retirements
             }
             Event::HistoryScanned(status) => {
                 let key = (status.kind.into(), status.shard);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use basalt_protocol::{HistoryKind, Message};
-use basalt_sim::{FaultKind, Outage, Scenario, Simulation};
-use basalt_types::{Height, PeerId, ShardId, ValidatorId};
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
+use basalt_types::{Edit, Height, PeerId, ShardId, ValidatorId};
 
 use crate::support::*;
 
@@ -176,5 +176,146 @@ fn block_of_a_chunk_with_pending_credits_outlasts_the_retention() -> TestResult 
     let pending_chunks = Vec::from_iter(simulation.head().ledger().iter_pending_chunks());
     assert!(pending_chunks.iter().any(|&(height, _)| height < Height(80)));
     assert!(pending_chunks.iter().all(|(height, _)| store.blocks().contains(height)));
+    Ok(())
+}
+
+#[test]
+fn validator_starts_with_unreadable_files_and_fetches_their_records() -> TestResult {
+    let mut simulation = start_simulation(build_scenario(12, 3))?;
+    finalize_blocks(&mut simulation, 15)?;
+    let node = list_replicas(&simulation, SHARD)[0];
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [node], SECOND);
+    simulation.run_for(SECOND / 2)?;
+    let disk = simulation.get_disk(node).clone();
+    let patterns = [("shards/0/chunks", ".log"), ("blocks", ".log"), ("shards/0", ".snapshot")];
+    for (prefix, suffix) in patterns.into_iter().chain([("votes", "")]) {
+        let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+        let path = paths.rfind(|path| path.starts_with(prefix) && path.ends_with(suffix));
+        disk.fail_reads(&path.unwrap(), 100..usize::MAX).unwrap();
+    }
+    simulation.run_for(SECOND)?;
+    simulation.run_until(30 * SECOND, |state| {
+        is_current(state, node) && state.is_history_reported_complete(node)
+    })
+}
+
+#[test]
+fn nodes_keep_the_checkpoint_that_leads_to_their_retention_window() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 4, 2))?;
+    // The window of the pruning at height 96 starts at 63, and the checkpoint has height 56.
+    let mut config = simulation.scenario().config.clone();
+    config.retention_blocks = Some(33);
+    simulation.set_config(config);
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(0)], SECOND);
+    finalize_blocks(&mut simulation, 60)?;
+    for _ in 0..40 {
+        finalize_blocks(&mut simulation, 1)?;
+        let (store, start) = (simulation.copy_store(PeerId(0)), simulation.head().height().0 - 33);
+        let heights = Height(start - start % 8)..=Height(start);
+        assert!(store.checkpoints().contains(heights.start()), "{heights:?}");
+        assert_eq!(store.blocks().list_gaps(heights), []);
+    }
+    Ok(())
+}
+
+/// Returns the number of running nodes that have released `validator`.
+fn count_releases(simulation: &Simulation, validator: ValidatorId) -> usize {
+    let nodes = simulation.scenario().iter_nodes();
+    let retirements = nodes.filter_map(|node| simulation.get_retirements(node));
+    retirements.filter(|retirements| retirements.is_released(validator)).count()
+}
+
+/// Stops all backfills, wipes the nodes that `select_wiped` chooses given the replicas of [`SHARD`],
+/// and removes the first replica. Returns it once the chain's own condition for its release holds.
+fn remove_replica(
+    select_wiped: impl Fn(&[PeerId]) -> Vec<PeerId>,
+) -> Result<(Simulation, ValidatorId), Violation> {
+    let mut simulation = start_simulation(build_scenario(8, 2))?;
+    finalize_blocks(&mut simulation, 50)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        (!matches!(message, Message::History { .. })).then_some(Duration::ZERO)
+    }));
+    for node in select_wiped(&replicas) {
+        simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], Duration::ZERO);
+        simulation.run_for(12 * SECOND)?;
+    }
+    assert_eq!(list_replicas(&simulation, SHARD), replicas);
+    let validator = ValidatorId(replicas[0].0);
+    simulation.apply_change(vec![Edit::RemoveValidator { validator }])?;
+    simulation.run_until(200 * SECOND, |state| {
+        state.head().list_dependent_shards()[&validator].is_empty()
+    })?;
+    Ok((simulation, validator))
+}
+
+#[test]
+fn removed_validator_is_released_only_once_the_others_have_its_history() -> TestResult {
+    let (mut simulation, validator) = remove_replica(|replicas| {
+        let others = (0..8).map(PeerId).filter(|&node| node != replicas[0]);
+        others.collect()
+    })?;
+    finalize_blocks(&mut simulation, 30)?;
+    assert_eq!(count_releases(&simulation, validator), 0);
+    let mut replicas = simulation.head().placement().get_replicas(SHARD).to_vec();
+    replicas.retain(|&id| id != validator);
+    let dependencies = &simulation.get_retirements(replicas[0].into()).unwrap().0[&validator];
+    assert_eq!(dependencies.unconfirmed_history[&Some(SHARD)], replicas);
+    assert_eq!(dependencies.unconfirmed_history[&None].len(), 7);
+
+    simulation.set_interceptor(None);
+    simulation.run_until(60 * SECOND, |state| count_releases(state, validator) > 0)?;
+    for &id in &replicas {
+        assert!(has_state(&simulation, id.into(), Height(2)), "validator {id}");
+    }
+    let has_block = |&node: &PeerId| simulation.copy_store(node).blocks().contains(&Height(1));
+    assert!(simulation.scenario().iter_nodes().filter(has_block).count() > 5);
+    simulation.run_until(10 * SECOND, |state| count_releases(state, validator) == 8)?;
+
+    // No report is needed after a restart.
+    simulation.run_for(SECOND)?;
+    simulation.inject_fault(POWER_LOSS, simulation.scenario().iter_nodes(), SECOND);
+    simulation.run_for(SECOND * 11 / 10)?;
+    assert_eq!(count_releases(&simulation, validator), 8);
+    Ok(())
+}
+
+#[test]
+fn history_that_no_node_has_does_not_prevent_a_release() -> TestResult {
+    let (mut simulation, validator) = remove_replica(<[_]>::to_vec)?;
+    // One node gets no report from a replica, and follows the releases of the others.
+    let replica = list_replicas(&simulation, SHARD).into_iter().find(|node| node.0 != validator.0);
+    let node = (0..8).map(PeerId).find(|&node| Some(node) != replica);
+    simulation.set_interceptor(build_filter(move |from, to, message| {
+        let is_report = matches!(message, Message::HistoryReports(_));
+        (!is_report || (Some(from), Some(to)) != (replica, node)).then_some(Duration::ZERO)
+    }));
+    simulation.run_until(160 * SECOND, |state| count_releases(state, validator) == 8)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    assert!(!replicas.into_iter().any(|node| has_chunk(&simulation, node, 2)));
+    Ok(())
+}
+
+#[test]
+fn only_source_of_history_supplies_it_at_the_full_rate() -> TestResult {
+    let mut simulation = start_simulation(build_scenario(8, 2))?;
+    finalize_blocks(&mut simulation, 600)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    let (node, source) = (replicas[0], replicas[1]);
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        let is_dropped =
+            from != source && matches!(message, Message::History { shard: Some(_), .. });
+        (!is_dropped).then_some(Duration::ZERO)
+    }));
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], Duration::ZERO);
+    simulation.run_for(SECOND)?;
+    for _ in 0..60 {
+        if !has_chunk(&simulation, node, 550) {
+            simulation.run_for(SECOND)?;
+        }
+    }
+    // These are 17 answers, and two further requests go to random peers and may time out.
+    simulation.run_for(11 * SECOND)?;
+    assert!(has_chunk(&simulation, node, 2));
     Ok(())
 }

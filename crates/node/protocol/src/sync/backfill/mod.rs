@@ -12,9 +12,10 @@ mod records;
 mod scan;
 mod step;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use basalt_types::{Height, PeerId, ShardId};
+use basalt_types::{Height, PeerId, ShardId, ValidatorId};
 
 pub use self::records::{HistoryKind, HistoryRecords, HistoryRequest};
 pub(crate) use self::records::{MAX_HISTORY_RECORDS, read_history};
@@ -22,7 +23,7 @@ pub use self::scan::HistoryStatus;
 pub(crate) use self::step::StepResult;
 use self::{scan::Scope, step::Step};
 use crate::context::{Context, job::JobResult};
-use crate::{Event, Lane, Message, Request, replica::Replica};
+use crate::{Event, HistoryReport, Lane, Message, Request, replica::Replica};
 
 /// Time between a task's requests while they succeed. An answer has about 1 MiB at most.
 const REQUEST_INTERVAL_MS: u32 = 250;
@@ -75,6 +76,13 @@ struct Task {
     reported_height: Option<Height>,
     /// Whether the node had caught up when the last job started.
     is_caught_up: bool,
+    /// The height through which the last scan found nothing missing.
+    complete_height: Height,
+    /// The indexes of the `requests` for which each retired validator has had no record, since the
+    /// last progress.
+    empty_answers: BTreeMap<ValidatorId, BTreeSet<usize>>,
+    /// See [`HistoryReport::exhausted_sources`].
+    exhausted_sources: BTreeSet<ValidatorId>,
 }
 
 /// The tasks, by shard. `None` is the chain.
@@ -107,6 +115,14 @@ impl Backfill {
         }
     }
 
+    pub fn list_reports(&self) -> BTreeMap<Option<ShardId>, HistoryReport> {
+        let build_report = |(&shard, task): (_, &Task)| {
+            let exhausted_sources = task.exhausted_sources.clone();
+            (shard, HistoryReport { complete_height: task.complete_height, exhausted_sources })
+        };
+        self.0.iter().map(build_report).collect()
+    }
+
     /// Ends the task of `shard`. Returns false if it has a running job.
     pub fn cancel_task(&mut self, shard: ShardId) -> bool {
         self.0.retain(|&key, task| key != Some(shard) || matches!(task.phase, Phase::Working));
@@ -124,6 +140,10 @@ impl Backfill {
         if let Some(task) = self.0.get_mut(&shard)
             && matches!(task.phase, Phase::Requesting { peer, .. } if peer == from)
         {
+            let source = ValidatorId(from.0);
+            if context.chain.head.validators().config().retired.contains(&source) {
+                task.record_answer(source, records.is_empty());
+            }
             let scope = Scope::new(&context.chain, replicas, shard);
             task.start_step(context, scope, Some(records));
         }
@@ -159,7 +179,15 @@ impl Backfill {
             task.attempt_index = task.attempt_index.wrapping_add(1);
             task.source.take_if(|source| Some(*source) == result.recipient);
         }
+        if has_progressed {
+            task.empty_answers.clear();
+        }
         if let Some(scan) = result.scan {
+            if scan.requests.len() != task.requests.len() || scan.is_replay_failing {
+                task.empty_answers.clear();
+            }
+            let heights = scan.statuses.iter().map(HistoryStatus::get_complete_height);
+            task.complete_height = heights.min().unwrap_or_default();
             task.requests = scan.requests;
             task.next_scan_at = context.timers.compute_deadline(SCAN_INTERVAL_MS);
             task.report_statuses(context, scan.statuses, scan.is_replay_failing);
@@ -193,6 +221,23 @@ impl Task {
             inspected_height: None,
             reported_height: None,
             is_caught_up: false,
+            complete_height: Height(0),
+            empty_answers: BTreeMap::new(),
+            exhausted_sources: BTreeSet::new(),
+        }
+    }
+
+    /// Takes note of the answer of the retired validator `source` to the pending request.
+    fn record_answer(&mut self, source: ValidatorId, is_empty: bool) {
+        if !is_empty || !self.is_caught_up {
+            self.empty_answers.remove(&source);
+            self.exhausted_sources.remove(&source);
+            return;
+        }
+        let indexes = self.empty_answers.entry(source).or_default();
+        indexes.insert(self.request_index);
+        if indexes.len() == self.requests.len() {
+            self.exhausted_sources.insert(source);
         }
     }
 
@@ -216,9 +261,7 @@ impl Task {
         let peer = match (self.source.filter(|_| !is_trial), shard) {
             (Some(source), _) => source,
             (None, Some(shard)) => context.choose_shard_source(shard, attempt_index)?,
-            (None, None) => context
-                .choose_peer(context.chain.head.validators().iter_validators(), attempt_index)?
-                .into(),
+            (None, None) => context.choose_block_source(attempt_index)?,
         };
         context.send([peer], Message::Request(Request::History(request.clone())));
         let timeout_ms = REQUEST_TIMEOUT_MS * self.failure_count.clamp(1, MAX_TIMEOUT_FACTOR);

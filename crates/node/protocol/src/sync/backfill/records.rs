@@ -67,6 +67,16 @@ pub enum HistoryRecords {
 }
 
 impl HistoryRecords {
+    pub(super) fn is_empty(&self) -> bool {
+        match self {
+            Self::Blocks(records) => records.is_empty(),
+            Self::Checkpoints(records) => records.is_empty(),
+            Self::Chunks(records) => records.is_empty(),
+            Self::CreditDetails(records) => records.is_empty(),
+            Self::Snapshot(summary) => summary.is_none(),
+        }
+    }
+
     /// Returns the number of records, if the answer had no space for more.
     pub(super) fn count_if_full(&self) -> Option<usize> {
         fn count_records<V: BorshSerialize>(records: &BTreeMap<Height, V>) -> Option<usize> {

@@ -27,6 +27,11 @@ pub struct HistoryStatus {
 }
 
 impl HistoryStatus {
+    /// Returns the height through which nothing is missing.
+    pub(super) fn get_complete_height(&self) -> Height {
+        self.gaps.first().map_or(*self.heights.end(), |gap| gap.start().saturating_sub(1))
+    }
+
     /// Lists the next height as missing. A node that has not caught up does not know how many
     /// heights it lacks, and an empty disk must not appear complete.
     pub(super) fn add_unknown_height(mut self) -> Self {
@@ -121,10 +126,12 @@ impl Scope {
             return store.get_shard(shard).map_or(Ok(None), |stored| self.scan_shard(stored, scan));
         }
         let last_height = store.blocks().get_last_key().unwrap_or_default().min(self.head.height());
-        let heights = self.get_window(last_height);
+        // The chain state at the start of the window needs the checkpoint before it.
+        let first_height = self.config.get_checkpoint_height(self.get_retention_start());
+        let heights = first_height.max(Height(1))..=last_height;
         let gaps = store.blocks().list_gaps(heights.clone());
         scan.add_requests(HistoryKind::Blocks, None, &gaps);
-        scan.add_status(HistoryKind::Blocks, None, heights.clone(), &gaps);
+        scan.add_status(HistoryKind::Blocks, None, self.get_window(last_height), &gaps);
         let interval_blocks = self.config.snapshot_interval_blocks.get();
         let gaps: Vec<_> = (store.checkpoints().iter_gaps(heights))
             .filter(|gap| gap.end().next().count_blocks_since(*gap.start()) >= interval_blocks)

@@ -1,0 +1,198 @@
+//! Releases a retired validator once the remaining ones have its history.
+//!
+//! After the [chain's condition](basalt_chain::ChainHead::list_dependent_shards), each node asks the
+//! validators for [reports](HistoryReport). A retired validator is released once its history is
+//! confirmed by every online replica of each shard that it has stored, and its blocks by over
+//! two-thirds of stake. One honest replica then suffices, and a liar only delays the release. A release
+//! is stored, so it outlasts a restart and any later loss of history. A node that cannot reach every
+//! replica follows the releases of validators with over a third of stake.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+
+use basalt_chain::{ChainHead, Dependencies, Retirements};
+use basalt_types::{Height, ShardId, ValidatorId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::context::{Context, job::JobResult};
+use crate::{Event, Lane, Message, Request};
+
+const UPDATE_INTERVAL_MS: u32 = 1000;
+/// Validators that have not confirmed are asked at one of this many updates.
+const UPDATES_PER_REQUEST: u32 = 4;
+/// The others are asked at one of this many requests, because they may have lost data or released since.
+const REQUESTS_PER_REFRESH: u32 = 8;
+
+/// What a node has of the blocks or of one shard, within its retention window.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryReport {
+    /// The node lacks nothing through this height.
+    pub complete_height: Height,
+    /// The retired validators that have nothing of what it lacks.
+    pub exhausted_sources: BTreeSet<ValidatorId>,
+}
+
+/// A validator's answer to a [`Request::HistoryReports`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryReports {
+    /// By the shard, or `None` for the blocks.
+    pub reports: BTreeMap<Option<ShardId>, HistoryReport>,
+    /// The retired validators that it has released.
+    pub released: BTreeSet<ValidatorId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Handover {
+    answers: BTreeMap<ValidatorId, HistoryReports>,
+    next_update_at: Duration,
+    /// Number of consecutive updates that have waited for reports.
+    update_count: u32,
+}
+
+impl Handover {
+    /// Starts with those of the stored `released` validators on which the chain does not depend.
+    pub fn new(context: &mut Context, released: &BTreeSet<ValidatorId>) -> Self {
+        let entries = context.chain.head.list_dependent_shards().into_iter();
+        let entries = entries.filter(|(id, shards)| shards.is_empty() && released.contains(id));
+        let retirements = Retirements(entries.map(|(id, _)| (id, Default::default())).collect());
+        context.set_retirements(retirements);
+        Self::default()
+    }
+
+    pub fn handle_reports(
+        &mut self,
+        head: &ChainHead,
+        from: ValidatorId,
+        mut answer: HistoryReports,
+    ) {
+        if self.update_count == 0 {
+            return;
+        }
+        // These filters bound the memory that a faulty validator can occupy.
+        let is_retired = |id: &ValidatorId| head.validators().config().retired.contains(id);
+        answer.released.retain(is_retired);
+        answer.reports.retain(|shard, report| {
+            report.exhausted_sources.retain(is_retired);
+            shard.is_none_or(|shard| shard.0 < head.spec().shard_count())
+        });
+        self.answers.insert(from, answer);
+    }
+
+    pub fn poll(&mut self, context: &mut Context, is_caught_up: bool) {
+        let head = context.chain.head.clone();
+        if head.validators().config().retired.len() == context.retirements.iter_released().count()
+            || context.timers.poll_deadline(self.next_update_at).is_pending()
+        {
+            return;
+        }
+        self.next_update_at = context.timers.compute_deadline(UPDATE_INTERVAL_MS);
+        let list_dependencies = |(validator, unrenewed_shards): (ValidatorId, Vec<ShardId>)| {
+            let mut dependencies = Dependencies { unrenewed_shards, ..Dependencies::default() };
+            if dependencies.is_empty() && !context.retirements.is_released(validator) {
+                dependencies.unconfirmed_history = self.list_unconfirmed_history(&head, validator);
+            }
+            (validator, dependencies)
+        };
+        let entries = head.list_dependent_shards().into_iter().map(list_dependencies);
+        let retirements = Retirements(entries.collect());
+        let histories = retirements.0.values().flat_map(|one| one.unconfirmed_history.values());
+        let is_waiting = histories.clone().next().is_some();
+        if !is_waiting || !is_caught_up {
+            (self.answers, self.update_count) = Default::default();
+        } else {
+            if self.update_count.is_multiple_of(UPDATES_PER_REQUEST) {
+                let turn = self.update_count / UPDATES_PER_REQUEST % REQUESTS_PER_REFRESH;
+                let validators = head.validators().iter_validators();
+                let refreshed =
+                    validators.filter(|id| u32::from(id.0) % REQUESTS_PER_REFRESH == turn);
+                let recipients = BTreeSet::from_iter(histories.flatten().copied().chain(refreshed));
+                context.send(recipients, Message::Request(Request::HistoryReports));
+            }
+            self.update_count += 1;
+        }
+        if !retirements.iter_released().eq(context.retirements.iter_released()) {
+            let released = BTreeSet::from_iter(retirements.iter_released());
+            context.outbox.spawn_job(
+                Lane::Maintenance,
+                "write_released_validators",
+                move |store| {
+                    store.write_released_validators(&released).map(|()| JobResult::ReleaseWritten)
+                },
+            );
+        }
+        context.set_retirements(retirements);
+    }
+
+    /// See [`Dependencies::unconfirmed_history`].
+    fn list_unconfirmed_history(
+        &self,
+        head: &ChainHead,
+        retired: ValidatorId,
+    ) -> BTreeMap<Option<ShardId>, Vec<ValidatorId>> {
+        let (validators, state) = (head.validators(), head.state());
+        let sum_stake = |ids: &[ValidatorId]| -> u128 {
+            ids.iter().map(|&id| u128::from(validators.get_validator(id).stake)).sum()
+        };
+        let total_stake = u128::from(validators.total_stake());
+        let has_released = |id: &ValidatorId| {
+            self.answers.get(id).is_some_and(|answer| answer.released.contains(&retired))
+        };
+        if 3 * sum_stake(&Vec::from_iter(validators.iter_validators().filter(has_released)))
+            > total_stake
+        {
+            return BTreeMap::new();
+        }
+        let retirement_height = head.find_retirement_height(retired);
+        let has_confirmed = |id: ValidatorId, shard: Option<ShardId>| {
+            let summary = shard.map(|shard| head.ledger().shards()[shard.as_index()]);
+            let last_height = summary.map_or(retirement_height, |one| one.last_chunk.height);
+            let report = self.answers.get(&id).and_then(|answer| answer.reports.get(&shard));
+            has_released(&id)
+                || report.is_some_and(|report| {
+                    report.complete_height >= retirement_height.min(last_height)
+                        || report.exhausted_sources.contains(&retired)
+                })
+        };
+        let mut unconfirmed = BTreeMap::new();
+        let (confirming, others): (Vec<_>, Vec<_>) =
+            validators.iter_validators().partition(|&id| has_confirmed(id, None));
+        if 3 * sum_stake(&confirming) <= 2 * total_stake {
+            unconfirmed
+                .insert(None, others.into_iter().filter(|&id| state.is_online(id)).collect());
+        }
+        for shard in head.spec().iter_shards() {
+            let replicas = head.placement().get_replicas(shard);
+            if !replicas.contains(&retired) && !state.get_former_replicas(shard).contains(&retired)
+            {
+                continue;
+            }
+            let is_online =
+                |&id: &ValidatorId| validators.config().is_member(id) && state.is_online(id);
+            let (confirming, others): (Vec<_>, Vec<_>) = replicas
+                .iter()
+                .copied()
+                .filter(is_online)
+                .partition(|&id| has_confirmed(id, Some(shard)));
+            if confirming.is_empty() || !others.is_empty() {
+                unconfirmed.insert(Some(shard), others);
+            }
+        }
+        unconfirmed
+    }
+}
+
+impl Context {
+    fn set_retirements(&mut self, retirements: Retirements) {
+        if *self.retirements != retirements {
+            self.retirements = Arc::new(retirements);
+            self.outbox.report_event(Event::RetirementsChanged(self.retirements.clone()));
+        }
+    }
+
+    /// Returns the retired validators that may still supply history, without this node.
+    pub fn list_unreleased_validators(&self) -> Vec<ValidatorId> {
+        let retired = self.chain.head.validators().config().retired.iter().copied();
+        let others = retired.filter(|&id| Some(id) != self.chain.find_own_id());
+        others.filter(|&id| !self.retirements.is_released(id)).collect()
+    }
+}
