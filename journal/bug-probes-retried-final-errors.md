@@ -1,0 +1,14 @@
+# The fault runner's probes retried every error
+
+**Found by.** A model that reviewed the tests.
+
+**How it showed.** No fault run could detect a false `not_retained`.
+
+**Cause.** The probes, and the abuse test's honest client, treated all errors alike.
+
+**Fix.** A final error fails the run, except `account_not_found` below the account's opening and `not_retained`. Those
+requests are sent again after the faults, and must not succeed.
+
+**Test.** `accepts_only_retryable_errors_and_final_ones_that_may_be_true` in `basalt-faults`.
+
+**Cost.** None.
