@@ -4,12 +4,13 @@ mod change;
 mod epochs_repair;
 mod home_setup;
 mod node;
+mod opening_copy;
 mod options;
 mod output;
 mod production;
 mod test_network;
 
-use std::{ffi::OsString, process::ExitCode};
+use std::{ffi::OsString, io::Write, process::ExitCode};
 
 use basalt_files::redact_error_message;
 use basalt_types::has_secret_key_prefix;
@@ -107,7 +108,8 @@ fn main() -> ExitCode {
         std::process::exit(error.exit_code())
     });
     run_command(arguments.command).unwrap_or_else(|error| {
-        eprintln!("error: {}", redact_error_message(format!("{error:#}")));
+        // The error may be a full disk that also holds the log.
+        _ = writeln!(std::io::stderr(), "error: {}", redact_error_message(format!("{error:#}")));
         ExitCode::FAILURE
     })
 }

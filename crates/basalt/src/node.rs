@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use basalt_config::{Home, LogConfig, LogFormat, ProcessLock};
 use basalt_files::revoke_public_access;
 use clap::Args;
+use rustix::process::{Resource, Rlimit, setrlimit};
 
 use tracing_subscriber::EnvFilter;
 
@@ -23,6 +24,8 @@ pub struct NodeArguments {
 impl NodeArguments {
     /// Runs the node until SIGINT or SIGTERM.
     pub fn run(self) -> Result<()> {
+        // A violated invariant aborts the process, and its core dump would hold the secret keys.
+        setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
         let home = Home::new(self.home);
         crate::epochs_repair::repair_epochs_file(&home)?;
         let loaded_home = home.load(&self.config.overrides)?;
@@ -30,6 +33,7 @@ impl NodeArguments {
         revoke_public_access(home.path());
         revoke_public_access(&home.data_directory());
         install_logger(&loaded_home.config.log)?;
+        crate::opening_copy::restore_opening_states(&loaded_home)?;
 
         Ok(basalt_node::run_node(loaded_home)?)
     }

@@ -11,7 +11,8 @@ use clap::Args;
 
 use super::{bundle::Bundle, descriptor::split_address};
 use crate::{
-    home_setup::{install_genesis, install_snapshot, open_store, save_address_records},
+    home_setup::{install_genesis, open_store, save_address_records},
+    opening_copy::install_opening_state,
     output::print_line,
 };
 
@@ -74,7 +75,7 @@ impl JoinOptions {
             }
             if requires_snapshots || bundle.get_snapshot_path(shard).exists() {
                 let state = bundle.read_snapshot(shard, ledger.shards()[shard.as_index()])?;
-                install_snapshot(&store, shard, &state)?;
+                install_opening_state(&home, &store, shard, &state)?;
             } else {
                 print_line!("The bundle has no snapshot of shard {shard}; the node will sync it");
             }

@@ -21,8 +21,9 @@ use rayon::prelude::*;
 use super::{derivation::Derivation, ports::PortRange};
 use crate::{
     home_setup::{
-        create_key_files, install_genesis, install_snapshot, open_store, write_empty_vote_record,
+        create_key_files, install_genesis, open_store, write_empty_vote_record,
     },
+    opening_copy::install_opening_state,
     options::{ChainOptions, ShardSelection},
     output::print_chain_summary,
 };
@@ -175,7 +176,7 @@ impl HomeWriter<'_> {
 
         let store = open_store(&home, self.spec, &node.shards)?;
         for &shard in &node.shards {
-            install_snapshot(&store, shard, &self.states[&shard])?;
+            install_opening_state(&home, &store, shard, &self.states[&shard])?;
         }
         if node.validator.is_some() && !self.layout.is_rejoining && !marker_path.exists() {
             write_empty_vote_record(&store)?;

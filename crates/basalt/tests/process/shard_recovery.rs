@@ -6,7 +6,25 @@ use basalt_api::ReadQuery;
 use basalt_types::ShardId;
 use futures::future::join_all;
 
-use crate::harness::{Network, NetworkOptions, wait_for_value};
+use crate::harness::{Network, NetworkOptions, wait_for_value, wait_until};
+
+/// Returns the shard whose replicas have the least stake, and their node indexes.
+fn find_smallest_shard(network: &Network) -> (ShardId, Vec<usize>) {
+    let spec = &network.ledger.spec;
+    let (validators, placement) = (spec.genesis_validators(), spec.genesis_placement());
+    let sum_stake = |shard: &ShardId| validators.sum_stake(placement.get_replicas(*shard).to_vec());
+    let shard = spec.iter_shards().min_by_key(sum_stake).unwrap();
+    (shard, placement.get_replicas(shard).iter().map(|id| id.as_index()).collect())
+}
+
+async fn wipe_nodes(network: &mut Network, node_indexes: &[usize]) {
+    network.kill_nodes(node_indexes.to_vec());
+    for &index in node_indexes {
+        let home = network.workspace.resolve_path(&network.get_home(index));
+        fs::remove_dir_all(home.join("data")).unwrap();
+    }
+    network.start_nodes(node_indexes.to_vec()).await;
+}
 
 #[tokio::test]
 async fn recovers_every_transfer_after_all_replicas_of_a_shard_lose_their_disks() {
@@ -17,11 +35,7 @@ async fn recovers_every_transfer_after_all_replicas_of_a_shard_lose_their_disks(
         ..Default::default()
     };
     let mut network = Network::start(options).await;
-    let (ledger, spec) = (&network.ledger, network.ledger.spec.clone());
-    let (validators, placement) = (spec.genesis_validators(), spec.genesis_placement());
-    let sum_stake = |shard: &ShardId| validators.sum_stake(placement.get_replicas(*shard).to_vec());
-    let shard = spec.iter_shards().min_by_key(sum_stake).unwrap();
-    let replicas = Vec::from_iter(placement.get_replicas(shard).iter().map(|id| id.as_index()));
+    let (ledger, (shard, replicas)) = (&network.ledger, find_smallest_shard(&network));
 
     // Each shard sends and receives transfers both before and after the snapshot is certified.
     join_all((0..12).map(|from| ledger.send_transfer(from, (from + 1) % 12, from + 1))).await;
@@ -35,12 +49,11 @@ async fn recovers_every_transfer_after_all_replicas_of_a_shard_lose_their_disks(
     let expected = ledger.get_balance_changes(0..25).await;
     assert_eq!((expected[0], expected[1], expected[24]), (-89, -101, 100));
 
-    network.kill_nodes(replicas.clone());
-    for &replica in &replicas {
-        let home = network.workspace.resolve_path(&network.get_home(replica));
-        fs::remove_dir_all(home.join("data")).unwrap();
-    }
-    network.start_nodes(replicas.clone()).await;
+    let has_copy = |&index: &usize| {
+        network.workspace.resolve_path(&network.get_home(index)).join("opening").exists()
+    };
+    wait_until("the opening states are deleted", async || !replicas.iter().any(has_copy)).await;
+    wipe_nodes(&mut network, &replicas).await;
 
     assert_eq!(network.ledger.get_balance_changes(0..25).await, expected);
     let metrics = join_all(replicas.iter().map(|&index| network.ledger.nodes[index].get_metrics()));
@@ -48,4 +61,27 @@ async fn recovers_every_transfer_after_all_replicas_of_a_shard_lose_their_disks(
     assert!(metrics.await.into_iter().map(Result::unwrap).any(has_recovered));
     join_all((0..12).map(|to| network.ledger.send_transfer(to + 13, to, 100))).await;
     assert_eq!(network.ledger.get_balance_changes(13..25).await, [0; 12]);
+}
+
+#[tokio::test]
+async fn recovers_a_shard_that_loses_its_data_before_its_first_certified_snapshot() {
+    // The 25 parts of a shard take 100 blocks to certify.
+    let options = NetworkOptions {
+        validator_count: 16,
+        shard_count: 4,
+        account_count: 400_000,
+        ..Default::default()
+    };
+    let mut network = Network::start(options).await;
+    let (shard, replicas) = find_smallest_shard(&network);
+    let ledger = &network.ledger;
+    join_all((0..12).map(|from| ledger.send_transfer(from, (from + 1) % 12, from + 1))).await;
+    let expected = ledger.get_balance_changes(0..12).await;
+    let shards = ledger.nodes[0].list_shards(ReadQuery::default()).await.unwrap().shards;
+    assert_eq!(shards[shard.as_index()].certified_snapshot_height, None);
+
+    wipe_nodes(&mut network, &replicas).await;
+    assert_eq!(network.ledger.get_balance_changes(0..12).await, expected);
+    join_all((0..12).map(|to| network.ledger.send_transfer((to + 1) % 12, to, to + 1))).await;
+    assert_eq!(network.ledger.get_balance_changes(0..12).await, [0; 12]);
 }

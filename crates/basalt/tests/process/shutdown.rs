@@ -5,7 +5,7 @@ use basalt_types::ShardId;
 use rustix::process::Signal;
 use tokio::net::TcpStream;
 
-use crate::harness::{Network, NetworkOptions};
+use crate::harness::{Network, NetworkOptions, Workspace};
 
 #[tokio::test]
 async fn exits_successfully_on_sigterm_despite_open_event_stream() {
@@ -42,6 +42,14 @@ async fn exits_with_error_on_failed_write_and_recovers_after_restart() {
     network.workspace.run_command("audit --network net/network.json");
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn exits_with_status_1_if_its_error_cannot_be_written() {
+    let workspace = Workspace::new();
+    let mut node = workspace.spawn_with_prelude("full", "exec 2>/dev/full", "node --home missing");
+    assert_eq!(node.wait_for_exit().await.code(), Some(1));
+}
+
 #[tokio::test]
 async fn survives_sighup_and_more_connections_than_file_descriptors() {
     let options = NetworkOptions { validator_count: 4, ..NetworkOptions::default() };
@@ -50,8 +58,13 @@ async fn survives_sighup_and_more_connections_than_file_descriptors() {
     // Each snapshot needs a new file descriptor.
     let arguments =
         format!("node --home {} --set protocol.snapshot_interval_blocks=2", network.get_home(0));
-    let mut node = network.workspace.spawn_with_prelude("limited", "ulimit -n 400", &arguments);
+    let prelude = "ulimit -n 400 && echo $$ >limited.pid";
+    let mut node = network.workspace.spawn_with_prelude("limited", prelude, &arguments);
     node.wait_for_output("node started").await;
+    let pid = network.workspace.read_file("limited.pid");
+    let limits = std::fs::read_to_string(format!("/proc/{}/limits", pid.trim())).unwrap();
+    let core_limits = limits.lines().find_map(|line| line.strip_prefix("Max core file size"));
+    assert_eq!(Vec::from_iter(core_limits.unwrap().split_whitespace()), ["0", "0", "bytes"]);
 
     node.send_signal(Signal::HUP);
     let ledger = network.ledger.select_node(0);

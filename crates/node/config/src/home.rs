@@ -98,6 +98,12 @@ impl Home {
         self.path.join(GENESIS_FILE_NAME)
     }
 
+    /// Returns the directory that has the opening state of the node's shards until each has a
+    /// certified snapshot.
+    pub fn opening_directory(&self) -> PathBuf {
+        self.path.join("opening")
+    }
+
     /// Returns the directory of the key files.
     pub fn keys_directory(&self) -> PathBuf {
         self.path.join("keys")

@@ -265,6 +265,19 @@ impl Membership {
                 Err(error) => tracing::warn!(%error, "cannot store the epoch proofs"),
             }
         }
+        self.delete_opening_states(head);
+    }
+
+    /// Deletes the home's copies of the opening states once other validators hold later snapshots.
+    fn delete_opening_states(&self, head: &ChainHead) {
+        let (directory, cycles) =
+            (self.home.home.opening_directory(), head.state().snapshot_cycles());
+        if self.home.shards.iter().all(|&shard| cycles.find_certified(shard).is_some())
+            && directory.exists()
+            && let Err(error) = std::fs::remove_dir_all(&directory)
+        {
+            tracing::warn!(%error, "cannot delete {}", directory.display());
+        }
     }
 
     fn update_peers(&self, network: &Network, observers: &SharedObservers) {

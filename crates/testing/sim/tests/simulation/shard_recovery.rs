@@ -103,6 +103,23 @@ fn parts_above_the_message_limit_are_certified_and_restore_replicas() -> TestRes
 }
 
 #[test]
+fn shard_without_a_certified_snapshot_recovers_from_its_opening_state() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    let replicas = list_replicas(&simulation, SHARD);
+    simulation.set_interceptor(rewrite_messages(replicas.clone(), |message| {
+        !matches!(message, Message::SnapshotPart { .. })
+    }));
+    finalize_blocks(&mut simulation, 2 * RETENTION_BLOCKS)?;
+    assert_eq!(find_certified(&simulation), None);
+    // Without a backup, the disks revert to the genesis.
+    simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), replicas, SECOND);
+    simulation.run_for(SECOND / 2)?;
+    assert_eq!(simulation.counters().get("fault.old_disk"), 4);
+    simulation.set_interceptor(None);
+    simulation.run_until_recovered()
+}
+
+#[test]
 fn replicas_that_withhold_snapshots_release_nothing() -> TestResult {
     let mut simulation = Simulation::new(build_scenario());
     let cycle = certify_new_snapshot(&mut simulation)?;
