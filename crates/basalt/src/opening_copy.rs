@@ -38,7 +38,9 @@ pub fn restore_opening_states(LoadedHome { home, spec, shards, .. }: &LoadedHome
         if stored.snapshots().list_complete().is_empty() {
             match copies.read_snapshot(shard, ledger.shards()[shard.as_index()]) {
                 Ok(state) => install_snapshot(&store, shard, &state)?,
-                Err(error) => tracing::warn!(shard = shard.0, "cannot restore the opening state: {error:#}"),
+                Err(error) => {
+                    tracing::warn!(shard = shard.0, "cannot restore the opening state: {error:#}")
+                }
             }
         }
     }

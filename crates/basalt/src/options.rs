@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Result, anyhow};
 use basalt_config::{ConfigOverride, ObserverConfig};
 use basalt_genesis::{CommitteePolicy, DEFAULT_FAULT_THRESHOLD, GenesisPlan, PlanError};
-use basalt_types::{Genesis, Parameters, ParseError, ShardId};
+use basalt_types::{GENESIS_VERSION, Genesis, Parameters, ParseError, ShardId};
 use clap::Args;
 
 #[derive(Args)]
@@ -59,6 +59,11 @@ impl ChainOptions {
             .is_some_and(|block_count| block_count != plan.parameters.get_repair_after_blocks())
         {
             plan.parameters.repair_after_blocks = self.repair_after_blocks;
+        }
+        // A parameter that the plan's version lacks describes a new network.
+        if plan.parameters != plan.parameters.convert_to_version(plan.version) {
+            plan.version = GENESIS_VERSION;
+            plan.parameters = plan.parameters.convert_to_version(plan.version);
         }
         if self.seats.is_some() || self.fault_threshold.is_some() {
             plan.committee = CommitteePolicy {

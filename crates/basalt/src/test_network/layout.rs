@@ -20,9 +20,7 @@ use rayon::prelude::*;
 
 use super::{derivation::Derivation, ports::PortRange};
 use crate::{
-    home_setup::{
-        create_key_files, install_genesis, open_store, write_empty_vote_record,
-    },
+    home_setup::{create_key_files, install_genesis, open_store, write_empty_vote_record},
     opening_copy::install_opening_state,
     options::{ChainOptions, ShardSelection},
     output::print_chain_summary,
