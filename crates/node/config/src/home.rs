@@ -9,7 +9,7 @@ use std::{
 
 use basalt_files::{FileError, KeySeed, WithPath, read_json, read_spec, write_atomically};
 use basalt_types::{
-    AddressRecord, BlsSecretKey, ChainSpec, Genesis, PublicKey, ShardId, ValidatorId,
+    AddressRecord, BlsSecretKey, ChainSpec, Genesis, PublicKey, ShardId, ValidatorId, ValidatorSet,
 };
 
 use crate::{ConfigError, ConfigOverride, NodeConfig, config::NetworkConfig};
@@ -240,7 +240,7 @@ impl Home {
         if !has_validator_keys || config.observer.is_some() {
             let seed = KeySeed::read_file(&self.network_key_path())?;
             let network_key = derive_public_key(&seed);
-            match (find_first_owner(spec, network_key), &config.observer) {
+            match (find_owner(&spec.get_latest_validators(), network_key), &config.observer) {
                 (Some(validator), Some(_)) if has_validator_keys => {
                     return Err(ConfigError::ObserverIsValidator { validator });
                 }
@@ -258,9 +258,9 @@ impl Home {
         let newest_keys = &all_keys[all_keys.len() - 1];
         let network_key = derive_public_key(&newest_keys.network);
         // A change may have given a further key of this home to another id.
-        let find_owner =
+        let find_id =
             |keys: &ValidatorSeeds| find_first_owner(spec, derive_public_key(&keys.network));
-        let id = match all_keys.iter().find_map(find_owner) {
+        let id = match all_keys.iter().find_map(find_id) {
             Some(id) => Some(id),
             None => self.read_recorded_id()?,
         };
@@ -277,7 +277,7 @@ impl Home {
             }
             Some(_) => return Err(ConfigError::ConsensusKey { validator: id }),
             // The node has missed the activation of these keys, and learns of it from its peers.
-            None if find_owner(newest_keys).is_none() => newest_keys,
+            None if find_id(newest_keys).is_none() => newest_keys,
             None => return Err(ConfigError::RevokedKey { validator: id, network_key }),
         };
         let consensus_key = keys.consensus.to_bls_secret_key();
@@ -298,10 +298,12 @@ fn derive_public_key(seed: &KeySeed) -> PublicKey {
 
 /// Returns the validator that has `network_key` in the earliest epoch in which any has it.
 fn find_first_owner(spec: &ChainSpec, network_key: PublicKey) -> Option<ValidatorId> {
-    spec.list_validator_sets().iter().find_map(|validators| {
-        let index = validators.members().iter().position(|one| one.network_key == network_key)?;
-        Some(ValidatorId(index as u16))
-    })
+    spec.list_validator_sets().iter().find_map(|validators| find_owner(validators, network_key))
+}
+
+fn find_owner(validators: &ValidatorSet, network_key: PublicKey) -> Option<ValidatorId> {
+    let index = validators.members().iter().position(|one| one.network_key == network_key)?;
+    Some(ValidatorId(index as u16))
 }
 
 impl LoadedHome {

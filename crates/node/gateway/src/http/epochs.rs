@@ -116,36 +116,39 @@ pub(super) async fn submit_change(
     if chain_id != expected {
         return Err(basalt_api::Problem::from_expected_chain(expected).into());
     }
-    let (head, backend) = (select_chain_head(&gateway, query).await?, gateway.backend.clone());
+    let head = select_chain_head(&gateway, query).await?;
+    let (change, checked_head) = (request.change.clone(), head.clone());
     let handle_request = move || {
-        handle_change(&head, request, |signed| backend.submit_change(signed))
+        handle_change(&checked_head, request)
             .map_err(|error| Problem::new(ErrorCode::InvalidChange, error))
     };
-    let response = gateway.limits.change_checks.run_blocking(handle_request).await?;
+    let (response, signed) = gateway.limits.change_checks.run_blocking(handle_request).await?;
+    if response.state < ChangeState::Pending {
+        gateway.check_rekeyed_history(&head, &change).await?;
+    }
+    signed.into_iter().for_each(|signed| gateway.backend.submit_change(signed));
     Ok(format.build_response(response, |response| response))
 }
 
-/// Returns the progress of the change, and passes it to `submit` if it is new, valid and approved.
+/// Returns the progress of the change, and the change itself if it is new, valid and approved.
 fn handle_change(
     head: &ChainHead,
     ChangeRequest { change, approvals, .. }: ChangeRequest,
-    submit: impl FnOnce(SignedChange),
-) -> Result<ChangeResponse, ChangeError> {
+) -> Result<(ChangeResponse, Option<SignedChange>), ChangeError> {
     let proof = head.spec().list_epoch_proofs(change.epoch.saturating_sub(1), 1).pop();
     if let Some(proof) = proof.filter(|proof| proof.change == change) {
         let first_height = Some(proof.last_header.header.height.next());
-        return Ok(ChangeResponse { state: ChangeState::Active, first_height });
+        return Ok((ChangeResponse { state: ChangeState::Active, first_height }, None));
     }
     if let Some(pending) = head.state().epochs().pending().filter(|one| *one.change == change) {
         let first_height = pending.find_first_height();
-        return Ok(ChangeResponse { state: ChangeState::Pending, first_height });
+        return Ok((ChangeResponse { state: ChangeState::Pending, first_height }, None));
     }
     head.state().validate_submitted_change(head.spec(), &change)?;
     let Some(approvals) = approvals else {
-        return Ok(ChangeResponse { state: ChangeState::Valid, first_height: None });
+        return Ok((ChangeResponse { state: ChangeState::Valid, first_height: None }, None));
     };
     let signed = SignedChange { change, approvals: approvals.0 };
     head.verify_change(&signed)?;
-    submit(signed);
-    Ok(ChangeResponse { state: ChangeState::Accepted, first_height: None })
+    Ok((ChangeResponse { state: ChangeState::Accepted, first_height: None }, Some(signed)))
 }

@@ -9,6 +9,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tokio::time::timeout;
 
+use super::missing_history::MissingHistoryQuery;
 use super::{
     AccountQuery, Audience, BlockQuery, CheckpointSummariesQuery, ChunkQuery,
     CreditDetailsPageQuery, CreditDetailsQuery, EventsQuery, ObserverListQuery, OutcomesQuery,
@@ -132,6 +133,9 @@ impl Gateway {
             }
             QueryKind::CheckpointSummaries => {
                 self.answer_query::<CheckpointSummariesQuery>(request, is_stored).await
+            }
+            QueryKind::MissingHistory => {
+                self.answer_query::<MissingHistoryQuery>(request, is_stored).await
             }
             QueryKind::ObserverList if self.validator.is_some() => {
                 let query = decode(request).map_err(build_malformed_problem)?;

@@ -7,6 +7,7 @@ mod checkpoints;
 mod coverage;
 mod dispatch;
 mod events;
+mod missing_history;
 mod outcomes;
 mod past_payments;
 mod payment_set;
@@ -84,6 +85,7 @@ pub(crate) enum QueryKind {
     SnapshotPage,
     SnapshotRange,
     CheckpointSummaries,
+    MissingHistory,
 }
 
 /// The nodes that a query goes to.

@@ -18,6 +18,7 @@ mod repeats;
 mod requests;
 mod retention;
 mod retired_keys;
+mod rotations;
 mod routing;
 mod same_block;
 mod sources;
