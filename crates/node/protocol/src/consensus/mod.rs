@@ -14,8 +14,8 @@
 //!   quorum, and timeouts do not grow during a halt.
 //! - A validator sends its lock to a round's proposer with its timeout vote of the round before,
 //!   and again on entering the round, which replaces gossip.
-//! - Timeouts grow with each round that had a proposal, even a late one. A round without one says
-//!   little about the network's delay, so only every fourth round adds to them as well.
+//! - Timeouts grow mainly with the rounds that were too short for an honest proposer, so the rounds
+//!   of faulty ones stay short.
 //! - The rounds of proposers that do not answer pings time out together, as the height starts.
 //! - No validator prevotes before the height starts, so a proposer cannot advance the schedule.
 //! - Proposals spread through relays.
@@ -62,6 +62,7 @@ use self::{
     delivery::{OwnProposal, Relay, SpareCopies},
     monitor::MONITORED_ROUND_COUNT,
     standby::Standby,
+    timeout::LateRounds,
 };
 use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
@@ -88,10 +89,17 @@ struct RoundState {
     own_proposal: Option<OwnProposal>,
     has_requested_proposal: bool,
     timeout_retry: Retry,
+    /// The part of the timeouts' growth that has no limit. It is fixed when the round starts.
+    unlimited_step_count: u32,
 }
 
 impl RoundState {
-    fn new(context: &Context, round: Round, entry_certificate: Option<VoteCertificate>) -> Self {
+    fn new(
+        context: &Context,
+        round: Round,
+        entry_certificate: Option<VoteCertificate>,
+        late_rounds: &LateRounds,
+    ) -> Self {
         Self {
             proposer: context.chain.head.duties().get_proposer(round),
             entered_at: context.timers.now(),
@@ -102,6 +110,7 @@ impl RoundState {
             own_proposal: None,
             has_requested_proposal: false,
             timeout_retry: Retry::default(),
+            unlimited_step_count: late_rounds.count_unlimited_steps(round),
         }
     }
 }
@@ -113,6 +122,7 @@ pub(crate) struct Consensus {
     first_unskipped_round: Round,
     /// Rounds through the current one from which a signed proposal has arrived.
     proposed_rounds: BTreeSet<Round>,
+    late_rounds: LateRounds,
     prevote_certificates: BTreeMap<Round, VoteCertificate>,
     commit_certificate: Option<VoteCertificate>,
     pub candidates: Candidates,
@@ -145,9 +155,11 @@ impl Consensus {
         } else {
             VoteRecord::default()
         };
+        let (round, late_rounds) = (record.voter.round(), LateRounds::default());
         let mut consensus = Self {
             voter: record.voter,
-            round_state: RoundState::new(context, record.voter.round(), record.entry_certificate),
+            round_state: RoundState::new(context, round, record.entry_certificate, &late_rounds),
+            late_rounds,
             prevote_certificates: BTreeMap::new(),
             commit_certificate: None,
             first_unskipped_round: Round(0),
@@ -297,7 +309,7 @@ impl Consensus {
             self.send_vote(&context.chain, write_ahead, kind);
         }
         self.request_proposal(context);
-        self.poll_timeout(context, proposal.is_some(), write_ahead.get_write_time(), is_behind);
+        self.poll_timeout(context, write_ahead, proposal.is_some(), is_behind);
     }
 
     pub fn needs_certificate(&self, vote: Vote) -> bool {
@@ -328,6 +340,7 @@ impl Consensus {
                 self.standby
                     .iter_mut()
                     .for_each(|standby| standby.record_progress(&context.timers));
+                self.record_arrival(&context.chain, vote.round);
                 self.prevote_certificates.insert(vote.round, certificate.clone());
                 self.enter_round(context, vote.round, certificate);
             }
@@ -339,7 +352,8 @@ impl Consensus {
             return;
         }
         context.outbox.report_event(Event::RoundEntered { height: context.chain.height(), round });
-        self.round_state = RoundState::new(context, round, Some(certificate.clone()));
+        self.round_state =
+            RoundState::new(context, round, Some(certificate.clone()), &self.late_rounds);
         self.send_lock(context, round);
         // Faulty collectors may have withheld the certificate from the proposer.
         let validators = context.chain.head.validators();

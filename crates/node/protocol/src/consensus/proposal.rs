@@ -74,8 +74,8 @@ impl Consensus {
                 self.handle_certificate(context, proposer, certificate.clone());
             }
         }
-        if round <= self.round() {
-            self.proposed_rounds.insert(round);
+        if round <= self.round() && self.proposed_rounds.insert(round) {
+            self.record_arrival(&context.chain, round);
         }
         if round != self.round() {
             return;
@@ -129,7 +129,7 @@ impl Consensus {
         }
         if self.voter.can_propose()
             && let Some((block, earlier_prevotes)) =
-                self.choose_block(context, assembler, acknowledgements, slices)
+                self.choose_block(context, write_ahead, assembler, acknowledgements, slices)
         {
             context.report_step(HeightStep::BlockProposed);
             let entry_certificate = self.round_state.entry_certificate.clone();
@@ -193,6 +193,7 @@ impl Consensus {
     fn choose_block(
         &mut self,
         context: &mut Context,
+        write_ahead: &WriteAhead,
         assembler: &mut Assembler,
         acknowledgements: &AcknowledgementPool,
         slices: &Slices,
@@ -207,8 +208,10 @@ impl Consensus {
         let is_complete = assembler.poll_complete(context)
             && acknowledgements.is_aggregated(&context.chain)
             && context.timers.poll_deadline(earliest).is_ready();
+        // The proposal cannot leave before the parent is on disk, and endorsers may be as slow.
         if !is_complete
             && (context.timers.poll_deadline(deadline).is_pending()
+                || write_ahead.has_unsynced_block()
                 || self.is_draining(context, assembler))
         {
             return None;

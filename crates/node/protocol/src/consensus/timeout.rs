@@ -1,12 +1,24 @@
 //! When a round's proposal is due, and when a validator votes to end the round.
+//!
+//! Timeouts grow without a limit, so that they exceed any delay. Faulty proposers must not cause that
+//! growth, because they can make each of their rounds last as long as its timeout.
+//!
+//! | A step of 250 ms is added | To | Limit |
+//! |---|---|---|
+//! | In round 1, after each round with a proposal, and after every 4th round | The wait for the proposal | 2 steps |
+//! | Twice for each late round, once one of those presumably had an honest proposer | That wait, and the wait for votes | None |
+//! | In every 12th round from round 25 on, because only a few validators may see that a round is late | The same | None |
+//!
+//! A round is late if its proposal or its prevote certificate arrives after the timeout. A validator
+//! also allows time for the round's writes, at the measured speed of its own disk.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use basalt_types::{Round, VoteKind};
+use basalt_types::{Round, ValidatorId, VoteKind};
 
-use super::{Consensus, get_collectors, sign_vote};
+use super::{Consensus, get_collectors, sign_vote, write_ahead::WriteAhead};
 use crate::HeightMessage;
-use crate::context::{Context, timers::Timers};
+use crate::context::{Context, height_context::HeightContext, timers::Timers};
 
 /// Time from the moment a proposal is due until a round without one times out.
 const PROPOSAL_TIMEOUT_MS: u32 = 400;
@@ -16,28 +28,75 @@ const VOTING_TIMEOUT_MS: u32 = 900;
 const TIMEOUT_STEP_MS: u32 = 250;
 /// Number of rounds after which timeouts grow even without a proposal.
 const ROUNDS_PER_TIMEOUT_STEP: u32 = 4;
-const MAX_TIMEOUT_STEPS: u32 = 6;
-const WRITES_BEFORE_PROPOSAL: u32 = 1;
-const WRITES_PER_ROUND: u32 = 4;
-const MAX_WRITE_ALLOWANCE_MS: u32 = 1500;
+/// Limits the growth that faulty proposers can cause, so that their rounds take at most 3 s.
+const MAX_INITIAL_STEPS: u32 = 2;
+/// This many proposers presumably include an honest one, even if they have under a third of stake.
+const MIN_LATE_PROPOSER_COUNT: usize = 8;
+const FIRST_UNLIMITED_ROUND: u32 = 24;
+const ROUNDS_PER_UNLIMITED_STEP: u32 = 12;
+/// The proposer's precommit of the parent, the parent block, the acknowledgement and the proposal.
+const WRITES_BEFORE_PROPOSAL: u32 = 4;
+/// Those, the prevote, the precommit, and a write that either waits for.
+const WRITES_PER_ROUND: u32 = 7;
 /// Interval between repetitions of a timeout vote, before backoff.
 const TIMEOUT_REPEAT_MS: u32 = 700;
 /// While a peer claims that the height is final, this many timeout votes go to the collectors only.
 /// Each validator that got one would answer, and so further delay a validator that is merely behind.
 const MAX_LAGGING_ATTEMPTS: u32 = 3;
 
+/// The rounds of one height whose proposal or prevote certificate arrived after their timeout.
+#[derive(Default)]
+pub(super) struct LateRounds {
+    rounds: BTreeSet<Round>,
+    proposers: BTreeSet<ValidatorId>,
+    /// Number of rounds added since `proposers` presumably include an honest validator.
+    counted_round_count: u32,
+}
+
+impl LateRounds {
+    fn insert(&mut self, chain: &HeightContext, round: Round) {
+        if !self.rounds.insert(round) {
+            return;
+        }
+        self.proposers.insert(chain.head.duties().get_proposer(round));
+        let validators = chain.head.validators();
+        let stake = validators.sum_stake(self.proposers.iter().copied());
+        let has_honest_proposer = stake > validators.total_stake() - validators.quorum_stake()
+            || self.proposers.len() >= MIN_LATE_PROPOSER_COUNT;
+        self.counted_round_count += u32::from(has_honest_proposer);
+    }
+
+    /// Returns the number of steps of `round` that have no limit.
+    pub fn count_unlimited_steps(&self, round: Round) -> u32 {
+        (2 * self.counted_round_count).saturating_sub(1)
+            + round.0.saturating_sub(FIRST_UNLIMITED_ROUND).div_ceil(ROUNDS_PER_UNLIMITED_STEP)
+    }
+}
+
 impl Consensus {
-    /// Returns by how much the timeouts of this round exceed those of round 0.
-    pub(super) fn get_timeout_growth_ms(&self) -> u32 {
+    /// Records that the proposal or the prevote certificate of `round` has just arrived.
+    pub(super) fn record_arrival(&mut self, chain: &HeightContext, round: Round) {
+        if round < self.round() || (round == self.round() && self.count_timeout_votes() > 0) {
+            self.late_rounds.insert(chain, round);
+        }
+    }
+
+    fn count_initial_steps(&self) -> u32 {
         let proposal_count = self.proposed_rounds.range(..self.round()).count() as u32;
         let step_count = 1 + proposal_count + self.round().0 / ROUNDS_PER_TIMEOUT_STEP;
-        step_count.min(self.round().0).min(MAX_TIMEOUT_STEPS) * TIMEOUT_STEP_MS
+        step_count.min(self.round().0).min(MAX_INITIAL_STEPS)
+    }
+
+    /// Returns by how much the wait for a proposal in this round exceeds that of round 0.
+    pub(super) fn get_timeout_growth_ms(&self) -> u32 {
+        (self.count_initial_steps() + self.round_state.unlimited_step_count) * TIMEOUT_STEP_MS
     }
 
     /// Returns until when the round's proposer waits for the locks of the slowest validators. The
     /// first rounds do not wait, because most locks arrive with the timeout votes.
     pub(super) fn get_lock_deadline(&self, timers: &Timers) -> Duration {
-        let step_count = MAX_TIMEOUT_STEPS.min(self.round().0 / ROUNDS_PER_TIMEOUT_STEP);
+        let max_step_count = 1 + self.round_state.unlimited_step_count;
+        let step_count = max_step_count.min(self.round().0 / ROUNDS_PER_TIMEOUT_STEP);
         self.round_state.entered_at + timers.scale_ms(step_count * TIMEOUT_STEP_MS)
     }
 
@@ -69,21 +128,30 @@ impl Consensus {
     pub(super) fn poll_timeout(
         &mut self,
         context: &mut Context,
+        write_ahead: &mut WriteAhead,
         has_proposal: bool,
-        write_time: Duration,
         is_behind: bool,
     ) {
-        let growth_ms = self.get_timeout_growth_ms();
-        let voting_ms = if has_proposal { VOTING_TIMEOUT_MS + growth_ms } else { 0 };
-        let timeout_ms = PROPOSAL_TIMEOUT_MS + growth_ms + voting_ms;
+        let voting_ms = VOTING_TIMEOUT_MS + self.round_state.unlimited_step_count * TIMEOUT_STEP_MS;
+        let timeout_ms = PROPOSAL_TIMEOUT_MS
+            + self.get_timeout_growth_ms()
+            + if has_proposal { voting_ms } else { 0 };
+        let deadline = self.get_proposal_deadline(context) + context.timers.scale_ms(timeout_ms);
+        if context.timers.poll_deadline(deadline).is_pending() {
+            return;
+        }
         // The proposal and each vote wait for a write, and other disks may be as slow as this one.
         let write_count = if has_proposal { WRITES_PER_ROUND } else { WRITES_BEFORE_PROPOSAL };
-        let disk_time =
-            write_count * write_time.min(context.timers.scale_ms(MAX_WRITE_ALLOWANCE_MS));
-        let start = self.get_proposal_deadline(context) + disk_time;
-        if context.timers.poll_delay(start, timeout_ms).is_ready()
-            && let Some(attempt_index) =
-                self.round_state.timeout_retry.poll(&mut context.timers, 0, TIMEOUT_REPEAT_MS)
+        let disk_deadline = deadline + write_count * write_ahead.get_write_time();
+        if context.timers.poll_deadline(disk_deadline).is_pending() {
+            // Only another write shows whether the disk has recovered.
+            if write_ahead.poll_outdated_write_time(&mut context.timers) {
+                self.store_record(&context.chain, write_ahead);
+            }
+            return;
+        }
+        if let Some(attempt_index) =
+            self.round_state.timeout_retry.poll(&mut context.timers, 0, TIMEOUT_REPEAT_MS)
         {
             self.send_lock(context, self.round().next());
             let signed = sign_vote(&context.chain, self.round(), VoteKind::Timeout);

@@ -14,11 +14,13 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::context::height_context::HeightContext;
-use crate::context::job::JobResult;
+use crate::context::{job::JobResult, timers::Timers};
 use crate::{HeightMessage, Lane, Message, Voter, context::Context};
 
 /// With this many unwritten blocks, the node stops advancing its head.
 const MAX_PENDING_BLOCKS: usize = 256;
+/// Time without a write after which the measured write time is outdated.
+const MAX_WRITE_TIME_AGE_MS: u32 = 1000;
 /// Replaces the record of an outdated vote log. It does not decode, so the log counts as corrupt.
 const OUTDATED_MARKER: &[u8] = b"outdated";
 
@@ -107,7 +109,11 @@ struct Batch {
 
 impl Batch {
     fn is_empty(&self) -> bool {
-        self.blocks.is_empty() && self.messages.is_empty() && !self.invalidates_log
+        self.messages.is_empty() && !self.has_writes()
+    }
+
+    fn has_writes(&self) -> bool {
+        !self.blocks.is_empty() || self.record.is_some() || self.invalidates_log
     }
 
     fn write_synced(&self, store: &Store) -> Result<(), StoreError> {
@@ -134,13 +140,20 @@ impl Batch {
     }
 }
 
+struct RunningBatch {
+    started_at: Duration,
+    has_blocks: bool,
+    has_writes: bool,
+}
+
 pub(crate) struct WriteAhead {
     record: VoteRecord,
     pending: Batch,
     /// The latest epoch whose proof is on disk or being written.
     stored_epoch: u32,
-    /// When the running write started.
-    write_started_at: Option<Duration>,
+    running: Option<RunningBatch>,
+    /// When the latest write ended.
+    written_at: Duration,
     /// Durations of the last two writes.
     write_times: [Duration; 2],
 }
@@ -151,7 +164,8 @@ impl WriteAhead {
             record,
             stored_epoch,
             pending: Batch::default(),
-            write_started_at: None,
+            running: None,
+            written_at: Duration::ZERO,
             write_times: Default::default(),
         }
     }
@@ -164,6 +178,17 @@ impl WriteAhead {
     /// Returns how long a write currently takes. One slow write, as across a pause, does not count.
     pub fn get_write_time(&self) -> Duration {
         self.write_times[0].min(self.write_times[1])
+    }
+
+    /// Returns whether no write has ended recently, is running or is pending.
+    pub fn poll_outdated_write_time(&self, timers: &mut Timers) -> bool {
+        self.running.is_none()
+            && !self.pending.has_writes()
+            && timers.poll_delay(self.written_at, MAX_WRITE_TIME_AGE_MS).is_ready()
+    }
+
+    pub fn has_unsynced_block(&self) -> bool {
+        !self.pending.blocks.is_empty() || self.running.as_ref().is_some_and(|one| one.has_blocks)
     }
 
     pub fn is_full(&self) -> bool {
@@ -201,10 +226,14 @@ impl WriteAhead {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if self.write_started_at.is_some() || self.pending.is_empty() {
+        if self.running.is_some() || self.pending.is_empty() {
             return;
         }
-        self.write_started_at = Some(context.timers.now());
+        self.running = Some(RunningBatch {
+            started_at: context.timers.now(),
+            has_blocks: !self.pending.blocks.is_empty(),
+            has_writes: self.pending.has_writes(),
+        });
         self.pending.epoch_proofs =
             context.chain.spec.list_epoch_proofs(self.stored_epoch, usize::MAX);
         self.stored_epoch += self.pending.epoch_proofs.len() as u32;
@@ -216,8 +245,12 @@ impl WriteAhead {
     }
 
     pub fn finish_write(&mut self, context: &mut Context, messages: DeferredMessages) {
-        let started_at = self.write_started_at.take().expect("a write is running");
-        self.write_times = [self.write_times[1], context.timers.now() - started_at];
+        let batch = self.running.take().expect("a write is running");
+        // A batch of only messages says nothing about the disk.
+        if batch.has_writes {
+            self.written_at = context.timers.now();
+            self.write_times = [self.write_times[1], self.written_at - batch.started_at];
+        }
         for (recipients, message) in messages {
             context.send(recipients, message);
         }

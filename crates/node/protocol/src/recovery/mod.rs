@@ -4,8 +4,8 @@
 //! validators for their heads and abstains through every height at which it could have voted
 //! before. If that quorum cannot form without it, a node with an intact vote log resumes from
 //! that log instead, unless the chain or a peer holds a later signature of its own. A rollback
-//! that neither reveals counts as faulty stake. It may have signed in the round that its peers have
-//! reached, so it casts only timeout votes in that round.
+//! that neither reveals counts as faulty stake. It may have signed in the round that its peers had
+//! reached when it found the chain halted, so it casts only timeout votes in that round.
 
 mod barrier;
 mod broadcast;
@@ -20,7 +20,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
 use basalt_types::bls::AggregateClaim;
-use basalt_types::{FinalizedBlock, Height, PeerId, SigningPayload, ValidatorId, VoteKind};
+use basalt_types::{FinalizedBlock, Height, PeerId, Round, SigningPayload, ValidatorId, VoteKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::checks::{HaltCause, SafetyMessage};
@@ -81,6 +81,8 @@ pub(crate) struct Recovery {
     probe: Option<Probe>,
     /// Since when the head has stayed at this height although a quorum could resume.
     halt: Option<(Height, Duration)>,
+    /// The height and round that the peers had reached once the replies showed that halt.
+    halted_round: Option<(Height, Round)>,
     earliest_resume_time: Duration,
     latest_votes: BTreeMap<ValidatorId, SignedVote>,
     /// The latest known epoch when each peer last returned a vote that no known key has signed. An
@@ -119,6 +121,7 @@ impl Recovery {
             voting_state,
             probe,
             halt: None,
+            halted_round: None,
             earliest_resume_time: context.timers.now() + reconnect_time,
             latest_votes: BTreeMap::new(),
             unverifiable_epochs: BTreeMap::new(),
@@ -333,13 +336,22 @@ impl Recovery {
         if context
             .timers
             .poll_delay(halted_since, if is_proven { PROVEN_HALT_MS } else { SUSPECTED_HALT_MS })
-            .is_ready()
-            && ((is_new_network && probe.excludes_earlier_blocks())
-                || context.timers.poll_deadline(self.earliest_resume_time).is_ready())
+            .is_pending()
+        {
+            return;
+        }
+        // A round that starts during the wait for observers is newer than any earlier process.
+        let position = (context.chain.height(), consensus.round());
+        self.halted_round = self.halted_round.filter(|&(height, _)| height == position.0);
+        let is_halted_round = *self.halted_round.get_or_insert(position) == position;
+        if (is_new_network && probe.excludes_earlier_blocks())
+            || context.timers.poll_deadline(self.earliest_resume_time).is_ready()
         {
             if !is_new_network {
                 self.first_chunk_height = context.chain.height().next();
-                consensus.abstain_from_round();
+                if is_halted_round {
+                    consensus.abstain_from_round();
+                }
             }
             self.finish_recovery(&context.chain);
         }

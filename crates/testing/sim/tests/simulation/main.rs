@@ -27,6 +27,7 @@ mod regions;
 mod relays;
 mod repair;
 mod rollbacks;
+mod round_timeouts;
 mod routing;
 mod same_block;
 mod seeds;

@@ -1,0 +1,14 @@
+# With slow disks, a change never became active
+
+**Found by** a model that tested the ledger (ledger-3).
+
+**Symptom.** With every fsync taking 0.55 s or more, no block was final in round 0. So no seed was revealed, and a change waited for ever.
+
+**Cause.** Voters allowed for one write before the proposal. The first proposal of a height follows up to four.
+
+**Fix.** They allow for four. The block of round 0 would then close before any equally slow endorser has synced its chunk, so a proposer
+keeps it open until its own parent block is on disk. The proposal could not leave earlier anyway.
+
+**Test.** `blocks_have_seed_reveals_and_chunks_while_every_write_is_slow` in the simulator: 19 of 20 blocks have a reveal, instead of 7.
+
+**Cost.** That of [the halt with slow disks](bug-slow-disks-halt-chain.md).
