@@ -62,7 +62,7 @@ fn build_block(round: u32) -> Arc<Block> {
     let proposer = get_proposer(round);
     let sign_reveal = || sign_payload(SigningPayload::SeedReveal { height: HEIGHT }, &[proposer]);
     let body = BlockBody { seed_reveal: (round == 0).then(sign_reveal), ..BlockBody::default() };
-    Arc::new(GENESIS.build_block(proposer, GENESIS.get_next_timestamp_ms(), body).unwrap())
+    Arc::new(GENESIS.build_block(proposer, START_UNIX_MS, body).unwrap())
 }
 
 fn certify_vote(round: u32, kind: VoteKind) -> VoteCertificate {

@@ -49,8 +49,11 @@ pub struct TestNode {
     jobs: Vec<Job>,
 }
 
+/// The wall clock when a node starts.
+pub const START_UNIX_MS: u64 = 1_800_000_000_000;
+
 fn read_clocks(monotonic: Duration) -> Now {
-    Now { monotonic, unix_ms: 1_800_000_000_000 + monotonic.as_millis() as u64 }
+    Now { monotonic, unix_ms: START_UNIX_MS + monotonic.as_millis() as u64 }
 }
 
 fn build_role(id: ValidatorId) -> Role {

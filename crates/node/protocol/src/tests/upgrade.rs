@@ -22,8 +22,7 @@ fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
         // A prevote does not wait for the verification of the reveal.
         let body =
             BlockBody { version, seed_reveal: Some(BlsSignature([0; 48])), ..BlockBody::default() };
-        let block =
-            Arc::new(head.build_block(proposer, head.get_next_timestamp_ms(), body).unwrap());
+        let block = Arc::new(head.build_block(proposer, START_UNIX_MS, body).unwrap());
         let proposal = Arc::new(Proposal {
             round: Round(0),
             block,
