@@ -112,9 +112,9 @@ fn shard_without_a_certified_snapshot_recovers_from_its_opening_state() -> TestR
     finalize_blocks(&mut simulation, 2 * RETENTION_BLOCKS)?;
     assert_eq!(find_certified(&simulation), None);
     // Without a backup, the disks revert to the genesis.
-    simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), replicas, SECOND);
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), replicas.clone(), SECOND);
     simulation.run_for(SECOND / 2)?;
-    assert_eq!(simulation.counters().get("fault.old_disk"), 4);
+    replicas.into_iter().for_each(|replica| simulation.restore_backup(replica));
     simulation.set_interceptor(None);
     simulation.run_until_recovered()
 }
