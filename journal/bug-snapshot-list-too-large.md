@@ -6,8 +6,9 @@
 
 **Cause.** The list had no pages, and clients read at most 2 MiB.
 
-**Fix.** The lists of snapshots and checkpoints have pages, newest first, which `NodeClient` follows.
+**Fix.** With `to_height`, the lists of snapshots and checkpoints have pages, newest first, which `NodeClient` follows.
+A first version always paged, which would have hidden old snapshots from existing programs.
 
 **Test.** `pages_the_lists_of_snapshots_and_checkpoints` in the gateway's `api` tests.
 
-**Cost.** A client of 0.3.0 sees only the newest 4,096 snapshots.
+**Cost.** None.

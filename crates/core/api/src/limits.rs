@@ -22,7 +22,7 @@ pub const MAX_WAIT_MS: u32 = 30_000;
 pub const DEFAULT_WAIT_MS: u32 = 10_000;
 /// Time that a node waits to reach `min_height` before it answers `node_behind`.
 pub const MIN_HEIGHT_WAIT_MS: u32 = 2000;
-/// Maximum number of snapshots in one response.
+/// Maximum number of snapshots in one page.
 pub const MAX_LISTED_SNAPSHOTS: usize = 4096;
-/// Maximum number of checkpoints in one response.
+/// Maximum number of checkpoints in one page.
 pub const MAX_LISTED_CHECKPOINTS: usize = 65_536;

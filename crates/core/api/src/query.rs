@@ -117,7 +117,7 @@ pub struct BlockRangeQuery {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ArchiveListQuery {
-    /// The highest height to list. The default lists the newest.
+    /// Selects one page, with the newest records through this height. The default lists all.
     #[param(value_type = Option<u64>)]
     pub to_height: Option<Height>,
 }

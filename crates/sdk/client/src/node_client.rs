@@ -235,7 +235,8 @@ impl NodeClient {
     ) -> Result<Vec<T>, NodeError> {
         /// Bounds the memory that a faulty node can take. It fits 68 years of default snapshots.
         const MAX_PAGE_COUNT: usize = 128;
-        let (mut pages, mut query) = (Vec::new(), ArchiveListQuery::default());
+        let (mut pages, mut query) =
+            (Vec::new(), ArchiveListQuery { to_height: Some(Height(u64::MAX)) });
         while pages.len() < MAX_PAGE_COUNT {
             let (items, to_height) =
                 split_page(fetch_json(self.build_get(path).query(&query)).await?);

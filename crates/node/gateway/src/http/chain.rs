@@ -206,7 +206,7 @@ fn describe_block(
     }
 }
 
-/// List the newest checkpoints that this node retains
+/// List the checkpoints that this node retains
 #[utoipa::path(get, path = routes::CHECKPOINTS, tag = "archive", params(ArchiveListQuery),
     responses((status = 200, description = "The heights", body = CheckpointListResponse)),
 )]
@@ -216,7 +216,8 @@ pub(super) async fn list_checkpoints(
 ) -> Json<CheckpointListResponse> {
     let range = Height(0)..=query.to_height.unwrap_or(Height(u64::MAX));
     let mut keys = gateway.store.checkpoints().iter_keys_descending(range);
-    let mut heights = Vec::from_iter(keys.by_ref().take(MAX_LISTED_CHECKPOINTS));
+    let max_count = query.to_height.map_or(usize::MAX, |_| MAX_LISTED_CHECKPOINTS);
+    let mut heights = Vec::from_iter(keys.by_ref().take(max_count));
     heights.reverse();
     Json(CheckpointListResponse { heights, next_to_height: keys.next() })
 }

@@ -10,7 +10,7 @@ use basalt_types::{Height, ShardId, encoding::encode};
 
 use super::codec::{ApiResult, Path, Query};
 use super::{GatewayState, chain, epochs, node, shards};
-use crate::{Gateway, concurrency::report_internal_error, replica::SnapshotPageQuery};
+use crate::{Gateway, concurrency::report_internal_error};
 
 pub(super) fn build_local_router() -> Router<Arc<Gateway>> {
     let router = Router::new()
@@ -67,11 +67,11 @@ async fn list_snapshots(
     Path(shard): Path<ShardId>,
     Query(query): Query<ArchiveListQuery>,
 ) -> ApiResult<Json<SnapshotListResponse>> {
-    let query = SnapshotPageQuery(query.to_height.unwrap_or(Height(u64::MAX)));
-    let list_summaries =
-        move |store: &Store| Ok(store.get_shard(shard).map(|stored| query.list_summaries(stored)));
+    let list_summaries = move |store: &Store| {
+        Ok(store.get_shard(shard).map(|stored| stored.snapshots().list_complete()))
+    };
     let summaries = read_store(&gateway, format!("shard {shard}"), list_summaries).await?;
-    Ok(Json(shards::describe_snapshots(shard, &summaries)))
+    Ok(Json(shards::describe_snapshots(shard, &summaries, query)))
 }
 
 async fn get_snapshot_part(

@@ -9,6 +9,7 @@ use basalt_api::{
 };
 use basalt_runtime::count_snapshot_parts;
 use basalt_types::{ChainSpec, Chunk, Height, ShardId, ShardSummary};
+use futures::future::OptionFuture;
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Format, Path, Query};
@@ -129,7 +130,7 @@ fn describe_chunk(
     }
 }
 
-/// List the newest snapshots that one replica of a shard retains
+/// List the snapshots that one replica of a shard retains
 #[utoipa::path(get, path = routes::SNAPSHOTS, tag = "archive", params(("shard" = u16, Path, example = 0), ArchiveListQuery),
     responses((status = 200, description = "The snapshots", body = SnapshotListResponse)),
 )]
@@ -139,23 +140,30 @@ pub(super) async fn list_snapshots(
     Query(query): Query<ArchiveListQuery>,
 ) -> ApiResult<Json<SnapshotListResponse>> {
     check_shard(&gateway.spec, shard)?;
-    let route = Route::new(&gateway, shard);
-    let summaries = match query.to_height {
-        Some(to_height) => route.fetch_valid_reply(&SnapshotPageQuery(to_height), |_| true).await?,
-        None => route.fetch_valid_reply(&SnapshotListQuery, |_| true).await?,
+    let create_route = || Route::new(&gateway, shard);
+    let page = query.to_height.map(async |to_height| {
+        create_route().fetch_valid_reply(&SnapshotPageQuery(to_height), |_| true).await
+    });
+    let summaries = match OptionFuture::from(page).await {
+        Some(Ok(summaries)) => summaries,
+        // A replica of release 0.3.0 has no pages.
+        _ => create_route().fetch_valid_reply(&SnapshotListQuery, |_| true).await?,
     };
-    Ok(Json(describe_snapshots(shard, &summaries)))
+    Ok(Json(describe_snapshots(shard, &summaries, query)))
 }
 
-/// Describes the newest page of the ascending `summaries`.
+/// Describes those of the ascending `summaries` that `query` selects.
 pub(super) fn describe_snapshots(
     shard: ShardId,
     summaries: &[ShardSummary],
+    ArchiveListQuery { to_height }: ArchiveListQuery,
 ) -> SnapshotListResponse {
-    let (older, summaries) =
-        summaries.split_at(summaries.len().saturating_sub(MAX_LISTED_SNAPSHOTS));
-    let next_to_height = older.last().map(|summary| summary.last_chunk.height);
-    let snapshots = summaries.iter().map(|summary| SnapshotJson {
+    let end = summaries.partition_point(|summary| {
+        to_height.is_none_or(|to_height| summary.last_chunk.height <= to_height)
+    });
+    let start = to_height.map_or(0, |_| end.saturating_sub(MAX_LISTED_SNAPSHOTS));
+    let next_to_height = summaries[..start].last().map(|summary| summary.last_chunk.height);
+    let snapshots = summaries[start..end].iter().map(|summary| SnapshotJson {
         height: summary.last_chunk.height,
         chunk_hash: summary.last_chunk.hash,
         state_root: summary.state_root,

@@ -155,7 +155,7 @@ impl Query for CreditDetailsPageQuery {
     }
 }
 
-/// The [`SnapshotPageQuery`] without an upper limit, in the form that release 0.3.0 knows.
+/// Asks for all snapshots, which may exceed a message.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotListQuery;
 
@@ -163,12 +163,8 @@ impl Query for SnapshotListQuery {
     const KIND: QueryKind = QueryKind::SnapshotList;
     type Reply = Vec<ShardSummary>;
 
-    async fn answer(
-        self,
-        gateway: &Gateway,
-        replica: &Arc<Replica>,
-    ) -> Result<Self::Reply, Problem> {
-        SnapshotPageQuery(Height(u64::MAX)).answer(gateway, replica).await
+    async fn answer(self, _: &Gateway, replica: &Arc<Replica>) -> Result<Self::Reply, Problem> {
+        Ok(replica.get_store().snapshots().list_complete())
     }
 }
 
@@ -178,7 +174,7 @@ impl Query for SnapshotListQuery {
 pub(crate) struct SnapshotPageQuery(pub Height);
 
 impl SnapshotPageQuery {
-    pub fn list_summaries(&self, store: &ShardStore) -> Vec<ShardSummary> {
+    fn list_summaries(&self, store: &ShardStore) -> Vec<ShardSummary> {
         let summaries = store.snapshots().iter_descending();
         let summaries = summaries.skip_while(|summary| summary.last_chunk.height > self.0);
         let mut summaries = Vec::from_iter(summaries.take(MAX_LISTED_SNAPSHOTS + 1));

@@ -63,7 +63,10 @@ async fn pages_the_lists_of_snapshots_and_checkpoints() {
     let (store, state) = (&cluster.nodes[0].store, &cluster.ledger.states[0]);
     let last_height = MAX_LISTED_CHECKPOINTS as u64 + 2;
     (1..=last_height).for_each(|height| store.checkpoints().put(Height(height), &vec![]).unwrap());
-    let page: CheckpointListResponse = cluster.get_json(0, routes::CHECKPOINTS).await.unwrap();
+    let list: CheckpointListResponse = cluster.get_json(0, routes::CHECKPOINTS).await.unwrap();
+    assert_eq!((list.heights.len() as u64, list.next_to_height), (last_height, None));
+    let path = format!("{}?to_height={}", routes::CHECKPOINTS, u64::MAX);
+    let page: CheckpointListResponse = cluster.get_json(0, &path).await.unwrap();
     assert!(page.heights.into_iter().eq((3..=last_height).map(Height)));
     assert_eq!(page.next_to_height, Some(Height(2)));
     let path = format!("{}?to_height=2", routes::CHECKPOINTS);
@@ -79,8 +82,10 @@ async fn pages_the_lists_of_snapshots_and_checkpoints() {
     }
     let path = routes::format_snapshots_path(ShardId(0));
     for (node, prefix) in [(OBSERVER, ""), (0, routes::LOCAL_PREFIX)] {
-        let page: SnapshotListResponse =
-            cluster.get_json(node, &format!("{prefix}{path}")).await.unwrap();
+        let page: SnapshotListResponse = cluster
+            .get_json(node, &format!("{prefix}{path}?to_height={}", u64::MAX))
+            .await
+            .unwrap();
         assert_eq!(
             (page.snapshots.len(), page.next_to_height),
             (MAX_LISTED_SNAPSHOTS, Some(Height(1)))
