@@ -10,13 +10,15 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use basalt_config::{
-    DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock, VALIDATOR_ID_FILE_NAME,
+    DEFAULT_API_PORT, Home, LoadedHome, NodeConfig, NodeRole, ProcessLock, VALIDATOR_ID_FILE_NAME,
     ValidatorSeeds,
 };
 use basalt_files::{
-    KeySeed, WithPath, create_directory, remove_synced, write_atomically, write_json,
+    KeySeed, WithPath, create_directory, remove_synced, replace_epochs, write_atomically,
+    write_json,
 };
 use basalt_protocol::{load_vote_height, reset_vote_record};
+use basalt_store::Store;
 use basalt_types::{Height, ValidatorSet};
 use clap::Subcommand;
 
@@ -238,11 +240,46 @@ fn reset_votes(home: &Home) -> Result<()> {
     let _lock = ProcessLock::acquire(&home.lock_path())?;
     let store = open_store(home, &loaded_home.spec, &[])?;
     let head_height = store.blocks().get_last_key().unwrap_or_default();
+    let has_discarded = discard_later_epochs(&loaded_home, &store, head_height)?;
+    let is_intact = load_vote_height(&store)? >= Some(head_height);
+    if is_intact && has_discarded {
+        return Ok(());
+    }
     ensure!(
-        load_vote_height(&store)? < Some(head_height),
+        !is_intact,
         "validator {id} has an intact vote record for its head height {head_height}, which was left unchanged"
     );
     reset_vote_record(&store, head_height.next())?;
     print_line!("Validator {id} will vote as if it had signed nothing after block {head_height}");
     Ok(())
+}
+
+/// Deletes the proofs of epochs that start in lost blocks above `head_height`, for which the node
+/// would wait without end. Returns whether there were any.
+fn discard_later_epochs(loaded: &LoadedHome, store: &Store, head_height: Height) -> Result<bool> {
+    let is_kept = |height: Height| height <= head_height;
+    let mut proofs = loaded.spec.list_epoch_proofs(0, usize::MAX);
+    let saved_count = proofs.len();
+    proofs.retain(|proof| is_kept(proof.last_header.header.height));
+    if proofs.len() == saved_count && store.epoch_proofs().get_last_key().is_none_or(is_kept) {
+        return Ok(false);
+    }
+    let spec = loaded.spec.clone_without_epochs();
+    // The store may have proofs that the file lacks.
+    for height in store.epoch_proofs().list_keys(..=head_height) {
+        proofs.extend(store.epoch_proofs().get(&height)?);
+    }
+    proofs.into_iter().try_for_each(|proof| spec.add_epoch(proof).map(drop))?;
+    for (&height, &hash) in loaded.spec.get_trusted_hashes().range(..=head_height) {
+        ensure!(spec.add_trusted_hash(height, hash), "block {height} has two trusted hashes");
+    }
+    loaded
+        .home
+        .resolve_role(&loaded.config, &spec)
+        .with_context(|| format!("this home has no validator of block {head_height}"))?;
+    replace_epochs(&loaded.home.genesis_path(), &spec)?;
+    // The node stores the proofs of that file again with its next write.
+    store.epoch_proofs().clear()?;
+    print_line!("Discarded the changes that became active after block {head_height}");
+    Ok(true)
 }

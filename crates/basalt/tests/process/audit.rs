@@ -168,9 +168,9 @@ async fn nodes_report_a_chunk_that_is_corrupt_everywhere_until_a_backup_supplies
 }
 
 #[tokio::test]
-async fn restore_of_an_outdated_backup_fails_and_names_the_missing_heights() {
+async fn restore_of_an_old_backup_succeeds_while_the_later_chunks_are_kept() {
     let init_arguments = "--block-interval-ms 250";
-    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
+    let options = NetworkOptions { init_arguments, ..Default::default() };
     let mut network = Network::start(options).await;
     network.ledger.send_transfer(0, 1, 25).await;
     network.workspace.run_command("snapshot export --network net/network.json --dir backup");
@@ -183,5 +183,7 @@ async fn restore_of_an_outdated_backup_fails_and_names_the_missing_heights() {
     let home = network.get_home(replica);
     fs::remove_dir_all(network.workspace.resolve_path(&home).join("data")).unwrap();
     let restore = format!("snapshot restore --dir backup --home {home}");
-    network.workspace.assert_failure(&restore, "shard 0 lacks heights");
+    network.workspace.run_command(&restore);
+    network.start_nodes([replica]).await;
+    assert_eq!(network.ledger.select_node(replica).get_balance_changes([0, 2]).await, [-25, -25]);
 }

@@ -17,6 +17,7 @@ mod load;
 mod localnet;
 #[cfg(target_os = "linux")]
 mod mtu;
+mod network_restore;
 mod payout_journals;
 mod payout_proofs;
 mod payouts;

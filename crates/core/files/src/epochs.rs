@@ -74,7 +74,12 @@ pub fn save_epochs(genesis_path: &Path, spec: &ChainSpec) -> Result<(), FileErro
     {
         return Ok(());
     }
-    let proofs = spec.list_epoch_proofs(0, usize::MAX);
+    replace_epochs(genesis_path, spec)
+}
+
+/// Saves exactly the epochs and hashes of `spec` beside `genesis_path`, even if the file has more.
+pub fn replace_epochs(genesis_path: &Path, spec: &ChainSpec) -> Result<(), FileError> {
+    let (proofs, hashes) = (spec.list_epoch_proofs(0, usize::MAX), spec.get_trusted_hashes());
     let proofs = proofs.iter().map(|proof| hex::encode(encode(proof))).collect();
     let path = get_epochs_path(genesis_path);
     let block_hashes = hashes.iter().map(|(height, &hash)| (height.0, hash)).collect();

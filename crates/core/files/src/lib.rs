@@ -19,7 +19,7 @@ pub use disk::{
     refuse_protected_file, remove_synced, revoke_public_access, write_atomically, write_json,
 };
 pub use encoding_rs::Encoding;
-pub use epochs::{get_epochs_path, load_epochs, read_spec, save_epochs};
+pub use epochs::{get_epochs_path, load_epochs, read_spec, replace_epochs, save_epochs};
 pub use error::{FileError, FileErrorKind, WithPath};
 pub use key_file::{
     KeySeed, PublicKeyError, UnmarkedKeyError, decode_public_key, format_public_key,

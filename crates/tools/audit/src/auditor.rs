@@ -21,6 +21,7 @@ use tokio::sync::mpsc;
 use crate::credits::CreditTracker;
 use crate::download::{download_base, download_snapshot, download_state_to_memory};
 use crate::history::{HeightRecord, Source, count_buffered_heights};
+use crate::pending::list_pending_chunks;
 use crate::supply::{check_supply, sum_balances};
 use crate::tasks::{run_blocking, spawn_task};
 use crate::{AuditError, AuditReport, Backup, CurrencySupply, NodePool, Record, Result};
@@ -34,7 +35,7 @@ pub async fn audit_network(pool: &Arc<NodePool>, backup: Option<Backup>) -> Resu
     let min_height = backup.as_ref().map_or(Height(1), |backup| backup.manifest.last_height);
     let target = pool.fetch_head(min_height).await?;
     let auditor = match backup {
-        Some(backup) => Auditor::replay_backup(backup).await?,
+        Some(backup) => backup.read_with_restarts(Auditor::replay_backup).await?,
         None => Auditor::download_genesis(pool).await?,
     };
     let auditor = auditor.advance(Source::Network(pool.clone()), target.height).await?;
@@ -45,8 +46,8 @@ pub async fn audit_network(pool: &Arc<NodePool>, backup: Option<Backup>) -> Resu
     run_blocking(move || auditor.finish()).await
 }
 
-/// Audits the shards and the retention window of one node, from its oldest checkpoint in that window.
-/// `pool` must consist of that node's local routes.
+/// Audits the shards and the retention window of one node, from its oldest checkpoint in that window,
+/// or else from the start of the window. `pool` must consist of that node's local routes.
 pub async fn audit_node(pool: &Arc<NodePool>) -> Result<AuditReport> {
     let target = pool.fetch_head(Height(1)).await?;
     let request = |node: NodeClient| async move {
@@ -55,12 +56,13 @@ pub async fn audit_node(pool: &Arc<NodePool>) -> Result<AuditReport> {
     let (status, checkpoints) =
         pool.fetch_record(Record::Checkpoint(target.height), request).await?;
     let chain_history = status.history.iter().find(|history| history.shard.is_none());
-    let base_height = chain_history
-        .filter(|history| history.from_height > Height(1))
-        .and_then(|history| {
-            checkpoints.iter().find(|&&height| height >= history.from_height).or(checkpoints.last())
-        })
-        .map_or(Height(0), |&height| height);
+    let base_height = chain_history.filter(|history| history.from_height > Height(1)).map_or(
+        Height(0),
+        |history| {
+            let mut heights = checkpoints.into_iter();
+            heights.find(|&height| height >= history.from_height).unwrap_or(history.from_height)
+        },
+    );
     // The audit reads no earlier height, so only the node can tell what it lacks there.
     for history in status.history {
         if let Some(&HeightRange { first: from_height, last: to_height }) =
@@ -88,14 +90,22 @@ pub async fn audit_node(pool: &Arc<NodePool>) -> Result<AuditReport> {
     run_blocking(move || auditor.finish()).await
 }
 
-/// Audits the shards and heights of `backup`, without a network.
+/// Audits the shards and heights of `backup` without a network, and reads all that a restore needs.
 pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
     backup.check_lost_shards(&[])?;
-    if backup.manifest.get_first_height() < backup.manifest.base_height {
-        let base = backup.load_base(backup.manifest.base_height).await?;
-        backup.load_states(&base, &backup.manifest.shards).await?;
-    }
-    let auditor = Auditor::replay_backup(backup).await?;
+    let replay_backup = |backup: Backup| async move {
+        let shards = &backup.manifest.shards;
+        if backup.manifest.get_first_height() < backup.manifest.base_height {
+            let base = backup.load_base(backup.manifest.base_height).await?;
+            backup.load_states(&base, shards).await?;
+        }
+        let auditor = Auditor::replay_backup(backup.clone()).await?;
+        for pending in list_pending_chunks(&auditor.head, shards) {
+            pending.read_chunk(&backup.get_source()).await?;
+        }
+        Ok(auditor)
+    };
+    let auditor = backup.read_with_restarts(replay_backup).await?;
     run_blocking(move || auditor.finish()).await
 }
 

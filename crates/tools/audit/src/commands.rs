@@ -1,27 +1,34 @@
 //! The arguments and output of `basalt audit`, `basalt trial-balance` and `basalt snapshot`.
 
+use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use basalt_api::routes::LOCAL_PREFIX;
-use basalt_config::{GENESIS_FILE_NAME, Home, NodeRole};
+use basalt_chain::ChainHead;
+use basalt_config::{GENESIS_FILE_NAME, Home};
 use basalt_files::{NetworkFile, NetworkNode, read_spec};
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
 use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
-use basalt_types::{ChainSpec, Height, ShardId};
+use basalt_types::{ChainSpec, Height, ShardId, ValidatorId};
 use clap::{Args, Subcommand};
 use tokio::net::TcpListener;
 
 use crate::{
     AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, NodePool, Result,
-    audit_network, audit_node, check_restored_shards, export_trial_balance, import_history,
-    restore_backup, verify_backup,
+    audit_network, audit_node, check_network_branch, check_restored_shards, export_trial_balance,
+    import_history, restore_backup, verify_backup,
 };
-use crate::{monitor::BackupMonitor, node_pool::update_shard_lists, tasks::spawn_task};
+use crate::{
+    download::download_head, monitor::BackupMonitor, node_pool::update_shard_lists,
+    tasks::spawn_task,
+};
 
 const DEFAULT_RETRY_SECONDS: u64 = 30;
+/// A restore compares branches only if some node runs, so it does not wait for one to start.
+const BRANCH_RETRY_SECONDS: u64 = 2;
 
 /// Selects the nodes to read from.
 #[derive(Args, Debug)]
@@ -127,10 +134,10 @@ pub enum SnapshotCommand {
         /// The node's home directory
         #[arg(long)]
         home: PathBuf,
-        /// The network.json with which to check that the backup is current [default: that of the export]
+        /// The network.json with which to check that the backup is current and of the running branch [default: that of the export]
         #[arg(long, value_name = "FILE")]
         network: Option<PathBuf>,
-        /// Do not check that the backup is current
+        /// Do not check the backup against the network
         #[arg(long, conflicts_with = "network")]
         offline: bool,
     },
@@ -160,8 +167,7 @@ pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
         Some(_) => audit_node(&pool).await?,
         None => audit_network(&pool, backup.transpose()?).await?,
     };
-    print_report(&report, arguments.json);
-    Ok(())
+    print_report(&report, arguments.json)
 }
 
 /// Runs `basalt trial-balance`.
@@ -169,8 +175,7 @@ pub async fn run_trial_balance(arguments: TrialBalanceArguments) -> Result<()> {
     raise_open_file_limit();
     let pool = arguments.network.build_pool(None).await?;
     let totals = export_trial_balance(&pool, arguments.height, &arguments.output).await?;
-    print_result(&totals, totals.display(&pool.spec), arguments.json);
-    Ok(())
+    print_result(&totals, totals.display(&pool.spec), arguments.json)
 }
 
 /// Runs a subcommand of `basalt snapshot`.
@@ -199,7 +204,7 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
                 Exporter::export(network.build_pool(None).await?, &directory, &options, height)
                     .await?;
             let repairer = exporter.create_repairer();
-            print_contents("exported", &exporter.manifest().shards, exporter.manifest());
+            print_contents("exported", &exporter.manifest().shards, exporter.manifest())?;
             if !follow {
                 return repairer.repair_backup(Height(0)).await;
             }
@@ -212,19 +217,24 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
         SnapshotCommand::Verify { directory, genesis, json } => {
             let spec = read_spec(&genesis.unwrap_or(directory.join(GENESIS_FILE_NAME)))?;
             let backup = Backup::open(&directory, spec.into())?;
-            print_report(&verify_backup(backup).await?, json);
-            Ok(())
+            print_report(&verify_backup(backup).await?, json)
         }
         SnapshotCommand::Restore { directory, home, network, offline } => {
             let home = StoppedHome::open(home)?;
             let backup = Backup::open(&directory, home.spec.clone())?;
+            let network = network.or(backup.manifest.network_path.clone());
+            if let Some(network) = network.clone().filter(|_| !offline) {
+                check_running_branch(&backup, network).await?;
+            }
+            if home.validator.is_some() {
+                home.open_assigned_shards(&*backup.load_last_head().await?)?;
+            }
             let shards = restore_backup(&backup, &home.store, &home.config).await?;
             // No shard waits for an observer, which reports its own gaps once it runs.
-            if home.is_validator && !offline {
+            if home.validator.is_some() && !offline {
                 home.check_backup_age(&backup, &shards, network).await?;
             }
-            print_contents("restored", &shards, &backup.manifest);
-            Ok(())
+            print_contents("restored", &shards, &backup.manifest)
         }
         SnapshotCommand::Import { network, node, home, from_height } => {
             let (pool, home) =
@@ -234,11 +244,28 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
                 let path = network.network.display().to_string();
                 return Err(StoreError::WrongChain { path, actual, expected }.into());
             }
+            if home.validator.is_some() {
+                let head_height = pool.fetch_head(Height(1)).await?.height;
+                home.open_assigned_shards(&*download_head(&pool, head_height).await?)?;
+            }
             let last_height = import_history(&pool, &home.store, &home.config, from_height).await?;
-            println!("imported heights {from_height} to {last_height}");
-            Ok(())
+            print_line(format_args!("imported heights {from_height} to {last_height}"))
         }
     }
+}
+
+/// Fails if the nodes of `network` have replaced a block of `backup`. The nodes may be stopped, or may
+/// have pruned its heights.
+async fn check_running_branch(backup: &Backup, network: PathBuf) -> Result<()> {
+    let arguments = NetworkArguments { network, retry_seconds: BRANCH_RETRY_SECONDS };
+    let check = async { check_network_branch(&arguments.build_pool(None).await?, backup).await };
+    check.await.or_else(|error| match error {
+        AuditError::OtherBranch { .. } => Err(error),
+        _ => {
+            eprintln!("warning: cannot check that the backup is of the running branch: {error}");
+            Ok(())
+        }
+    })
 }
 
 /// The home of a node that does not run, with its store locked.
@@ -246,7 +273,8 @@ struct StoppedHome {
     spec: Arc<ChainSpec>,
     store: Arc<Store>,
     config: ProtocolConfig,
-    is_validator: bool,
+    /// `None` for an observer.
+    validator: Option<ValidatorId>,
 }
 
 impl StoppedHome {
@@ -257,14 +285,26 @@ impl StoppedHome {
         let files = Arc::new(DiskFileSystem::new(loaded.home.data_directory()));
         let store =
             Arc::new(Store::open(files, spec.chain_id(), &loaded.shards, StoreOptions::default())?);
-        let is_validator = matches!(loaded.role, NodeRole::Validator { .. });
-        if is_validator {
+        let validator = loaded.role.find_validator_id();
+        if validator.is_some() {
             // It may have become a replica of shards that the genesis does not list.
             store.open_existing_shards(spec.iter_shards())?;
         }
         let config = loaded.config.protocol.try_into::<ProtocolConfig>();
-        let config = config.map_err(|error| AuditError::ProtocolConfig(error.to_string()))?;
-        Ok(Self { spec, store, config, is_validator })
+        let mut config = config.map_err(|error| AuditError::ProtocolConfig(error.to_string()))?;
+        config.archive |= store.is_archive()?;
+        Ok(Self { spec, store, config, validator })
+    }
+
+    /// Adds the shards that the validator follows at `head`, which a lost disk no longer shows.
+    fn open_assigned_shards(&self, head: &ChainHead) -> Result<()> {
+        let Some(validator) = self.validator else { return Ok(()) };
+        for duties in [head.duties(), head.following_duties()] {
+            for shard in duties.placement().iter_followed_shards(validator) {
+                self.store.open_shard(shard)?;
+            }
+        }
+        Ok(())
     }
 
     async fn check_backup_age(
@@ -286,7 +326,6 @@ impl StoppedHome {
             }
         }
         let build_error = |cause| AuditError::UncheckedRestore { last_height, cause };
-        let network = network.or(backup.manifest.network_path.clone());
         let network =
             network.ok_or_else(|| build_error("its manifest names no network.json".into()))?;
         let pool = NetworkArguments { network, retry_seconds: DEFAULT_RETRY_SECONDS }
@@ -302,22 +341,35 @@ fn raise_open_file_limit() {
     let _ = rlimit::increase_nofile_limit(u64::MAX);
 }
 
-fn print_report(report: &AuditReport, is_json: bool) {
-    print_result(report, report, is_json);
-}
-
-fn print_result(value: &impl serde::Serialize, text: impl std::fmt::Display, is_json: bool) {
-    if is_json {
-        println!("{}", serde_json::to_string(value).expect("the value has only string keys"));
-    } else {
-        println!("{text}");
+/// A reader that has closed the pipe needs no more output.
+fn print_line(text: impl std::fmt::Display) -> Result<()> {
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(AuditError::Output(error)),
+        _ => Ok(()),
     }
 }
 
-fn print_contents(action: &str, shards: &[ShardId], manifest: &Manifest) {
+fn print_report(report: &AuditReport, is_json: bool) -> Result<()> {
+    print_result(report, report, is_json)
+}
+
+fn print_result(
+    value: &impl serde::Serialize,
+    text: impl std::fmt::Display,
+    is_json: bool,
+) -> Result<()> {
+    if is_json {
+        print_line(serde_json::to_string(value).expect("the value has only string keys"))
+    } else {
+        print_line(text)
+    }
+}
+
+fn print_contents(action: &str, shards: &[ShardId], manifest: &Manifest) -> Result<()> {
     let shards = shards.iter().map(ShardId::to_string).collect::<Vec<_>>().join(",");
+    let shards = if shards.is_empty() { "no shard".into() } else { format!("shards {shards}") };
     let Manifest { base_height, last_height, .. } = manifest;
-    println!(
-        "{action} shards {shards}: snapshots at height {base_height}, history through height {last_height}"
-    );
+    print_line(format_args!(
+        "{action} {shards}: snapshots at height {base_height}, history through height {last_height}"
+    ))
 }

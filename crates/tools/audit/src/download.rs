@@ -10,7 +10,7 @@ use basalt_runtime::{
     verify_snapshot_part,
 };
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
-use basalt_types::{Chunk, ChunkPointer, FinalizedBlock, Height, ShardId, ShardSummary};
+use basalt_types::{ChainSpec, Chunk, ChunkPointer, FinalizedBlock, Height, ShardId, ShardSummary};
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
@@ -25,6 +25,9 @@ use crate::{AuditError, NodePool, Record, Result};
 const MAX_PREFETCHED_RECORDS: usize = 32;
 /// Number of snapshots or checkpoints that are tried from one node's listing.
 const MAX_OFFERS_PER_NODE: usize = 2;
+/// Number of payment records by which an offered snapshot may exceed the later state, unless the
+/// header of its chunk confirms it. This bounds the download that a faulty node can cause.
+const MAX_UNCONFIRMED_RECORDS: u64 = 1 << 20;
 
 /// Returns each node's newest offers at or below `max_height`, in descending order of height.
 fn select_offers<T: PartialEq>(
@@ -82,20 +85,26 @@ pub(crate) async fn download_state(
     };
     let listings = pool.query_several_nodes(record, request).await?;
     let mut last_error = build_unavailable(record, "no valid snapshot precedes that height");
-    let mut pointer = target.last_chunk;
+    let (mut pointer, mut chunk_heights) = (target.last_chunk, Vec::new());
     for offer in select_offers(listings, pointer.height, |offer| offer.last_chunk.height) {
-        pointer = download_chunks(pool, store, shard, pointer, offer.last_chunk.height).await?;
-        if offer.last_chunk != pointer || offer.account_count > target.account_count {
+        let floor = offer.last_chunk.height;
+        pointer = download_chunks(pool, store, shard, pointer, floor, &mut chunk_heights).await?;
+        if offer.last_chunk != pointer || !is_bounded_offer(pool, shard, offer, target).await {
             continue;
         }
         match download_snapshot(pool.clone(), shard, offer).await {
             Ok(mut state) => {
                 let (store, spec) = (store.clone(), pool.spec.clone());
-                let replay = move || {
+                let heights = chunk_heights.clone();
+                // A failed run may have left a forged chunk at a height that the shard has omitted.
+                let replay = move || -> Result<_> {
                     let stored = get_shard_store(&store, shard);
-                    stored
-                        .replay_chunks(&spec, &mut state, target.last_chunk.height)
-                        .map(|()| state)
+                    for height in heights.iter().rev() {
+                        let Some(chunk) = stored.chunks().get(height)? else { break };
+                        let Ok(update) = state.execute_certified(&spec, &chunk) else { break };
+                        state.commit(update);
+                    }
+                    Ok(state)
                 };
                 let state = run_blocking(replay).await?;
                 // Only this comparison authenticates the offered state root.
@@ -107,6 +116,27 @@ pub(crate) async fn download_state(
         }
     }
     Err(last_error)
+}
+
+/// Returns whether the size of `offer`, whose `last_chunk` is authentic, is confirmed or is near
+/// that of the later `target`. Pruning can shrink a payment set by any number of records.
+async fn is_bounded_offer(
+    pool: &Arc<NodePool>,
+    shard: ShardId,
+    offer: ShardSummary,
+    target: ShardSummary,
+) -> bool {
+    let max_record_count = target.payments.record_count.saturating_add(MAX_UNCONFIRMED_RECORDS);
+    if offer.payments.record_count <= max_record_count {
+        return offer.account_count <= target.account_count;
+    }
+    let source = Source::Network(pool.clone());
+    // A replica that has synced from the snapshot may lack its chunk.
+    let header = match source.fetch_block(&pool.spec, offer.last_chunk.height).await {
+        Ok(finalized) => finalized.block.body.find_chunk(shard).map(|chunk| chunk.header.clone()),
+        Err(_) => source.fetch_chunk(shard, offer.last_chunk).await.ok().map(|chunk| chunk.header),
+    };
+    header.is_some_and(|header| header.compute_summary() == offer)
 }
 
 /// Like [`download_state`], without keeping the chunks.
@@ -122,12 +152,14 @@ pub(crate) async fn download_state_to_memory(
 
 /// Stores the chunks from `pointer` down to `floor`, exclusive, and returns the next pointer. The
 /// `previous` links authenticate them, because the blocks of a stalled shard's chunks may be pruned.
+/// Appends their heights to `chunk_heights`.
 async fn download_chunks(
     pool: &Arc<NodePool>,
     store: &Store,
     shard: ShardId,
     mut pointer: ChunkPointer,
     floor: Height,
+    chunk_heights: &mut Vec<Height>,
 ) -> Result<ChunkPointer> {
     let source = Source::Network(pool.clone());
     while pointer.height > floor {
@@ -144,6 +176,7 @@ async fn download_chunks(
                     _ => source.fetch_chunk(shard, pointer).await?,
                 };
                 get_shard_store(store, shard).chunks().put(height, &chunk)?;
+                chunk_heights.push(height);
                 pointer = chunk.header.previous;
             }
         }
@@ -156,8 +189,7 @@ pub(crate) async fn download_final_block(
     pool: &Arc<NodePool>,
     height: Height,
 ) -> Result<FinalizedBlock> {
-    let finalized = Source::Network(pool.clone()).fetch_block(&pool.spec, height).await?;
-    pool.verify_final_header(&finalized.block.header).await.map(|()| finalized)
+    Source::Network(pool.clone()).fetch_final_block(&pool.spec, height).await
 }
 
 async fn download_checkpoint(pool: &Arc<NodePool>, height: Height) -> Result<ChainHead> {
@@ -191,25 +223,25 @@ pub(crate) async fn download_base(
     height: Height,
     shards: &[ShardId],
 ) -> Result<Base> {
-    complete_base(pool, download_head(pool, height).await?, shards).await
+    complete_base(&Source::Network(pool.clone()), download_head(pool, height).await?, shards).await
 }
 
-/// Downloads the block of `head` and the batches in flight between `shards`.
+/// Fetches the block of `head` and the batches in flight between `shards`.
 pub(crate) async fn complete_base(
-    pool: &Arc<NodePool>,
+    source: &Source,
     head: Arc<ChainHead>,
     shards: &[ShardId],
 ) -> Result<Base> {
     let finalized = match head.height() {
         Height(0) => None,
-        height => Some(download_final_block(pool, height).await?),
+        height => Some(source.fetch_final_block(head.spec(), height).await?),
     };
-    Ok(Base { in_flight: download_in_flight(pool, &head, shards).await?, head, finalized })
+    Ok(Base { in_flight: download_in_flight(source, &head, shards).await?, head, finalized })
 }
 
 /// Returns the batches in flight between `shards` at `head`, in ascending order of ids.
-async fn download_in_flight(
-    pool: &Arc<NodePool>,
+pub(crate) async fn download_in_flight(
+    source: &Source,
     head: &ChainHead,
     shards: &[ShardId],
 ) -> Result<Vec<VerifiedBatch>> {
@@ -217,28 +249,29 @@ async fn download_in_flight(
         .chunk_by(|left, right| {
             (left.id.height, left.id.source) == (right.id.height, right.id.source)
         })
-        .map(|entries| spawn_task(download_deliveries(pool.clone(), entries.to_vec())))
+        .map(|entries| {
+            spawn_task(download_deliveries(source.clone(), head.spec().clone(), entries.to_vec()))
+        })
         .collect();
     Ok(try_join_all(downloads).await?.into_iter().flatten().collect())
 }
 
 /// Downloads the batches of `entries`, which all belong to one source chunk.
 async fn download_deliveries(
-    pool: Arc<NodePool>,
+    source: Source,
+    spec: Arc<ChainSpec>,
     entries: Vec<InboxEntry>,
 ) -> Result<Vec<VerifiedBatch>> {
     let extract_deliveries = |chunk: Chunk| {
-        let mut deliveries = derive_deliveries(&pool.spec, &chunk).into_iter();
+        let mut deliveries = derive_deliveries(&spec, &chunk).into_iter();
         let verify_entry = |entry: &InboxEntry| {
             let delivery = deliveries.find(|delivery| delivery.id == entry.id);
             let delivery = delivery.ok_or_else(|| format!("the chunk lacks {:?}", entry.id))?;
-            let verified = VerifiedBatch::new(&pool.spec, delivery, &entry.receipts_root);
+            let verified = VerifiedBatch::new(&spec, delivery, &entry.receipts_root);
             verified.map_err(|error| error.to_string())
         };
         entries.iter().map(verify_entry).collect()
     };
     let InboxEntry { id, debit_height, .. } = entries[0];
-    Source::Network(pool.clone())
-        .fetch_chunk_with(id.source, debit_height, extract_deliveries)
-        .await
+    source.fetch_chunk_with(id.source, debit_height, extract_deliveries).await
 }

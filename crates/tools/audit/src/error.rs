@@ -53,6 +53,11 @@ pub enum AuditError {
     #[error("two blocks are finalized at height {height}: {first} and {second}")]
     Fork { height: Height, first: Hash, second: Hash },
     #[error(
+        "block {height} is {} in {}, but {} in {}: one of them holds blocks that a recovery has replaced. Nothing was copied. Use only backups and homes of the running branch, and export it to a new directory",
+        hashes[0], names[0], hashes[1], names[1]
+    )]
+    OtherBranch { height: Height, names: [&'static str; 2], hashes: [Hash; 2] },
+    #[error(
         "retired keys have forged block {height}: a node served {hash}, expected {expected}; remove that node from the list"
     )]
     ForgedBlock { height: Height, hash: Hash, expected: Hash },
@@ -74,10 +79,16 @@ pub enum AuditError {
     MissingGenesis(Box<AuditError>),
     #[error("the backup cannot supply {record}: {cause}")]
     CorruptBackup { record: Record, cause: String },
+    #[error("the state and the readable history were copied, but {0}")]
+    IncompleteRestore(Box<AuditError>),
+    #[error("{} holds no backup, or its first export has not completed", path.display())]
+    NoBackup { path: PathBuf },
+    #[error("cannot print the result: {0}")]
+    Output(std::io::Error),
     #[error("the node lacks its {kind} of heights {from_height} to {to_height}{}", shard.map(|shard| format!(" of shard {shard}")).unwrap_or_default())]
     IncompleteNode { kind: String, shard: Option<ShardId>, from_height: Height, to_height: Height },
     #[error(
-        "the backup was copied, but is outdated: {gaps}, which endorsers no longer keep. A shard stays stalled unless another replica, a newer backup or an archive (`basalt snapshot import`) supplies them"
+        "the backup was copied, but is outdated: {gaps}, which neither endorsers nor the nodes that answered keep. Without a running replica, a shard stays stalled unless it recovers or a newer backup or an archive (`basalt snapshot import`) supplies them"
     )]
     OutdatedBackup { gaps: String },
     #[error(
@@ -91,7 +102,7 @@ pub enum AuditError {
     #[error("the backup has the shards {actual:?}, expected {expected:?}")]
     BackupShards { actual: Vec<u16>, expected: Vec<u16> },
     #[error(
-        "the backup has no manifest.json and lacks the shards {missing:?}; export a new backup to \
+        "the backup has no intact manifest.json and lacks the shards {missing:?}; export a new backup to \
          another directory, or, if it never had them, export with --shards and its own shards"
     )]
     MissingShards { missing: Vec<u16> },
@@ -114,6 +125,11 @@ pub enum AuditError {
 }
 
 impl AuditError {
+    /// Returns whether a backup lacks a record, or has a corrupt one.
+    pub(crate) fn is_backup_damage(&self) -> bool {
+        matches!(self, Self::CorruptBackup { .. } | Self::IncompleteRestore(_))
+    }
+
     pub(crate) fn from_missing_record(record: Record) -> Self {
         Self::CorruptBackup { record, cause: "the record is missing or corrupt".into() }
     }

@@ -1,29 +1,34 @@
 //! Creates a backup, extends it, and renews its snapshots. It deletes history only on request.
 
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use basalt_chain::ChainHead;
 use basalt_config::GENESIS_FILE_NAME;
-use basalt_files::{save_epochs, write_json};
+use basalt_files::{WithPath, get_epochs_path, load_epochs, save_epochs, write_json};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{Height, ProtocolVersion, ShardId, ShardSummary};
-use futures::future::{BoxFuture, OptionFuture};
+use basalt_types::{ChainSpec, FinalizedBlock, Height, ProtocolVersion, ShardId, ShardSummary};
+use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::backup::{
-    Base, MANIFEST_FILE_NAME, STORE_DIRECTORY_NAME, check_rebuilt_shards, encode_base,
-    normalize_shards,
-};
-use crate::download::{complete_base, download_head, download_state};
-use crate::history::{Source, get_shard_store, sync_history};
+use crate::backup::{STORE_DIRECTORY_NAME, check_rebuilt_shards, encode_base, normalize_shards};
+use crate::download::{download_final_block, download_head, download_in_flight, download_state};
+use crate::history::{Source, get_shard_store, put_missing, sync_history};
+use crate::pending::{PendingChunk, list_pending_chunks};
 use crate::tasks::{count_cores, run_blocking, spawn_task};
-use crate::{AuditError, BACKUP_VERSION, Backup, BackupRepairer, Manifest, NodePool, Result};
+use crate::{
+    AuditError, BACKUP_VERSION, Backup, BackupRepairer, Manifest, NodePool, Result,
+    check_network_branch,
+};
 
 /// An export that is far behind updates the manifest after each this many heights.
 const COMMIT_INTERVAL_BLOCKS: u64 = 256;
 const BASE_INTERVAL_BLOCKS: u64 = 1024;
+/// Number of heights after which a base that could not be written is tried again.
+const BASE_RETRY_BLOCKS: u64 = 64;
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What a backup holds.
@@ -67,6 +72,8 @@ pub struct Exporter {
     manifest: Manifest,
     /// The last height in the store. It may be unsynced.
     head: Arc<ChainHead>,
+    /// No base starts below this height.
+    min_base_height: Height,
 }
 
 impl Exporter {
@@ -79,6 +86,7 @@ impl Exporter {
     ) -> Result<Self> {
         let writer = BaseWriter::open(pool.clone(), directory, options)?;
         let is_new = Manifest::find(directory, &pool.spec)?.is_none();
+        discard_corrupt_epochs(directory, &pool.spec)?;
         let backup = (!is_new).then(|| Backup::open(directory, pool.spec.clone())).transpose()?;
         let last_height = backup.as_ref().map_or(Height(0), |backup| backup.manifest.last_height);
         if let Some(height) = height.filter(|&height| height < last_height) {
@@ -88,7 +96,14 @@ impl Exporter {
         let height = height.unwrap_or(network_head.height);
         let first_height = backup.as_ref().and_then(|backup| backup.manifest.first_height);
         let (base_height, head) = match backup {
-            Some(backup) => (backup.manifest.base_height, load_last_head(&backup, &pool).await?),
+            Some(backup) => {
+                match check_network_branch(&pool, &backup).await {
+                    // The `parent_hash` of the next block is checked in any case.
+                    Err(AuditError::Unavailable { .. }) => {}
+                    result => result?,
+                }
+                (backup.manifest.base_height, load_last_head(&backup, &pool).await?)
+            }
             None => {
                 write_json(&directory.join(GENESIS_FILE_NAME), pool.spec.genesis())?;
                 let head = if options.skip_history || options.retention_blocks.is_some() {
@@ -113,10 +128,20 @@ impl Exporter {
                 network_path: options.network_path.clone(),
             },
             head,
+            min_base_height: Height(0),
         };
-        exporter.append_history(height).await?;
-        if let Some(task) = exporter.start_new_base() {
-            exporter.move_base(&*task.await?).await?;
+        // A rebuilt manifest would claim blocks that a failed run has not linked.
+        exporter.commit_manifest().await?;
+        // After a long pause, a base at the start of the retained heights frees the earlier ones.
+        let retention_start = options.retention_blocks.map(|count| height.saturating_sub(count));
+        let last_height = exporter.head.height();
+        for height in
+            retention_start.filter(|&start| start > last_height).into_iter().chain([height])
+        {
+            exporter.append_history(height).await?;
+            if let Some(task) = exporter.start_new_base() {
+                exporter.finish_base(task.await).await?;
+            }
         }
         Ok(exporter)
     }
@@ -155,7 +180,7 @@ impl Exporter {
         tokio::select! {
             Some(base) = OptionFuture::from(base_task.as_mut()) => {
                 *base_task = None;
-                self.move_base(&*base?).await
+                self.finish_base(base).await
             }
             header = self.writer.pool.fetch_head(self.head.height().next()) => {
                 self.append_history(header?.height).await
@@ -192,50 +217,102 @@ impl Exporter {
     async fn commit_manifest(&mut self) -> Result<()> {
         self.writer.pool.verify_final_head(&self.head).await?;
         sync_history(&self.writer.store).await?;
-        save_epochs(&self.directory.join(GENESIS_FILE_NAME), self.head.spec())?;
+        save_backup_epochs(&self.directory, self.head.spec())?;
         self.manifest.last_height = self.head.height();
-        Ok(write_json(&self.directory.join(MANIFEST_FILE_NAME), &self.manifest)?)
+        self.manifest.write(&self.directory)
     }
 
     fn start_new_base(&self) -> Option<BaseTask> {
         let age_blocks = self.head.height().count_blocks_since(self.manifest.base_height);
-        (age_blocks >= self.options.retention_blocks.unwrap_or(self.options.base_interval_blocks))
+        let max_age_blocks =
+            self.options.retention_blocks.unwrap_or(self.options.base_interval_blocks);
+        (age_blocks >= max_age_blocks && self.head.height() >= self.min_base_height)
             .then(|| spawn_task(self.writer.clone().write_base(self.head.clone())))
     }
 
-    /// Switches to the written `base`. With `retention_blocks`, history since the previous base stays,
-    /// for concurrent readers and so that a restored replica knows the outcomes of recent transactions.
+    /// The backup stays valid without a new base, so an unavailable record only postpones that.
+    async fn finish_base(&mut self, result: Result<Arc<ChainHead>>) -> Result<()> {
+        match result {
+            Err(error @ AuditError::Unavailable { .. }) => {
+                let base_height = self.manifest.base_height;
+                eprintln!("warning: the snapshots stay at height {base_height}: {error}");
+                self.min_base_height = self.head.height().saturating_add(BASE_RETRY_BLOCKS);
+                Ok(())
+            }
+            result => self.move_base(&*result?).await,
+        }
+    }
+
+    /// Switches to the written `base`. With `retention_blocks`, the previous base becomes the first,
+    /// and of the history before it only the chunks with credits in flight stay.
     async fn move_base(&mut self, base: &ChainHead) -> Result<()> {
-        let first_height =
-            self.options.retention_blocks.is_none().then(|| self.manifest.get_first_height());
-        self.manifest.first_height = first_height;
-        let previous_height = std::mem::replace(&mut self.manifest.base_height, base.height());
+        let has_retention = self.options.retention_blocks.is_some();
+        let first_height = if has_retention {
+            self.manifest.base_height
+        } else {
+            self.manifest.get_first_height()
+        };
+        (self.manifest.first_height, self.manifest.base_height) =
+            (Some(first_height), base.height());
         self.commit_manifest().await?;
         let store = &self.writer.store;
-        let is_needed = |height: &Height| first_height.is_some() || *height >= previous_height;
         for stored in store.iter_shards() {
-            let current = base.ledger().shards()[stored.shard().as_index()];
-            for summary in stored.snapshots().list_complete().into_iter().filter(|&summary| {
-                summary != current && Some(summary.last_chunk.height) > first_height
-            }) {
-                stored.snapshots().remove(summary.last_chunk.height)?;
+            let snapshots = stored.snapshots();
+            let kept = [first_height, base.height()].map(|height| snapshots.find_latest(height));
+            for summary in snapshots.list_complete() {
+                let height = summary.last_chunk.height;
+                if !kept.contains(&Some(summary)) && (has_retention || height > first_height) {
+                    snapshots.remove(height)?;
+                }
             }
-            stored.chunks().prune(is_needed)?;
         }
-        store.blocks().prune(is_needed)?;
-        Ok(store.checkpoints().prune(is_needed)?)
+        if !has_retention {
+            return Ok(());
+        }
+        let pending_chunks = BTreeSet::from_iter(base.ledger().iter_pending_chunks());
+        for stored in store.iter_shards() {
+            let is_pending = |height| pending_chunks.contains(&(height, stored.shard()));
+            stored.chunks().prune(|&height| height >= first_height || is_pending(height))?;
+        }
+        let pending_heights = BTreeSet::from_iter(pending_chunks.iter().map(|chunk| chunk.0));
+        store
+            .blocks()
+            .prune(|height| *height >= first_height || pending_heights.contains(height))?;
+        Ok(store.checkpoints().prune(|&height| height >= first_height)?)
     }
+}
+
+/// Moves the backup's epoch proofs aside unless they verify from the genesis alone. `spec` would
+/// accept a corrupt commit of an epoch that it knows.
+pub(crate) fn discard_corrupt_epochs(directory: &Path, spec: &ChainSpec) -> Result<()> {
+    let genesis_path = directory.join(GENESIS_FILE_NAME);
+    let Err(error) = load_epochs(&genesis_path, &spec.clone_without_epochs()) else {
+        return Ok(());
+    };
+    eprintln!("warning: repairing {error}");
+    let path = get_epochs_path(&genesis_path);
+    match std::fs::rename(&path, path.with_extension("json.corrupt")) {
+        // The exporter and the repairer may both have noticed the damage.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => Ok(result.with_path(&path)?),
+    }
+}
+
+/// Saves the epoch proofs of `spec` in the backup, replacing a file that cannot be parsed.
+pub(crate) fn save_backup_epochs(directory: &Path, spec: &ChainSpec) -> Result<()> {
+    let genesis_path = directory.join(GENESIS_FILE_NAME);
+    save_epochs(&genesis_path, spec).or_else(|_| {
+        discard_corrupt_epochs(directory, spec)?;
+        Ok(save_epochs(&genesis_path, spec)?)
+    })
 }
 
 /// Falls back to the network, so that a backup with a corrupt record can be extended and repaired.
 async fn load_last_head(backup: &Backup, pool: &Arc<NodePool>) -> Result<Arc<ChainHead>> {
-    let Manifest { base_height, last_height, .. } = backup.manifest;
-    let load_head = async {
-        let base = backup.load_base(base_height).await?.head;
-        backup.get_source().advance_head(base, last_height).await
-    };
-    match load_head.await {
-        Err(AuditError::CorruptBackup { .. }) => download_head(pool, last_height).await,
+    match backup.load_last_head().await {
+        Err(AuditError::CorruptBackup { .. }) => {
+            download_head(pool, backup.manifest.last_height).await
+        }
         result => result,
     }
 }
@@ -256,7 +333,8 @@ impl BaseWriter {
         let store_directory = directory.join(STORE_DIRECTORY_NAME);
         let mut shards = normalize_shards(&pool.spec, &options.shards)?;
         if let Some(Manifest { shards: existing, .. }) = Manifest::find(directory, &pool.spec)? {
-            if !directory.join(MANIFEST_FILE_NAME).exists() {
+            if Manifest::read_file(directory, &pool.spec)?.is_none() {
+                eprintln!("warning: rebuilding the lost or corrupt manifest.json");
                 check_rebuilt_shards(&existing, &shards)?;
             }
             if !options.shards.is_empty() && shards != existing {
@@ -293,20 +371,47 @@ impl BaseWriter {
         })
     }
 
-    /// Returns `head` once its base is in the store. The caller must sync the logs.
+    /// Returns `head` once its base is durable.
     pub async fn write_base(self, head: Arc<ChainHead>) -> Result<Arc<ChainHead>> {
         let height = head.height();
-        let Base { head, finalized, in_flight } =
-            complete_base(&self.pool, head, &self.shards).await?;
-        if let Some(finalized) = &finalized {
-            self.store.blocks().put(height, finalized)?;
+        if height > Height(0) {
+            let finalized = download_final_block(&self.pool, height).await?;
+            put_missing(self.store.blocks(), height, &finalized)?;
         }
+        self.write_pending_chunks(&head).await?;
+        let local = Source::Backup(self.store.clone());
+        let in_flight = download_in_flight(&local, &head, &self.shards).await?;
         let writes = stream::iter(self.shards.clone()).map(|shard| {
             spawn_task(self.clone().write_snapshot(shard, head.ledger().shards()[shard.as_index()]))
         });
         writes.buffer_unordered(count_cores()).try_collect::<()>().await?;
         self.store.checkpoints().put(height, &encode_base(&head, &in_flight))?;
-        Ok(head)
+        sync_history(&self.store).await.map(|()| head)
+    }
+
+    /// Downloads the chunks with credits in flight at `head` that the store lacks, with their blocks.
+    pub async fn write_pending_chunks(&self, head: &ChainHead) -> Result<()> {
+        let writes = list_pending_chunks(head, &self.shards)
+            .into_iter()
+            .map(|pending| spawn_task(self.clone().write_pending_chunk(pending)));
+        join_all(writes).await.into_iter().collect()
+    }
+
+    async fn write_pending_chunk(self, pending: PendingChunk) -> Result<()> {
+        if pending.read_chunk(&Source::Backup(self.store.clone())).await.is_ok() {
+            return Ok(());
+        }
+        let finalized = download_final_block(&self.pool, pending.height).await?;
+        put_missing(self.store.blocks(), pending.height, &finalized)?;
+        self.write_chunk(&finalized, pending.shard).await
+    }
+
+    /// Downloads the chunk of `shard`, if the authentic block `finalized` includes one.
+    pub async fn write_chunk(&self, finalized: &FinalizedBlock, shard: ShardId) -> Result<()> {
+        let Some(included) = finalized.block.body.find_chunk(shard) else { return Ok(()) };
+        let source = Source::Network(self.pool.clone());
+        let chunk = source.fetch_included_chunk(included.header.clone()).await?;
+        Ok(get_shard_store(&self.store, shard).chunks().put(chunk.header.height, &chunk)?)
     }
 
     /// Derives the state from the backup's own snapshot and chunks, or else downloads it.

@@ -141,6 +141,19 @@ impl Source {
         }
     }
 
+    /// Like [`Self::fetch_block`], for a caller that does not link the block to a later one itself.
+    pub async fn fetch_final_block(
+        &self,
+        spec: &ChainSpec,
+        height: Height,
+    ) -> Result<FinalizedBlock> {
+        let finalized = self.fetch_block(spec, height).await?;
+        if let Self::Network(pool) | Self::Node(pool) = self {
+            pool.verify_final_header(&finalized.block.header).await?;
+        }
+        Ok(finalized)
+    }
+
     /// Returns the result of `verify` for the first copy of a chunk that it accepts.
     pub async fn fetch_chunk_with<T>(
         &self,

@@ -5,19 +5,21 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
+use basalt_chain::ChainHead;
 use basalt_protocol::ProtocolConfig;
 use basalt_runtime::{ShardState, derive_deliveries};
 use basalt_store::{ShardStore, Store};
 use basalt_types::encoding::encode;
 use basalt_types::{ChainSpec, CreditDetails, Height, ShardId};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future::join_all, stream, stream::TryChunksError};
 
 use crate::backup::Base;
+use crate::branch::compare_branches;
 use crate::download::{download_base, download_state};
 use crate::history::{
     HeightRecord, Source, count_buffered_heights, get_shard_store, put_missing, sync_history,
 };
-use crate::tasks::{count_cores, run_blocking};
+use crate::tasks::{count_cores, run_blocking, spawn_task};
 use crate::{NodePool, Result};
 
 /// Copies the history from `first_height` to the head from `pool`, and returns the head's height.
@@ -29,19 +31,17 @@ pub async fn import_history(
 ) -> Result<Height> {
     let last_height = pool.fetch_head(first_height.max(Height(1))).await?.height;
     let source_shards: Vec<_> = pool.spec.iter_shards().collect();
+    let (source, names) = (Source::Network(pool.clone()), ["the home", "the source"]);
+    compare_branches(&pool.spec, store, &source, first_height..=last_height, names).await?;
     let base = &download_base(pool, first_height, &source_shards).await?;
     // The state comes first, because the source may prune it during a long copy.
     let downloads = stream::iter(store.iter_shards().map(ShardStore::shard)).map(|shard| {
         download_state(pool, store, shard, base.head.ledger().shards()[shard.as_index()])
     });
     let states = downloads.buffered(count_cores()).try_collect().await?;
-    let copy = HistoryCopy {
-        source: Source::Network(pool.clone()),
-        source_shards: &source_shards,
-        store,
-        config,
-    };
-    copy.copy_range(base, states, last_height).await.map(|()| last_height)
+    let copy = HistoryCopy { source, source_shards: &source_shards, store, config, last_height };
+    copy.copy_records(base).await?;
+    copy.write_snapshots(base, states, last_height).await.map(|()| last_height)
 }
 
 pub(crate) struct HistoryCopy<'a> {
@@ -51,20 +51,23 @@ pub(crate) struct HistoryCopy<'a> {
     pub store: &'a Arc<Store>,
     /// The settings of the node, which determine the heights of checkpoints and snapshots.
     pub config: &'a ProtocolConfig,
+    /// The last height to copy.
+    pub last_height: Height,
 }
 
 impl HistoryCopy<'_> {
-    /// Durably copies `base`, its shard `states`, and the following heights through `last_height`.
-    pub async fn copy_range(
+    /// Writes the snapshots that the node keeps from `base`, with its shard `states`, through
+    /// `last_height`. It follows [`Self::copy_records`], so that no state is ahead of the blocks.
+    pub async fn write_snapshots(
         &self,
         base: &Base,
         states: Vec<ShardState>,
         last_height: Height,
     ) -> Result<()> {
-        self.copy_records(base, last_height).await?;
-        // Snapshots come last, so that a node never loads a state that is ahead of its blocks.
+        let first_height =
+            base.head.height().max(self.config.get_retention_start(self.last_height));
         let window_blocks = self.config.get_snapshot_window_blocks() as usize;
-        let heights = (base.head.height().0..=last_height.0).step_by(window_blocks).map(Height);
+        let heights = (first_height.0..=last_height.0).step_by(window_blocks).map(Height);
         let writes = stream::iter(states).map(|state| {
             let (store, spec, heights) =
                 (self.store.clone(), base.head.spec().clone(), heights.clone());
@@ -75,27 +78,39 @@ impl HistoryCopy<'_> {
 
     /// Yields each group of heights only once its last block is linked, because a block that retired
     /// keys have forged fails only at its successor, and would by then have replaced the node's own.
-    fn stream_final_records(
-        &self,
-        base: &Base,
-        last_height: Height,
-    ) -> impl Stream<Item = Result<HeightRecord>> {
-        let records =
-            self.source.stream_history(base.head.clone(), last_height, self.source_shards);
+    fn stream_final_records(&self, base: &Base) -> impl Stream<Item = Result<HeightRecord>> {
+        let (stored_shards, other_shards): (Vec<_>, Vec<_>) =
+            self.source_shards.iter().partition(|&&shard| self.store.get_shard(shard).is_some());
+        let source = self.source.clone();
+        let records = source.stream_history(base.head.clone(), self.last_height, &stored_shards);
+        let add_chunks = move |record| {
+            spawn_task(add_source_chunks(source.clone(), record, other_shards.clone()))
+        };
+        let records = records
+            .map_ok(add_chunks)
+            .map(|task| async move { task?.await })
+            .buffered(count_buffered_heights(self.source_shards.len()));
         let groups = records.try_chunks(count_buffered_heights(self.source_shards.len()));
-        let verify_group = move |group: Vec<HeightRecord>| async move {
+        let verify_group = move |group| async move {
+            // The heights before a failure are copied too.
+            let (group, error): (Vec<HeightRecord>, _) = match group {
+                Ok(group) => (group, None),
+                Err(TryChunksError(group, error)) => (group, Some(error)),
+            };
             if let (Source::Network(pool), Some(last)) = (&self.source, group.last()) {
                 pool.verify_final_head(&last.head).await?;
             }
-            Ok(stream::iter(group).map(Ok))
+            Result::Ok(stream::iter(group.into_iter().map(Ok).chain(error.map(Err))))
         };
-        groups.map_err(|error| error.1).and_then(verify_group).try_flatten()
+        groups.then(verify_group).try_flatten()
     }
 
-    async fn copy_records(&self, base: &Base, last_height: Height) -> Result<()> {
+    /// Durably copies `base` and the following heights, and returns the chain at the last one.
+    pub async fn copy_records(&self, base: &Base) -> Result<Arc<ChainHead>> {
         let (store, spec) = (self.store, base.head.spec());
         // A node opens only with the proof of every epoch through its head.
-        for proof in spec.list_epoch_proofs(0, usize::MAX) {
+        let proofs = spec.list_epoch_proofs(0, usize::MAX).into_iter();
+        for proof in proofs.filter(|proof| proof.last_header.header.height <= self.last_height) {
             put_missing(store.epoch_proofs(), proof.last_header.header.height, &proof)?;
         }
         store.epoch_proofs().sync()?;
@@ -106,7 +121,8 @@ impl HistoryCopy<'_> {
         let deliveries = base.in_flight.iter().map(|batch| batch.delivery());
         let mut in_flight: BTreeMap<_, _> =
             deliveries.map(|delivery| (delivery.id, delivery.transfers.clone())).collect();
-        let mut records = pin!(self.stream_final_records(base, last_height));
+        let mut records = pin!(self.stream_final_records(base));
+        let mut head = base.head.clone();
         while let Some(record) = records.try_next().await? {
             let height = record.head.height();
             record.write(store)?;
@@ -136,9 +152,29 @@ impl HistoryCopy<'_> {
                     put_missing(stored.credit_details(), height, &CreditDetails { batches })?;
                 }
             }
+            head = record.head;
         }
-        sync_history(store).await
+        sync_history(store).await.map(|()| head)
     }
+}
+
+/// Adds the chunks of `shards` to `record`. They only supply the transfers behind credits, so damage
+/// to one of them in a backup leaves a gap in those, and does not end the copy.
+async fn add_source_chunks(
+    source: Source,
+    mut record: HeightRecord,
+    shards: Vec<ShardId>,
+) -> Result<HeightRecord> {
+    let included = shards.iter().filter_map(|&shard| record.finalized.block.body.find_chunk(shard));
+    let fetches = included.map(|chunk| source.clone().fetch_included_chunk(chunk.header.clone()));
+    for result in join_all(fetches).await {
+        match result {
+            Err(error) if error.is_backup_damage() => eprintln!("warning: {error}"),
+            result => record.chunks.push(result?),
+        }
+    }
+    record.chunks.sort_by_key(|chunk| chunk.header.shard);
+    Ok(record)
 }
 
 /// Replays the stored chunks from `state`, and writes a snapshot at each of `heights`.
@@ -149,9 +185,12 @@ fn write_snapshots(
     heights: impl Iterator<Item = Height>,
 ) -> Result<()> {
     let stored = get_shard_store(store, state.shard());
+    let mut written = None;
     for height in heights {
         stored.replay_chunks(spec, &mut state, height)?;
-        stored.snapshots().write(&state.freeze())?;
+        if written.replace(state.summary()) != Some(state.summary()) {
+            stored.snapshots().write(&state.freeze())?;
+        }
     }
     Ok(())
 }

@@ -5,6 +5,7 @@
 
 mod auditor;
 mod backup;
+mod branch;
 mod commands;
 mod credits;
 mod download;
@@ -12,8 +13,10 @@ mod error;
 mod export;
 mod history;
 mod import;
+mod manifest;
 mod monitor;
 mod node_pool;
+mod pending;
 mod repair;
 mod report;
 mod restore;
@@ -22,7 +25,8 @@ mod tasks;
 mod trial_balance;
 
 pub use auditor::{audit_network, audit_node, verify_backup};
-pub use backup::{BACKUP_VERSION, Backup, Manifest};
+pub use backup::Backup;
+pub use branch::check_network_branch;
 pub use commands::{
     AuditArguments, SnapshotCommand, TrialBalanceArguments, run_audit, run_snapshot,
     run_trial_balance,
@@ -30,6 +34,7 @@ pub use commands::{
 pub use error::{AuditError, Record, Result};
 pub use export::{ExportOptions, Exporter};
 pub use import::import_history;
+pub use manifest::{BACKUP_VERSION, Manifest};
 pub use node_pool::NodePool;
 pub use repair::BackupRepairer;
 pub use report::{AuditReport, CreditTotals, CurrencySupply};

@@ -11,7 +11,7 @@ use basalt_client::{
 use basalt_files::NetworkNode;
 use basalt_types::{BlockHeader, ChainSpec, Hash, Height, ShardId};
 use futures::{StreamExt, stream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::Instant;
 
 use crate::{AuditError, Record, Result};
@@ -55,7 +55,8 @@ pub(crate) async fn update_shard_lists(nodes: &mut [NetworkNode]) -> Result<()> 
 pub struct NodePool {
     pub(crate) spec: Arc<ChainSpec>,
     epochs: EpochTracker,
-    proofs: ProofVerifier,
+    /// The result of [`Self::select_verifier`], with the epoch that was then the latest.
+    proofs: Mutex<Option<(u32, Arc<ProofVerifier>)>>,
     nodes: basalt_client::NodePool,
     chain_permits: Semaphore,
     shard_permits: Vec<Semaphore>,
@@ -83,7 +84,7 @@ impl NodePool {
         let shard_permits =
             spec.iter_shards().map(|_| Semaphore::new(max_shard_requests)).collect();
         let chain_permits = Semaphore::new(MAX_ROUTE_REQUESTS);
-        let (epochs, proofs) = (EpochTracker::new(spec.clone()), ProofVerifier::new(spec.clone()));
+        let (epochs, proofs) = (EpochTracker::new(spec.clone()), Mutex::default());
         Ok(Arc::new(Self {
             spec,
             epochs,
@@ -147,6 +148,12 @@ impl NodePool {
 
     /// Returns the highest finalized header of several nodes, once it reaches `min_height`.
     pub(crate) async fn fetch_head(&self, min_height: Height) -> Result<BlockHeader> {
+        let head = self.query_highest_head(min_height).await?;
+        self.verify_final_header(&head).await.map(|()| head)
+    }
+
+    /// Like [`Self::fetch_head`], but verifies only the header's commit.
+    async fn query_highest_head(&self, min_height: Height) -> Result<BlockHeader> {
         // `min_height` avoids the read barrier, so that a halted chain can be audited too.
         let query = HeadQuery { min_height: Some(min_height), timeout_ms: Some(HEAD_WAIT_MS) };
         let request = |node: NodeClient| async move {
@@ -159,8 +166,26 @@ impl NodePool {
         self.epochs.check_conflict().map_err(|error| AuditError::Client(error.into()))?;
         // Retired keys can sign a greater height, but no header of a later epoch.
         let head = headers.into_iter().max_by_key(|header| (header.epoch, header.height));
-        let head = head.expect("at least one node has responded");
-        self.verify_final_header(&head).await.map(|()| head)
+        Ok(head.expect("at least one node has responded"))
+    }
+
+    /// Returns the verifier that links the blocks of ended epochs. If no node has a block of the latest
+    /// epoch, it links them to the header in that epoch's proof, because no descendant exists.
+    async fn select_verifier(&self) -> Result<Arc<ProofVerifier>> {
+        let get_epoch = || self.spec.get_latest_validators().epoch();
+        let mut selected = self.proofs.lock().await;
+        if let Some((_, proofs)) = selected.as_ref().filter(|(epoch, _)| *epoch == get_epoch()) {
+            return Ok(proofs.clone());
+        }
+        let head_epoch = self.query_highest_head(Height(1)).await?.epoch;
+        let (epoch, mut spec) = (get_epoch(), self.spec.clone());
+        if head_epoch < epoch {
+            let header = spec.list_epoch_proofs(epoch - 1, 1).remove(0).last_header.header;
+            // The copy keeps this hash out of saved files. An earlier trusted hash takes precedence.
+            spec = Arc::new(spec.clone_through_epoch(epoch));
+            let _ = spec.add_trusted_hash(header.height, header.compute_hash());
+        }
+        Ok(selected.insert((epoch, Arc::new(ProofVerifier::new(spec)))).1.clone())
     }
 
     /// Checks that the block with `hash`, whose commit of `epoch` is verified, is final even if that
@@ -169,12 +194,13 @@ impl NodePool {
         if height == Height(0) || epoch == self.spec.get_latest_validators().epoch() {
             return Ok(());
         }
+        let proofs = &*self.select_verifier().await?;
         let fetch_descendant = |height| {
             self.fetch_record(Record::Block(height), move |node| async move {
-                self.epochs.fetch_descendant(&self.proofs, &node, height).await.map(drop)
+                self.epochs.fetch_descendant(proofs, &node, height).await.map(drop)
             })
         };
-        match self.proofs.link_height(height, fetch_descendant).await? {
+        match proofs.link_height(height, fetch_descendant).await? {
             expected if expected == hash => Ok(()),
             expected => Err(AuditError::ForgedBlock { height, hash, expected }),
         }

@@ -4,15 +4,21 @@ use std::{ops::RangeInclusive, path::PathBuf};
 
 use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{read_genesis, write_json};
-use basalt_types::Height;
-use futures::{TryStreamExt, future::ready};
+use basalt_types::{Height, ShardId};
+use futures::future::{join_all, ready};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::download::download_final_block;
 use crate::download::download_head;
-use crate::export::BaseWriter;
+use crate::export::{BaseWriter, discard_corrupt_epochs, save_backup_epochs};
 use crate::history::{Source, get_shard_store, sync_history};
 use crate::tasks::run_blocking;
 use crate::{Backup, Manifest, Result};
+
+/// Concurrent repairs in one log. They leave most of the pool's requests to the new heights.
+const MAX_CONCURRENT_REPAIRS: usize = 4;
+/// The repair of a gap ends after this many failures in a row, because nodes prune oldest first.
+const MAX_CONSECUTIVE_FAILURES: usize = 16;
 
 /// Shares the store of an [`crate::Exporter`].
 pub struct BackupRepairer {
@@ -26,13 +32,15 @@ impl BackupRepairer {
     }
 
     /// Reads both bases and the blocks and chunks from `first_height` on, and repairs those and all
-    /// known gaps. The error names a record that no node served, which stops no other kind of repair.
+    /// known gaps. The error names a record that no node served, which stops no other repair.
     pub async fn repair_backup(&self, first_height: Height) -> Result<()> {
         let (spec, store) = (&self.writer.pool.spec, self.writer.store.clone());
         let genesis_path = self.directory.join(GENESIS_FILE_NAME);
         if !read_genesis(&genesis_path).is_ok_and(|genesis| genesis == *spec.genesis()) {
             write_json(&genesis_path, spec.genesis())?;
         }
+        discard_corrupt_epochs(&self.directory, spec)?;
+        save_backup_epochs(&self.directory, spec)?;
         // A read turns a corrupt record into a gap.
         let read_records = move || {
             let (heights, blocks) = (first_height.., store.blocks());
@@ -56,18 +64,20 @@ impl BackupRepairer {
         for height in heights {
             result = result.and(self.repair_base(&backup, height).await);
         }
-        sync_history(&self.writer.store).await.and(result)?;
-        self.check_newest_heights().await
+        sync_history(&self.writer.store).await?;
+        result = result.and(self.check_newest_heights().await);
+        sync_history(&self.writer.store).await.and(result)
     }
 
     /// Reads the heights after the newest base as a restore does. The writer does not notice that a
-    /// file was deleted while it has that file open.
+    /// file was deleted while it has that file open. Repairs the chunks with credits in flight.
     async fn check_newest_heights(&self) -> Result<()> {
         let backup = self.open_backup().await?;
         let Manifest { base_height, last_height, shards, .. } = &backup.manifest;
         let head = backup.load_base(*base_height).await?.head;
-        let records = backup.get_source().stream_history(head, *last_height, shards);
-        records.try_for_each(|_| ready(Ok(()))).await
+        let records = backup.get_source().stream_history(head.clone(), *last_height, shards);
+        let head = records.try_fold(head, |_, record| ready(Ok(record.head))).await?;
+        self.writer.write_pending_chunks(&head).await
     }
 
     async fn open_backup(&self) -> Result<Backup> {
@@ -102,39 +112,58 @@ impl BackupRepairer {
         run_blocking(scrub_logs).await
     }
 
-    /// Fills the gaps in the heights that the manifest claims. Each log is repaired newest first,
-    /// because nodes may have pruned older records.
+    /// Fills the gaps in the heights that the manifest claims. Chunks need their blocks first.
     async fn repair_gaps(&self) -> Result<()> {
-        let (manifest, spec) = (self.read_manifest()?, &self.writer.pool.spec);
+        let (manifest, writer) = (self.read_manifest()?, &self.writer);
         let heights = manifest.get_first_height().next()..=manifest.last_height;
-        let (source, local) =
-            (Source::Network(self.writer.pool.clone()), Source::Backup(self.writer.store.clone()));
-        let iter_heights = |gaps: Vec<RangeInclusive<Height>>| {
-            gaps.into_iter().flat_map(|gap| gap.start().0..=gap.end().0).rev().map(Height)
+        let repair_block = |height| async move {
+            let finalized = download_final_block(&writer.pool, height).await?;
+            Ok(writer.store.blocks().put(height, &finalized)?)
         };
-        for height in iter_heights(self.writer.store.blocks().list_gaps(heights.clone())) {
-            let finalized = download_final_block(&self.writer.pool, height).await?;
-            self.writer.store.blocks().put(height, &finalized)?;
-        }
-        for shard in manifest.shards {
-            let (store, heights) = (self.writer.store.clone(), heights.clone());
-            let find_gaps = move || loop {
-                if let Some(result) =
-                    get_shard_store(&store, shard).find_chunk_gaps(heights.clone()).transpose()
-                {
-                    return result;
-                }
-            };
-            for height in iter_heights(run_blocking(find_gaps).await?) {
-                if let Some(included) =
-                    local.fetch_block(spec, height).await?.block.body.find_chunk(shard)
-                {
-                    let chunk =
-                        source.clone().fetch_included_chunk(included.header.clone()).await?;
-                    get_shard_store(&self.writer.store, shard).chunks().put(height, &chunk)?;
-                }
-            }
-        }
-        Ok(())
+        let result =
+            fill_gaps(writer.store.blocks().list_gaps(heights.clone()), repair_block).await;
+        let repairs =
+            manifest.shards.into_iter().map(|shard| self.repair_chunks(shard, heights.clone()));
+        join_all(repairs).await.into_iter().fold(result, Result::and)
     }
+
+    async fn repair_chunks(&self, shard: ShardId, heights: RangeInclusive<Height>) -> Result<()> {
+        let (writer, store) = (&self.writer, self.writer.store.clone());
+        let find_gaps = move || loop {
+            if let Some(result) =
+                get_shard_store(&store, shard).find_chunk_gaps(heights.clone()).transpose()
+            {
+                return result;
+            }
+        };
+        let repair_chunk = |height| async move {
+            let local = Source::Backup(writer.store.clone());
+            writer.write_chunk(&local.fetch_block(&writer.pool.spec, height).await?, shard).await
+        };
+        fill_gaps(run_blocking(find_gaps).await?, repair_chunk).await
+    }
+}
+
+/// Runs `repair_record` on the heights of the ascending `gaps`, and returns the first error. It starts
+/// with the newest, because nodes may have pruned older records.
+async fn fill_gaps<F: Future<Output = Result<()>>>(
+    gaps: Vec<RangeInclusive<Height>>,
+    repair_record: impl Fn(Height) -> F,
+) -> Result<()> {
+    let mut result = Ok(());
+    for gap in gaps.into_iter().rev() {
+        let heights = (gap.start().0..=gap.end().0).rev().map(Height);
+        let mut repairs =
+            stream::iter(heights).map(&repair_record).buffered(MAX_CONCURRENT_REPAIRS).enumerate();
+        let mut end_index = MAX_CONSECUTIVE_FAILURES;
+        while let Some((index, repair)) = repairs.next().await
+            && index < end_index
+        {
+            if repair.is_ok() {
+                end_index = index + 1 + MAX_CONSECUTIVE_FAILURES;
+            }
+            result = result.and(repair);
+        }
+    }
+    result
 }

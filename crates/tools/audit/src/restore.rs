@@ -5,98 +5,238 @@
 
 use std::sync::Arc;
 
-use basalt_api::ReadQuery;
+use basalt_api::{NodeStatusResponse, ReadQuery};
+use basalt_chain::ChainHead;
 use basalt_client::NodeClient;
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
-use basalt_store::{ShardStore, Store};
-use basalt_types::{ChunkPointer, Height, ShardId};
+use basalt_runtime::ShardState;
+use basalt_store::{ShardStore, Store, subtract_ranges};
+use basalt_types::{Height, ProtocolVersion, ShardId};
+use futures::TryStreamExt;
 
-use crate::history::{get_shard_store, put_missing};
+use crate::backup::Base;
+use crate::branch::compare_branches;
+use crate::download::download_in_flight;
+use crate::history::{get_shard_store, put_missing, sync_history};
 use crate::import::HistoryCopy;
+use crate::pending::list_pending_chunks;
+use crate::tasks::run_blocking;
 use crate::{AuditError, Backup, NodePool, Record, Result};
+
+type Heights = std::ops::RangeInclusive<Height>;
 
 /// Copies the chain and the shards that both `backup` and `store` have, and returns those shards.
 /// It copies as much history as a node with `config` retains. Repeating a restore is safe.
+///
+/// Fails before it writes if `store` has the blocks of another branch.
 pub async fn restore_backup(
     backup: &Backup,
     store: &Arc<Store>,
     config: &ProtocolConfig,
 ) -> Result<Vec<ShardId>> {
     let stored_shards: Vec<_> = store.iter_shards().map(ShardStore::shard).collect();
-    let manifest = &backup.manifest;
-    let mut shards = manifest.shards.clone();
+    let mut shards = backup.manifest.shards.clone();
     shards.retain(|shard| stored_shards.contains(shard));
-    if shards.is_empty() {
-        return Err(AuditError::from_shard_mismatch(&manifest.shards, &stored_shards));
+    if shards.is_empty() && !stored_shards.is_empty() {
+        return Err(AuditError::from_shard_mismatch(&backup.manifest.shards, &stored_shards));
     }
-
-    // The node can run after this first copy, even if an older record is corrupt.
-    let copy = HistoryCopy { source: backup.get_source(), source_shards: &shards, store, config };
-    let mut base = backup.load_base(manifest.base_height).await?;
-    copy.copy_range(&base, backup.load_states(&base, &shards).await?, manifest.last_height).await?;
-
-    let retention_start = config.get_retention_start(manifest.last_height);
-    if (retention_start..manifest.base_height).contains(&manifest.get_first_height()) {
-        base = backup.load_base(manifest.get_first_height()).await?;
-        let copy = HistoryCopy { source_shards: &manifest.shards, ..copy };
-        copy.copy_range(&base, backup.load_states(&base, &shards).await?, manifest.base_height)
-            .await?;
-    }
-    for &shard in &shards {
-        let pointer = base.head.ledger().shards()[shard.as_index()].last_chunk;
-        copy_earlier_chunks(backup, get_shard_store(store, shard), pointer, retention_start)
-            .await?;
-    }
+    let copy_backup = |backup| Restore { backup, store, config, shards: &shards }.copy_backup();
+    backup.clone().read_with_restarts(copy_backup).await?;
     // This follows the copy, so that the remaining shards can still be restored.
     backup.check_lost_shards(&stored_shards)?;
     Ok(shards)
 }
 
-/// Copies the chunks from `pointer` back to `first_height`, or to the start of the backup. The state
-/// does not depend on them, but the outcomes of transactions do.
-async fn copy_earlier_chunks(
-    backup: &Backup,
-    stored: &ShardStore,
-    mut pointer: ChunkPointer,
-    first_height: Height,
-) -> Result<()> {
-    while pointer.height >= first_height.max(Height(1)) {
-        let chunk = match backup.get_source().fetch_chunk(stored.shard(), pointer).await {
-            Err(_) if pointer.height <= backup.manifest.get_first_height() => break,
-            result => result?,
-        };
-        put_missing(stored.chunks(), pointer.height, &chunk)?;
-        pointer = chunk.header.previous;
-    }
-    Ok(stored.chunks().sync()?)
+struct Restore<'a> {
+    backup: Backup,
+    store: &'a Arc<Store>,
+    config: &'a ProtocolConfig,
+    /// The shards that both have.
+    shards: &'a [ShardId],
 }
 
-/// Checks that endorsers still keep every chunk of `shards` after the restored `last_height`.
+impl Restore<'_> {
+    fn create_copy<'a>(&'a self, source_shards: &'a [ShardId]) -> HistoryCopy<'a> {
+        let (source, last_height) = (self.backup.get_source(), self.backup.manifest.last_height);
+        HistoryCopy { source, source_shards, store: self.store, config: self.config, last_height }
+    }
+
+    fn get_retention_start(&self) -> Height {
+        self.config.get_retention_start(self.backup.manifest.last_height)
+    }
+
+    async fn copy_backup(self) -> Result<()> {
+        let (backup, copy) = (&self.backup, self.create_copy(self.shards));
+        let heights = backup.store.blocks().get_first_key().unwrap_or_default()..=copy.last_height;
+        let names = ["the home", "the backup"];
+        compare_branches(&backup.spec, self.store, &copy.source, heights, names).await?;
+
+        // The node can run after this first copy, even if an older record is corrupt.
+        let base = backup.load_base(backup.manifest.base_height).await?;
+        let states = backup.load_states(&base, self.shards).await?;
+        let head = copy.copy_records(&base).await?;
+        copy.write_snapshots(&base, states, copy.last_height).await?;
+
+        let pending_result = self.copy_pending_chunks(&head).await;
+        let window_result = self.copy_window(&base).await;
+        let oldest_base = window_result.as_ref().ok().and_then(Option::as_ref).unwrap_or(&base);
+        self.copy_earlier_records(oldest_base).await?;
+        sync_history(self.store).await?;
+        pending_result.and(window_result.map(drop)).map_err(|error| match error {
+            AuditError::CorruptBackup { .. } => AuditError::IncompleteRestore(error.into()),
+            error => error,
+        })
+    }
+
+    /// Copies the chunks with credits in flight at `head`, and the blocks with which the API serves them.
+    async fn copy_pending_chunks(&self, head: &ChainHead) -> Result<()> {
+        let (source, mut result) = (self.backup.get_source(), Ok(()));
+        for pending in list_pending_chunks(head, self.shards) {
+            let (chunks, height) =
+                (get_shard_store(self.store, pending.shard).chunks(), pending.height);
+            if let Ok(finalized) = source.fetch_block(head.spec(), height).await {
+                put_missing(self.store.blocks(), height, &finalized)?;
+            }
+            let chunk = pending.read_chunk(&source).await;
+            result = result.and(chunk.and_then(|chunk| put_missing(chunks, height, &chunk)));
+        }
+        result
+    }
+
+    /// Copies the node's retention window with its states, and with the transfers behind the credits
+    /// from other shards. Returns the base at which that starts, unless it is `newest`.
+    async fn copy_window(&self, newest: &Base) -> Result<Option<Base>> {
+        let (backup, manifest) = (&self.backup, &self.backup.manifest);
+        let copy = self.create_copy(&manifest.shards);
+        let start_height = self.get_retention_start().max(manifest.get_first_height());
+        if start_height >= manifest.base_height {
+            if self.shards != manifest.shards {
+                copy.copy_records(newest).await?;
+            }
+            return Ok(None);
+        }
+        let (base, states) = self.replay_history(start_height).await?;
+        let result = copy.copy_records(&base).await;
+        // The states before a corrupt record are readable too.
+        sync_history(self.store).await?;
+        copy.write_snapshots(&base, states, backup.manifest.base_height).await?;
+        result.map(|_| Some(base))
+    }
+
+    /// Advances the first base and its states to `height`.
+    async fn replay_history(&self, height: Height) -> Result<(Base, Vec<ShardState>)> {
+        let (backup, source) = (&self.backup, self.backup.get_source());
+        let mut base = backup.load_base(backup.manifest.get_first_height()).await?;
+        let mut states = backup.load_states(&base, self.shards).await?;
+        let mut records = source.stream_history(base.head.clone(), height, self.shards);
+        while let Some(record) = records.try_next().await? {
+            (base.head, base.finalized) = (record.head.clone(), Some(record.finalized));
+            let execute_chunks = move || -> Result<_> {
+                for state in &mut states {
+                    let shard = state.shard();
+                    let chunk = record.chunks.iter().find(|chunk| chunk.header.shard == shard);
+                    let Some(chunk) = chunk else { continue };
+                    let update = state.execute_certified(record.head.spec(), chunk);
+                    let height = chunk.header.height;
+                    state.commit(update.map_err(|error| AuditError::InvalidChunk {
+                        shard,
+                        height,
+                        error: error.into(),
+                    })?);
+                }
+                Ok(states)
+            };
+            states = run_blocking(execute_chunks).await?;
+        }
+        // Without these batches, the node lists the transfers behind their credits as missing.
+        let in_flight = download_in_flight(&source, &base.head, &backup.manifest.shards).await;
+        base.in_flight.extend(in_flight.unwrap_or_default());
+        Ok((base, states))
+    }
+
+    /// Copies the blocks and chunks from `base` back to the start of the retention window, as far as
+    /// the backup has them. No state depends on them, but the outcomes of transactions do.
+    async fn copy_earlier_records(&self, base: &Base) -> Result<()> {
+        let source = self.backup.get_source();
+        let first_height = self.get_retention_start().max(Height(1));
+        let mut block = base.finalized.clone();
+        while let Some(child) =
+            block.take().filter(|child| child.block.header.height > first_height)
+        {
+            let (height, hash) =
+                (child.block.header.height.saturating_sub(1), child.block.header.parent_hash);
+            let parent = source.fetch_block(&self.backup.spec, height).await.ok();
+            block = parent.filter(|parent| parent.block.header.compute_hash() == hash);
+            block.iter().try_for_each(|parent| put_missing(self.store.blocks(), height, parent))?;
+        }
+        for &shard in self.shards {
+            let mut pointer = base.head.ledger().shards()[shard.as_index()].last_chunk;
+            while pointer.height >= first_height
+                && let Ok(chunk) = source.fetch_chunk(shard, pointer).await
+            {
+                put_missing(get_shard_store(self.store, shard).chunks(), pointer.height, &chunk)?;
+                pointer = chunk.header.previous;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Checks that endorsers or other nodes keep every chunk of `shards` after the restored `last_height`.
 pub async fn check_restored_shards(
     pool: &NodePool,
     store: &Store,
     shards: &[ShardId],
     last_height: Height,
 ) -> Result<()> {
+    let build_error =
+        |error: AuditError| AuditError::UncheckedRestore { last_height, cause: error.to_string() };
     // `min_height` avoids the read barrier, because the chain may be halted.
     let min_height = Height(1);
     let request = |node: NodeClient| async move {
         node.list_shards(ReadQuery { min_height: Some(min_height) }).await
     };
     let listings = pool.query_several_nodes(Record::Head { min_height }, request).await;
-    let listings = listings
-        .map_err(|error| AuditError::UncheckedRestore { last_height, cause: error.to_string() })?;
-    let describe_gap = |&shard: &ShardId| {
-        let overviews = listings
-            .iter()
-            .flat_map(|listing| &listing.shards)
-            .filter(|overview| overview.shard == shard);
-        let chunk_height = overviews.map(|overview| overview.last_chunk_height).max()?;
+    let listings = listings.map_err(build_error)?;
+    let version = pool.fetch_head(min_height).await.map_err(build_error)?.version;
+    let mut gaps = Vec::new();
+    for &shard in shards {
+        let overviews = listings.iter().flat_map(|listing| &listing.shards);
+        // Endorsers keep the newest chunks, and from version 3 all after the certified snapshot.
+        let dropped_heights =
+            overviews.filter(|overview| overview.shard == shard).map(|overview| {
+                let height =
+                    overview.last_chunk_height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS);
+                let certified_height = overview.certified_snapshot_height.unwrap_or_default();
+                if version >= ProtocolVersion::V3 { height.min(certified_height) } else { height }
+            });
         let stored_height = get_shard_store(store, shard).chunks().get_last_key();
-        let first = stored_height.unwrap_or_default().max(last_height).next();
-        let last = chunk_height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS);
-        (first <= last).then(|| format!("shard {shard} lacks heights {first} to {last}"))
-    };
-    let gaps: Vec<_> = shards.iter().filter_map(describe_gap).collect();
+        let first_height = stored_height.unwrap_or_default().max(last_height).next();
+        let heights = first_height..=dropped_heights.max().unwrap_or_default();
+        if heights.is_empty() {
+            continue;
+        }
+        let request = |node: NodeClient| async move { node.get_node_status().await };
+        let statuses = pool.query_several_nodes(Record::Chunk(shard, first_height), request).await;
+        let mut missing = vec![heights];
+        for status in statuses.unwrap_or_default() {
+            let held = list_held_chunks(&status, shard);
+            let subtract_held = |heights| subtract_ranges(heights, held.clone());
+            missing = missing.into_iter().flat_map(subtract_held).collect();
+        }
+        gaps.extend(missing.first().zip(missing.last()).map(|(first, last)| {
+            format!("shard {shard} lacks heights {} to {}", first.start(), last.end())
+        }));
+    }
     if gaps.is_empty() { Ok(()) } else { Err(AuditError::OutdatedBackup { gaps: gaps.join(", ") }) }
+}
+
+/// Returns the ascending ranges of heights for which a node reports the chunks of `shard`.
+fn list_held_chunks(status: &NodeStatusResponse, shard: ShardId) -> Vec<Heights> {
+    let mut histories = status.history.iter();
+    let chunks = histories.find(|history| history.kind == "chunks" && history.shard == Some(shard));
+    chunks.map_or(Vec::new(), |history| {
+        let missing = history.missing.iter().map(|gap| gap.first..=gap.last);
+        subtract_ranges(history.from_height..=history.to_height, missing)
+    })
 }

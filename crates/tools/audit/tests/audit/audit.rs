@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use basalt_api::ErrorCode;
-use basalt_audit::{AuditError, AuditReport, CreditTotals, Record, Result, audit_network};
+use basalt_api::{ErrorCode, StoredHistory};
+use basalt_audit::{
+    AuditError, AuditReport, CreditTotals, Record, Result, audit_network, audit_node,
+};
 use basalt_runtime::ExecutionError;
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_types::{AccountId, Amount, BatchId, Height, ShardId};
@@ -202,4 +204,17 @@ async fn detects_opening_balances_that_differ_from_the_supply() {
     chain.add_blocks(1, &[]);
     let expected = "EUR sums to 64000000 at height 0, expected the supply 63999999";
     assert_eq!(audit_chain(chain).await.unwrap_err().to_string(), expected);
+}
+
+#[tokio::test]
+async fn audits_a_node_whose_retention_window_has_no_checkpoint() {
+    let mut chain = TestChain::with_blocks(6);
+    chain.take_snapshots();
+    chain.add_blocks(6, &[]);
+    chain.checkpoint_heights.clear();
+    chain.snapshots.retain(|key, _| key.1 > Height(0));
+    chain.history = vec![StoredHistory::new("blocks", None, Height(8)..=Height(12), Vec::new())];
+    let pool = start_nodes(&[MockNode::new(&chain.into_shared())]).await;
+    let report = audit_node(&pool).await.unwrap();
+    assert_eq!((report.from_height, report.to_height), (Height(8), Height(12)));
 }

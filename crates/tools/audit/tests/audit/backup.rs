@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use basalt_audit::{
     AuditError, AuditReport, Backup, ExportOptions, Exporter, NodePool, Record, Result,
-    audit_network, check_restored_shards, import_history, restore_backup, verify_backup,
+    audit_network, import_history, restore_backup, verify_backup,
 };
 use basalt_protocol::ProtocolConfig;
 use basalt_runtime::compute_details_hash;
@@ -18,16 +18,16 @@ use crate::support::*;
 
 /// A chain of 12 blocks with snapshots at heights 0 and 8, one honest node and a backup directory.
 /// From height 6, credits are in their debit's block unless an omission delays them.
-struct Setup {
-    chain: SharedChain,
-    spec: Arc<ChainSpec>,
-    pool: Arc<NodePool>,
-    directory: TempDir,
-    options: ExportOptions,
+pub struct Setup {
+    pub chain: SharedChain,
+    pub spec: Arc<ChainSpec>,
+    pub pool: Arc<NodePool>,
+    pub directory: TempDir,
+    pub options: ExportOptions,
 }
 
 impl Setup {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let mut chain = TestChain::with_blocks(5);
         chain.ledger.has_same_block_credits = true;
         chain.add_blocks(3, &[]);
@@ -40,30 +40,24 @@ impl Setup {
         Self { chain, spec, pool, directory: TempDir::new().unwrap(), options }
     }
 
-    fn add_blocks(&self, block_count: u64) {
+    pub fn add_blocks(&self, block_count: u64) {
         self.chain.write().unwrap().add_blocks(block_count, &[]);
     }
 
-    async fn export_backup(&self, height: Option<u64>) -> Result<Exporter> {
-        Exporter::export(
-            self.pool.clone(),
-            self.directory.path(),
-            &self.options,
-            height.map(Height),
-        )
-        .await
+    pub async fn export_backup(&self, height: Option<u64>) -> Result<Exporter> {
+        run_export(&self.pool, self.directory.path(), &self.options, height.map(Height)).await
     }
 
-    fn open_backup(&self) -> Backup {
+    pub fn open_backup(&self) -> Backup {
         Backup::open(self.directory.path(), self.spec.clone()).unwrap()
     }
 
-    fn open_writable_store(&self) -> Store {
+    pub fn open_writable_store(&self) -> Store {
         let files = Arc::new(DiskFileSystem::new(self.directory.path().join("store")));
         Store::open(files, self.spec.chain_id(), &[ShardId(0)], StoreOptions::default()).unwrap()
     }
 
-    async fn restore_shard(&self, shard: ShardId) -> Result<Arc<Store>> {
+    pub async fn restore_shard(&self, shard: ShardId) -> Result<Arc<Store>> {
         let files = Arc::new(MemoryFileSystem::new());
         let open_store =
             || Store::open(files.clone(), self.spec.chain_id(), &[shard], StoreOptions::default());
@@ -80,7 +74,7 @@ impl Setup {
         Ok(Arc::new(open_store()?))
     }
 
-    async fn assert_restores_head_state(&self, shard: ShardId) {
+    pub async fn assert_restores_head_state(&self, shard: ShardId) {
         let store = self.restore_shard(shard).await.unwrap();
         let actual =
             store.get_shard(shard).unwrap().load_state(&self.spec, Height(u64::MAX)).unwrap();
@@ -91,11 +85,11 @@ impl Setup {
     }
 }
 
-fn get_range(report: Result<AuditReport>) -> (u64, u64) {
+pub fn get_range(report: Result<AuditReport>) -> (u64, u64) {
     report.map(|report| (report.from_height.0, report.to_height.0)).unwrap()
 }
 
-fn list_files(directory: &Path) -> Vec<PathBuf> {
+pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }
@@ -251,7 +245,7 @@ async fn bounds_the_number_of_files_over_many_exports() {
         file_counts.push(list_files(setup.directory.path()).len());
     }
     assert_eq!(file_counts[3..], [file_counts[2]; 3]);
-    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (36, 36));
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (32, 36));
     let store = setup.restore_shard(ShardId(3)).await.unwrap();
     assert_eq!(
         store.get_shard(ShardId(3)).unwrap().chunks().list_keys(..),
@@ -264,7 +258,7 @@ async fn follows_the_chain_and_moves_the_base() {
     let mut setup = Setup::new().await;
     setup.options.retention_blocks = Some(4);
     let follower = tokio::spawn(setup.export_backup(None).await.unwrap().follow_chain());
-    for (block_count, expected) in [(1, (12, 13)), (4, (17, 17)), (2, (17, 19))] {
+    for (block_count, expected) in [(1, (12, 13)), (4, (12, 17)), (2, (12, 19)), (2, (17, 21))] {
         setup.add_blocks(block_count);
         let wait_for_range = async {
             while get_range(verify_backup(setup.open_backup()).await) != expected {
@@ -279,7 +273,7 @@ async fn follows_the_chain_and_moves_the_base() {
 
 impl Setup {
     /// Returns a backup from the genesis through height 28, whose base has moved four times.
-    async fn with_long_backup() -> Self {
+    pub async fn with_long_backup() -> Self {
         let mut setup = Self::new().await;
         setup.options.retention_blocks = Some(1_000_000);
         setup.export_backup(Some(0)).await.unwrap();
@@ -291,7 +285,7 @@ impl Setup {
         setup
     }
 
-    fn open_node_store(&self, files: &MemoryFileSystem, shard: ShardId) -> Arc<Store> {
+    pub fn open_node_store(&self, files: &MemoryFileSystem, shard: ShardId) -> Arc<Store> {
         let files = Arc::new(files.clone());
         Arc::new(
             Store::open(files, self.spec.chain_id(), &[shard], StoreOptions::default()).unwrap(),
@@ -338,22 +332,6 @@ async fn fills_a_new_archive_from_a_backup_or_from_another_archive() {
         let snapshots = stored.snapshots().list_complete();
         assert!(snapshots[..2].iter().map(|summary| summary.last_chunk.height.0).eq([0, 16]));
     }
-}
-
-#[tokio::test]
-async fn restore_names_the_heights_that_endorsers_no_longer_keep() {
-    let (setup, shard) = (Setup::new().await, ShardId(0));
-    setup.export_backup(None).await.unwrap();
-    let store = setup.restore_shard(shard).await.unwrap();
-    setup.add_blocks(64);
-    check_restored_shards(&setup.pool, &store, &[shard], Height(12)).await.unwrap();
-    setup.add_blocks(1);
-    let result = check_restored_shards(&setup.pool, &store, &[shard], Height(12)).await;
-    let expected = "shard 0 lacks heights 13 to 13";
-    assert!(
-        matches!(&result, Err(AuditError::OutdatedBackup { gaps }) if gaps == expected),
-        "{result:?}"
-    );
 }
 
 #[tokio::test]
@@ -428,7 +406,7 @@ async fn backup_without_its_manifest_and_one_shard_is_refused() {
 }
 
 /// Overwrites four bytes at `offset`, or deletes the file.
-fn damage_file(path: &Path, offset: Option<usize>) {
+pub fn damage_file(path: &Path, offset: Option<usize>) {
     let Some(offset) = offset else { return std::fs::remove_file(path).unwrap() };
     let mut bytes = std::fs::read(path).unwrap();
     bytes.iter_mut().skip(offset).take(4).for_each(|byte| *byte ^= 0x55);
@@ -450,11 +428,13 @@ async fn export_repairs_damage_to_any_file_before_or_while_it_runs() {
     let paths = list_files(original.path());
     assert!(paths.iter().any(|path| path.extension() == Some("pages".as_ref())), "{paths:?}");
 
-    for path in paths.iter().filter(|path| !path.ends_with("manifest.json")) {
+    for path in &paths {
         let size = path.metadata().unwrap().len() as usize;
         for (offset, is_running) in [Some(20), Some(size / 2), Some(size - 4), None]
             .into_iter()
             .flat_map(|offset| [(offset, false), (offset, true)])
+            // A running export replaces its manifest with the next height.
+            .filter(|&(_, is_running)| !is_running || !path.ends_with("manifest.json"))
             // A running process still writes to a deleted log, and only its next start misses it.
             .filter(|&case| case != (None, true) || path.extension() != Some("log".as_ref()))
         {

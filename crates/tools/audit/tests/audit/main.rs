@@ -2,9 +2,12 @@
 
 mod audit;
 mod backup;
+mod damaged_backups;
 mod divided_batches;
 mod fixture;
+mod restore;
 mod retired_keys;
+mod seeded_restores;
 mod support;
 mod trial_balance;
 mod wiped_replicas;

@@ -80,7 +80,7 @@ impl Setup {
 
     async fn export_backup(&self, height: Height) -> Result<Exporter> {
         let options = ExportOptions { base_interval_blocks: 2, ..ExportOptions::default() };
-        Exporter::export(self.create_pool(), self.directory.path(), &options, Some(height)).await
+        run_export(&self.create_pool(), self.directory.path(), &options, Some(height)).await
     }
 
     fn open_backup(&self) -> Backup {
@@ -161,4 +161,62 @@ async fn import_replaces_no_stored_record_by_a_forged_one() {
     import_history(&pool, &store, &config, Height(0)).await.unwrap_err();
     assert!(store.blocks().get(&FORGED_HEIGHT).unwrap() == Some(expected), "the block has changed");
     assert!(!store.get_shard(shard).unwrap().chunks().contains(&FORGED_HEIGHT));
+}
+
+/// The fork has a chunk of shard 1 at a height that the final chain omits.
+#[tokio::test]
+async fn export_writes_a_new_base_despite_a_forged_chunk_of_a_failed_run() {
+    let mut setup = Setup::new().await;
+    setup.export_backup(Height(1)).await.unwrap();
+    setup.swap_forged_block();
+    setup.assert_forged(setup.export_backup(FORGED_HEIGHT).await);
+    setup.swap_forged_block();
+    setup.chain.write().unwrap().snapshots.retain(|key, _| key.1 == Height(0));
+    assert_eq!(setup.export_backup(Height(3)).await.unwrap().manifest().base_height, Height(3));
+}
+
+#[tokio::test]
+async fn export_repairs_any_damage_to_the_epoch_proofs() {
+    let setup = Setup::new().await;
+    let repairer = setup.export_backup(Height(3)).await.unwrap().create_repairer();
+    let [genesis_path, path] =
+        ["genesis.json", "genesis.epochs.json"].map(|name| setup.directory.path().join(name));
+    let original = std::fs::read(&path).unwrap();
+    let damage_byte = |index: usize| {
+        let mut bytes = original.clone();
+        bytes[index] = if bytes[index] == b'0' { b'1' } else { b'0' };
+        std::fs::write(&path, bytes).unwrap();
+    };
+    let count_epochs =
+        || basalt_files::read_spec(&genesis_path).unwrap().get_latest_validators().epoch();
+    let indexes = || (0..original.len()).step_by(61);
+    for index in indexes() {
+        damage_byte(index);
+        repairer.repair_backup(Height(0)).await.unwrap();
+        assert_eq!(count_epochs(), 1, "index={index}");
+    }
+    drop(repairer);
+    for index in indexes() {
+        damage_byte(index);
+        setup.export_backup(Height(3)).await.unwrap();
+        assert_eq!(count_epochs(), 1, "index={index}");
+    }
+}
+
+#[tokio::test]
+async fn reads_a_chain_that_has_halted_at_the_last_block_of_an_epoch() {
+    let mut setup = Setup::new().await;
+    let last_header = setup.spec.list_epoch_proofs(0, 1).remove(0).last_header;
+    {
+        let blocks = &mut setup.chain.write().unwrap().blocks;
+        blocks.remove(&Height(5));
+        let head = blocks.get_mut(&Height(4)).unwrap();
+        (Arc::make_mut(&mut head.block).header, head.commit) =
+            (last_header.header, last_header.commit);
+    }
+    setup.swap_forged_block();
+    setup.assert_forged(setup.export_backup(FORGED_HEIGHT).await);
+    setup.swap_forged_block();
+    setup.export_backup(Height(3)).await.unwrap();
+    assert_eq!(verify_backup(setup.open_backup()).await.unwrap().to_height, Height(3));
 }

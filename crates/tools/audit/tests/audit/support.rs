@@ -1,13 +1,16 @@
 //! The workload and the faulty nodes of the tests.
 
+use std::path::Path;
 use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use basalt_api::{ErrorCode, SnapshotListResponse};
-use basalt_audit::NodePool;
+use basalt_audit::{AuditError, ExportOptions, Exporter, NodePool};
 use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{TestLedger, build_transfer};
-use basalt_types::{AccountId, Hash, Height, PaymentId, ShardId};
+use basalt_store::StoreError;
+use basalt_types::{AccountId, Hash, Height, PaymentId, ShardId, encoding::encode};
+use borsh::BorshSerialize;
 
 pub use crate::fixture::chain::TestChain;
 pub use crate::fixture::server::{MockNode, SharedChain, serve_nodes, start_nodes};
@@ -66,6 +69,33 @@ pub async fn start_faulty_nodes(chain: &SharedChain) -> Arc<NodePool> {
         liar,
     ])
     .await
+}
+
+/// Runs an export once the cancelled tasks of a failed one have released the store.
+pub async fn run_export(
+    pool: &Arc<NodePool>,
+    directory: &Path,
+    options: &ExportOptions,
+    height: Option<Height>,
+) -> basalt_audit::Result<Exporter> {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        match Exporter::export(pool.clone(), directory, options, height).await {
+            Err(AuditError::Store(StoreError::Locked { .. })) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Flips a bit in the stored record with `header` in the first segment of the log `directory`.
+pub fn corrupt_record(directory: &Path, header: &impl BorshSerialize) {
+    let (path, header) = (directory.join("0000000000.log"), encode(header));
+    let mut bytes = std::fs::read(&path).unwrap();
+    let offset = bytes.windows(header.len()).position(|window| window == header).unwrap();
+    bytes[offset] ^= 1;
+    std::fs::write(path, bytes).unwrap();
 }
 
 fn falsify_response(_path: &str, mut body: Vec<u8>) -> Result<Vec<u8>, ErrorCode> {

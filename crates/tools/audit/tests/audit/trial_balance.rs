@@ -74,8 +74,9 @@ async fn keeps_the_previous_file_if_the_sum_differs_from_the_supply() {
     chain.add_blocks(1, &[]);
     let pool = start_nodes(&[MockNode::new(&chain.into_shared())]).await;
     let file = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&file, "previous").unwrap();
+    let previous = "kind,account,currency,amount,debit_height\nbalance,BP98-0,USD,1.00,\n";
+    fs::write(&file, previous).unwrap();
     let error = export_trial_balance(&pool, None, file.path()).await.unwrap_err();
     assert!(matches!(error, AuditError::Supply { actual: 64_000_000, .. }), "{error}");
-    assert_eq!(fs::read_to_string(&file).unwrap(), "previous");
+    assert_eq!(fs::read_to_string(&file).unwrap(), previous);
 }

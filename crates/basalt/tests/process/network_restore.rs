@@ -1,0 +1,171 @@
+//! Restores of validators that have all lost their disks, and of those that changes have added.
+
+use std::fs;
+
+use basalt_api::{ReadQuery, ShardOverview};
+use basalt_types::{Height, ShardId};
+use serde_json::Value;
+
+use crate::epochs::NETWORK;
+use crate::harness::{Network, NetworkOptions, wait_for_value, wait_until};
+
+const FAST_BLOCKS: &str = "--block-interval-ms 250";
+
+fn delete_data(network: &Network, home: &str) {
+    fs::remove_dir_all(network.workspace.resolve_path(home).join("data")).unwrap();
+}
+
+fn list_validators(network: &Network) -> std::ops::Range<usize> {
+    0..network.ledger.spec.genesis().validators.len()
+}
+
+/// Replaces the data of all validators, which are stopped, by `backup`, and starts them.
+async fn restore_validators(network: &mut Network, backup: &str) {
+    network.workspace.run_command(&format!("snapshot verify --dir {backup}"));
+    for home in list_validators(network).map(|index| network.get_home(index)) {
+        delete_data(network, &home);
+        let workspace = &network.workspace;
+        workspace.run_command(&format!("snapshot restore --dir {backup} --home {home} --offline"));
+        workspace.run_command(&format!(
+            "validator unsafe-reset-votes --home {home} --accept-double-signing-risk"
+        ));
+    }
+    network.start_nodes(list_validators(network)).await;
+}
+
+async fn activate_change(network: &Network, name: &str, edits: &str) {
+    let workspace = &network.workspace;
+    workspace.run_command(&format!("change propose {NETWORK} --output {name} {edits}"));
+    let homes = Vec::from_iter(list_validators(network).map(|index| network.get_home(index)));
+    workspace.run_command(&format!("change approve {name} --home {}", homes.join(" ")));
+    let mut submission = workspace.spawn_command(name, &format!("change submit {name} {NETWORK}"));
+    assert!(submission.wait_for_exit().await.success(), "{}", submission.read_output());
+}
+
+/// Returns the head height and shard 0, as the node `node_index` sees them.
+async fn get_first_shard(network: &Network, node_index: usize) -> (Height, ShardOverview) {
+    let (node, min_height) = (&network.ledger.nodes[node_index], Some(Height(1)));
+    let list_shards = async || node.list_shards(ReadQuery { min_height }).await.ok();
+    let mut listing = wait_for_value("the node lists the shards", list_shards).await;
+    (listing.height, listing.shards.remove(0))
+}
+
+#[tokio::test]
+async fn credits_in_flight_to_a_stalled_shard_survive_a_backup_with_a_retention() {
+    let options = NetworkOptions { init_arguments: FAST_BLOCKS, ..Default::default() };
+    let mut network = Network::start(options).await;
+    let export = format!("snapshot export {NETWORK} --dir backup --retention-blocks 4 --follow");
+    let mut exporter = network.workspace.spawn_command("export", &export);
+    exporter.wait_for_output("exported shards").await;
+    let load = format!("load {NETWORK} --rate 200 --seconds 600 --checked-balances 0");
+    let load = network.workspace.spawn_command("load", &load);
+
+    // A shard stops with one of its four replicas, which still serves the export.
+    let spec = network.ledger.spec.clone();
+    let mut replicas = spec.genesis_placement().get_replicas(ShardId(0)).to_vec();
+    replicas.sort_by_key(|&id| spec.genesis_validators().get_validator(id).stake);
+    let running = replicas.pop().unwrap().as_index();
+    let stopped = Vec::from_iter(replicas.iter().map(|id| id.as_index()));
+    let stall_height = loop {
+        network.ledger.select_node(running).wait_for_blocks(8).await;
+        network.kill_nodes(stopped.clone());
+        let find_stall = async || {
+            let (height, shard) = get_first_shard(&network, running).await;
+            let has_stopped = height.count_blocks_since(shard.last_chunk_height) > 12;
+            has_stopped.then_some((height, shard.inbox_credit_count))
+        };
+        match wait_for_value("shard 0 has stopped", find_stall).await {
+            // The load had not sent a transfer in the last blocks before the stall.
+            (_, 0) => network.start_nodes(stopped.clone()).await,
+            (height, _) => break height,
+        }
+    };
+    drop(load);
+    wait_until("the backup has deleted the heights of the debits", async || {
+        let manifest: Value = network.workspace.read_file("backup/manifest.json").parse().unwrap();
+        let first_height = manifest.get("first_height").unwrap_or(&manifest["base_height"]);
+        first_height.as_u64() > Some(stall_height.0 + 8)
+    })
+    .await;
+    drop(exporter);
+    network.kill_nodes(list_validators(&network).filter(|index| !stopped.contains(index)));
+
+    restore_validators(&mut network, "backup").await;
+    wait_until("shard 0 has applied its credits", async || {
+        let (_, shard) = get_first_shard(&network, running).await;
+        shard.inbox_credit_count == 0 && shard.last_chunk_height > stall_height
+    })
+    .await;
+    network.ledger.send_transfer(1, 0, 5).await;
+    network.workspace.run_command(&format!("audit {NETWORK} --snapshot backup"));
+}
+
+#[tokio::test]
+async fn resumes_below_a_lost_change_and_refuses_the_backup_of_the_replaced_branch() {
+    let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1";
+    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
+    let mut network = Network::start(options).await;
+    let export = |directory: &str| format!("snapshot export {NETWORK} --dir {directory}");
+    network.ledger.send_transfer(0, 1, 25).await;
+    activate_change(&network, "kept.json", "--set-region 1=north").await;
+    network.workspace.run_command(&export("older"));
+    let kept_epochs = network.workspace.read_file("older/genesis.epochs.json");
+    activate_change(&network, "lost.json", "--set-region 1=south").await;
+    network.workspace.run_command(&export("newer"));
+    network.stop_all_nodes().await;
+
+    // The gateway and the clients have seen blocks that the older backup lacks.
+    let (gateway_index, gateway) = (4, network.get_home(4));
+    delete_data(&network, &gateway);
+    for directory in [&gateway, "net"] {
+        network.workspace.write_file(&format!("{directory}/genesis.epochs.json"), &kept_epochs);
+    }
+    restore_validators(&mut network, "older").await;
+    network.start_nodes([gateway_index]).await;
+    basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
+    network.ledger.send_transfer(0, 1, 7).await;
+    assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [-32, 32]);
+    network.workspace.run_command(&format!("audit {NETWORK}"));
+
+    network.stop_node(gateway_index).await;
+    let restore = format!("snapshot restore --dir newer --home {gateway}");
+    network.workspace.assert_failure(&format!("{restore} --offline"), "in the home, but");
+    delete_data(&network, &gateway);
+    network.workspace.assert_failure(&restore, "in the backup, but");
+    network.start_nodes([gateway_index]).await;
+    network.ledger.send_transfer(0, 1, 1).await;
+}
+
+#[tokio::test]
+async fn restores_the_shard_of_an_added_validator_to_an_empty_disk() {
+    let options = NetworkOptions { init_arguments: FAST_BLOCKS, ..Default::default() };
+    let network = Network::start(options).await;
+    let (workspace, api_port) = (&network.workspace, network.get_spare_port());
+    let peer_address = format!("127.0.0.1:{}", api_port + 1);
+    workspace.run_command(&format!("validator init --home joiner --peer-address {peer_address}"));
+    activate_change(&network, "add.json", "--add-validator local=joiner/descriptor.json").await;
+    workspace.run_command(&format!(
+        "validator join --home joiner --bundle net --api-listen 127.0.0.1:{api_port} --peer-listen {peer_address}"
+    ));
+    let joiner = workspace.spawn_command("joiner", "node --home joiner");
+    // Only the added validator has room for the shard of the removed one.
+    let validators = network.ledger.spec.genesis().validators.iter().enumerate();
+    let (index, removed) = validators.min_by_key(|(_, validator)| validator.stake).unwrap();
+    let (edits, shard) =
+        (format!("--remove-validator {index} --set-stake 8={}", removed.stake), removed.shards[0]);
+    wait_until("the added validator is online", async || {
+        let propose = format!("change propose {NETWORK} --output probe.json {edits}");
+        workspace.create_command(&propose).output().unwrap().status.success()
+    })
+    .await;
+    activate_change(&network, "swap.json", &edits).await;
+    wait_until("the added validator has the shard", async || {
+        workspace.resolve_path(&format!("joiner/data/shards/{shard}")).exists()
+    })
+    .await;
+    workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
+    joiner.terminate().await;
+    delete_data(&network, "joiner");
+    let output = workspace.run_command("snapshot restore --dir backup --home joiner --offline");
+    assert!(output.starts_with(&format!("restored shards {shard}:")), "{output}");
+}
