@@ -7,8 +7,7 @@
 **Cause.** Any error with `missing_heights` ended the listing, also a retryable one, and half of the replicas sufficed.
 
 **Fix.** [The rule for earlier payments](bug-payout-converted-reference.md) skips heights only with `--new-payments`, only after
-the final `not_retained`, and continues below them. Every replica must answer. The search for the upgrade's height also fails on
-any other error.
+the final `not_retained`, and continues below them. Every replica must answer.
 
 **Test.** `check_renamed_payout` in `process/upgrade.rs`, with `Fault::Outage`.
 

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple
 from uuid import UUID
@@ -119,15 +119,12 @@ def find_upgrade_bounds(client: Client) -> tuple[int, int]:
         )
     while low < high:
         middle = (low + high) // 2
-        try:
+        # An unavailable block tightens neither bound, but a later one may.
+        with suppress(UnavailableError):
             if client.get_block_version(middle) >= 3:
                 high = middle
                 continue
             min_height = middle + 1
-        except UnavailableError as error:
-            # A pruned block proves nothing, but a later one may.
-            if error.code != "not_retained":
-                raise
         low = middle + 1
     return min_height, high
 

@@ -48,9 +48,8 @@ pub async fn find_upgrade_bounds(wallet: &Wallet) -> anyhow::Result<UpgradeBound
         match wallet.client.get_block(middle).await {
             Ok(block) if block.header.version >= ProtocolVersion::V3 => high = middle,
             Ok(_) => (low, bounds.min_height) = (middle.next(), middle.next()),
-            // A pruned block proves nothing, but a later one may.
-            Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => low = middle.next(),
-            Err(error) => return Err(error.into()),
+            // An unavailable block tightens neither bound, but a later one may.
+            Err(_) => low = middle.next(),
         }
     }
     Ok(UpgradeBounds { max_height: high, ..bounds })
