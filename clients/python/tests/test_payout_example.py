@@ -196,6 +196,29 @@ def test_one_node_cannot_show_that_rows_are_unpaid(
     assert get_received_amount(recipient) == 2
 
 
+@pytest.mark.usefixtures("start_example")
+def test_replica_with_endless_pages_only_delays_a_run(
+    localnet, client, start_mock_node, monkeypatch
+):
+    indexes = iter(range(10**9, 0, -1))
+
+    def forward_request(handler):
+        response = httpx.get(
+            localnet.api_urls[0] + re.sub("&cursor=[^&]*", "", handler.path)
+        ).json()
+        if "/statement" in handler.path:
+            response |= {"entries": [], "next_cursor": f"1-{next(indexes)}"}
+        return response
+
+    mock = start_mock_node({"payments/": b"", "transactions/": b"", "": forward_request})
+    write_network_file(localnet, client, localnet.api_urls[0], mock.url)
+    monkeypatch.setattr("basalt_ledger.payout_history.MAX_EXTRA_SECONDS", 1)
+    rows = [Row(Transfer(format_account_id(745), "USD", 2))]
+    with Payout(Path("network.json"), SENDER, "endless", rows) as payout:
+        assert [receipt.state for receipt in payout.pay_rows(KEY)] == ["credited"]
+    assert any("cursor=" in path for path in mock.paths)
+
+
 def test_refuses_a_row_to_the_sender(check_run):
     write_rows(700, ["loop"])
     check_run(1, "is the sender", "--payout-id=loop")

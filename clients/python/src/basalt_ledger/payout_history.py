@@ -1,11 +1,13 @@
 """Reads the debits of a payout's sender from every replica, since any of them could omit one."""
 
 import json
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import math
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import NamedTuple
+from time import monotonic
+from typing import NamedTuple, TypeVar
 from uuid import UUID
 
 from .client import Client
@@ -16,6 +18,23 @@ from .transactions import Transfer
 
 # A replica that has not reached the verified height after this time has failed.
 REPLICA_TIMEOUT_SECONDS = 5
+# The slower replicas may take this multiple of the time in which half of all have finished,
+# and this many seconds more.
+MAX_SLOWDOWN_FACTOR = 4
+MAX_EXTRA_SECONDS = 15
+
+T = TypeVar("T")
+
+
+class _ReplicaClient(Client):
+    """Starts no read after `deadline`, because a faulty node can return pages without end."""
+
+    deadline = math.inf
+
+    def _read_at_head(self, read: Callable[[], Awaitable[T]]) -> T:
+        if monotonic() > self.deadline:
+            raise UnavailableError("a node is much slower than the others")
+        return super()._read_at_head(read)
 
 
 class Debit(NamedTuple):
@@ -78,20 +97,33 @@ class DebitReader:
                     debits[debit] = None
 
         def read_statements() -> BaseException | None:
+            start_time = monotonic()
+            self._set_deadline(math.inf)
             with ThreadPoolExecutor(len(self._replicas)) as executor:
                 futures = [executor.submit(read_statement, replica) for replica in self._replicas]
+                for finished_count, _ in enumerate(as_completed(futures), 1):
+                    if 2 * finished_count >= len(futures):
+                        break
+                duration_seconds = MAX_SLOWDOWN_FACTOR * (monotonic() - start_time)
+                self._set_deadline(start_time + duration_seconds + MAX_EXTRA_SECONDS)
             return next(filter(None, (future.exception() for future in futures)), None)
 
         if (error := read_statements() if heights else None) and self._find_moved_replicas():
             error = read_statements()
         return list(debits), error
 
+    def _set_deadline(self, deadline: float) -> None:
+        for replica in self._replicas:
+            replica.deadline = deadline
+
     def _connect_replicas(self, nodes: Sequence[Json]) -> None:
         genesis, timeout_seconds = self._client.genesis, REPLICA_TIMEOUT_SECONDS
         self._replica_nodes = nodes
         self._replicas = [
             self._stack.enter_context(
-                Client(genesis, [node["api_url"]], transaction_timeout_seconds=timeout_seconds)
+                _ReplicaClient(
+                    genesis, [node["api_url"]], transaction_timeout_seconds=timeout_seconds
+                )
             )
             for node in nodes
         ]

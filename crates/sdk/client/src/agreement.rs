@@ -12,7 +12,7 @@ use crate::{client::build_call_options, node_pool::MAX_COMPARED_NODES};
 
 /// A replica that has not shown the verified height after this time has failed.
 const REPLICA_TIMEOUT: Duration = Duration::from_secs(5);
-/// The slower replicas may take this multiple of the time in which a majority has finished.
+/// The slower replicas may take this multiple of the time in which half of all have finished.
 const MAX_SLOWDOWN_FACTOR: u32 = 4;
 
 /// The nodes from which statement pages are read.
@@ -120,7 +120,7 @@ impl Client {
                 None => return Err(AgreementError { answer_count, node_count, cause }),
             }
             // A faulty node can return further pages without end.
-            if deadline.is_none() && 2 * reads.len() < node_count {
+            if deadline.is_none() && 2 * reads.len() <= node_count {
                 let duration = started_at.elapsed() * MAX_SLOWDOWN_FACTOR;
                 deadline = Some(started_at + duration + self.options.read_timeout);
             }
