@@ -80,7 +80,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: backup, severity: critical}
             exp_annotations:
-              summary: The backup backup is 600 blocks behind. Beyond 64 it cannot restore a shard.
+              summary: The backup backup is 600 blocks behind. Beyond 64, endorsers may have dropped the chunks that follow it.
       - eval_time: 15m
         alertname: BasaltBackupIncomplete
         exp_alerts:

@@ -150,7 +150,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The backup {{ $labels.instance }} is {{ $value }} blocks behind. Beyond 64 it cannot restore a shard."
+          summary: "The backup {{ $labels.instance }} is {{ $value }} blocks behind. Beyond 64, endorsers may have dropped the chunks that follow it."
       - alert: BasaltBackupIncomplete
         expr: basalt_backup_incomplete > 0
         for: 5m

@@ -65,7 +65,16 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Audit(arguments) => block_on(basalt_audit::run_audit(arguments))??,
-        Command::TrialBalance(arguments) => block_on(basalt_audit::run_trial_balance(arguments))??,
+        Command::TrialBalance(arguments) => {
+            match block_on(basalt_audit::run_trial_balance(arguments))? {
+                // Status 1 would mean that the file is unchanged.
+                Err(error @ basalt_audit::AuditError::Output(_)) => {
+                    _ = writeln!(std::io::stderr(), "error: {error}");
+                    return Ok(ExitCode::from(3));
+                }
+                result => result?,
+            }
+        }
         Command::Snapshot(command) => block_on(basalt_audit::run_snapshot(command))??,
         Command::Wallet(command) => return Ok(block_on(command.run())?),
         Command::Load(arguments) => block_on(basalt_load::run_load(arguments))??,

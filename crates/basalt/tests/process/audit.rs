@@ -1,6 +1,6 @@
 //! `basalt audit` and `basalt snapshot` against running nodes.
 
-use std::{fs, os::unix::fs::FileExt};
+use std::{fs, os::unix::fs::FileExt, process::Stdio};
 
 use axum::http::Uri;
 use basalt_client::{NodeClient, build_http_client};
@@ -186,4 +186,17 @@ async fn restore_of_an_old_backup_succeeds_while_the_later_chunks_are_kept() {
     network.workspace.run_command(&restore);
     network.start_nodes([replica]).await;
     assert_eq!(network.ledger.select_node(replica).get_balance_changes([0, 2]).await, [-25, -25]);
+}
+
+#[tokio::test]
+async fn trial_balance_exits_with_3_if_it_cannot_print_and_with_0_on_a_closed_pipe() {
+    let network = Network::start(NetworkOptions { validator_count: 4, ..Default::default() }).await;
+    let (reader, closed_pipe) = std::io::pipe().unwrap();
+    drop(reader);
+    let full_disk = fs::OpenOptions::new().write(true).open("/dev/full").unwrap();
+    for (stdout, expected) in [(Stdio::from(closed_pipe), 0), (full_disk.into(), 3)] {
+        let arguments = "trial-balance --network net/network.json --output balances.csv";
+        let output = network.workspace.create_command(arguments).stdout(stdout).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected), "{output:?}");
+    }
 }
