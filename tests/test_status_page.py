@@ -9,6 +9,9 @@ import re
 import signal
 import subprocess
 import time
+from contextlib import ExitStack
+from email.utils import formatdate
+from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -64,6 +67,82 @@ def edit_responses(page, pattern, edit_body):
         route.fulfill(response=response, json=edit_body(response.json()))
 
     page.route(pattern, handle_route)
+
+
+class ScriptedNode:
+    """Answers the page's polls from its attributes. Block `h` has the Unix time `h` seconds."""
+
+    def __init__(self, page):
+        self.page, self.is_reachable = page, True
+        self.height = self.time_seconds = 100
+        # The height from which each validator no longer acknowledges.
+        self.absence_heights = {}
+        self.status, shard_list = (
+            page.request.get(f"{page.url}v1/{path}?min_height=1").json()
+            for path in ("status", "shards")
+        )
+        self.status |= {"phase": "voting", "unreachable_validators": []}
+        self.status |= {"has_probed_validators": False}
+        self.shards = shard_list["shards"]
+        page.route(re.compile(r"/v1/(head|status|shards|blocks)(/\d+)?\?"), self.handle_route)
+        page.add_init_script("""window.shownTexts = new Set();
+            const addText = () => shownTexts.add(document.body?.textContent ?? "");
+            new MutationObserver(addText).observe(document, {childList: true, subtree: true});""")
+
+    def load_page(self):
+        self.page.reload()
+        return self.page.get_by_role("status"), self.page.get_by_label("Problems")
+
+    def has_shown(self, text):
+        """Return whether the page has contained `text` at any time since `load_page`."""
+        return any(text in shown_text for shown_text in self.page.evaluate("[...shownTexts]"))
+
+    def build_block(self, height):
+        absent_ids = [id_ for id_, first in self.absence_heights.items() if height >= first]
+        lists = ("transaction_counts", "delay_blocks", "witness_bytes", "certified_after_ms")
+        return {field: [0, 0] for field in lists} | {
+            "chain_id": self.status["chain_id"],
+            "height": height,
+            "hash": str(height),
+            "timestamp_ms": 1000 * height,
+            "absent_validators": absent_ids,
+        }
+
+    def handle_route(self, route):
+        if not self.is_reachable:
+            return route.abort()
+        url = urlsplit(route.request.url)
+        path, query = url.path.removeprefix("/v1/"), dict(parse_qsl(url.query))
+        if int(query.get("min_height", 0)) > self.height:
+            # This only limits the rate of polls.
+            time.sleep(0.05)
+            return route.fulfill(status=503, json={"code": "node_behind"})
+        heights = range(int(query.get("from_height", self.height - 59)), self.height + 1)
+        body = {
+            "head": self.build_block(self.height),
+            "status": self.status | {"head_height": self.height},
+            "shards": {"shards": self.shards},
+            "blocks": {"blocks": [self.build_block(height) for height in heights]},
+        }.get(path) or self.build_block(int(path.removeprefix("blocks/")))
+        date = formatdate(self.time_seconds, usegmt=True)
+        return route.fulfill(json=body, headers={"Date": date})
+
+
+@pytest.fixture
+def node(page):
+    """Script the page's node. The browser's clock advances only in `wait_for_text`."""
+    page.clock.install(time=0)
+    page.clock.pause_at(3600)
+    return ScriptedNode(page)
+
+
+def wait_for_text(locator, text):
+    """Wait until `locator` contains `text`, and meanwhile run the timers of a paused clock."""
+    deadline = time.monotonic() + 60
+    while not re.search(text, locator.text_content()):
+        assert time.monotonic() < deadline, f"expected {text!r} in {locator.text_content()!r}"
+        locator.page.clock.run_for(100)
+        locator.page.wait_for_timeout(100)
 
 
 def run_wallet(basalt_binary, localnet, *arguments):
@@ -153,18 +232,96 @@ def mark_absent_validator(page, validator):
     edit_responses(page, "**/v1/blocks?*", edit_blocks)
 
 
-def test_halt_names_shards_without_replicas_and_doubts_reachable_validators(page, tmp_path):
-    mark_absent_validator(page, 3)
-    status = {"phase": "stalled", "unreachable_validators": [7]}
-    edit_responses(page, "**/v1/status?*", lambda body: body | status)
-    edit_responses(page, "**/v1/shards?*", replace_replicas)
-    problems = page.get_by_label("Problems")
+def test_halt_names_shards_without_replicas_and_doubts_reachable_validators(page, node, tmp_path):
+    node.absence_heights, node.time_seconds = {3: 1}, 120
+    node.status |= {"phase": "stalled", "has_probed_validators": True}
+    node.status |= {"unreachable_validators": [7]}
+    replace_replicas({"shards": node.shards})
+    condition, problems = node.load_page()
+    wait_for_text(condition, "Halted")
     expect(problems).to_contain_text("Too few replicas are online for shard 1,")
     expect(problems).to_contain_text("so some reachable validators do not vote")
     expect(problems).to_contain_text("The last blocks already lacked validator 3.")
     expect(problems).not_to_contain_text("of stake is online")
     expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")
     check_layout(page, tmp_path / "hanging")
+
+
+HALT_STATUS = {"has_probed_validators": True, "unreachable_validators": [3, 4, 5, 6, 7]}
+
+
+@pytest.mark.parametrize("phase", ["stalled", "syncing_blocks"])
+def test_halt_claims_no_reachable_stake_before_the_probe_ends(page, node, phase):
+    node.time_seconds, node.status["phase"] = 145, phase
+    condition, problems = node.load_page()
+    wait_for_text(problems, "Still checking which validators answer")
+    expect(page.locator("#online-stake")).to_have_text("\N{EN DASH}")
+    node.status |= HALT_STATUS
+    wait_for_text(condition, "Halted")
+    expect(problems).to_contain_text("Validators 3, 4, 5, 6, and 7 in")
+    assert not node.has_shown("100%")
+
+
+def test_observer_that_starts_during_a_halt_names_suspended_validators(
+    open_page, start_localnet, basalt_binary
+):
+    *validators, observer = start_localnet("--observers=1").network["nodes"]
+    page = open_page(observer["api_url"])
+    problems = page.get_by_label("Problems")
+    expect(page.locator("#height")).to_have_text(re.compile(r"\d"))
+    with ExitStack() as stack:
+        os.kill(observer["pid"], signal.SIGKILL)
+        expect(problems).to_contain_text("The node that serves this page does not answer")
+        for validator in validators[3:]:
+            os.kill(validator["pid"], signal.SIGSTOP)
+            stack.callback(os.kill, validator["pid"], signal.SIGCONT)
+        command = [basalt_binary, "node", "--home", observer["home"]]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        expect(page.get_by_role("status")).to_have_text("Halted")
+        expect(problems).to_contain_text("Validators 3, 4, 5, 6, and 7 in")
+        expect(problems).to_contain_text("Too little stake is online")
+
+
+@pytest.mark.parametrize("phase", ["stalled", "voting"], ids=["browser", "node"])
+def test_halt_keeps_its_age_after_a_reconnection(node, phase):
+    condition, problems = node.load_page()
+    wait_for_text(condition, "Live")
+    node.is_reachable = False
+    wait_for_text(condition, "No answer")
+    node.page.evaluate("shownTexts.clear()")
+    # The last three blocks arrive 45 s late. A node that was suspended takes them for progress.
+    node.height, node.time_seconds, node.status["phase"], node.is_reachable = 103, 148, phase, True
+    wait_for_text(problems, r"at height 103, is 4\d s old")
+    node.status |= HALT_STATUS | {"phase": "stalled"}
+    wait_for_text(problems, r"No block has been finalized for [45]\d s, since height 103")
+    assert not node.has_shown("Live")
+
+
+@pytest.mark.parametrize("phase", ["syncing_blocks", "voting"])
+def test_node_that_catches_up_is_behind(page, node, phase):
+    node.time_seconds, node.status["phase"] = 400, phase
+    condition, problems = node.load_page()
+    wait_for_text(problems, "at height 100, is 5 min old")
+    node.height = 200
+    expect(page.locator("#height")).to_have_text("200")
+    assert node.has_shown("Node behind")
+    assert node.has_shown("The node is catching up with the chain.")
+    node.height, node.status["phase"] = 400, "voting"
+    wait_for_text(condition, "Live")
+    assert not node.has_shown("Halted")
+
+
+def test_resuming_chain_is_not_halted_despite_its_old_timestamps(node):
+    node.time_seconds, node.status["phase"] = 4000, "resuming"
+    condition, problems = node.load_page()
+    wait_for_text(problems, "The chain time is behind the validators' clocks")
+    expect(condition).to_have_text("Degraded")
+
+
+def test_stalled_shard_counts_replicas_that_have_just_stopped(node):
+    node.shards[1] |= {"is_stalled": True, "replicas": [4, 5, 6, 7]}
+    node.absence_heights = dict.fromkeys([4, 5, 6, 7], 98)
+    wait_for_text(node.load_page()[1], "Replicas online: 0 of 4")
 
 
 def test_warns_before_a_shard_without_replicas_stalls(page):
@@ -239,15 +396,17 @@ def test_lookup_shows_parties_time_ids_and_reference_as_text(
         f"--reference={MARKUP}\u202e1",
     ]
     receipt = run_wallet(basalt_binary, localnet, "transfer", *options)
+    payment_id = format_payment_id(receipt["payment_id"][:36], "BP92-2")
 
     result = submit_lookup(page, "BP95-1")
     row = result.get_by_role("row").filter(has_text=MARKUP + r"\u{202e}1")
     expect(row).to_contain_text("from BP92-2+1,234,567.50 USD")
+    expect(row.get_by_role("link").last).to_have_text(payment_id)
     row.get_by_role("link").last.click()
     for _ in ("by transaction id", "by payment id"):
         expect(result).to_contain_text(re.compile(r"Time[-\d]{10} [:\d]{8} UTCSenderBP92-2"))
         expect(result).to_contain_text("RecipientBP95-1")
-        expect(result).to_contain_text(f"Payment id{receipt['payment_id'][:36]}")
+        expect(result).to_contain_text(f"Payment id{payment_id}Transaction id")
         expect(result).to_contain_text(f"Transaction id{receipt['id']}")
         expect(result).to_contain_text(MARKUP + r"\u{202e}1")
         expect(result.locator("img, b")).to_have_count(0)
@@ -291,6 +450,99 @@ def test_lookup_follows_a_payment_and_a_balance(page, localnet, basalt_binary):
     expect(result.locator("dl")).to_contain_text("9,999,998.00 USD")
     result.get_by_text("Show newer transfers").click()
     expect(rows).to_have_count(2)
+
+
+def test_statement_offers_newer_transfers_that_leave_the_balance_unchanged(
+    page, localnet, basalt_binary
+):
+    def restore_balances(body):
+        return body | {"balances": {"USD": "100"}}
+
+    edit_responses(page, "**/v1/accounts/BP68-10?*", restore_balances)
+    result = submit_lookup(page, "BP68-10")
+    expect(result).to_contain_text("No transfers.")
+    for parties in (["--from=10", "--to=11"], ["--from=11", "--to=10"]):
+        run_wallet(
+            basalt_binary, localnet, "transfer", *parties, "--amount=1", "--reference=INV   42"
+        )
+    result.get_by_text("Show newer transfers").click()
+    reference = result.locator("bdi").first
+    expect(reference).to_be_visible()
+    assert reference.inner_text() == "INV   42"
+
+
+def test_lookup_shows_an_account_once_it_is_opened(page):
+    problem = {"code": "account_not_found"}
+    page.route("**/v1/accounts/BP95-1?*", lambda route: route.fulfill(status=404, json=problem))
+    result = submit_lookup(page, "BP95-1")
+    expect(result).to_have_text("This account has not been opened.")
+    page.unroute("**/v1/accounts/BP95-1?*")
+    expect(result).to_contain_text("BP95-1 on shard 1")
+    expect(result).to_contain_text("Transfers, newest first")
+
+
+def test_lookup_recovers_from_an_error(page):
+    page.route("**/v1/accounts/**", lambda route: route.abort())
+    result = submit_lookup(page, "BP95-1")
+    expect(result).to_have_text("The node that serves this page does not answer.")
+    page.unroute("**/v1/accounts/**")
+    expect(result).to_contain_text("BP95-1 on shard 1")
+
+
+@pytest.mark.parametrize("subject", ["account", "payment"])
+@pytest.mark.parametrize("fault", ["node is down", "shard is silent", "node is behind"])
+def test_lookup_is_marked_while_it_is_stale(page, subject, fault):
+    payment_id = format_payment_id(create_payment_id(time.time_ns() // 10**6), "BP95-1")
+    query, expected = {
+        "account": ("BP95-1", "BP95-1 on shard 1"),
+        "payment": (f"BP95-1 {payment_id}", "Pending"),
+    }[subject]
+    result, warning = submit_lookup(page, query), page.get_by_text("This result may be out of date")
+    expect(result).to_contain_text(expected)
+    if fault == "node is behind":
+        edit_responses(page, "**/v1/status?*", lambda body: body | {"phase": "syncing_blocks"})
+    elif fault == "node is down":
+        page.route("**/v1/**", lambda route: route.abort())
+    else:
+        page.route("**/v1/accounts/**", lambda _route: None)
+    expect(warning).to_be_visible()
+    expect(result).to_have_css("opacity", "0.5")
+    expect(result).to_contain_text(expected)
+    page.unroute_all(behavior="ignoreErrors")
+    expect(warning).to_be_hidden()
+    expect(result).to_have_css("opacity", "1")
+
+
+def test_paid_id_without_check_digits_is_unknown_if_it_is_mistyped(page, localnet, basalt_binary):
+    options = ["transfer", "--from=12", "--to=13", "--amount=1"]
+    text = run_wallet(basalt_binary, localnet, *options)["payment_id"][:36]
+    mistyped_text = f"{text[:30]}{int(text[30], 16) ^ 1:x}{text[31:]}"
+    expect(submit_lookup(page, f"BP62-12 {text}")).to_contain_text("Paid")
+    for sender, payment_id in [("BP95-1", text), ("BP62-12", mistyped_text)]:
+        result = submit_lookup(page, f"{sender} {payment_id}")
+        expect(result).to_contain_text(re.compile(r"^Unknown: .* Check the id and the sender\.$"))
+        assert "repeat" not in result.inner_text()
+        with pytest.raises(subprocess.CalledProcessError) as error:
+            run_wallet(
+                basalt_binary, localnet, "status", "--from", sender, "--payment-id", payment_id
+            )
+        assert b"check the id and the sender" in error.value.output
+        assert b"repeat the payment" not in error.value.output
+
+
+def test_payment_without_retained_history_is_unknown(page):
+    edit_responses(page, "**/payments/*", lambda body: body | {"state": "unknown"})
+    payment_id = format_payment_id(create_payment_id(time.time_ns() // 10**6), "BP95-1")
+    expect(submit_lookup(page, f"BP95-1 {payment_id}")).to_contain_text("Unknown: no node retains")
+
+
+def test_check_digits_equal_those_of_the_sdk(page):
+    script = """async ([sender, id]) =>
+        (await import("./status-page/check_digits.js")).formatPaymentId(sender, id)"""
+    for number in [0, *(2**bit_count - 1 for bit_count in range(1, 65))]:
+        sender = f"BP{98 - number * 100 % 97:02}-{number}"
+        payment_id = str(create_payment_id(number % 2**48))
+        assert page.evaluate(script, [sender, payment_id]) == format_payment_id(payment_id, sender)
 
 
 def test_search_field_is_on_the_first_screen_of_a_narrow_phone(page):

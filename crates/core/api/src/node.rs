@@ -92,11 +92,15 @@ pub struct NodeStatusResponse {
     pub phase: String,
     /// Number of peers with an open connection.
     pub connected_peer_count: u32,
-    /// The other validators without an open connection to this node and, while it is stalled,
+    /// The other validators without an open connection to this node and, while it gets no blocks,
     /// those that do not answer it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<u16>>)]
     pub unreachable_validators: Option<Vec<ValidatorId>>,
+    /// Whether the node has just queried every validator without getting a new block. Otherwise
+    /// `unreachable_validators` may lack suspended ones. Requests for the status start such a query.
+    #[serde(default)]
+    pub has_probed_validators: bool,
     /// The latest finalized height that the node knows.
     #[schema(value_type = u64)]
     pub head_height: Height,

@@ -4,10 +4,14 @@ import { formatDuration, formatNumber, formatShare, sumValues } from "./format.j
 
 const HALT_BLOCK_COUNT = 10;
 const MIN_HALT_MS = 5000;
+// A node that was suspended or disconnected gets its missed blocks within this time.
+const MIN_UNCHANGED_MS = 3000;
 const OMISSION_BLOCK_COUNT = 20;
 const MAX_OMITTED_SHARE = 0.05;
 // A validator is missing once this many blocks in a row lack its acknowledgement.
 const ABSENCE_BLOCK_COUNT = 4;
+// Replicas that stop acknowledge one or two blocks more, so their shard stalls before they are missing.
+const STALLED_ABSENCE_BLOCK_COUNT = 2;
 const MAX_LISTED_COUNT = 12;
 const MAX_DESCRIBED_SHARDS = 3;
 const QUORUM_SHARE = 2 / 3;
@@ -16,7 +20,7 @@ const MIN_LARGE_REPLICA_COUNT = 12;
 
 const PHASE_PROBLEMS = {
   starting: "This node is starting.",
-  syncing_blocks: "This node is catching up with the chain, so its figures are old.",
+  syncing_blocks: "This node has not caught up with the chain, or cannot confirm that it has, so its figures may be old.",
   syncing_state: "This node is downloading the state of its shards.",
   rejoining: "This node does not vote until it has checked its disk against its peers.",
   resuming: "The chain time is behind the validators' clocks. Payments resume once those have been steady for 10 minutes, or operators confirm the time. If the clocks are wrong, correct them now.",
@@ -33,9 +37,9 @@ function formatList(noun, items) {
 }
 
 // Returns null if there are too few blocks to tell.
-function listAbsentValidators(blocks) {
-  const lists = blocks.map((block) => block.absent_validators).filter(Boolean).slice(-ABSENCE_BLOCK_COUNT);
-  if (lists.length < ABSENCE_BLOCK_COUNT) return null;
+function listAbsentValidators(blocks, blockCount = ABSENCE_BLOCK_COUNT) {
+  const lists = blocks.map((block) => block.absent_validators).filter(Boolean).slice(-blockCount);
+  if (lists.length < blockCount) return null;
   return lists[0].filter((id) => lists.every((list) => list.includes(id)));
 }
 
@@ -55,6 +59,16 @@ function describeHalt({ blocks, headAgeMs }, reachableShare) {
       ? "Too little stake is online."
       : `${formatShare(reachableShare)} of stake is reachable from this node, so some reachable validators do not vote.${hint} Open each validator's page to find them.`;
   return `${halt} ${cause} No payment completes, unless only this node is cut off.`;
+}
+
+// Describes a head that is old although no halt is established.
+function describeOldHead({ node, blocks, headAgeMs, isCatchingUp }) {
+  const age = blocks.length
+    ? `This node's latest block, at height ${formatNumber(blocks.at(-1).height)}, is ${formatDuration(headAgeMs)} old.`
+    : "This node has no block yet.";
+  if (isCatchingUp) return `${age} The node is catching up with the chain.`;
+  const check = node.has_probed_validators ? "" : " Still checking which validators answer.";
+  return `${age} The chain has halted, this node is behind, or the chain time is behind this node's clock.${check}`;
 }
 
 const countOnlineReplicas = (replicas, missingValidators) => replicas.filter((id) => !missingValidators.includes(id)).length;
@@ -125,27 +139,35 @@ export function assessHealth(view) {
   }
   const haltMs = Math.max(MIN_HALT_MS, HALT_BLOCK_COUNT * genesis.parameters.block_interval_ms);
   const isRemoved = ["retired", "released"].includes(node.phase);
-  const isHalted = !isRemoved && (node.phase === "stalled" || headAgeMs > haltMs || !blocks.length);
-  const isStale = isHalted || isRemoved || ["syncing_blocks", "halted"].includes(node.phase);
+  const isHeadOld = !isRemoved && (node.phase === "stalled" || headAgeMs > haltMs || !blocks.length);
+  const isBehind = ["syncing_blocks", "halted"].includes(node.phase);
+  const isStale = isHeadOld || isRemoved || isBehind;
   const isMember = (id) => id in validators && !validators[id].is_retired;
   const missingValidators = listMissingValidators(view, isStale).filter(isMember);
   const totalStake = sumValues(validators.map((validator) => validator.stake));
   const getStakeShare = (id) => validators[id].stake / totalStake;
   const presentShare = 1 - sumValues(missingValidators.map(getStakeShare));
-  // A validator can answer without voting, so a reachable quorum says nothing during a halt.
-  const onlineShare = isHalted && presentShare > QUORUM_SHARE ? null : presentShare;
+  const hasQuorum = presentShare > QUORUM_SHARE;
+  // A node that starts during a halt keeps syncing, so only a lack of stake shows that halt.
+  const isHalted = isHeadOld && node.has_probed_validators && view.unchangedMs >= MIN_UNCHANGED_MS && !(isBehind && hasQuorum);
+  // A suspended validator can keep its connection, and a validator can answer without voting. So
+  // without recent blocks, only a probe that finds no quorum measures the stake online.
+  const onlineShare = !isStale || (isHalted && !hasQuorum) ? presentShare : null;
+  const offlineReplicas = [...missingValidators, ...(listAbsentValidators(blocks, STALLED_ABSENCE_BLOCK_COUNT) ?? [])];
   const stalledShards = shards.filter((shard) => shard.is_stalled);
   const runningShards = shards.filter((shard) => !shard.is_stalled);
   const problems = [
     ...(node.phase in PHASE_PROBLEMS ? [PHASE_PROBLEMS[node.phase]] : []),
     ...(isHalted ? [describeHalt(view, presentShare), ...describeShardsWithoutReplicas(shards, missingValidators, true)] : []),
-    ...(isStale ? [] : [...describeStalledShards(stalledShards, missingValidators), ...describeOmissions(view)]),
+    ...(isHeadOld && !isHalted ? [describeOldHead(view)] : []),
+    ...(isStale ? [] : [...describeStalledShards(stalledShards, offlineReplicas), ...describeOmissions(view)]),
     ...(isStale ? [] : describeShardsWithoutReplicas(runningShards, missingValidators, false)),
     ...describeMissingValidators(view, missingValidators, onlineShare),
   ];
   const [, label, className] = [
     [isHalted, "Halted", "error"],
     [isRemoved, "Node removed", "secondary"],
+    [isHeadOld && !view.isCatchingUp && !isBehind, "No recent block", "error"],
     [isStale, "Node behind", "error"],
     [stalledShards.length, "Shard stalled", "error"],
     [problems.length, "Degraded", "secondary"],

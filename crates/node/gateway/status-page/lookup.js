@@ -1,10 +1,13 @@
 // Look-ups of an account, a transaction, or a sender's payment id.
 
 import { chain, fetchJson } from "./api.js";
+import { formatPaymentId } from "./check_digits.js";
 import { createElement, createUserText, formatAmount, formatTime, getElement } from "./format.js";
 
 const STATEMENT_PAGE_SIZE = 10;
 const REFRESH_INTERVAL_MS = 2000;
+// A result is marked as stale once its refresh has taken this long.
+const MAX_REFRESH_MS = 5000;
 const UNCHECKED_TRANSACTION_ID_LENGTH = 96;
 const ACCOUNT_PATTERN = /^BP\d\d-\d+$/i;
 const TRANSACTION_PATTERN = /^[0-9a-f]{96}([0-9a-f]{8})?$/i;
@@ -18,13 +21,17 @@ const STATE_DESCRIPTIONS = {
   applied: "Applied",
   declined: "Declined: no money moved",
   expired: "Expired: this transaction never executed and never can. Another one may have made the same payment",
+  unknown: "Unknown: no node retains this part of the history, so it may have executed. Use an archive's status page",
 };
+// These errors are answers about the id, like a result. Each maps to whether it is final.
+const ANSWER_FINALITY = { account_not_found: false, transaction_not_found: false, malformed_request: true };
 const OPERATION_NAMES = { transfer: "Transfer", open_account: "Account opening", rotate_key: "Key rotation" };
 
 let lookupCount = 0;
 
 const createLink = (id, text = id) => id && createElement("a", [text], { href: `#${id}` });
 const createMessage = (text, className) => createElement("p", [text], { className });
+const describeInvalidId = (text) => ({ summary: createMessage(text, "error"), isFinal: true });
 
 function createFieldList(fields) {
   const entries = Object.entries(fields).filter(([, value]) => value !== undefined);
@@ -37,6 +44,8 @@ function getSender(transactionId) {
   const number = BigInt(`0x${transactionId.slice(16, 32)}`);
   return `BP${String(98n - ((number * 100n) % 97n)).padStart(2, "0")}-${number}`;
 }
+
+const describePaymentId = ({ id, payment_id }) => payment_id && formatPaymentId(getSender(id), payment_id);
 
 // Each `describe` function of an id returns its `summary` element, and whether that `isFinal`.
 function describeTransaction(response) {
@@ -51,36 +60,37 @@ function describeTransaction(response) {
     "Opened account": createLink(response.opened_account),
     Amount: operation.amount && formatAmount(operation.amount, operation.currency),
     Reference: operation.reference && createUserText(operation.reference),
-    "Payment id": response.payment_id,
+    "Payment id": describePaymentId(response),
     "Transaction id": response.id,
     "Executed at height": response.debit_height,
     "Credited at height": response.credit_height,
     "As of height": response.height,
   });
-  return { summary, isFinal: !["pending", "debited"].includes(response.state) };
+  return { summary, isFinal: !["pending", "debited", "unknown"].includes(response.state) };
 }
 
 async function describeTransactionId(id) {
   const response = await fetchJson(`transactions/${id}`, { min_height: chain.height });
   if (response.debit_height || id.length > UNCHECKED_TRANSACTION_ID_LENGTH) return describeTransaction(response);
   // The response's id has check digits, which would make a mistyped id look verified.
-  const text = `Nothing has executed under this id through height ${response.height}. It has no check digits, so it may be mistyped. Check the id.`;
+  const text = `Unknown: nothing is recorded under this id through height ${response.height}. It has no check digits, so it may be mistyped. Check the id.`;
   return { summary: createMessage(text, "secondary"), isFinal: false };
 }
 
 async function describePayment(sender, paymentId) {
-  if (!sender) throw new Error(`A payment id belongs to its sender. Enter both, such as BP95-1 ${paymentId}`);
+  if (!sender) return describeInvalidId(`A payment id belongs to its sender. Enter both, such as BP95-1 ${paymentId}`);
   const response = await fetchJson(`accounts/${sender}/payments/${paymentId}`, { min_height: chain.height });
   if (response.id) return describeTransaction(response);
+  const { from, height } = response;
   // A mistyped payment id is unused too, so that must not read as a permission to pay again.
-  const isChecked = SENDER_CHECK_DIGITS_PATTERN.test(paymentId);
-  const warning = isChecked ? "" : " This id has no check digits that cover the sender. Check the id and the sender.";
-  const pending = `Pending: ${response.from} has not used this payment id through height ${response.height}. The payment may be in flight, so repeat it only with this id.`;
-  const expired = isChecked
-    ? `Expired: ${response.from} never used this payment id, and never can.`
-    : `Nothing is recorded for ${response.from} under this payment id.`;
-  const isFinal = response.state === "expired";
-  return { summary: createMessage((isFinal ? expired : pending) + warning, "secondary"), isFinal };
+  const state = SENDER_CHECK_DIGITS_PATTERN.test(paymentId) || response.state === "unknown" ? response.state : "unchecked";
+  const text = {
+    pending: `Pending: ${from} has not used this payment id through height ${height}. The payment may be in flight, so repeat it only with this id.`,
+    expired: `Expired: ${from} never used this payment id, and never can. Its successor may have made the payment.`,
+    unchecked: `Unknown: this id has no check digits that cover the sender, and nothing is recorded under it for ${from} through height ${height}. The payment may have executed under another id or sender. Check the id and the sender.`,
+    unknown: `${STATE_DESCRIPTIONS.unknown}.`,
+  }[state];
+  return { summary: createMessage(text, "secondary"), isFinal: response.state === "expired" };
 }
 
 function describeEntry(entry) {
@@ -94,7 +104,7 @@ function describeEntry(entry) {
     Amount: createAmount(isDebit ? "−" : "+", entry.amount),
     Balance: createAmount("", entry.balance),
     Reference: createUserText(entry.reference),
-    "Payment id": createLink(entry.id, entry.payment_id ?? "none"),
+    "Payment id": createLink(entry.id, describePaymentId(entry) ?? "none"),
   };
 }
 
@@ -116,7 +126,7 @@ function createStatement(id, height) {
       // A page of the API may be short or empty.
       let limit = STATEMENT_PAGE_SIZE;
       do {
-        const parameters = { min_height: chain.height, order: "descending", limit, cursor };
+        const parameters = { min_height: chain.height, to_height: height, order: "descending", limit, cursor };
         const page = await fetchJson(`accounts/${id}/statement`, parameters);
         for (const entry of page.entries) appendEntry(table, entry);
         [cursor, limit] = [page.next_cursor, limit - page.entries.length];
@@ -148,11 +158,40 @@ async function describeId(id) {
   if (ACCOUNT_PATTERN.test(id)) return describeAccount(id);
   if (PAYMENT_PATTERN.test(id)) return describePayment(...id.match(PAYMENT_PATTERN).slice(1));
   if (TRANSACTION_PATTERN.test(id)) return describeTransactionId(id);
-  throw new Error("Expected a transaction id of 104 hexadecimal digits, an account such as BP95-1, or a sender and its payment id.");
+  return describeInvalidId("Expected a transaction id of 104 hexadecimal digits, an account such as BP95-1, or a sender and its payment id.");
+}
+
+// Never rejects. The result `hasFailed` if the node gave no answer about `id`.
+function fetchLookup(id) {
+  return describeId(id).catch(({ message, code }) => ({
+    summary: createMessage(message, "error"),
+    isFinal: ANSWER_FINALITY[code] ?? false,
+    hasFailed: !(code in ANSWER_FINALITY),
+  }));
+}
+
+// Returns a function that tells whether a later state of `listedAccount` has newer transfers. Equal
+// balances do not exclude them.
+function createTransferCheck(listedAccount) {
+  let checkedHeight = listedAccount.height;
+  return async ({ id, height, balances }) => {
+    if (JSON.stringify(balances) !== JSON.stringify(listedAccount.balances)) return true;
+    if (height <= checkedHeight) return false;
+    const range = { min_height: height, from_height: checkedHeight + 1, to_height: height, limit: 1 };
+    let cursor;
+    do {
+      const page = await fetchJson(`accounts/${id}/statement`, { ...range, cursor });
+      if (page.entries.length) return true;
+      cursor = page.next_cursor;
+    } while (cursor);
+    checkedHeight = height;
+    return false;
+  };
 }
 
 // Unchanged fields keep their nodes, so that a selection of them survives. Returns the visible element.
 function updateSummary(current, next) {
+  if (current.isEqualNode(next)) return current;
   if (!current.matches("dl") || current.children.length !== next.children.length) {
     current.replaceWith(next);
     return next;
@@ -163,34 +202,51 @@ function updateSummary(current, next) {
   return current;
 }
 
-// Refreshes `summary` until it is final or has left the page. A failed request leaves it as it is, with its height.
-async function refreshLookup(id, { summary, isFinal, account }) {
-  // The statement reloads only on request, because its reader may have opened older pages.
-  const button = createElement("button", ["Show newer transfers"], { onclick: () => showLookup(id) });
-  while (!isFinal) {
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
-    if (!summary.isConnected) return;
-    const next = await describeId(id).catch(() => null);
-    if (!next || !summary.isConnected) continue;
-    [summary, isFinal] = [updateSummary(summary, next.summary), next.isFinal];
-    const hasNewBalances = JSON.stringify(next.account?.balances) !== JSON.stringify(account?.balances);
-    if (hasNewBalances && !button.isConnected) summary.after(button);
-  }
+// The style sheet dims a result that can change while its refresh fails or the node's figures are stale.
+function markLookup({ canChange, isOverdue = false }) {
+  const { classList } = getElement("lookup-result").parentElement;
+  classList.toggle("changeable", canChange);
+  classList.toggle("overdue", isOverdue);
 }
 
+// Shows the result for `id`, and refreshes it until it is final or another look-up starts.
 async function showLookup(id) {
   const [lookupNumber, result] = [++lookupCount, getElement("lookup-result")];
+  const isCurrent = () => lookupNumber === lookupCount;
   getElement("lookup-input").value = id;
+  markLookup({ canChange: false });
   if (!id) return result.replaceChildren();
-  const showResult = (...elements) => {
-    result.replaceChildren(...elements);
-    result.parentElement.scrollIntoView({ block: "nearest" });
-  };
-  showResult(createMessage("Looking up…", "muted"));
-  const lookup = await describeId(id).catch((error) => ({ summary: createMessage(error.message, "error"), isFinal: true }));
-  if (lookupNumber !== lookupCount) return;
-  showResult(lookup.summary, ...(lookup.account ? [createStatement(id, lookup.account.height)] : []));
-  await refreshLookup(id, lookup);
+  let summary = createMessage("Looking up…", "muted");
+  const scrollToResult = () => result.parentElement.scrollIntoView({ block: "nearest" });
+  result.replaceChildren(summary);
+  scrollToResult();
+  // The statement reloads only on request, because its reader may have opened older pages.
+  const button = createElement("button", ["Show newer transfers"], { onclick: () => showLookup(id) });
+  let [hasAnswer, hasNewerTransfers] = [false, null];
+  const markOverdue = () => isCurrent() && markLookup({ canChange: hasAnswer, isOverdue: true });
+  for (let isFirst = true; isCurrent(); isFirst = false) {
+    const timer = setTimeout(markOverdue, MAX_REFRESH_MS);
+    const lookup = await fetchLookup(id);
+    const { account } = lookup;
+    const needsCheck = account && hasNewerTransfers && !button.isConnected;
+    let isOverdue = Boolean(lookup.hasFailed);
+    const handleCheckFailure = () => void (isOverdue = true);
+    const offersReload = needsCheck && (await hasNewerTransfers(account).catch(handleCheckFailure));
+    clearTimeout(timer);
+    if (!isCurrent()) return;
+    // A failure leaves the previous answer, with its height.
+    if (!lookup.hasFailed || !hasAnswer) summary = updateSummary(summary, lookup.summary);
+    hasAnswer ||= !lookup.hasFailed;
+    markLookup({ canChange: hasAnswer && !lookup.isFinal, isOverdue });
+    if (offersReload) summary.after(button);
+    if (account && !hasNewerTransfers) {
+      result.append(createStatement(id, account.height));
+      hasNewerTransfers = createTransferCheck(account);
+    }
+    if (isFirst) scrollToResult();
+    if (lookup.isFinal) return;
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  }
 }
 
 export function enableLookups() {

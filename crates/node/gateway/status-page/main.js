@@ -11,9 +11,25 @@ const THROUGHPUT_BLOCK_COUNT = 10;
 const REFRESH_INTERVAL_MS = 1000;
 const HEAD_WAIT_MS = 2000;
 const POLL_TIMEOUT_MS = 5000;
+// Exceeds the resolution of the node's `Date` header.
+const MIN_CATCH_UP_MS = 2000;
 
-// `advancedAt` is the monotonic time of the latest block. `error` is that of the latest poll.
-const state = { node: null, head: null, blocks: [], shards: [], advancedAt: 0, error: null };
+const state = {
+  node: null,
+  head: null,
+  blocks: [],
+  shards: [],
+  // The monotonic time of the latest block, and its time by the node's clock.
+  advancedAt: 0,
+  headTimeMs: 0,
+  // The monotonic time since which every poll has found that block.
+  unchangedSince: 0,
+  // The head's age at the latest poll, and whether that poll reduced it.
+  polledAgeMs: 0,
+  isCatchingUp: false,
+  // The error of the latest poll.
+  error: null,
+};
 
 const countTransactions = (block) => sumValues(block.transaction_counts);
 
@@ -31,7 +47,7 @@ function renderHealth() {
   if (!state.node && !state.error) return;
   const { blocks, shards } = state;
   const headAgeMs = performance.now() - state.advancedAt;
-  const health = assessHealth({ ...state, genesis: chain.genesis, headAgeMs });
+  const health = assessHealth({ ...state, genesis: chain.genesis, headAgeMs, unchangedMs: performance.now() - state.unchangedSince });
   document.title = `${health.label} · Basalt status`;
   document.body.classList.toggle("stale", health.isStale);
   getElement("condition").className = `badge ${health.className}`;
@@ -96,14 +112,22 @@ async function fetchBlocks(node, head) {
   const range = { limit: VISIBLE_BLOCK_COUNT, from_height: isContinuation ? lastHeight + 1 : undefined };
   const { blocks } = await fetchJson("blocks", { min_height: head.height, ...range });
   const { shards } = await fetchJson("shards", { min_height: chain.height }, POLL_TIMEOUT_MS);
-  // The clocks matter only for a head whose arrival the page has not observed.
-  const ageMs = state.head && node.phase !== "syncing_blocks" ? 0 : chain.nodeTimeMs - head.timestamp_ms;
-  return {
-    head,
-    shards,
-    blocks: [...(isContinuation ? state.blocks : []), ...blocks].slice(-VISIBLE_BLOCK_COUNT),
-    advancedAt: performance.now() - Math.max(0, ageMs),
-  };
+  // A resuming chain has old timestamps. Otherwise a block's arrival does not show its age, because the
+  // page or its node may have been disconnected.
+  const headTimeMs = node.phase === "resuming" ? chain.nodeTimeMs : Math.min(head.timestamp_ms, chain.nodeTimeMs);
+  return { head, shards, headTimeMs, blocks: [...(isContinuation ? state.blocks : []), ...blocks].slice(-VISIBLE_BLOCK_COUNT) };
+}
+
+// Measures the head's age at every poll, because the monotonic clock can stop while the computer sleeps.
+function updateHeadAge(hasNewHead) {
+  const [now, ageMs] = [performance.now(), Math.max(0, chain.nodeTimeMs - state.headTimeMs)];
+  const followsAnswer = Boolean(state.node) && !state.error;
+  Object.assign(state, {
+    advancedAt: hasNewHead ? now - ageMs : Math.min(state.advancedAt, now - ageMs),
+    unchangedSince: followsAnswer && !hasNewHead ? state.unchangedSince : now,
+    isCatchingUp: followsAnswer && hasNewHead && ageMs < state.polledAgeMs - MIN_CATCH_UP_MS,
+    polledAgeMs: ageMs,
+  });
 }
 
 async function pollNode() {
@@ -123,7 +147,9 @@ async function pollNode() {
   const server = node.role === "observer" ? "an observer" : `validator ${node.validator} in region ${node.region}`;
   const description = `${name} · ${validatorSet} · ${shards.length} shards · served by ${server}`;
   showText(getElement("node-description"), description);
-  Object.assign(state, head && (await fetchBlocks(node, head)), { node, error: null });
+  Object.assign(state, head && (await fetchBlocks(node, head)));
+  updateHeadAge(Boolean(head));
+  Object.assign(state, { node, error: null });
   if (head) renderCharts();
 }
 

@@ -22,8 +22,9 @@ const NOT_RETAINED: &str = "no node retains that history; name an archive with -
 /// A mistyped id has never executed either, so it must not be reported as expired.
 const UNCHECKED_ID: &str =
     "nothing has executed under this id, which has no check digits; check the id";
-const UNCHECKED_PAYMENT_ID: &str = "this sender has not used this id so far, and the id has no check \
-    digits that cover the sender; check the id and the sender, or repeat the payment with this id";
+const UNCHECKED_PAYMENT_ID: &str = "nothing is recorded for this sender under this id, which has no \
+    check digits that cover the sender; the payment may have executed under another id or sender, \
+    so check the id and the sender";
 
 #[derive(Debug, Args)]
 pub struct StatusArguments {

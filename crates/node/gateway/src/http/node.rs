@@ -24,11 +24,12 @@ macro_rules! embed_file {
 }
 
 /// Path, media type and content of each file of the status page.
-const STATUS_PAGE_FILES: [(&str, &str, &str); 8] = [
+const STATUS_PAGE_FILES: [(&str, &str, &str); 9] = [
     (routes::STATUS_PAGE, "text/html; charset=utf-8", include_str!("../../status-page/index.html")),
     embed_file!("style.css", "text/css"),
     embed_file!("api.js", "text/javascript"),
     embed_file!("charts.js", "text/javascript"),
+    embed_file!("check_digits.js", "text/javascript"),
     embed_file!("format.js", "text/javascript"),
     embed_file!("health.js", "text/javascript"),
     embed_file!("lookup.js", "text/javascript"),
@@ -63,6 +64,8 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
             history_to_height,
         }
     });
+    // A probe that ends between the two reads must not vouch for a list without its result.
+    let has_probed_validators = gateway.has_current_probe();
     Json(NodeStatusResponse {
         version: env!("CARGO_PKG_VERSION").into(),
         chain_id: *gateway.spec.chain_id(),
@@ -73,6 +76,7 @@ pub(super) async fn get_node_status(State(gateway): GatewayState) -> Json<NodeSt
         phase,
         connected_peer_count,
         unreachable_validators: Some(gateway.list_unreachable_validators()),
+        has_probed_validators,
         head_height: gateway.chain.get_head_height(),
         epoch: gateway.spec.get_validator_set(gateway.chain.get_head_height().next()).epoch(),
         first_block_height: gateway.store.blocks().get_first_key(),

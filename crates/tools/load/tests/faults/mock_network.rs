@@ -156,6 +156,7 @@ async fn get_node_status(State(network): Network) -> Json<NodeStatusResponse> {
         phase: String::new(),
         connected_peer_count: 0,
         unreachable_validators: None,
+        has_probed_validators: false,
         head_height: *network.head.borrow(),
         first_block_height: None,
         shards: Vec::new(),
