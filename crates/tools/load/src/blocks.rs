@@ -1,11 +1,11 @@
 //! Follows the chain: the head before the run, and the blocks during it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use basalt_client::NodeError;
 use basalt_types::{FinalizedBlock, Height, IncludedChunk};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     client::{Call, Caller, Client},
@@ -18,7 +18,12 @@ const HEAD_WAIT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const NEXT_BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const STALL_TIMEOUT: Duration = Duration::from_secs(45);
+/// A shard is stalled once this many blocks in a row lack its chunk.
+const STALL_BLOCK_COUNT: u32 = 4;
+/// The first chunk after a stall can be empty despite a backlog.
+const IDLE_CHUNK_COUNT: u32 = 2;
 
 /// Repeats `request` on nearby nodes until it succeeds. `height` selects the first node.
 async fn retry_request<T>(
@@ -53,25 +58,55 @@ pub async fn wait_for_next_block(client: &Client, nodes: &NodePool) -> anyhow::R
         .with_context(|| format!("height {height} was not finalized in {NEXT_BLOCK_TIMEOUT:?}"))
 }
 
-/// Waits for a block without transactions and credits, so that the backlog of an earlier run does
-/// not change the opening balances. Prints a warning if there is none within `IDLE_TIMEOUT`.
-pub async fn wait_until_idle(client: &Client, nodes: &NodePool) -> anyhow::Result<()> {
+/// Waits until every shard has had `IDLE_CHUNK_COUNT` chunks since the last transaction or credit,
+/// so that the backlog of an earlier run does not change the opening balances.
+///
+/// Prints a warning if the network is still busy after `busy_timeout`. Fails if a shard stays
+/// stalled, because no block shows its backlog.
+pub async fn wait_until_idle(
+    client: &Client,
+    nodes: &NodePool,
+    busy_timeout: Duration,
+) -> anyhow::Result<()> {
     let is_idle = |IncludedChunk { header, .. }: &IncludedChunk| {
         header.transaction_count == 0 && header.applied_ages.iter().all(|&age| age == 0)
     };
-    let find_idle_block = async {
-        loop {
-            let height = wait_for_next_block(client, nodes).await?;
-            let block = fetch_block(client, nodes, height).await.block;
-            if !block.body.chunks.is_empty() && block.body.chunks.iter().all(is_idle) {
-                return Ok(());
-            }
+    let shard_count = usize::from(client.spec.shard_count());
+    let (mut idle_counts, mut omission_counts) = (vec![0; shard_count], vec![0; shard_count]);
+    let mut unseen_shards = BTreeSet::from_iter(client.spec.iter_shards());
+    let started_at = Instant::now();
+    let mut busy_deadline = started_at + busy_timeout;
+    loop {
+        let height = wait_for_next_block(client, nodes).await?;
+        let finalized = timeout(NEXT_BLOCK_TIMEOUT, fetch_block(client, nodes, height)).await;
+        let block = finalized.with_context(|| format!("no node serves block {height}"))?.block;
+        omission_counts.iter_mut().for_each(|count| *count += 1);
+        for IncludedChunk { header, .. } in &block.body.chunks {
+            unseen_shards.remove(&header.shard);
+            omission_counts[header.shard.as_index()] = 0;
+            idle_counts[header.shard.as_index()] += 1;
         }
-    };
-    timeout(IDLE_TIMEOUT, find_idle_block).await.unwrap_or_else(|_| {
-        eprintln!("warning: the network is not idle; other clients may cause balance mismatches");
-        Ok(())
-    })
+        if !block.body.chunks.iter().all(is_idle) {
+            idle_counts.fill(0);
+        }
+        if let Some(shard) = omission_counts.iter().position(|&count| count >= STALL_BLOCK_COUNT) {
+            ensure!(
+                started_at.elapsed() < busy_timeout + STALL_TIMEOUT,
+                "shard {shard} is stalled, and its pending transfers could change the checked \
+                 balances; start its replicas, or pass --checked-balances 0"
+            );
+            eprintln!("height {height}: waiting for shard {shard}, which is stalled");
+            idle_counts.fill(0);
+            busy_deadline = Instant::now() + busy_timeout.max(IDLE_TIMEOUT);
+        } else if idle_counts.iter().all(|&count| count >= IDLE_CHUNK_COUNT) {
+            return Ok(());
+        } else if unseen_shards.is_empty() && Instant::now() >= busy_deadline {
+            eprintln!(
+                "warning: the network is not idle; other clients may cause balance mismatches"
+            );
+            return Ok(());
+        }
+    }
 }
 
 /// Adds the blocks from `first_height` through `last_height` to the results as they are finalized.

@@ -15,7 +15,7 @@ use tokio::{
 use crate::{
     LoadArguments, ReportCommand,
     balances::read_balances,
-    blocks::{record_blocks, wait_for_next_block, wait_until_idle},
+    blocks::{IDLE_TIMEOUT, record_blocks, wait_for_next_block, wait_until_idle},
     client::Client,
     context::{Results, RunContext},
     history::{History, get_unix_time},
@@ -33,6 +33,8 @@ const DEFAULT_CHECKED_BALANCES: usize = 100_000;
 const DEFAULT_PARTITIONED_CHECKED_BALANCES: usize = 1_000;
 /// Time before `--start-at` at which the head is read for the chain's time and the first expiry.
 const HEAD_REFRESH_LEAD: Duration = Duration::from_secs(3);
+/// Time before `--start-at` at which the opening balances are read, even on a busy network.
+const OPENING_READ_LEAD: Duration = Duration::from_secs(10);
 const REMAINING_BLOCKS_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -72,8 +74,12 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     let (balance_keys, is_sample) =
         select_balances(&schedule, arguments.checked_balances.unwrap_or(default_count));
     eprintln!("{schedule}, partition {partition}: reading {} balances", balance_keys.len());
-    if !is_partitioned && !balance_keys.is_empty() {
-        wait_until_idle(&client, &nodes).await?;
+    if !balance_keys.is_empty() {
+        // The network gets busy at `--start-at`, when the other partitions start.
+        let busy_timeout = arguments.start_at.map_or(IDLE_TIMEOUT, |start_at_ms| {
+            Duration::from_millis(start_at_ms).saturating_sub(get_unix_time() + OPENING_READ_LEAD)
+        });
+        wait_until_idle(&client, &nodes, busy_timeout).await?;
     }
     let openings = read_balances(&client, &nodes, &balance_keys).await;
     let model = Model::new(openings, shard_count, accounts.account_count, is_partitioned);
@@ -164,7 +170,13 @@ async fn run_schedule(context: &Arc<RunContext>, arguments: &LoadArguments, keys
     let last_height = context.client.get_highest_height();
     let remaining_blocks = record_blocks(context, first_height, last_height);
     if timeout(REMAINING_BLOCKS_TIMEOUT, remaining_blocks).await.is_err() {
-        eprintln!("warning: the chain figures lack blocks below height {}", last_height.next());
+        let Results { record, model, .. } = &mut *context.results.lock();
+        let height = first_height.saturating_add(record.blocks.len() as u64);
+        model.mark_missing_blocks(height);
+        eprintln!(
+            "warning: blocks {height} through {last_height} could not be fetched; the chain figures \
+             lack them, and the model accepts any delay of their chunks"
+        );
     }
 }
 

@@ -66,6 +66,8 @@ pub struct Model {
     balances: HashMap<BalanceKey, TrackedBalance>,
     /// The `delay_blocks` of each late chunk, by its shard and the height of its block.
     chunk_delays: HashMap<(ShardId, Height), u8>,
+    /// The delays of the chunks from this height on are unknown.
+    first_missing_height: Option<Height>,
     shard_count: u16,
     /// Every account below this number exists.
     account_count: u64,
@@ -93,6 +95,7 @@ impl Model {
         Self {
             balances: balances.collect(),
             chunk_delays,
+            first_missing_height: None,
             shard_count,
             account_count,
             is_partitioned,
@@ -105,6 +108,19 @@ impl Model {
         if delay_blocks > 0 {
             self.chunk_delays.insert((shard, height), delay_blocks);
         }
+    }
+
+    /// Records that the chunks of the blocks from `first_height` on may have had any delay.
+    pub fn mark_missing_blocks(&mut self, first_height: Height) {
+        self.first_missing_height = Some(first_height);
+    }
+
+    /// Returns the lowest and the highest possible `delay_blocks` of a chunk.
+    fn get_delay_bounds(&self, shard: ShardId, height: Height) -> [u8; 2] {
+        if self.first_missing_height.is_some_and(|first_height| height >= first_height) {
+            return [0, MAX_INCLUSION_DELAY_BLOCKS];
+        }
+        [self.chunk_delays.get(&(shard, height)).copied().unwrap_or(0); 2]
     }
 
     /// Records the last known state of a transfer.
@@ -198,11 +214,11 @@ impl Model {
         let sum_credits = |credits: &[u64]| credits.iter().copied().map(i128::from).sum::<i128>();
         let mut balance = opening;
         for (height, movements) in &tracked.movements {
-            let delay_blocks = self.chunk_delays.get(&(shard, *height)).copied().unwrap_or(0);
-            let (same_block_credits, inbox_credits) =
-                movements.remote_credits.split_at(usize::from(delay_blocks) + 1);
-            balance += sum_credits(inbox_credits) - i128::from(movements.debits);
-            let min_balance = (balance - tracked.unfinished_debits).max(0);
+            let [max_inbox_credits, min_inbox_credits] = self
+                .get_delay_bounds(shard, *height)
+                .map(|delay| sum_credits(&movements.remote_credits[usize::from(delay) + 1..]));
+            balance -= i128::from(movements.debits);
+            let min_balance = (balance + min_inbox_credits - tracked.unfinished_debits).max(0);
             if let Some(amount) = movements.min_declined_amount
                 && i128::from(amount) <= min_balance
             {
@@ -212,13 +228,13 @@ impl Model {
                 ));
             }
             balance += i128::from(movements.local_credits);
-            let max_balance = balance + tracked.unfinished_credits;
+            let max_balance = balance + max_inbox_credits + tracked.unfinished_credits;
             if max_balance < 0 && !self.is_partitioned {
                 check.record_mismatch(format!(
                     "{account} was overdrawn to {max_balance} at height {height}"
                 ));
             }
-            balance += sum_credits(same_block_credits);
+            balance += sum_credits(&movements.remote_credits);
         }
         balance - opening
     }

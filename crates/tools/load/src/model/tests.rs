@@ -10,6 +10,8 @@ const KEY: BalanceKey = (AccountId(1), CurrencyId(0));
 
 /// The shard, the block height and the `delay_blocks` of each late chunk.
 const LATE_CHUNKS: [(u16, u64, u8); 3] = [(1, 20, 1), (1, 30, 2), (0, 40, 2)];
+/// The first block that the run could not fetch.
+const FIRST_MISSING_HEIGHT: Height = Height(45);
 
 /// The sender, the recipient, the amount and the reported progress.
 type Row = (u64, u64, u64, Progress);
@@ -48,6 +50,7 @@ fn replay_rows(
     for (shard, height, delay_blocks) in LATE_CHUNKS {
         model.record_chunk(ShardId(shard), Height(height), delay_blocks);
     }
+    model.mark_missing_blocks(FIRST_MISSING_HEIGHT);
     for &(from, to, amount, progress) in rows {
         let transfer = build_transfer(from, to, amount);
         model.record_result(&TransferResult { transfer, progress, refusal_count: 0 });
@@ -126,6 +129,24 @@ fn orders_the_credits_of_a_late_chunk_by_its_execution_height() {
             replay_rows((1, 100), &rows, (50, 0), false).0.mismatches.is_empty()
         });
         assert_eq!(is_accepted, [is_funded, !is_funded], "{debit_height} {height}");
+    }
+}
+
+#[test]
+fn accepts_any_delay_of_a_chunk_in_a_missing_block() {
+    for (debit_height, height, expected) in [
+        (43, 44, [true, false]),
+        (45, 45, [false, true]),
+        (44, 45, [true, true]),
+        (43, 45, [true, true]),
+        (42, 45, [true, false]),
+    ] {
+        let credit = (2, 1, 20, build_credit(debit_height, height));
+        let is_accepted = [build_credit(height, height), build_decline(height)].map(|progress| {
+            let rows = [credit, (1, 2, 120, progress)];
+            replay_rows((1, 100), &rows, (50, 0), false).0.mismatches.is_empty()
+        });
+        assert_eq!(is_accepted, expected, "debit_height={debit_height}, height={height}");
     }
 }
 

@@ -4,6 +4,7 @@ mod mock_ledger;
 mod mock_network;
 
 use basalt_load::{LoadArguments, run_load};
+use basalt_types::Height;
 use clap::Parser;
 use serde_json::Value;
 
@@ -54,6 +55,19 @@ async fn reports_refused_transfers_as_unfinished_after_the_drain_time() {
     let [scheduled, refusals] =
         ["scheduled", "retryable_refusals"].map(|name| report[name].as_u64().unwrap());
     assert!((1..=4 * scheduled).contains(&refusals), "refusals={refusals}, scheduled={scheduled}");
+}
+
+#[tokio::test]
+async fn reads_the_opening_balances_after_the_backlog_of_a_stalled_shard() {
+    let stall_shard = |network: &MockNetwork| network.ledger.lock().resumption_height = Height(15);
+    let (_, report) = run_mock_load("", stall_shard).await;
+    assert_eq!(report["check"]["mismatches"], Value::Array(Vec::new()));
+    assert_eq!(report["check"]["exact_balances"], report["check"]["selected_balances"]);
+
+    let (_, report) = run_mock_load("--partition 0/2", stall_shard).await;
+    let changes = report["run"]["balance_changes"].as_array().unwrap();
+    let min_height = changes.iter().map(|change| change["opening"]["height"].as_u64()).min();
+    assert!(min_height.flatten() >= Some(15), "min_height={min_height:?}");
 }
 
 #[tokio::test]

@@ -16,6 +16,8 @@ pub struct MockLedger {
     pub statuses: HashMap<TransactionId, TransactionStatus>,
     /// If set, the next cross-shard credit is applied twice.
     pub repeats_next_credit: bool,
+    /// The blocks below this height omit shard 0. At this height, its backlog credits account 0.
+    pub resumption_height: Height,
     balances: HashMap<AccountId, u64>,
     accepted: Vec<Transfer>,
     debited: Vec<Transfer>,
@@ -39,6 +41,7 @@ impl MockLedger {
     pub fn finalize_block(&mut self, shard_count: u16) {
         let (previous, height) = (self.height, self.height.next());
         self.height = height;
+        *self.get_balance(AccountId(0)) += u64::from(height == self.resumption_height);
         for (id, to, amount) in std::mem::take(&mut self.debited) {
             let credit_count = 1 + u64::from(std::mem::take(&mut self.repeats_next_credit));
             *self.get_balance(to) += credit_count * amount;

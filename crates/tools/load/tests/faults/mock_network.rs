@@ -119,8 +119,8 @@ async fn apply_fault(
     next.run(request).await
 }
 
-/// Builds a block whose only chunk is an empty one of shard 0.
-fn build_block(height: Height) -> FinalizedBlock {
+/// Builds a block with an empty chunk of each shard that is not stalled.
+fn build_block(network: &MockNetwork, height: Height) -> FinalizedBlock {
     fn build_zero_value<T: borsh::BorshDeserialize>() -> T {
         T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
     }
@@ -138,8 +138,15 @@ fn build_block(height: Height) -> FinalizedBlock {
     };
     // A version-1 chunk header starts with its height, and 0 would introduce a version number.
     let mut chunk_bytes = std::io::Read::chain(&[1][..], std::io::repeat(0));
-    let chunk = borsh::BorshDeserialize::deserialize_reader(&mut chunk_bytes).unwrap();
-    let body = BlockBody { chunks: vec![chunk], ..BlockBody::default() };
+    let chunk: IncludedChunk =
+        borsh::BorshDeserialize::deserialize_reader(&mut chunk_bytes).unwrap();
+    let is_stalled = height < network.ledger.lock().resumption_height;
+    let chunks = network.spec.iter_shards().skip(is_stalled.into()).map(|shard| {
+        let mut chunk = chunk.clone();
+        chunk.header.shard = shard;
+        chunk
+    });
+    let body = BlockBody { chunks: chunks.collect(), ..BlockBody::default() };
     FinalizedBlock { block: Arc::new(Block { header, body }), commit: build_zero_value() }
 }
 
@@ -171,14 +178,14 @@ async fn get_head(
     let is_reached =
         |&height: &_| Some(height) >= query.min_height && fault != Some(Fault::Partitioned);
     let height = *network.head.subscribe().wait_for(is_reached).await.unwrap();
-    let FinalizedHeader { header, commit } = build_block(height).to_finalized_header();
+    let FinalizedHeader { header, commit } = build_block(&network, height).to_finalized_header();
     let (chain_id, hash) = (*network.spec.chain_id(), header.compute_hash());
     let (header, commit) = (Encoded(header), Encoded(commit));
     Json(HeadResponse { chain_id, height, hash, timestamp_ms: 0, header, commit })
 }
 
-async fn get_block(Path(height): Path<Height>) -> Vec<u8> {
-    encode(&build_block(height))
+async fn get_block(State(network): Network, Path(height): Path<Height>) -> Vec<u8> {
+    encode(&build_block(&network, height))
 }
 
 async fn get_account(
