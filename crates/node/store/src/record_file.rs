@@ -158,12 +158,13 @@ impl<K: BorshSerialize + BorshDeserialize> RecordWriter<K> {
         // This precedes the verification, so that the verified bytes are those on the disk.
         reader.check_version(magic)?;
         reader.file.rewrite_synced()?;
-        let mut records = Vec::new();
+        let (mut records, mut is_corrupt) = (Vec::new(), false);
         for (key, extent) in reader.scan_keys(magic)? {
             match reader.read_value(extent)? {
                 Some(_) => records.push((key, extent)),
                 None => {
-                    reader.file.volume.report_corruption(&reader.file.path, "a record is absent")
+                    reader.file.volume.report_corruption(&reader.file.path, "a record is absent");
+                    is_corrupt = true;
                 }
             }
         }
@@ -175,8 +176,13 @@ impl<K: BorshSerialize + BorshDeserialize> RecordWriter<K> {
             } else {
                 file.volume.report_corruption(&file.path, "the tail is quarantined");
                 file.quarantine_tail(writer.get_size())?;
+                is_corrupt = true;
             }
             file.truncate(writer.get_size())?;
+        }
+        // An incomplete last record is the normal result of a crash, and raises no alert.
+        if is_corrupt {
+            file.volume.count_corrupt_record();
         }
         if file.read_bytes(0, FILE_HEADER_BYTES)?.as_ref() != Some(&file_header) {
             file.write_bytes(0, &file_header)?;

@@ -118,6 +118,23 @@ fn makes_unsynced_records_durable_when_opened_after_a_process_crash() {
 }
 
 #[test]
+fn counts_corruption_in_the_open_segment_but_no_incomplete_record() {
+    type Damage = fn(&mut Vec<u8>);
+    let flip_middle_bit: Damage = |bytes| {
+        let index = bytes.len() / 2;
+        bytes[index] ^= 1;
+    };
+    let flip_last_bit: Damage = |bytes| *bytes.last_mut().unwrap() ^= 1;
+    let remove_last_byte: Damage = |bytes| bytes.truncate(bytes.len() - 1);
+    let counts = [flip_middle_bit, flip_last_bit, remove_last_byte].map(|damage| {
+        let file_system = create_store(0..3).0.deep_copy();
+        file_system.corrupt_file("checkpoints/0000000000.log", damage).unwrap();
+        open_store(&file_system).get_corrupt_record_count()
+    });
+    assert_eq!(counts, [1, 1, 0]);
+}
+
+#[test]
 fn loses_only_records_of_the_corrupt_segment_and_stores_them_again() {
     let (original, store) = create_store(0..7);
     let expected = read_records(&store);
