@@ -21,9 +21,8 @@ pub(super) const MAX_DATAGRAM_BYTES: u16 = 65_000;
 pub(super) const MIN_DATAGRAM_BYTES: u16 = 1200;
 pub(super) const IPV4_AND_UDP_HEADER_BYTES: u32 = 28;
 const IPV6_AND_UDP_HEADER_BYTES: u32 = 48;
-/// The resolution of the search for an MTU on a route with jumbo frames.
-const JUMBO_MTU_STEP_BYTES: u16 = 64;
-const ETHERNET_DATAGRAM_BYTES: u16 = 1452;
+/// With this step, two probes confirm an MTU of 1500. If they fail, the search finds a smaller one.
+const MTU_STEP_BYTES: u16 = 64;
 /// Time between searches while the path's MTU is below that of the route. A failing search costs
 /// about 20 packets per connection. An idle connection searches only at its keepalives, so this is
 /// below their interval.
@@ -82,15 +81,10 @@ impl Settings {
 
 fn build_transport_config(route_mtu: u32, window: &SharedWindow) -> TransportConfig {
     let datagram_bytes = choose_datagram_bytes(route_mtu);
-    // With a step of over half of the range, the first probe has the full size and usually suffices.
-    let step_bytes = match datagram_bytes {
-        ..=ETHERNET_DATAGRAM_BYTES => (datagram_bytes - MIN_DATAGRAM_BYTES) / 2 + 1,
-        _ => JUMBO_MTU_STEP_BYTES,
-    };
     let mut discovery = MtuDiscoveryConfig::default();
     discovery
         .upper_bound(datagram_bytes)
-        .minimum_change(step_bytes)
+        .minimum_change(MTU_STEP_BYTES)
         .interval(MTU_SEARCH_INTERVAL)
         .black_hole_cooldown(BLACK_HOLE_COOLDOWN);
     let mut acknowledgements = AckFrequencyConfig::default();
