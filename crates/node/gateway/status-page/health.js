@@ -140,7 +140,7 @@ export function assessHealth(view) {
   const haltMs = Math.max(MIN_HALT_MS, HALT_BLOCK_COUNT * genesis.parameters.block_interval_ms);
   const isRemoved = ["retired", "released"].includes(node.phase);
   const isHeadOld = !isRemoved && (node.phase === "stalled" || headAgeMs > haltMs || !blocks.length);
-  const isBehind = ["syncing_blocks", "halted"].includes(node.phase);
+  const isBehind = ["syncing_blocks", "halted", "disk_stalled"].includes(node.phase);
   const isStale = isHeadOld || isRemoved || isBehind;
   const isMember = (id) => id in validators && !validators[id].is_retired;
   const missingValidators = listMissingValidators(view, isStale).filter(isMember);
