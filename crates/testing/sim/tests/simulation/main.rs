@@ -11,6 +11,7 @@ mod delivery;
 mod epochs;
 mod flooding;
 mod history;
+mod history_operations;
 mod isolation;
 mod last_copy;
 mod late_chunks;
