@@ -167,8 +167,10 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
             Ok(read_inventory(store, shard, first_height))
         }
         Request::History(request) => {
-            let shard = request.shard;
-            Ok(Some(Message::History { shard, records: read_history(store, request)? }))
+            let (shard, records) = (request.shard, read_history(store, request.clone())?);
+            // An empty answer states that this node has none of the records.
+            let is_in_doubt = records.is_empty() && request.has_unreadable_records(store);
+            Ok((!is_in_doubt).then_some(Message::History { shard, records }))
         }
         Request::SnapshotOffer { shard } => {
             let summary = store

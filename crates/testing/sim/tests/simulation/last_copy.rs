@@ -201,16 +201,14 @@ fn validator_starts_with_unreadable_files_and_fetches_their_records() -> TestRes
 
 #[test]
 fn nodes_keep_the_checkpoint_that_leads_to_their_retention_window() -> TestResult {
-    let mut simulation = start_simulation(Scenario::new(get_seed(), 4, 2))?;
-    // The window of the pruning at height 96 starts at 63, and the checkpoint has height 56.
-    let mut config = simulation.scenario().config.clone();
-    config.retention_blocks = Some(33);
-    simulation.set_config(config);
-    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(0)], SECOND);
-    finalize_blocks(&mut simulation, 60)?;
-    for _ in 0..40 {
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
+    // The window starts before the certified snapshots, and at each pruning 5 heights above a checkpoint.
+    scenario.config.retention_blocks = Some(163);
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 190)?;
+    for _ in 0..20 {
         finalize_blocks(&mut simulation, 1)?;
-        let (store, start) = (simulation.copy_store(PeerId(0)), simulation.head().height().0 - 33);
+        let (store, start) = (simulation.copy_store(PeerId(0)), simulation.head().height().0 - 163);
         let heights = Height(start - start % 8)..=Height(start);
         assert!(store.checkpoints().contains(heights.start()), "{heights:?}");
         assert_eq!(store.blocks().list_gaps(heights), []);
@@ -317,5 +315,22 @@ fn only_source_of_history_supplies_it_at_the_full_rate() -> TestResult {
     // These are 17 answers, and two further requests go to random peers and may time out.
     simulation.run_for(11 * SECOND)?;
     assert!(has_chunk(&simulation, node, 2));
+    Ok(())
+}
+
+#[test]
+fn removed_validator_is_not_released_while_its_only_copy_is_unreadable() -> TestResult {
+    let (mut simulation, validator) = remove_replica(|replicas| replicas[1..].to_vec())?;
+    let disk = simulation.get_disk(validator.into()).clone();
+    let mut paths = Vec::from_iter(disk.list_files().into_iter().map(|(path, _)| path));
+    paths.retain(|path| path.starts_with("shards/0/") && !path.ends_with(".pages"));
+    paths.iter().for_each(|path| disk.fail_reads(path, 0..usize::MAX).unwrap());
+    simulation.set_interceptor(None);
+    finalize_blocks(&mut simulation, 120)?;
+    assert_eq!(count_releases(&simulation, validator), 0);
+    disk.list_files().iter().for_each(|(path, _)| disk.fail_reads(path, 0..0).unwrap());
+    simulation.run_until(120 * SECOND, |state| count_releases(state, validator) > 0)?;
+    let mut replicas = list_replicas(&simulation, SHARD).into_iter();
+    assert!(replicas.all(|node| has_state(&simulation, node, Height(2))));
     Ok(())
 }

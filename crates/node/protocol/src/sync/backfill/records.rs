@@ -41,6 +41,16 @@ impl HistoryRequest {
         self.ranges.iter().any(|&(first, last)| (first..=last).contains(&height))
     }
 
+    /// Returns whether a read error may be hiding a requested record of `store`.
+    pub(crate) fn has_unreadable_records(&self, store: &Store) -> bool {
+        let stored = self.shard.and_then(|shard| store.get_shard(shard));
+        self.ranges.iter().take(MAX_HISTORY_RECORDS).any(|&(first, last)| match self.kind {
+            HistoryKind::Blocks => store.blocks().has_unreadable_records(first..=last),
+            HistoryKind::Checkpoints => store.checkpoints().has_unreadable_records(first..=last),
+            _ => stored.is_some_and(|stored| stored.has_unreadable_records(first..=last)),
+        })
+    }
+
     fn read_records<V: BorshSerialize + BorshDeserialize>(
         &self,
         log: &RecordLog<Height, V>,
@@ -67,7 +77,7 @@ pub enum HistoryRecords {
 }
 
 impl HistoryRecords {
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         match self {
             Self::Blocks(records) => records.is_empty(),
             Self::Checkpoints(records) => records.is_empty(),
