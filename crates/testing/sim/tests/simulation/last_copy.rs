@@ -91,7 +91,8 @@ fn older_snapshot_does_not_displace_the_one_from_which_a_shard_recovered() -> Te
     simulation.inject_fault(POWER_LOSS, replicas.clone(), SECOND);
     simulation.run_for(SECOND / 2)?;
     replicas.iter().for_each(|&node| simulation.erase_disk(node));
-    finalize_blocks(&mut simulation, 20)?;
+    // The endorsers must have pruned the earlier chunks, or the restored replica fills the gap.
+    finalize_blocks(&mut simulation, 64)?;
 
     simulation.inject_fault(POWER_LOSS, [replicas[0]], SECOND);
     simulation.run_for(SECOND / 2)?;
