@@ -140,8 +140,8 @@ mod tests {
         position.height = Height(500);
         position.activate_version(ProtocolVersion::V3);
         position.height = Height(9000);
-        let last_old_height = 501 + u64::from(parameters.max_expiry_blocks);
-        for (height, expected) in [(1, true), (last_old_height, true), (last_old_height + 2, false)]
+        let last_old_height = 500 + u64::from(parameters.max_expiry_blocks);
+        for (height, expected) in [(1, true), (last_old_height, true), (last_old_height + 1, false)]
         {
             let id = PaymentId::new(get_time_ms(height) + MAX_PAYMENT_ID_LEAD_MS, [0; 10]);
             let actual = may_precede_upgrade(spec, id, position, get_time_ms(9000));

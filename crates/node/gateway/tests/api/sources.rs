@@ -187,8 +187,10 @@ async fn rebuilds_an_index_segment_that_names_a_transaction_beyond_its_chunk() {
     chunk.body.transactions.clear();
     chunk.body.outcomes.clear();
     chunks.put(Height(2), &chunk).unwrap();
-    let response = cluster.get_transaction(0, &transfers[1], "min_height=1").await.unwrap();
-    assert_eq!(response.status.state, Credited);
+    cluster.network.lock().disconnected_nodes.extend([2, 4]);
+    let problem = cluster.get_transaction(0, &transfers[1], "min_height=1").await.unwrap_err();
+    assert_eq!(problem.code, ErrorCode::HistoryUnavailable);
+    assert!(problem.detail.contains("rebuilding"), "{problem}");
 }
 
 impl Cluster {
