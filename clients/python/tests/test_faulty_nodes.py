@@ -8,7 +8,7 @@ import threading
 import time
 from contextlib import suppress
 from dataclasses import asdict
-from itertools import count, islice
+from itertools import count, islice, takewhile
 from uuid import UUID
 
 import pytest
@@ -308,6 +308,7 @@ def test_events_pass_a_block_above_the_initial_size_limit(
 ):
     monkeypatch.setattr(events, "MAX_BULK_BYTES", 1000)
     monkeypatch.setattr(events, "PROGRESS_BYTES", 100)
+    monkeypatch.setattr(events, "PROGRESS_SECONDS", 0.1)
     messages = [("transaction", {"height": 1, "cursor": f"1-{index}"}) for index in range(1, 401)]
     messages.append(("height", {"height": 1}))
     stream = "".join(f"event: {name}\ndata: {json.dumps(data)}\n\n" for name, data in messages)
@@ -362,3 +363,48 @@ def test_events_survive_exceptions_from_frequent_signals(start_mock_node, create
 
     for call_index in range(40):
         assert read_block(client.iter_events(1, SENDER), call_index).height == 1
+
+
+FALSE_AMOUNTS = [{1: 5}, {1: 5, 2: 900}, {1: 5, 2: 7, 3: 900}]
+
+
+def start_listing_node(start_mock_node, amounts):
+    """Start a node whose statement and events have one item for each height in `amounts`."""
+    items = [
+        {"height": height, "cursor": f"{height}-1", "amount": amount}
+        for height, amount in amounts.items()
+    ]
+
+    def encode_stream(handler):
+        from_height = int(handler.path.split("from_height=")[1])
+        messages = [("transaction", item) for item in items if item["height"] >= from_height]
+        messages.append(("height", {"height": 4}))
+        return "".join(
+            f"event: {name}\ndata: {json.dumps(data)}\n\n" for name, data in messages
+        ).encode()
+
+    page = {"height": 4, "from_height": 1, "to_height": 4, "entries": items[::-1]}
+    return start_mock_node({STATEMENT_PATH: page, "events": encode_stream})
+
+
+def read_statement_amounts(client):
+    return {entry["height"]: entry["amount"] for entry in client.iter_statement(SENDER)}
+
+
+def read_event_amounts(client):
+    blocks = takewhile(lambda block: block.height < 4, client.iter_events(1, SENDER))
+    return {event["height"]: event["amount"] for block in blocks for event in block.events}
+
+
+@pytest.mark.parametrize("read_amounts", [read_statement_amounts, read_event_amounts])
+@pytest.mark.parametrize("false_amounts", FALSE_AMOUNTS)
+def test_one_node_cannot_falsify_a_listing(
+    start_mock_node, create_client, read_amounts, false_amounts
+):
+    expected = {1: 5, 2: 7}
+    listings = (false_amounts, expected, expected)
+    liar, first, second = (start_listing_node(start_mock_node, item) for item in listings)
+    for nodes in ([liar, first, second], [first, liar, second], [first]):
+        assert read_amounts(create_client(*nodes)) == expected
+    with pytest.raises(UnavailableError, match="differ"):
+        read_amounts(create_client(liar, first))

@@ -16,7 +16,7 @@ from .batch import MAX_GROUP_SIZE, submit_batch
 from .encoding import Json
 from .errors import BasaltError, OutcomeUnknownError, RejectedError, UnavailableError
 from .event_loop import get_event_loop, run_coroutine
-from .events import BlockEvents, EventIterator, EventStream
+from .events import BlockEvents, ComparedStream, EventIterator
 from .genesis import EPOCHS_FILE_VERSION, Genesis
 from .keys import has_prime_order, read_file
 from .node import Endpoint, Node, create_ssl_context, parse_api_url
@@ -211,8 +211,9 @@ class Client:
         from_time_ms: int | None = None,
         until_time_ms: int | None = None,
     ) -> Iterator[Json]:
-        """Yield the API's statement entries, newest first. They have no proof.
+        """Yield the API's statement entries, newest first.
 
+        They have no proof, so two nodes must agree on them unless only one answers.
         `to_height` is inclusive and `until_time_ms` is exclusive.
         Raises `UnavailableError`, which names the heights, at a range that no node retains.
         """
@@ -267,14 +268,14 @@ class Client:
         It starts at `from_height`, by default after the head, and may skip blocks without events.
         Raises `UnavailableError` if the next block is not retained or takes longer than the
         transaction timeout. After any exception, the next call continues with the same block.
-        Events have no proof.
+        Events have no proof, so two nodes must agree on them unless only one answers.
         """
         session, shards = self._session, range(self.genesis.shard_count)
         queries: dict[int, Json] = {shard: {"shard": shard} for shard in shards}
         if account_id is not None:
             queries = {self.genesis.get_shard(account_id): {"account": account_id}}
         height = self.get_head_height() + 1 if from_height is None else max(1, from_height)
-        streams = [EventStream(session, shard, query) for shard, query in queries.items()]
+        streams = [ComparedStream(session, shard, query) for shard, query in queries.items()]
         return EventIterator(streams, height, self._transaction_timeout_seconds)
 
     def generate_payment_id(self) -> UUID:

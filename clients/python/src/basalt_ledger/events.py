@@ -9,18 +9,22 @@ from dataclasses import dataclass
 from functools import partial
 from time import monotonic
 
+from .comparison import COMPARISON_TIMEOUT_SECONDS, are_equal_items, parse_cursor
 from .encoding import Json
-from .errors import SHAPE_ERRORS, ProofError
+from .errors import SHAPE_ERRORS, ProofError, UnavailableError
 from .event_loop import PendingResult
 from .node import MAX_BULK_BYTES, REQUEST_TIMEOUT_SECONDS, Node, NodeError, limit_duration
-from .node_pool import HEDGE_DELAY_SECONDS, apply_deadline
-from .session import BARRIER_BLOCKS, Session, check_min_height, parse_cursor
+from .node_pool import DEMOTION_SECONDS, HEDGE_DELAY_SECONDS, apply_deadline
+from .session import BARRIER_BLOCKS, Session, check_min_height
 
 MAX_EVENT_BYTES = 64 << 10
 # About 11 million events of one shard in one block.
 MAX_BLOCK_BYTES = 4 << 30
-# A stream that delivers this much of one block restarts its timeout.
+# A stream that delivers this much of one block restarts its timeout, and delays other connections.
 PROGRESS_BYTES = 1 << 20
+PROGRESS_SECONDS = 2.0
+# A failed search for a second node is repeated after this multiple of its duration.
+COMPARISON_BACKOFF_FACTOR = 5
 
 
 @dataclass(frozen=True)
@@ -41,11 +45,21 @@ class EventStream:
         self._session, self._shard, self._query = session, shard, query
         self._connection: _Connection | None = None
         self._last_block = BlockEvents(0, [])
-        self._oversize_count = 0
+        self.oversize_count = 0
+        """How often a node has exceeded the usual size of a block in the current read."""
         self._progress_at = -math.inf
+        self.node: Node | None = None
+        """The source of the last block."""
 
-    async def peek_block(self, from_height: int, timeout_seconds: float) -> BlockEvents:
+    def close_connection(self) -> None:
+        self._connection, self._last_block, self.node = None, BlockEvents(0, []), None
+
+    async def peek_block(
+        self, from_height: int, timeout_seconds: float, excluded_nodes: list[Node | None]
+    ) -> BlockEvents:
         """Return the first block from `from_height` on. Skipped heights have no events."""
+        if self.node in excluded_nodes:
+            self.close_connection()
         session, block = self._session, self._last_block
         if block.height >= from_height:
             return block
@@ -62,18 +76,21 @@ class EventStream:
             if block.height < from_height:
                 hedge_delay = HEDGE_DELAY_SECONDS + BARRIER_BLOCKS * session.block_interval_seconds
                 connect = partial(self._connect_to_node, from_height)
-                connection, block = await session.pool.call_any(
+                connection, block = await session.pool.exclude_nodes(excluded_nodes).call_any(
                     connect, timeout_seconds, self._shard, hedge_delay
                 )
-        self._connection, self._last_block, self._oversize_count = connection, block, 0
+        self._connection, self._last_block = connection, block
+        self.node = connection and connection[0]
         return block
 
     async def _connect_to_node(
         self, from_height: int, node: Node
     ) -> tuple[_Connection, BlockEvents]:
         # Concurrent copies of a large block would only delay each other.
-        while (delay := self._progress_at + HEDGE_DELAY_SECONDS - monotonic()) > 0:
+        while (delay := self._progress_at + PROGRESS_SECONDS - monotonic()) > 0:
             await asyncio.sleep(delay)
+        if self.oversize_count:
+            self._progress_at = monotonic()
         connection = (node, _iter_blocks(node, self._query, from_height))
         return connection, await self._read_block(connection)
 
@@ -96,18 +113,75 @@ class EventStream:
 
         The ledger does not bound a block's events, and a faulty node must not exhaust the memory.
         """
-        max_bytes = min(MAX_BULK_BYTES * 8 ** (self._oversize_count // 2), MAX_BLOCK_BYTES)
+        max_bytes = MAX_BULK_BYTES if self.oversize_count < 2 else MAX_BLOCK_BYTES
         if byte_count > max_bytes:
-            self._oversize_count += 1
+            self.oversize_count += 1
             message = f"invalid response: the events of one height exceed {max_bytes} bytes"
             raise NodeError(message, is_temporary=max_bytes < MAX_BLOCK_BYTES)
+
+
+class ComparedStream:
+    """The events on which two nodes agree, or those of one node while no other answers."""
+
+    def __init__(self, session: Session, shard: int, query: Json) -> None:
+        self._session = session
+        # The last one connects only if the others differ.
+        self._streams = [EventStream(session, shard, query) for _ in range(3)]
+        self._next_comparison_at = -math.inf
+
+    async def peek_block(self, from_height: int, timeout_seconds: float) -> BlockEvents:
+        """Like `EventStream.peek_block`. Raises `UnavailableError` if no two nodes agree."""
+        first, *others = self._streams
+        started_at, first.oversize_count = monotonic(), 0
+        blocks = {first: await first.peek_block(from_height, timeout_seconds, [])}
+        # Another node may need as long for a large block.
+        timeout_seconds = COMPARISON_TIMEOUT_SECONDS + 2 * (monotonic() - started_at)
+        timeout_seconds += BARRIER_BLOCKS * self._session.block_interval_seconds
+        for stream in others if monotonic() >= self._next_comparison_at else ():
+            nodes, started_at = [item.node for item in blocks], monotonic()
+            stream.oversize_count = first.oversize_count
+            try:
+                block = await stream.peek_block(from_height, timeout_seconds, nodes)
+            except UnavailableError:
+                if stream.node:  # Its node has used up the time for a search.
+                    stream.close_connection()
+                    continue
+                if len(blocks) == 1:
+                    delay_seconds = COMPARISON_BACKOFF_FACTOR * (monotonic() - started_at)
+                    self._next_comparison_at = monotonic() + min(delay_seconds, DEMOTION_SECONDS)
+                break
+            for other_stream, other in blocks.items():
+                if common_block := _find_common_block(other, block):
+                    self._keep_streams([other_stream, stream])
+                    return common_block
+            blocks[stream] = block
+        if len(blocks) == 1:
+            return blocks[first]
+        urls = ", ".join(stream.node.api_url for stream in blocks if stream.node)
+        self._keep_streams([])
+        raise UnavailableError(f"the events from height {from_height} on differ between {urls}")
+
+    def _keep_streams(self, kept: list[EventStream]) -> None:
+        dropped = [stream for stream in self._streams if stream not in kept]
+        for stream in dropped:
+            if stream.node:
+                self._session.pool.demote_node(stream.node, is_faulty=True)
+            stream.close_connection()
+        self._streams = kept + dropped
+
+
+def _find_common_block(block: BlockEvents, other: BlockEvents) -> BlockEvents | None:
+    """Return the lower block, if both streams have the same events through its height."""
+    lower, upper = sorted((block, other), key=lambda item: item.height)
+    expected = upper.events if upper.height == lower.height else []
+    return lower if are_equal_items(lower.events, expected) else None
 
 
 class EventIterator(Iterator[BlockEvents]):
     """The merged blocks of `streams`. A call that raises any exception keeps the position."""
 
     def __init__(
-        self, streams: list[EventStream], from_height: int, timeout_seconds: float
+        self, streams: list[ComparedStream], from_height: int, timeout_seconds: float
     ) -> None:
         self._streams, self._timeout_seconds = streams, timeout_seconds
         self._from_height = from_height

@@ -8,7 +8,7 @@ import asyncio
 import math
 import random
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from time import monotonic
@@ -102,6 +102,13 @@ class NodePool:
                     await asyncio.sleep(retry_time - monotonic())
                 return True
         return False
+
+    def exclude_nodes(self, nodes: Collection[Node | None]) -> "NodePool":
+        """Return a pool of the other nodes, whose failures count in this one too."""
+        urls = {node.api_url for node in nodes if node}
+        pool = NodePool([node for node in self.nodes if node.api_url not in urls])
+        pool._failures = self._failures
+        return pool
 
     async def close_connections(self) -> None:
         for node in self.nodes:

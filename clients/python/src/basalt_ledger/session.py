@@ -11,9 +11,10 @@ from typing import TypeVar
 from uuid import UUID
 
 from .commits import BlockHeader
+from .comparison import COMPARISON_TIMEOUT_SECONDS, find_common_part, parse_cursor
 from .encoding import Json, Reader
 from .epochs import EpochFollower
-from .errors import ProofError, UnavailableError
+from .errors import SHAPE_ERRORS, ProofError, UnavailableError
 from .genesis import Genesis
 from .keys import KeyChecks
 from .node import MAX_BULK_BYTES, Node, NodeError
@@ -39,11 +40,6 @@ MAX_STATEMENT_ENTRIES = 1000
 def check_min_height(height: int, min_height: int) -> None:
     if height < min_height:
         raise ProofError(f"height {height} is below min_height {min_height}")
-
-
-def parse_cursor(cursor: str) -> tuple[int, int]:
-    height, index = cursor.split("-")
-    return int(height), int(index)
 
 
 class Session:
@@ -312,10 +308,13 @@ class Session:
         return next((replicas for replicas in lists if 2 * lists.count(replicas) > len(lists)), [])
 
     async def fetch_statement_page(self, account_id: str, bounds: Json, cursor: str | None) -> Json:
-        """Return a page with entries in descending order."""
-        min_height = self.min_height
+        """Return a page with entries in descending order, which a second node lists too.
 
-        async def fetch_from_node(node: Node) -> Json:
+        It rests on one node only if no other answers.
+        """
+        shard = self.genesis.get_shard(account_id)
+
+        async def fetch_from_node(node: Node, min_height: int, bounds: Json) -> Json:
             page: Json = await node.fetch_json(
                 f"accounts/{account_id}/statement",
                 min_height=min_height,
@@ -333,4 +332,35 @@ class Session:
                 raise ProofError(f"next_cursor {next_cursor} does not advance from {cursor}")
             return page | {"entries": list(page["entries"])}
 
-        return await self.call_any(fetch_from_node, self.genesis.get_shard(account_id))
+        async def fetch_and_compare(node: Node) -> Json:
+            page = await fetch_from_node(node, self.min_height, bounds)
+            await self.confirm_height(node, height := int(page["height"]))
+            # Another node may be ahead, so a period that reaches the head must end at this height.
+            is_open = page.get("to_height", height) >= height >= (bounds["from_height"] or 0)
+            other_bounds = bounds | {"to_height": height} if is_open else bounds
+            differences: list[ProofError] = []
+
+            async def compare_with_node(other: Node) -> Json:
+                try:
+                    other_page = await fetch_from_node(other, height, other_bounds)
+                except NodeError as error:
+                    raise NodeError(str(error)) from None  # One pass suffices.
+                with suppress(*SHAPE_ERRORS):
+                    if common_part := find_common_part(page, other_page):
+                        return common_part
+                differences.append(
+                    ProofError(f"the statement differs from that of {other.api_url}")
+                )
+                raise differences[-1]
+
+            others, started_at = self.pool.exclude_nodes([node]), monotonic()
+            with apply_deadline(COMPARISON_TIMEOUT_SECONDS) as deadline, suppress(UnavailableError):
+                return await others.call_any(compare_with_node, COMPARISON_TIMEOUT_SECONDS, shard)
+            if differences:
+                raise differences[0]
+            # The end of the caller's time does not show that the other nodes are silent.
+            if deadline <= monotonic() and deadline < started_at + COMPARISON_TIMEOUT_SECONDS:
+                raise NodeError("no response: the deadline of the call passed", is_temporary=True)
+            return page
+
+        return await self.call_any(fetch_and_compare, shard)

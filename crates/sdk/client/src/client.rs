@@ -17,6 +17,7 @@ use rand::seq::SliceRandom;
 
 use crate::{
     CallOptions, ClientError, Endpoint, EpochTracker, NodeClient, NodeError, NodePool,
+    comparison::confirm_page,
     deadline::{apply_deadline, compute_deadline},
     head::HeadCache,
     verification::{Verifier, check_min_height},
@@ -172,7 +173,8 @@ impl Client {
         .await
     }
 
-    /// Returns one page of a statement. Statements have no proof: this is one node's answer.
+    /// Returns one page of a statement. Statements have no proof, so a second node must list the same,
+    /// unless no other answers.
     pub async fn get_statement(
         &self,
         account: AccountId,
@@ -195,7 +197,7 @@ impl Client {
             let page = pool.call_any(options, |node| async move {
                 let page = node.get_statement(account, query).await?;
                 self.confirm_height(node, page.height, min_height).await?;
-                Ok(page)
+                confirm_page(pool, node, (shard, account), query, page).await
             });
             Ok(page.await?)
         })

@@ -30,6 +30,7 @@ mod agreement;
 mod batch;
 mod changes;
 mod client;
+mod comparison;
 mod deadline;
 mod epochs;
 mod error;

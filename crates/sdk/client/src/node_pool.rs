@@ -165,6 +165,14 @@ impl NodePool {
         result
     }
 
+    /// Returns a pool of the nodes other than `node`, if there are any.
+    pub(crate) fn exclude_node(&self, node: &NodeClient) -> Option<Self> {
+        let entries = self.nodes.iter().cloned().zip(self.failures.lock().clone());
+        let (nodes, failures): (Vec<_>, Vec<_>) =
+            entries.filter(|((other, _), _)| other.api_url() != node.api_url()).unzip();
+        (!nodes.is_empty()).then(|| Self { nodes, failures: Mutex::new(failures), ..*self })
+    }
+
     pub(crate) fn get_node_count(&self) -> usize {
         self.nodes.len()
     }
