@@ -154,7 +154,7 @@ async function describeAccount(id) {
 }
 
 async function describeId(id) {
-  chain.currencies = (await fetchJson("currencies")).currencies;
+  chain.currencies = (await fetchJson("currencies", { min_height: chain.height })).currencies;
   if (ACCOUNT_PATTERN.test(id)) return describeAccount(id);
   if (PAYMENT_PATTERN.test(id)) return describePayment(...id.match(PAYMENT_PATTERN).slice(1));
   if (TRANSACTION_PATTERN.test(id)) return describeTransactionId(id);
