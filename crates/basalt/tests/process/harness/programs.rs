@@ -14,13 +14,13 @@ pub fn has_programs(names: &[&str]) -> bool {
     let Some(missing_name) = names.iter().find(|&name| !is_installed(name)) else {
         return true;
     };
-    assert!(env::var_os("CI").is_none(), "{missing_name} must be installed when CI is set");
     report_skipped_test(&format!("{missing_name} is not installed"));
     false
 }
 
-/// Prints that the calling test is skipped because of `reason`.
+/// Prints that the calling test is skipped because of `reason`. Panics if the variable `CI` is set.
 pub fn report_skipped_test(reason: &str) {
+    assert!(env::var_os("CI").is_none(), "no test may be skipped when CI is set, but {reason}");
     let thread = std::thread::current();
     let test_name = thread.name().unwrap_or("test");
     // The test runner captures `eprintln!`, and discards the output of a passing test.

@@ -86,9 +86,9 @@ impl Drop for Nodes {
 pub(crate) fn create_linked_hosts() -> Option<[Host; 2]> {
     let has_tools = ["ip", "tc"].iter().all(|name| Command::new(name).arg("-V").output().is_ok());
     let hosts = Host::create().zip(Host::create());
-    let is_required = hosts.is_some() && std::env::var_os("CI").is_some();
-    assert!(has_tools || !is_required, "iproute2 must be installed when CI is set");
     let Some(hosts) = hosts.filter(|_| has_tools) else {
+        let is_required = std::env::var_os("CI").is_some();
+        assert!(!is_required, "iproute2 and network namespaces must be available when CI is set");
         let test_name = std::thread::current().name().unwrap_or("test").to_owned();
         // The test runner captures `eprintln!`, and discards the output of a passing test.
         let message = format!("SKIPPED {test_name}: needs iproute2 and network namespaces\n");

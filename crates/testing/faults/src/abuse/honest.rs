@@ -1,8 +1,8 @@
 //! An open-loop client. It never retries, except after a retryable error in a light run.
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Error, Result};
 use basalt_api::{
     SubmitRequest, TransactionJson, TransactionQuery, TransactionState, WaitStage, routes,
 };
@@ -84,7 +84,7 @@ async fn retry_request<F: Future<Output = Result<()>>>(
 ) -> Result<()> {
     loop {
         match send_request().await {
-            Err(error) if !is_final_error(&error) && Instant::now() < deadline => {
+            Err(error) if is_retryable_error(&error) && Instant::now() < deadline => {
                 sleep(RETRY_DELAY).await
             }
             result => return result,
@@ -92,26 +92,54 @@ async fn retry_request<F: Future<Output = Result<()>>>(
     }
 }
 
-fn is_final_error(error: &Error) -> bool {
-    if let Some(NodeError::Problem(problem)) = error.downcast_ref() {
-        return !problem.retryable;
+/// An outcome that a later attempt can change: a transfer in progress, or a closed stream.
+#[derive(Debug)]
+struct UnfinishedError(String);
+
+impl fmt::Display for UnfinishedError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
     }
-    let status = error.downcast_ref().and_then(reqwest::Error::status);
-    status.is_some_and(|status| status.is_client_error() && !matches!(status.as_u16(), 408 | 429))
+}
+
+impl std::error::Error for UnfinishedError {}
+
+/// Only an error that is known to be temporary is retried.
+fn is_retryable_error(error: &Error) -> bool {
+    error.is::<UnfinishedError>()
+        || error.is::<reqwest::Error>()
+        || error.downcast_ref().is_some_and(NodeError::is_temporary)
+}
+
+fn check_credit(state: TransactionState) -> Result<()> {
+    let message = format!("the transfer's state is {state:?}");
+    match state {
+        TransactionState::Credited => Ok(()),
+        TransactionState::Accepted | TransactionState::Pending | TransactionState::Debited => {
+            Err(UnfinishedError(message).into())
+        }
+        _ => Err(Error::msg(message)),
+    }
+}
+
+/// Returns the error of a response with an unsuccessful `status`.
+fn decode_error(status: reqwest::StatusCode, body: &[u8]) -> NodeError {
+    serde_json::from_slice(body).map_or(NodeError::Http(status), NodeError::Problem)
 }
 
 async fn wait_for_credit(target: &Target, transaction: TransactionJson) -> Result<()> {
     let (min_height, wait) = (Some(Height(1)), Some(WaitStage::Credit));
     let query = TransactionQuery { min_height, wait, ..TransactionQuery::default() };
     let request = SubmitRequest { chain_id: *target.spec.chain_id(), transaction };
-    let state = target.client.submit_transaction(&request, query).await?.status.state;
-    ensure!(state == TransactionState::Credited, "the transfer's state is {state:?}");
-    Ok(())
+    check_credit(target.client.submit_transaction(&request, query).await?.status.state)
 }
 
 /// Reads a whole response, or a stream through its first `height` event.
 async fn read_response(request: reqwest::RequestBuilder) -> Result<()> {
-    let mut response = request.send().await?.error_for_status()?;
+    let mut response = request.send().await?;
+    if !response.status().is_success() {
+        return Err(decode_error(response.status(), &response.bytes().await?).into());
+    }
     if response.url().path() != routes::EVENTS {
         return Ok(response.bytes().await.map(drop)?);
     }
@@ -119,7 +147,34 @@ async fn read_response(request: reqwest::RequestBuilder) -> Result<()> {
     while !bytes.windows(HEIGHT_EVENT.len()).any(|window| window == HEIGHT_EVENT) {
         // Only the end of the searched bytes can begin a match. A block's events take megabytes.
         bytes.drain(..bytes.len().saturating_sub(HEIGHT_EVENT.len()));
-        bytes.extend(response.chunk().await?.context("the stream ended")?);
+        bytes.extend(response.chunk().await?.ok_or(UnfinishedError("the stream ended".into()))?);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_api::{ErrorCode, Problem};
+    use reqwest::StatusCode;
+
+    use super::*;
+
+    #[test]
+    fn retries_only_temporary_errors() {
+        let build_error = |status, code| {
+            let body = serde_json::to_vec(&Problem::new(code, "")).unwrap();
+            Error::from(decode_error(status, &body))
+        };
+        for (error, expected) in [
+            (check_credit(TransactionState::Debited).unwrap_err(), true),
+            (check_credit(TransactionState::Declined).unwrap_err(), false),
+            (check_credit(TransactionState::Expired).unwrap_err(), false),
+            (build_error(StatusCode::SERVICE_UNAVAILABLE, ErrorCode::Overloaded), true),
+            (build_error(StatusCode::SERVICE_UNAVAILABLE, ErrorCode::NotRetained), false),
+            (NodeError::Transport(String::new()).into(), true),
+            (NodeError::InvalidResponse(String::new()).into(), false),
+        ] {
+            assert_eq!(is_retryable_error(&error), expected, "error={error}");
+        }
+    }
 }
