@@ -120,6 +120,10 @@ pub struct ValidatorListResponse {
 /// The currencies of the genesis and of all changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CurrencyListResponse {
+    /// A finalized height. The list has every currency that exists there.
+    #[serde(default)]
+    #[schema(value_type = u64, required = true)]
+    pub height: Height,
     /// In the order of their indexes, each with `code`, `decimals`, `supply` and `treasury`.
     #[schema(value_type = Vec<Object>)]
     pub currencies: Vec<Currency>,

@@ -28,12 +28,17 @@ pub(super) async fn list_epochs(
     Json(EpochListResponse { epochs: proofs.into_iter().map(Into::into).collect() })
 }
 
-/// List the currencies of the latest epoch that the node knows
-#[utoipa::path(get, path = routes::CURRENCIES, tag = "chain",
+/// List the currencies
+#[utoipa::path(get, path = routes::CURRENCIES, tag = "chain", params(ReadQuery),
     responses((status = 200, description = "The currencies", body = CurrencyListResponse)),
 )]
-pub(super) async fn list_currencies(State(gateway): GatewayState) -> Json<CurrencyListResponse> {
-    Json(CurrencyListResponse { currencies: gateway.spec.iter_currencies().cloned().collect() })
+pub(super) async fn list_currencies(
+    State(gateway): GatewayState,
+    Query(query): Query<ReadQuery>,
+) -> ApiResult<Json<CurrencyListResponse>> {
+    let height = gateway.select_head(query.min_height).await?.view.height();
+    let currencies = gateway.spec.iter_currencies().cloned().collect();
+    Ok(Json(CurrencyListResponse { height, currencies }))
 }
 
 /// List the peer addresses that validators have announced

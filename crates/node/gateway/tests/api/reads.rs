@@ -197,3 +197,17 @@ async fn reads_past_balances_in_any_order_of_heights() {
     }
     assert!(cluster.network.lock().queried_nodes.is_empty());
 }
+
+#[tokio::test]
+async fn lists_the_currencies_only_at_the_height_that_the_client_may_have_seen() {
+    let mut cluster = start_gateways();
+    cluster.nodes[0].is_paused = true;
+    cluster.finalize_blocks(1);
+    for query in ["min_height=2", ""] {
+        let path = format!("{}?{query}", routes::CURRENCIES);
+        let list_currencies =
+            |node| cluster.get_json::<basalt_api::CurrencyListResponse>(node, &path);
+        assert_eq!(get_error_code(list_currencies(0).await), ErrorCode::NodeBehind);
+        assert_eq!(list_currencies(2).await.unwrap().height, Height(2));
+    }
+}

@@ -187,6 +187,8 @@ async fn rebuilds_an_index_segment_that_names_a_transaction_beyond_its_chunk() {
     chunk.body.transactions.clear();
     chunk.body.outcomes.clear();
     chunks.put(Height(2), &chunk).unwrap();
+    // These displace the original chunk from the cache.
+    cluster.finalize_blocks(8);
     cluster.network.lock().disconnected_nodes.extend([2, 4]);
     let problem = cluster.get_transaction(0, &transfers[1], "min_height=1").await.unwrap_err();
     assert_eq!(problem.code, ErrorCode::HistoryUnavailable);
