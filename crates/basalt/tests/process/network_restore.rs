@@ -132,6 +132,10 @@ async fn resumes_below_a_lost_change_and_refuses_the_backup_of_the_replaced_bran
     network.workspace.assert_failure(&format!("{restore} --offline"), "in the home, but");
     delete_data(&network, &gateway);
     network.workspace.assert_failure(&restore, "in the backup, but");
+    let lost_epochs = network.workspace.read_file("newer/genesis.epochs.json");
+    network.workspace.write_file("net/genesis.epochs.json", lost_epochs);
+    // The cause depends on whether the chain has reached the height of that proof.
+    network.workspace.assert_failure(&restore, "Nothing was copied");
     network.start_nodes([gateway_index]).await;
     network.ledger.send_transfer(0, 1, 1).await;
 }

@@ -36,10 +36,14 @@ pub(crate) async fn compare_branches(
     Ok(())
 }
 
-/// Checks that `backup` has no block that the nodes of `pool` have replaced. Fails with
-/// [`AuditError::Unavailable`] if they do not serve the highest height that both have reached.
-pub async fn check_network_branch(pool: &Arc<NodePool>, backup: &Backup) -> Result<()> {
-    let last_height = pool.fetch_head(Height(1)).await?.height.min(backup.manifest.last_height);
+/// Checks that `backup` has no block that the nodes of `pool`, at `head_height`, have replaced. Fails
+/// with [`AuditError::Unavailable`] if they do not serve the highest height that both have reached.
+pub(crate) async fn check_network_branch(
+    pool: &Arc<NodePool>,
+    backup: &Backup,
+    head_height: Height,
+) -> Result<()> {
+    let last_height = head_height.min(backup.manifest.last_height);
     let (source, names) = (Source::Network(pool.clone()), ["the backup", "the network"]);
     compare_branches(&pool.spec, &backup.store, &source, Height(1)..=last_height, names).await
 }

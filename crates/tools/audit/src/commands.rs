@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use basalt_api::routes::LOCAL_PREFIX;
 use basalt_chain::ChainHead;
+use basalt_client::NodeClient;
 use basalt_config::{GENESIS_FILE_NAME, Home};
 use basalt_files::{NetworkFile, NetworkNode, read_spec};
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
@@ -17,13 +18,13 @@ use clap::{Args, Subcommand};
 use tokio::net::TcpListener;
 
 use crate::{
-    AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, NodePool, Result,
-    audit_network, audit_node, check_network_branch, check_restored_shards, export_trial_balance,
-    import_history, restore_backup, verify_backup,
+    AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, NodePool, Record, Result,
+    audit_network, audit_node, check_restored_shards, export_trial_balance, import_history,
+    restore_backup, verify_backup,
 };
 use crate::{
-    download::download_head, monitor::BackupMonitor, node_pool::update_shard_lists,
-    tasks::spawn_task,
+    branch::check_network_branch, download::download_head, monitor::BackupMonitor,
+    node_pool::update_shard_lists, tasks::spawn_task,
 };
 
 const DEFAULT_RETRY_SECONDS: u64 = 30;
@@ -254,18 +255,32 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
     }
 }
 
-/// Fails if the nodes of `network` have replaced a block of `backup`. The nodes may be stopped, or may
-/// have pruned its heights.
+/// Fails if the nodes of `network` have replaced a block of `backup`, or run a chain that cannot be
+/// verified. They may be stopped, or may have pruned the heights of `backup`.
 async fn check_running_branch(backup: &Backup, network: PathBuf) -> Result<()> {
-    let arguments = NetworkArguments { network, retry_seconds: BRANCH_RETRY_SECONDS };
-    let check = async { check_network_branch(&arguments.build_pool(None).await?, backup).await };
-    check.await.or_else(|error| match error {
-        AuditError::OtherBranch { .. } => Err(error),
-        _ => {
-            eprintln!("warning: cannot check that the backup is of the running branch: {error}");
-            Ok(())
+    let mut arguments = NetworkArguments { network, retry_seconds: BRANCH_RETRY_SECONDS };
+    let query_heights = async {
+        let request =
+            |node: NodeClient| async move { Ok(node.get_node_status().await?.head_height) };
+        let record = Record::Head { min_height: Height(0) };
+        arguments.build_pool(None).await?.query_several_nodes(record, request).await
+    };
+    let cause = match query_heights.await {
+        Err(error) => error,
+        Ok(heights) if heights.iter().all(|&height| height == Height(0)) => return Ok(()),
+        Ok(_) => {
+            arguments.retry_seconds = DEFAULT_RETRY_SECONDS;
+            let pool = arguments.build_pool(None).await?;
+            let head = pool.fetch_head(Height(1)).await;
+            let head = head.map_err(|error| AuditError::UnknownBranch(error.into()))?;
+            match check_network_branch(&pool, backup, head.height).await {
+                Err(error @ AuditError::Unavailable { .. }) => error,
+                result => return result,
+            }
         }
-    })
+    };
+    eprintln!("warning: cannot check that the backup is of the running branch: {cause}");
+    Ok(())
 }
 
 /// The home of a node that does not run, with its store locked.

@@ -58,6 +58,10 @@ pub enum AuditError {
     )]
     OtherBranch { height: Height, names: [&'static str; 2], hashes: [Hash; 2] },
     #[error(
+        "the backup cannot be compared with the running nodes: {0}. Nothing was copied. If a recovery has undone a change, replace the genesis.epochs.json beside the genesis of network.json. --offline skips the comparison"
+    )]
+    UnknownBranch(Box<AuditError>),
+    #[error(
         "retired keys have forged block {height}: a node served {hash}, expected {expected}; remove that node from the list"
     )]
     ForgedBlock { height: Height, hash: Hash, expected: Hash },

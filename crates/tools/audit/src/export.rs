@@ -15,14 +15,12 @@ use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backup::{STORE_DIRECTORY_NAME, check_rebuilt_shards, encode_base, normalize_shards};
+use crate::branch::check_network_branch;
 use crate::download::{download_final_block, download_head, download_in_flight, download_state};
 use crate::history::{Source, get_shard_store, put_missing, sync_history};
 use crate::pending::{PendingChunk, list_pending_chunks};
 use crate::tasks::{count_cores, run_blocking, spawn_task};
-use crate::{
-    AuditError, BACKUP_VERSION, Backup, BackupRepairer, Manifest, NodePool, Result,
-    check_network_branch,
-};
+use crate::{AuditError, BACKUP_VERSION, Backup, BackupRepairer, Manifest, NodePool, Result};
 
 /// An export that is far behind updates the manifest after each this many heights.
 const COMMIT_INTERVAL_BLOCKS: u64 = 256;
@@ -97,7 +95,7 @@ impl Exporter {
         let first_height = backup.as_ref().and_then(|backup| backup.manifest.first_height);
         let (base_height, head) = match backup {
             Some(backup) => {
-                match check_network_branch(&pool, &backup).await {
+                match check_network_branch(&pool, &backup, network_head.height).await {
                     // The `parent_hash` of the next block is checked in any case.
                     Err(AuditError::Unavailable { .. }) => {}
                     result => result?,

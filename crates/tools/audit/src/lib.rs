@@ -26,7 +26,6 @@ mod trial_balance;
 
 pub use auditor::{audit_network, audit_node, verify_backup};
 pub use backup::Backup;
-pub use branch::check_network_branch;
 pub use commands::{
     AuditArguments, SnapshotCommand, TrialBalanceArguments, run_audit, run_snapshot,
     run_trial_balance,
