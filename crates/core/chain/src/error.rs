@@ -56,6 +56,17 @@ pub enum BlockError {
     Readiness { shard: ShardId, validator: ValidatorId },
     #[error("readiness of validator {validator} for shard {shard} is repeated or out of order")]
     ReadinessOrder { shard: ShardId, validator: ValidatorId },
+    #[error(
+        "confirmation of shard {shard} must be signed by a replica or learner after a block of version 4, and names validator {validator}"
+    )]
+    Confirmation { shard: ShardId, validator: ValidatorId },
+    #[error("confirmation has height {height}, expected {min_height} to {max_height}")]
+    ConfirmationHeight { height: Height, min_height: Height, max_height: Height },
+    #[error(
+        "{confirmation_count} confirmations exceed {max_count}, or are repeated or out of order",
+        max_count = basalt_types::MAX_CONFIRMATIONS_PER_BLOCK
+    )]
+    ConfirmationList { confirmation_count: usize },
     #[error("{slice:?} is not an uncertified slice of a running cycle")]
     UnknownSlice { slice: SliceId },
     #[error("the certificate of {slice:?} must follow those of lower shards only")]

@@ -5,8 +5,12 @@
 //! misses, and one timely acknowledgement ends it. Two faulty proposers in a row can therefore make
 //! honest validators absent, but only until the next honest block, whose turn they cannot affect.
 
+use std::collections::BTreeMap;
+
 use basalt_runtime::LedgerState;
-use basalt_types::{Acknowledgements, Bitmap, ChainSpec, Height, ValidatorId, ValidatorSet};
+use basalt_types::{
+    Acknowledgements, Bitmap, ChainSpec, Height, ShardId, ValidatorId, ValidatorSet,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{EpochState, repair::RepairInput};
@@ -21,6 +25,10 @@ pub(crate) struct Participation {
     pub acknowledged_heights: Vec<Height>,
     miss_scores: Vec<u8>,
     last_scoring_proposer: Option<ValidatorId>,
+    /// The latest confirmation of each replica and learner, until an acknowledgement reaches its
+    /// height. The chain state encodes it, from version 4 on.
+    #[borsh(skip)]
+    pub confirmed_heights: BTreeMap<(ShardId, ValidatorId), Height>,
 }
 
 impl Participation {
@@ -29,6 +37,7 @@ impl Participation {
             acknowledged_heights: vec![Height(0); validator_count],
             miss_scores: vec![0; validator_count],
             last_scoring_proposer: None,
+            confirmed_heights: BTreeMap::new(),
         }
     }
 
@@ -78,6 +87,7 @@ impl Participation {
             ledger,
             upcoming: epochs.get_upcoming_config(spec),
             acknowledged_heights: &self.acknowledged_heights,
+            confirmed_heights: &self.confirmed_heights,
         }
     }
 

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use basalt_runtime::LedgerState;
 use basalt_types::{
-    BlockBody, BlockHeader, ChainSpec, EpochProof, Hash, HashDomain, Height, ProtocolVersion,
-    Readiness, ShardId, ValidatorId, ValidatorSet,
+    BlockBody, BlockHeader, ChainSpec, EpochProof, Hash, HashDomain, Height,
+    MAX_CONFIRMATION_AGE_BLOCKS, MAX_CONFIRMATIONS_PER_BLOCK, ProtocolVersion, Readiness,
+    ShardConfirmation, ShardId, ValidatorId, ValidatorSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -61,7 +62,8 @@ impl BorshSerialize for ChainState {
             writer,
         )?;
         self.version().write_field(ProtocolVersion::V3, ancestor_hashes, writer)?;
-        self.version().write_field(ProtocolVersion::V3, &(snapshot_cycles, epochs), writer)
+        self.version().write_field(ProtocolVersion::V3, &(snapshot_cycles, epochs), writer)?;
+        self.version().write_field(ProtocolVersion::V4, &participation.confirmed_heights, writer)
     }
 }
 
@@ -90,6 +92,8 @@ impl BorshDeserialize for ChainState {
         state.ancestor_hashes = state.version().read_field(ProtocolVersion::V3, reader)?;
         (state.snapshot_cycles, state.epochs) =
             state.version().read_field(ProtocolVersion::V3, reader)?;
+        state.participation.confirmed_heights =
+            state.version().read_field(ProtocolVersion::V4, reader)?;
         Ok(state)
     }
 }
@@ -216,6 +220,81 @@ impl ChainState {
         )
     }
 
+    /// Returns whether `validator` is a replica or a learner of `shard` after the last applied block.
+    pub fn is_shard_member(&self, shard: ShardId, validator: ValidatorId) -> bool {
+        self.repair.as_ref().is_some_and(|repair| repair.is_member(shard, validator))
+    }
+
+    fn is_learner(&self, shard: ShardId, validator: ValidatorId) -> bool {
+        self.repair.as_ref().is_some_and(|repair| {
+            repair.is_member(shard, validator) && repair.get_shard(shard).is_learner(validator)
+        })
+    }
+
+    /// Returns the lowest height that the next block accepts in a confirmation by `validator`.
+    pub fn get_min_confirmation_height(&self, shard: ShardId, validator: ValidatorId) -> Height {
+        let min_height = self.get_confirmed_height(shard, validator).next();
+        if self.is_learner(shard, validator) {
+            return min_height.max(self.height().saturating_sub(MAX_CONFIRMATION_AGE_BLOCKS));
+        }
+        min_height
+    }
+
+    /// Returns the highest block that `validator` has confirmed for `shard`, or acknowledged unless
+    /// it is a learner, whose acknowledgements do not cover the shard.
+    pub fn get_confirmed_height(&self, shard: ShardId, validator: ValidatorId) -> Height {
+        let is_learner = self.is_learner(shard, validator);
+        let confirmed_height = self.participation.confirmed_heights.get(&(shard, validator));
+        let acknowledged_height = (!is_learner).then(|| self.get_acknowledged_height(validator));
+        confirmed_height.copied().max(acknowledged_height).unwrap_or_default()
+    }
+
+    /// Checks that the next block may include `confirmation`.
+    pub fn validate_confirmation(
+        &self,
+        spec: &ChainSpec,
+        confirmation: &ShardConfirmation,
+    ) -> Result<(), BlockError> {
+        let ShardConfirmation { shard, validator, height, signature } = *confirmation;
+        let (min_height, max_height) =
+            (self.get_min_confirmation_height(shard, validator), self.height());
+        if !(min_height..=max_height).contains(&height) {
+            return Err(BlockError::ConfirmationHeight { height, min_height, max_height });
+        }
+        let signers = self.epochs.get_config(spec);
+        let digest = ShardConfirmation::compute_digest(spec.chain_id(), height, shard);
+        let is_valid = self.version() >= ProtocolVersion::V4
+            && self.is_shard_member(shard, validator)
+            && signers.is_member(validator)
+            && signers.members[validator.as_index()].network_key.verify(&digest, &signature);
+        if is_valid { Ok(()) } else { Err(BlockError::Confirmation { shard, validator }) }
+    }
+
+    /// Adds the `confirmations` of the next block to `participation`, and drops the obsolete ones.
+    fn record_confirmations(
+        &self,
+        spec: &ChainSpec,
+        participation: &mut Participation,
+        confirmations: &[ShardConfirmation],
+    ) -> Result<(), BlockError> {
+        let get_key = |one: &ShardConfirmation| (one.shard, one.validator);
+        if confirmations.len() > MAX_CONFIRMATIONS_PER_BLOCK
+            || !confirmations.is_sorted_by(|left, right| get_key(left) < get_key(right))
+        {
+            return Err(BlockError::ConfirmationList { confirmation_count: confirmations.len() });
+        }
+        let Participation { acknowledged_heights, confirmed_heights, .. } = participation;
+        for confirmation in confirmations {
+            self.validate_confirmation(spec, confirmation)?;
+            confirmed_heights.insert(get_key(confirmation), confirmation.height);
+        }
+        confirmed_heights.retain(|&(shard, validator), height| {
+            self.is_shard_member(shard, validator)
+                && *height > acknowledged_heights[validator.as_index()]
+        });
+        Ok(())
+    }
+
     /// Checks that enough replicas keep up with `shard` for it to add a chunk.
     pub fn check_replication(&self, spec: &ChainSpec, shard: ShardId) -> Result<(), BlockError> {
         let durable_height = self.get_durable_height(spec, shard);
@@ -268,6 +347,7 @@ impl ChainState {
                 acknowledgements,
             );
         }
+        self.record_confirmations(spec, &mut participation, &body.confirmations)?;
         let included = match &body.change {
             Some(signed) => Some((&signed.change, self.validate_signed_change(spec, signed)?)),
             None => None,
@@ -280,7 +360,7 @@ impl ChainState {
             .then(|| self.repair.clone().unwrap_or_else(|| RepairState::from_genesis(spec)))
             .map(|repair| {
                 let input = participation.build_repair_input(spec, &ledger, &epochs);
-                repair.apply_block(input, validators.config(), &body.readiness)
+                repair.apply_block(input, validators.config(), &body.readiness, &body.confirmations)
             })
             .transpose()?;
         let [input, next_input] = &self.draw_inputs;

@@ -42,6 +42,7 @@ pub enum HashDomain {
     PaymentBranch = 42,
     Multicast = 34,
     Readiness = 80,
+    ShardConfirmation = 81,
     Change = 96,
     EpochEnd = 97,
     AddressRecord = 98,

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::read_value;
 use crate::{
     AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Hash, HashDomain,
-    Height, ProtocolVersion, Readiness, Round, ShardId, SignedChange, SliceCertificate,
-    ValidatorId, ValidatorSet, Vote, VoteCertificate, VoteKind,
+    Height, ProtocolVersion, Readiness, Round, ShardConfirmation, ShardId, SignedChange,
+    SliceCertificate, ValidatorId, ValidatorSet, Vote, VoteCertificate, VoteKind,
 };
 
 /// The part of a block that validators vote on and light clients verify.
@@ -184,6 +184,8 @@ pub struct BlockBody {
     pub slice_certificates: Vec<SliceCertificate>,
     /// A change of the validator set, which becomes pending. Absent before version 3.
     pub change: Option<Box<SignedChange>>,
+    /// In order of shard and validator. Empty before version 4.
+    pub confirmations: Vec<ShardConfirmation>,
 }
 
 impl BorshSerialize for BlockBody {
@@ -197,10 +199,16 @@ impl BorshSerialize for BlockBody {
             readiness,
             slice_certificates,
             change,
+            confirmations,
         } = self;
         (chunks, seed_reveal, acknowledgements).serialize(writer)?;
         version.write_field(ProtocolVersion::V2, seed, writer)?;
-        version.write_field(ProtocolVersion::V3, &(readiness, slice_certificates, change), writer)
+        version.write_field(
+            ProtocolVersion::V3,
+            &(readiness, slice_certificates, change),
+            writer,
+        )?;
+        version.write_field(ProtocolVersion::V4, confirmations, writer)
     }
 }
 
@@ -219,6 +227,7 @@ impl BlockBody {
             readiness,
             slice_certificates,
             change,
+            confirmations: version.read_field(ProtocolVersion::V4, reader)?,
         })
     }
 

@@ -13,6 +13,7 @@ pub mod bls;
 mod chain_spec;
 mod change;
 mod chunk;
+mod confirmation;
 pub mod encoding;
 mod epoch_proof;
 mod genesis;
@@ -47,6 +48,9 @@ pub use change::{
     SignedChange, ValidatorKeys,
 };
 pub use chunk::{Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary};
+pub use confirmation::{
+    MAX_CONFIRMATION_AGE_BLOCKS, MAX_CONFIRMATIONS_PER_BLOCK, ShardConfirmation,
+};
 pub use epoch_proof::{EpochError, EpochProof};
 pub use genesis::{
     CommitteeSize, Currency, DEFAULT_CREDIT_LIMIT, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION,

@@ -25,6 +25,7 @@ const PHASE_PROBLEMS = {
   rejoining: "This node does not vote until it has checked its disk against its peers.",
   resuming: "The chain time is behind the validators' clocks. Payments resume once those have been steady for 10 minutes, or operators confirm the time. If the clocks are wrong, correct them now.",
   isolated: "The other validators do not receive this node's messages, so it refuses transactions.",
+  disk_stalled: "A write to this node's disk does not end, so it neither stores blocks nor votes.",
   retired: "This validator was removed and lacks current blocks. Its peers may have released it.",
   released: "This validator was removed, and no shard depends on it. Stop the node.",
   halted: "This node has stopped, because it found a second process with its key or a fork. Its log has the cause.",

@@ -48,6 +48,8 @@ pub(crate) enum Phase {
     Stalled,
     /// The chain has continued without the node, whose messages are lost.
     Isolated,
+    /// A write to the node's disk does not end, so it cannot vote.
+    DiskStalled,
     /// The node has found a duplicate process or a fork, and waits for its operator.
     Halted,
     /// A removed validator gets no blocks. It may have missed the one that released it.
@@ -65,6 +67,7 @@ impl Phase {
         let min_height = Some(status.height.saturating_sub(MAX_SHARD_LAG_BLOCKS));
         let is_behind = |shard: &ShardStatus| shard.height < min_height;
         match status.voting_state {
+            _ if status.has_hung_write => Self::DiskStalled,
             _ if !status.is_caught_up => Self::SyncingBlocks,
             _ if status.is_isolated => Self::Isolated,
             _ if head_age > stall_timeout => Self::Stalled,
@@ -222,6 +225,7 @@ mod tests {
                 is_awaiting_time_step: false,
                 is_stalling: false,
                 is_isolated: false,
+                has_hung_write: false,
                 clock_offset_ms: 0,
                 shards,
             };
@@ -230,6 +234,9 @@ mod tests {
             let isolated = NodeStatus { is_isolated: true, is_caught_up: true, ..status.clone() };
             let phase = Phase::from_status(&isolated, Duration::MAX, Duration::from_secs(1));
             assert_eq!((phase, phase.is_ready()), (Phase::Isolated, false));
+            let hung = NodeStatus { has_hung_write: true, ..status.clone() };
+            let phase = Phase::from_status(&hung, Duration::ZERO, Duration::from_secs(1));
+            assert_eq!((phase, phase.is_ready()), (Phase::DiskStalled, false));
             let status = NodeStatus { is_awaiting_time_step: true, ..status };
             assert!(
                 !Phase::from_status(&status, Duration::ZERO, Duration::from_secs(1)).is_ready()
@@ -256,6 +263,7 @@ mod tests {
             is_awaiting_time_step: false,
             is_stalling: false,
             is_isolated: false,
+            has_hung_write: false,
             clock_offset_ms: 0,
             height: Height(100),
             voting_state: VotingState::Voting,

@@ -13,13 +13,18 @@
 //! readiness therefore only adds a replica that withholds, as a faulty genesis replica can. A shard
 //! without a chunk for a whole sync timeout gains replicas and loses none, unless most shards have
 //! stopped. Past its maximum size, each addition replaces the oldest one.
+//!
+//! From version 4 on, a [`ShardConfirmation`] counts as an acknowledgement or readiness for its shard.
 
 mod candidates;
 mod shard;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use basalt_runtime::LedgerState;
 use basalt_types::{
-    ChainSpec, ChangeError, EpochConfig, Height, Placement, Readiness, ShardId, ValidatorId,
+    ChainSpec, ChangeError, EpochConfig, Height, Placement, Readiness, ShardConfirmation, ShardId,
+    ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -41,6 +46,7 @@ pub(crate) struct RepairInput<'a> {
     pub upcoming: &'a EpochConfig,
     /// Indexed by validator id.
     pub acknowledged_heights: &'a [Height],
+    pub confirmed_heights: &'a BTreeMap<(ShardId, ValidatorId), Height>,
 }
 
 impl RepairInput<'_> {
@@ -50,6 +56,16 @@ impl RepairInput<'_> {
 
     fn get_acknowledged_height(self, validator: ValidatorId) -> Height {
         self.acknowledged_heights[validator.as_index()]
+    }
+
+    fn find_confirmed_height(self, shard: ShardId, validator: ValidatorId) -> Option<Height> {
+        self.confirmed_heights.get(&(shard, validator)).copied()
+    }
+
+    /// Returns the highest block that `validator` has acknowledged, or confirmed for `shard`.
+    fn get_recorded_height(self, shard: ShardId, validator: ValidatorId) -> Height {
+        let confirmed_height = self.find_confirmed_height(shard, validator).unwrap_or_default();
+        confirmed_height.max(self.get_acknowledged_height(validator))
     }
 
     fn get_last_chunk_height(self, shard: ShardId) -> Height {
@@ -83,6 +99,12 @@ impl RepairState {
 
     pub fn build_placement(&self) -> Placement {
         self.0.iter().map(ShardRepair::build_placement).collect()
+    }
+
+    /// Returns whether `validator` is a replica or a learner of `shard`, which need not exist.
+    pub fn is_member(&self, shard: ShardId, validator: ValidatorId) -> bool {
+        let entry = self.0.get(shard.as_index());
+        entry.is_some_and(|entry| entry.iter_members().any(|member| member == validator))
     }
 
     /// Checks that the block at `height` may include `readiness`.
@@ -142,12 +164,14 @@ impl RepairState {
         Ok(())
     }
 
-    /// Returns the state after the block that led to `input` and that includes `readiness`.
+    /// Returns the state after the block that led to `input` and that includes `readiness` and
+    /// the valid `confirmations`.
     pub fn apply_block(
         mut self,
         input: RepairInput,
         signers: &EpochConfig,
         readiness: &[Readiness],
+        confirmations: &[ShardConfirmation],
     ) -> Result<Self, BlockError> {
         let mut previous_key = None;
         for statement @ &Readiness { shard, validator, .. } in readiness {
@@ -158,9 +182,12 @@ impl RepairState {
         }
         let withheld_shards = self.list_withheld_shards(input);
         for (entry, &is_withheld) in self.0.iter_mut().zip(&withheld_shards) {
-            let shard = entry.shard;
-            let ready = readiness.iter().filter(|statement| statement.shard == shard);
-            entry.update_members(input, ready.map(|statement| statement.validator), is_withheld);
+            let statements = (readiness.iter().map(|one| (one.shard, one.validator)))
+                .chain(confirmations.iter().map(|one| (one.shard, one.validator)));
+            let ready =
+                statements.filter(|&(shard, id)| shard == entry.shard && entry.is_learner(id));
+            let ready = BTreeSet::from_iter(ready.map(|(_, id)| id));
+            entry.update_members(input, ready.into_iter(), is_withheld);
         }
         self.assign_learners(input, &withheld_shards);
         Ok(self)

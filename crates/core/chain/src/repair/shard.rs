@@ -2,7 +2,9 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use basalt_types::{ChainSpec, Height, ShardId, ShardPlacement, ValidatorId};
+use basalt_types::{
+    ChainSpec, Height, MAX_CONFIRMATION_AGE_BLOCKS, ShardId, ShardPlacement, ValidatorId,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::RepairInput;
@@ -35,13 +37,21 @@ impl Member {
 
     /// Returns the highest block that it has acknowledged as a replica. The acknowledgement of a
     /// block covers the shards of the next height's placement.
-    fn get_confirmed_height(&self, input: RepairInput) -> Height {
-        let height = input.get_acknowledged_height(self.validator);
+    fn get_confirmed_height(&self, input: RepairInput, shard: ShardId) -> Height {
+        let height = input.get_recorded_height(shard, self.validator);
         if height.next() >= self.first_height { height } else { Height(0) }
     }
 
-    fn is_overdue(&self, input: RepairInput) -> bool {
-        let height = input.get_acknowledged_height(self.validator).next().max(self.first_height);
+    /// Returns whether the latest block holds its acknowledgement, or a recent one its confirmation.
+    fn is_current(&self, input: RepairInput, shard: ShardId) -> bool {
+        let height = self.get_confirmed_height(input, shard);
+        let is_confirmation = input.find_confirmed_height(shard, self.validator) == Some(height);
+        let max_age = if is_confirmation { MAX_CONFIRMATION_AGE_BLOCKS } else { 1 };
+        input.count_blocks_since(height) <= max_age
+    }
+
+    fn is_overdue(&self, input: RepairInput, shard: ShardId) -> bool {
+        let height = input.get_recorded_height(shard, self.validator).next().max(self.first_height);
         input.count_blocks_since(height) >= input.spec.parameters().get_repair_after_blocks()
             || !input.upcoming.is_member(self.validator)
     }
@@ -102,7 +112,7 @@ impl ShardRepair {
         ShardPlacement { replicas, learners }
     }
 
-    pub(super) fn is_learner(&self, validator: ValidatorId) -> bool {
+    pub(crate) fn is_learner(&self, validator: ValidatorId) -> bool {
         self.learners.iter().any(|learner| learner.validator == validator)
     }
 
@@ -116,7 +126,9 @@ impl ShardRepair {
         &self,
         input: RepairInput,
     ) -> impl Iterator<Item = ValidatorId> {
-        let is_live = move |replica: &&Member| !replica.is_departing && !replica.is_overdue(input);
+        let is_live = move |replica: &&Member| {
+            !replica.is_departing && !replica.is_overdue(input, self.shard)
+        };
         self.replicas.iter().filter(is_live).map(|replica| replica.validator)
     }
 
@@ -137,7 +149,7 @@ impl ShardRepair {
         ready_learners: impl Iterator<Item = ValidatorId>,
         is_withheld: bool,
     ) {
-        let heights = self.replicas.iter().map(|replica| replica.get_confirmed_height(input));
+        let heights = self.replicas.iter().map(|one| one.get_confirmed_height(input, self.shard));
         let height = compute_durable_height(heights.collect(), input.get_target_count(self.shard));
         self.durable_height = self.durable_height.max(height);
 
@@ -167,9 +179,9 @@ impl ShardRepair {
     fn mark_departures(&mut self, input: RepairInput) {
         let mut staying = Vec::from_iter(self.replicas.iter_mut().filter(|one| !one.is_departing));
         let surplus_count = staying.len().saturating_sub(input.get_target_count(self.shard));
-        staying.retain(|replica| replica.is_overdue(input));
+        staying.retain(|replica| replica.is_overdue(input, self.shard));
         staying.sort_by_key(|&&mut Member { validator, .. }| {
-            (input.upcoming.is_member(validator), input.get_acknowledged_height(validator))
+            (input.upcoming.is_member(validator), input.get_recorded_height(self.shard, validator))
         });
         staying.into_iter().take(surplus_count).for_each(|replica| replica.is_departing = true);
     }
@@ -197,8 +209,7 @@ impl ShardRepair {
     fn is_confirmed_by_successor(&self, input: RepairInput) -> bool {
         let target_count = input.get_target_count(self.shard);
         let staying = self.replicas.iter().filter(|replica| !replica.is_departing);
-        let has_confirmed =
-            |replica: &&Member| input.count_blocks_since(replica.get_confirmed_height(input)) <= 1;
+        let has_confirmed = |replica: &&Member| replica.is_current(input, self.shard);
         staying.clone().count() >= target_count
             && staying.clone().next_back().filter(has_confirmed).is_some_and(|newest| {
                 input.get_last_chunk_height(self.shard) >= newest.first_height

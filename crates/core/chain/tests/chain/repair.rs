@@ -15,13 +15,20 @@ struct Network {
     chain: TestChain,
     silent: Vec<ValidatorId>,
     omits_shard: bool,
+    /// The next block includes these.
+    confirmations: Vec<ShardConfirmation>,
 }
 
 impl Network {
     fn new(shard_count: u16) -> Self {
         let (mut genesis, states) = build_genesis(shard_count, 4);
         genesis.parameters.repair_after_blocks = Some(REPAIR_AFTER_BLOCKS);
-        Self { chain: TestChain::new((genesis, states)), silent: Vec::new(), omits_shard: false }
+        Self {
+            chain: TestChain::new((genesis, states)),
+            silent: Vec::new(),
+            omits_shard: false,
+            confirmations: Vec::new(),
+        }
     }
 
     /// Returns a network with a stopped replica, and the learner that the last block has chosen.
@@ -57,6 +64,15 @@ impl Network {
         }
     }
 
+    /// Returns a confirmation of the block `age_blocks` below the head.
+    fn sign_confirmation(&self, validator: ValidatorId, age_blocks: i64) -> ShardConfirmation {
+        let head = &self.chain.head;
+        let height = Height(head.height().0.strict_add_signed(-age_blocks));
+        let digest = ShardConfirmation::compute_digest(head.spec().chain_id(), height, SHARD);
+        let signature = derive_network_key(validator).sign(&digest);
+        ShardConfirmation { shard: SHARD, validator, height, signature }
+    }
+
     fn append_block(&mut self, ready: &[ValidatorId]) -> Block {
         let (spec, state) = (self.chain.head.spec(), self.chain.head.state());
         let shards = spec.iter_shards().filter(|&shard| {
@@ -66,6 +82,7 @@ impl Network {
             chunks: shards.map(|shard| self.chain.certify_chunk(shard, usize::MAX)).collect(),
             acknowledgements: self.chain.acknowledge_without(&self.silent),
             readiness: ready.iter().map(|&validator| self.sign_readiness(validator)).collect(),
+            confirmations: std::mem::take(&mut self.confirmations),
             ..BlockBody::default()
         };
         let durable_height = self.get_durable_height();
@@ -99,6 +116,76 @@ fn learner_of_the_same_region_replaces_an_overdue_replica() {
     let replicas = network.list_replicas();
     assert!(replicas.len() == 4 && replicas.contains(&learner) && !replicas.contains(&stopped));
     assert_eq!(network.chain.head.state().get_former_replicas(SHARD), [stopped]);
+}
+
+#[test]
+fn late_confirmations_advance_the_durable_height_and_keep_replicas() {
+    let mut network = Network::new(4);
+    network.silent = network.list_replicas()[..3].to_vec();
+    for _ in 0..20 {
+        network.append_blocks(3);
+        let confirmations = network.silent.iter().map(|&id| network.sign_confirmation(id, 2));
+        network.confirmations = confirmations.collect();
+        let block = network.append_block(&[]);
+        assert_eq!(network.get_durable_height(), block.header.height.saturating_sub(4));
+        assert_eq!(network.list_learners(), []);
+        let head = &network.chain.head;
+        let restored =
+            ChainHead::from_checkpoint(head.spec().clone(), &block.header, &encode(head.state()));
+        assert_eq!(restored.unwrap().state(), head.state());
+    }
+}
+
+#[test]
+fn learner_with_a_confirmation_is_promoted_once() {
+    for has_readiness in [false, true] {
+        let (mut network, learner) = Network::start_repair();
+        network.confirmations = vec![network.sign_confirmation(learner, 3)];
+        network.append_block(&[learner][..has_readiness.into()]);
+        assert_eq!((network.list_replicas().len(), network.list_learners()), (5, vec![]));
+    }
+}
+
+#[test]
+fn refuses_confirmations_that_are_old_repeated_or_not_by_a_member() {
+    let mut network = Network::new(4);
+    let [silent, acknowledging, ..] = network.list_replicas()[..] else { panic!("no replicas") };
+    let outsider = network.chain.head.placement().get_replicas(ShardId(1))[0];
+    network.silent = vec![silent, outsider];
+    network.append_blocks(40);
+    let learner = network.list_learners()[0];
+    let sign = |validator, age_blocks| network.sign_confirmation(validator, age_blocks);
+    let build_height_error = |height, min_height| {
+        let [height, min_height, max_height] = [height, min_height, 40].map(Height);
+        Some(BlockError::ConfirmationHeight { height, min_height, max_height })
+    };
+    let build_error = |shard, validator| Some(BlockError::Confirmation { shard, validator });
+    let unknown_shard = ShardId(4);
+    for (confirmations, expected) in [
+        (vec![sign(silent, 39)], None),
+        (vec![sign(silent, -1)], build_height_error(41, 1)),
+        (vec![sign(learner, 32)], None),
+        (vec![sign(learner, 33)], build_height_error(7, 8)),
+        (vec![sign(acknowledging, 1)], build_height_error(39, 40)),
+        (vec![sign(outsider, 0)], build_error(SHARD, outsider)),
+        (
+            vec![ShardConfirmation { height: Height(40), ..sign(silent, 1) }],
+            build_error(SHARD, silent),
+        ),
+        (
+            vec![ShardConfirmation { shard: unknown_shard, ..sign(silent, 0) }],
+            build_error(unknown_shard, silent),
+        ),
+        (
+            vec![sign(silent, 1), sign(silent, 0)],
+            Some(BlockError::ConfirmationList { confirmation_count: 2 }),
+        ),
+    ] {
+        let head = &network.chain.head;
+        let proposer = head.duties().get_proposer(Round(1));
+        let body = BlockBody { confirmations, ..BlockBody::default() };
+        assert_eq!(head.build_block(proposer, head.get_next_timestamp_ms(), body).err(), expected);
+    }
 }
 
 #[test]

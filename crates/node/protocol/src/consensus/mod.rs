@@ -28,6 +28,7 @@ mod acknowledgements;
 mod assembler;
 mod candidates;
 mod collector;
+mod confirmations;
 mod delivery;
 mod malachite;
 mod monitor;
@@ -54,6 +55,7 @@ use rand::RngExt;
 pub(crate) use self::{
     acknowledgements::AcknowledgementPool,
     assembler::{Assembler, Offer},
+    confirmations::ConfirmationPool,
     monitor::{ProposerMonitor, can_spare_reveal},
 };
 use self::{

@@ -8,7 +8,7 @@ use basalt_types::{
     VoteKind,
 };
 
-use super::{AcknowledgementPool, Assembler, Consensus, OwnProposal};
+use super::{AcknowledgementPool, Assembler, ConfirmationPool, Consensus, OwnProposal};
 use crate::slices::Slices;
 use crate::{
     HeightStep, Proposal, RelayRole, consensus::write_ahead::WriteAhead, context::Context,
@@ -120,7 +120,7 @@ impl Consensus {
         write_ahead: &mut WriteAhead,
         assembler: &mut Assembler,
         acknowledgements: &AcknowledgementPool,
-        slices: &Slices,
+        statements: (&Slices, &mut ConfirmationPool),
     ) {
         if self.round_state.proposer != context.chain.identity().id
             || self.prevote_certificates.contains_key(&self.round())
@@ -129,7 +129,7 @@ impl Consensus {
         }
         if self.voter.can_propose()
             && let Some((block, earlier_prevotes)) =
-                self.choose_block(context, write_ahead, assembler, acknowledgements, slices)
+                self.choose_block(context, write_ahead, assembler, acknowledgements, statements)
         {
             context.report_step(HeightStep::BlockProposed);
             let entry_certificate = self.round_state.entry_certificate.clone();
@@ -196,7 +196,7 @@ impl Consensus {
         write_ahead: &WriteAhead,
         assembler: &mut Assembler,
         acknowledgements: &AcknowledgementPool,
-        slices: &Slices,
+        statements: (&Slices, &mut ConfirmationPool),
     ) -> Option<(Arc<Block>, Option<VoteCertificate>)> {
         assembler.start_verification(context);
         for certificate in self.prevote_certificates.values() {
@@ -234,7 +234,7 @@ impl Consensus {
         if may_wait && !is_complete && (assembler.is_verifying() || awaits_acknowledgements) {
             return None;
         }
-        Some((Arc::new(build_block(context, assembler, acknowledgements, slices)), None))
+        Some((Arc::new(build_block(context, assembler, acknowledgements, statements)), None))
     }
 }
 
@@ -253,7 +253,10 @@ fn compute_max_bytes(head: &basalt_chain::ChainHead, has_change: bool) -> usize 
     let readiness_bytes =
         basalt_chain::MAX_LEARNERS_PER_SHARD * size_of::<basalt_types::Readiness>();
     let change_bytes = if has_change { basalt_types::MAX_CHANGE_BYTES } else { 0 };
+    let confirmation_bytes =
+        basalt_types::MAX_CONFIRMATIONS_PER_BLOCK * size_of::<basalt_types::ShardConfirmation>();
     change_bytes
+        + confirmation_bytes
         + FIXED_BYTES
         + BITMAP_COUNT * bitmap_bytes
         + shard_count * (chunk_bytes + readiness_bytes)
@@ -289,7 +292,7 @@ fn build_block(
     context: &Context,
     assembler: &Assembler,
     acknowledgements: &AcknowledgementPool,
-    slices: &Slices,
+    (slices, confirmations): (&Slices, &mut ConfirmationPool),
 ) -> Block {
     let identity = context.chain.identity();
     let duties = context.chain.head.duties();
@@ -298,6 +301,7 @@ fn build_block(
         chunks: if duties.is_switch_height() { Vec::new() } else { assembler.list_chunks() },
         acknowledgements: acknowledgements.get_latest(),
         readiness: acknowledgements.list_readiness(),
+        confirmations: confirmations.select_confirmations(&context.chain),
         slice_certificates: slices.list_certificates(&context.chain),
         change: context.find_includable_change().map(|signed| Box::new((**signed).clone())),
         ..BlockBody::default()

@@ -21,6 +21,9 @@ use crate::{HeightMessage, Lane, Message, Voter, context::Context};
 const MAX_PENDING_BLOCKS: usize = 256;
 /// Time without a write after which the measured write time is outdated.
 const MAX_WRITE_TIME_AGE_MS: u32 = 1000;
+/// A write that takes this long has hung. Disks do not scale with a short block interval.
+const HUNG_WRITE_MS: u32 = 10_000;
+const MIN_HUNG_WRITE_TIME: Duration = Duration::from_secs(5);
 /// Replaces the record of an outdated vote log. It does not decode, so the log counts as corrupt.
 const OUTDATED_MARKER: &[u8] = b"outdated";
 
@@ -187,6 +190,12 @@ impl WriteAhead {
             && timers.poll_delay(self.written_at, MAX_WRITE_TIME_AGE_MS).is_ready()
     }
 
+    /// Returns whether the running write has taken so long that the disk counts as failed.
+    pub fn has_hung_write(&self, timers: &Timers) -> bool {
+        let timeout = timers.scale_ms(HUNG_WRITE_MS).max(MIN_HUNG_WRITE_TIME);
+        self.running.as_ref().is_some_and(|batch| timers.has_passed(batch.started_at + timeout))
+    }
+
     pub fn has_unsynced_block(&self) -> bool {
         !self.pending.blocks.is_empty() || self.running.as_ref().is_some_and(|one| one.has_blocks)
     }
@@ -222,7 +231,12 @@ impl WriteAhead {
         recipients: Vec<ValidatorId>,
         message: HeightMessage,
     ) {
-        self.pending.messages.push((recipients, Message::AtHeight(chain.height(), message)));
+        self.send_message_after_sync(recipients, Message::AtHeight(chain.height(), message));
+    }
+
+    /// Like [`Self::send_after_sync`], for a message that belongs to no height.
+    pub fn send_message_after_sync(&mut self, recipients: Vec<ValidatorId>, message: Message) {
+        self.pending.messages.push((recipients, message));
     }
 
     pub fn poll(&mut self, context: &mut Context) {

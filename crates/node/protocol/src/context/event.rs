@@ -133,6 +133,8 @@ pub struct NodeStatus {
     pub is_stalling: bool,
     /// Whether the node refuses transactions because the validators that finalize blocks do not answer it.
     pub is_isolated: bool,
+    /// Whether a write of blocks or votes has not ended for 10 block intervals, and at least 5 s.
+    pub has_hung_write: bool,
     /// The local wall clock minus the stake-weighted median of all. It is 0 on an observer.
     pub clock_offset_ms: i64,
     /// The stored shards, without those of which the node is only a learner.

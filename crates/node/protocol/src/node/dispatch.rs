@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use basalt_mempool::AdmissionError;
-use basalt_types::{Block, Height, PeerId, ShardId, ValidatorId};
+use basalt_types::{Block, Height, PeerId, ShardConfirmation, ShardId, ValidatorId};
 
 use crate::{
     Action, HeightMessage, Input, Message, Node, Request, VotingState, context::Context,
@@ -192,6 +192,10 @@ impl Node {
             }
             (Message::HistoryKept(copy), Some(from)) => {
                 self.retention.confirmations.handle_confirmation(context, from, copy)
+            }
+            (Message::ShardConfirmation { shard, height, signature }, Some(validator)) => {
+                let confirmation = ShardConfirmation { shard, validator, height, signature };
+                self.confirmations.handle_confirmation(&context.chain, confirmation)
             }
             (Message::SliceShare { slice, share }, Some(from)) => {
                 self.slices.handle_share(from, slice, share)

@@ -15,7 +15,7 @@ use basalt_types::{FinalizedBlock, Height, Round, ShardId, SignatureShare, Signi
 use crate::chunk::{ChunkPipelines, ProposalState};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_epochs, load_head};
 use crate::consensus::{
-    AcknowledgementPool, Assembler, Consensus, ProposerMonitor, can_spare_reveal,
+    AcknowledgementPool, Assembler, ConfirmationPool, Consensus, ProposerMonitor, can_spare_reveal,
 };
 
 use crate::node::height_schedule::HeightSchedule;
@@ -79,11 +79,12 @@ pub struct Node {
     pub(crate) retention: Retention,
     pub(crate) handover: Handover,
     pub(crate) slices: Slices,
+    pub(crate) confirmations: ConfirmationPool,
     pub(crate) replicas: BTreeMap<ShardId, Replica>,
     /// The shards of `replicas` that the placement no longer assigns to this node.
     closing_shards: Vec<ShardId>,
     /// The parts of the last reported status whose change triggers a new report.
-    reported_status: Option<(Height, VotingState, bool, bool, u64)>,
+    reported_status: Option<(Height, VotingState, [bool; 3], u64)>,
 }
 
 impl Node {
@@ -140,6 +141,7 @@ impl Node {
             retention: Retention::default(),
             handover: Handover::new(&mut context, &store.read_released_validators()?),
             slices: Slices::default(),
+            confirmations: ConfirmationPool::default(),
             reported_status: None,
             closing_shards: Vec::new(),
             context,
@@ -248,6 +250,7 @@ impl Node {
     /// plays no part, because a faulty proposer decides who sees its commit before its block.
     pub(crate) fn can_propose(&self) -> bool {
         self.recovery.voting_state == VotingState::Voting
+            && !self.write_ahead.has_hung_write(&self.context.timers)
             && !((self.is_slow() || self.block_sync.has_just_caught_up(&self.context.timers))
                 && can_spare_reveal(&self.context.chain))
     }
@@ -378,11 +381,16 @@ impl Node {
             &mut self.write_ahead,
             &mut current.assembler,
             &current.acknowledgements,
-            &self.slices,
+            (&self.slices, &mut self.confirmations),
         );
         current.consensus.poll_votes(context, &mut self.write_ahead, self.block_sync.is_behind());
         current.consensus.skip_rounds(context, expected_round);
         let is_overdue = current.consensus.is_overdue();
+        self.confirmations.send_confirmations(
+            &context.chain,
+            &mut self.write_ahead,
+            &self.replicas,
+        );
         self.announce_readiness(&likely_rounds);
         self.acknowledge_head(round.0..=expected_round.0 + u32::from(is_overdue));
     }
@@ -430,13 +438,13 @@ impl Node {
             (self.context.chain.head.height(), self.recovery.get_voting_state(&self.context.chain));
         let is_caught_up = self.recovery.is_caught_up(&self.context.chain);
         let is_isolated = self.isolation_detector.is_isolated();
+        let has_hung_write = self.write_ahead.has_hung_write(&self.context.timers);
         let view_heights =
             self.replicas.values().filter_map(|replica| replica.follower.get_view_height());
         let summary = Some((
             height,
             voting_state,
-            is_caught_up,
-            is_isolated,
+            [is_caught_up, is_isolated, has_hung_write],
             view_heights.map(|height| height.next().0).sum(),
         ));
         if std::mem::replace(&mut self.reported_status, summary) != summary {
@@ -449,6 +457,7 @@ impl Node {
                 is_awaiting_time_step: self.context.is_awaiting_time_step(),
                 is_stalling: self.stall_detector.is_stalling(&self.context.timers),
                 is_isolated,
+                has_hung_write,
                 clock_offset_ms: self.context.estimate_clock_offset_ms(),
                 shards,
             }));

@@ -276,6 +276,12 @@ pub enum Message {
     HistoryKept(HistoryCopy),
     /// Answers a request for a snapshot part that is too large for one message.
     SnapshotRange(PartRange),
+    /// Replica or learner to all validators: its [`basalt_types::ShardConfirmation`].
+    ShardConfirmation {
+        shard: ShardId,
+        height: Height,
+        signature: Signature,
+    },
     /// Answers a [`Request::HistoryReports`].
     HistoryReports(crate::HistoryReports),
 }
@@ -333,6 +339,7 @@ impl Message {
             | Self::Receipts(_)
             | Self::Chunks(_)
             | Self::SliceShare { .. }
+            | Self::ShardConfirmation { .. }
             | Self::SliceCertificate(_)
             | Self::Change(_)
             | Self::Multicast { .. } => Priority::Transactions,

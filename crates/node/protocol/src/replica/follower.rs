@@ -106,6 +106,11 @@ impl Follower {
         self.durable_height >= Some(chain.head.height().saturating_sub(1))
     }
 
+    /// Returns the height through which every chunk is on disk.
+    pub fn get_durable_height(&self) -> Option<Height> {
+        self.durable_height
+    }
+
     /// Returns whether the requests for the next chunks remain unanswered.
     pub fn is_replay_failing(&self) -> bool {
         self.retry.attempt_count.max(self.headers.retry.attempt_count) > MAX_REPLAY_ATTEMPTS

@@ -69,6 +69,7 @@ impl Adversary {
     ) -> BlockBody {
         // The search repeats the body in later blocks, where these are invalid.
         body.readiness.clear();
+        body.confirmations.clear();
         body.slice_certificates.clear();
         body.change = None;
         // Every copy of a proposal must get the same absences.

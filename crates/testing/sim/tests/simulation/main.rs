@@ -5,6 +5,7 @@ mod byzantine;
 mod clocks;
 mod coalitions;
 mod committees;
+mod confirmations;
 mod congestion;
 mod consensus_traffic;
 mod delivery;

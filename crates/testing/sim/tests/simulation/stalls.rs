@@ -66,6 +66,17 @@ fn stalls_of_all_validators_keep_their_duties_and_reveal_a_stopped_one() -> Test
 }
 
 #[test]
+fn validator_reports_a_write_that_hangs_until_it_ends() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 4, 2))?;
+    simulation.inject_fault(FaultKind::SlowDisk { latency: 40 * SECOND }, [PeerId(0)], 2 * SECOND);
+    for (duration, expected) in [(9 * SECOND, false), (4 * SECOND, true), (50 * SECOND, false)] {
+        simulation.run_for(duration)?;
+        assert_eq!(simulation.get_status(PeerId(0)).unwrap().has_hung_write, expected);
+    }
+    Ok(())
+}
+
+#[test]
 fn two_long_pauses_are_not_stalling() -> TestResult {
     let mut simulation = start_simulation(Scenario::new(get_seed(), 4, 2))?;
     for expected in [false, false, true] {
