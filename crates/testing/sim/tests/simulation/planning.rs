@@ -93,10 +93,10 @@ fn loss_of_a_region_leaves_budgets_that_hold_the_load() -> TestResult {
 }
 
 /// Returns a network of two shards that each have about 250 transfers in a block.
-fn start_busy_network(max_chunk_bytes: usize) -> Result<Simulation, Violation> {
+fn start_busy_network(seed: u64, max_chunk_bytes: usize) -> Result<Simulation, Violation> {
     let workload =
         Workload { requests_per_second: 50, max_batch_length: 20, recipients: Recipients::Uniform };
-    let mut scenario = Scenario { workload, ..Scenario::new(get_seed(), 8, 2) };
+    let mut scenario = Scenario { workload, ..Scenario::new(seed, 8, 2) };
     scenario.config.max_chunk_bytes = max_chunk_bytes;
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 8)?;
@@ -112,11 +112,12 @@ fn wait_for_status(simulation: &mut Simulation) -> Result<ShardStatus, Violation
 }
 
 /// Delays the witnesses of [`SHARD`] at the next unbuilt heights by `delays_ms`, where `None` drops
-/// one. Returns the witness bytes of the last one's chunk, once a block includes it.
+/// one. Returns the witness bytes of the last one's chunk, once a block includes it, or `None` if
+/// its successor has replaced it.
 fn delay_next_chunks(
     simulation: &mut Simulation,
     delays_ms: &'static [Option<u64>],
-) -> Result<usize, Violation> {
+) -> Result<Option<usize>, Violation> {
     let first_height = simulation.head().following_duties().height();
     simulation.set_interceptor(build_filter(move |_, _, message| {
         let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
@@ -129,29 +130,37 @@ fn delay_next_chunks(
         if let Some(chunk) = list_chunks(finalize_blocks(simulation, 1)?, SHARD).pop()
             && chunk.header.get_execution_height() >= last_height
         {
-            assert_eq!(chunk.header.get_execution_height(), last_height);
-            return Ok(chunk.witness_bytes as usize);
+            let is_included = chunk.header.get_execution_height() == last_height;
+            return Ok(is_included.then_some(chunk.witness_bytes as usize));
         }
     }
 }
 
 #[test]
 fn budget_after_a_late_chunk_follows_the_bytes_of_its_operations() -> TestResult {
-    let mut simulation = start_busy_network(400_000)?;
-    delay_next_chunks(&mut simulation, &[Some(1150)])?;
-    let chunks = list_chunks(get_latest_blocks(&simulation, 6), SHARD);
-    let peak_bytes = chunks.iter().map(|chunk| chunk.witness_bytes as usize).max().unwrap();
-    let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
-    println!("byte_budget {byte_budget}, peak_bytes {peak_bytes}");
-    assert!((peak_bytes / 2..peak_bytes * 5 / 4).contains(&byte_budget));
+    // The certificate is ready at about the time at which a successor replaces the chunk.
+    let mut late_chunk_count = 0;
+    for seed in (get_seed()..).take(12) {
+        let mut simulation = start_busy_network(seed, 400_000)?;
+        if delay_next_chunks(&mut simulation, &[Some(1150)])?.is_none() {
+            continue;
+        }
+        late_chunk_count += 1;
+        let chunks = list_chunks(get_latest_blocks(&simulation, 6), SHARD);
+        let peak_bytes = chunks.iter().map(|chunk| chunk.witness_bytes as usize).max().unwrap();
+        let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
+        println!("byte_budget {byte_budget}, peak_bytes {peak_bytes}");
+        assert!((peak_bytes / 2..peak_bytes * 5 / 4).contains(&byte_budget));
+    }
+    assert!(late_chunk_count >= 2, "late_chunk_count {late_chunk_count}");
     Ok(())
 }
 
 #[test]
 fn slow_replacement_of_an_announced_chunk_has_half_of_the_budget_and_lowers_it() -> TestResult {
     const MAX_BYTES: usize = 16_000;
-    let mut simulation = start_busy_network(MAX_BYTES)?;
-    let witness_bytes = delay_next_chunks(&mut simulation, &[None, Some(450)])?;
+    let mut simulation = start_busy_network(get_seed(), MAX_BYTES)?;
+    let witness_bytes = delay_next_chunks(&mut simulation, &[None, Some(450)])?.unwrap();
     let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
     println!("byte_budget {byte_budget}, witness_bytes {witness_bytes}");
     assert!((MAX_BYTES / 4..=MAX_BYTES / 2).contains(&witness_bytes));
@@ -205,8 +214,8 @@ fn hot_shard_gets_the_lead_that_its_witnesses_need() -> TestResult {
 #[test]
 fn only_late_shard_of_several_regions_keeps_its_large_chunks() -> TestResult {
     const MAX_BYTES: usize = 16_000;
-    let mut simulation = start_busy_network(MAX_BYTES)?;
-    delay_next_chunks(&mut simulation, &[Some(700)])?;
+    let mut simulation = start_busy_network(get_seed(), MAX_BYTES)?;
+    delay_next_chunks(&mut simulation, &[Some(700)])?.unwrap();
     assert_eq!(wait_for_status(&mut simulation)?.byte_budget, MAX_BYTES);
     Ok(())
 }
