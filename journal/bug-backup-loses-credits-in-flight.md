@@ -17,4 +17,9 @@ retention.
 `credits_in_flight_to_a_stalled_shard_survive_a_backup_with_a_retention`,
 `every_transfer_is_credited_once_after_the_restore_of_a_damaged_backup`.
 
-**Cost.** Backup version 3. An earlier backup that lacks such a chunk fails `verify` until an export has repaired it.
+**Earlier backups** have such batches only in the record of their base. `restore` writes those to `*.batch` files, from
+which a node serves them (`restores_the_batches_of_a_lost_pending_chunk_from_the_base`,
+`serves_a_restored_batch_without_its_chunk`). An earlier backup of some shards never had the batches to the others, and
+fails `verify` until an export has repaired it.
+
+**Cost.** Backup version 3.

@@ -13,6 +13,7 @@
 //! | `NUMBER.index` | `BSLTINDX` | For a full segment: `u32` count, each record's key, `u64` offset and `u32` size, then a checksum |
 //! | `HEIGHT.snapshot` | `BSLTSNAP` | Records as in a segment: the shard summary, then the parts. Unless it was downloaded, a list of pages replaces the payment parts. An incomplete file ends in `.download` or `.temporary` |
 //! | `NUMBER.pages` | `BSLTPAGE` | Records as in a segment, with empty keys. Each holds up to 256 records of the payment set |
+//! | `HEIGHT-DESTINATION.batch` | `BSLTBTCH` | A restored credit batch and a checksum. Older releases ignore it |
 //! | `released-validators` | `BSLTRLSD` | `u32` count, the `u16` ids and a checksum. It is derived data, which older releases ignore |
 //! | `votes` | `BSLTVOTE` | Padding to 4,096 bytes, then two equal slots that are overwritten alternately. Each 512-byte sector has a `u64` sequence number, the `u32` record size, 496 record bytes and a checksum |
 //!

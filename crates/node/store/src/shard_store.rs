@@ -7,16 +7,21 @@ use basalt_runtime::{
     ShardState, SnapshotPart, SubtreeReplay, count_account_parts, count_snapshot_parts,
     verify_snapshot_part,
 };
-use basalt_types::{ChainSpec, Chunk, CreditDetails, Hash, Height, ShardId, ShardSummary};
+use basalt_types::encoding::{decode, encode};
+use basalt_types::{
+    BatchId, ChainSpec, Chunk, CreditDetails, Hash, Height, ReceiptDelivery, ShardId, ShardSummary,
+};
 use parking_lot::Mutex;
 
 use crate::coverage::ChunkCoverage;
 use crate::error::allow_read_error;
+use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
 use crate::record_log::SegmentLimits;
 use crate::volume::Volume;
 use crate::{RecordLog, Result, SnapshotStore, subtract_ranges};
 
 pub(crate) const SHARDS_DIRECTORY: &str = "shards";
+const BATCH_MAGIC: Magic = b"BSLTBTCH";
 
 /// Roots are stored once in this many heights even if they are unchanged, which ends a search.
 const FULL_ROOTS_INTERVAL: u64 = 256;
@@ -32,6 +37,10 @@ pub struct ShardStore {
     coverage: Mutex<ChunkCoverage>,
     /// The snapshot height and the part index to scrub next.
     scrub_position: Mutex<(Height, u32)>,
+}
+
+fn build_batch_path(BatchId { height, source, destination }: BatchId) -> String {
+    format!("{SHARDS_DIRECTORY}/{source}/{height}-{destination}.batch")
 }
 
 impl ShardStore {
@@ -102,6 +111,21 @@ impl ShardStore {
         let heights = self.subtree_roots.iter_keys_descending(Height(0)..=height);
         let mut records = heights.filter_map(|height| self.subtree_roots.get(&height).transpose());
         records.find(|record| !record.as_ref().is_ok_and(Vec::is_empty)).transpose()
+    }
+
+    /// Durably stores an outgoing batch whose chunk a restored backup has lost.
+    pub fn write_restored_batch(&self, delivery: &ReceiptDelivery) -> Result<()> {
+        let mut bytes = [encode_file_header(BATCH_MAGIC), encode(delivery)].concat();
+        Checksummer::default().append_checksum(&mut bytes, 0);
+        self.volume.replace_file(&build_batch_path(delivery.id), &bytes).map(drop)
+    }
+
+    /// Returns the batch `id` of [`Self::write_restored_batch`], unless it is absent or corrupt.
+    pub fn read_restored_batch(&self, id: BatchId) -> Result<Option<ReceiptDelivery>> {
+        let Some(file) = self.volume.open_file(&build_batch_path(id))? else { return Ok(None) };
+        let bytes = file.read_contents()?;
+        let bytes = Checksummer::default().strip_checksum(&bytes);
+        Ok(bytes.and_then(|bytes| decode(bytes.get(FILE_HEADER_BYTES..)?).ok()))
     }
 
     /// Returns the shard's snapshots. The genesis state is the snapshot at height 0.

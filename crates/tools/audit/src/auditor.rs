@@ -95,13 +95,15 @@ pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
     backup.check_lost_shards(&[])?;
     let replay_backup = |backup: Backup| async move {
         let shards = &backup.manifest.shards;
+        let base = backup.load_base(backup.manifest.base_height).await?;
         if backup.manifest.get_first_height() < backup.manifest.base_height {
-            let base = backup.load_base(backup.manifest.base_height).await?;
             backup.load_states(&base, shards).await?;
         }
         let auditor = Auditor::replay_backup(backup.clone()).await?;
         for pending in list_pending_chunks(&auditor.head, shards) {
-            pending.read_chunk(&backup.get_source()).await?;
+            if pending.find_batches(&auditor.head, &base.in_flight).is_none() {
+                pending.read_chunk(&backup.get_source()).await?;
+            }
         }
         Ok(auditor)
     };

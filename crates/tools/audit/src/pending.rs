@@ -1,10 +1,11 @@
-//! The chunks whose outgoing credits are in flight. A node serves a batch only from its source chunk,
-//! so a destination stays stalled without that chunk, however old it is.
+//! The chunks whose outgoing credits are in flight. A destination stays stalled unless some node
+//! serves their batches, however old they are.
 
 use std::collections::BTreeSet;
 
 use basalt_chain::ChainHead;
-use basalt_types::{Chunk, Hash, Height, ShardId};
+use basalt_runtime::VerifiedBatch;
+use basalt_types::{Chunk, Hash, Height, ReceiptDelivery, ShardId};
 
 use crate::Result;
 use crate::history::Source;
@@ -29,6 +30,21 @@ pub(crate) fn list_pending_chunks(head: &ChainHead, shards: &[ShardId]) -> BTree
 }
 
 impl PendingChunk {
+    /// Returns the batches of this chunk that are unapplied at `head`, if `in_flight` has them all.
+    /// Before version 3, a backup may have them only there, in the record of a base.
+    pub fn find_batches<'a>(
+        &self,
+        head: &ChainHead,
+        in_flight: &'a [VerifiedBatch],
+    ) -> Option<Vec<&'a ReceiptDelivery>> {
+        let entries = head.spec().iter_shards().flat_map(|shard| head.ledger().get_inbox(shard));
+        let ids = entries
+            .filter(|entry| (entry.debit_height, entry.id.source) == (self.height, self.shard))
+            .map(|entry| entry.id);
+        let deliveries = in_flight.iter().map(VerifiedBatch::delivery);
+        ids.map(|id| deliveries.clone().find(|delivery| delivery.id == id)).collect()
+    }
+
     /// Reads this chunk from `backup`. Before version 3, a backup may lack the chunk's block.
     pub async fn read_chunk(&self, backup: &Source) -> Result<Chunk> {
         let verify = |chunk: Chunk| {

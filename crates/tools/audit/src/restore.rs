@@ -77,7 +77,7 @@ impl Restore<'_> {
         let head = copy.copy_records(&base).await?;
         copy.write_snapshots(&base, states, copy.last_height).await?;
 
-        let pending_result = self.copy_pending_chunks(&head).await;
+        let pending_result = self.copy_pending_chunks(&base, &head).await;
         let window_result = self.copy_window(&base).await;
         let oldest_base = window_result.as_ref().ok().and_then(Option::as_ref).unwrap_or(&base);
         self.copy_earlier_records(oldest_base).await?;
@@ -89,16 +89,21 @@ impl Restore<'_> {
     }
 
     /// Copies the chunks with credits in flight at `head`, and the blocks with which the API serves them.
-    async fn copy_pending_chunks(&self, head: &ChainHead) -> Result<()> {
+    /// Without such a chunk, it copies that chunk's batches from `base`.
+    async fn copy_pending_chunks(&self, base: &Base, head: &ChainHead) -> Result<()> {
         let (source, mut result) = (self.backup.get_source(), Ok(()));
         for pending in list_pending_chunks(head, self.shards) {
-            let (chunks, height) =
-                (get_shard_store(self.store, pending.shard).chunks(), pending.height);
+            let (stored, height) = (get_shard_store(self.store, pending.shard), pending.height);
             if let Ok(finalized) = source.fetch_block(head.spec(), height).await {
                 put_missing(self.store.blocks(), height, &finalized)?;
             }
-            let chunk = pending.read_chunk(&source).await;
-            result = result.and(chunk.and_then(|chunk| put_missing(chunks, height, &chunk)));
+            match (pending.read_chunk(&source).await, pending.find_batches(head, &base.in_flight)) {
+                (Ok(chunk), _) => put_missing(stored.chunks(), height, &chunk)?,
+                (Err(_), Some(batches)) => {
+                    batches.into_iter().try_for_each(|batch| stored.write_restored_batch(batch))?;
+                }
+                (Err(error), None) => result = result.and(Err(error)),
+            }
         }
         result
     }

@@ -322,7 +322,11 @@ fn read_outgoing_receipts(
             .collect::<Result<_, _>>()?,
     };
     let deliveries = chunks.iter().flat_map(|chunk| derive_deliveries(spec, chunk));
-    Ok(deliveries.filter(|delivery| delivery.id == id).collect())
+    let mut deliveries = Vec::from_iter(deliveries.filter(|delivery| delivery.id == id));
+    if let Some(stored) = store.get_shard(id.source).filter(|_| deliveries.is_empty()) {
+        deliveries.extend(stored.read_restored_batch(id)?);
+    }
+    Ok(deliveries)
 }
 
 fn read_applied_receipts(
@@ -346,6 +350,19 @@ mod tests {
     use basalt_types::AccountId;
 
     use super::*;
+
+    #[test]
+    fn serves_a_restored_batch_without_its_chunk() {
+        let (ledger, files) = (TestLedger::default(), basalt_store::MemoryFileSystem::new());
+        let id = BatchId { height: Height(1), source: ShardId(0), destination: ShardId(1) };
+        let (spec, options) = (ledger.spec(), Default::default());
+        let store = Store::open(Arc::new(files), spec.chain_id(), &[id.source], options).unwrap();
+        let transfer = ledger.build_transaction(AccountId(0), 0, build_transfer(AccountId(1), 1));
+        let delivery = ReceiptDelivery { id, transfers: vec![transfer], proof: Vec::new() };
+        assert!(read_outgoing_receipts(spec, &store, id).unwrap().is_empty());
+        store.get_shard(id.source).unwrap().write_restored_batch(&delivery).unwrap();
+        assert!(read_outgoing_receipts(spec, &store, id).unwrap() == [delivery]);
+    }
 
     #[test]
     fn splits_the_batches_of_two_full_chunks_into_two_messages() {

@@ -80,8 +80,22 @@ async fn restores_the_source_chunks_of_credits_that_are_older_than_the_backup() 
 }
 
 #[tokio::test]
-async fn neither_verifies_nor_restores_without_a_pending_chunk_until_export_repairs_it() {
+async fn restores_the_batches_of_a_lost_pending_chunk_from_the_base() {
     let options = ExportOptions { skip_history: true, ..Default::default() };
+    let (setup, _) = create_stalled_setup(options, false).await;
+    let entry = setup.chain.read().unwrap().ledger.ledger().get_inbox(ShardId(1))[0];
+    setup.corrupt_chunk(ShardId(0), entry.debit_height.0);
+    verify_backup(setup.open_backup()).await.unwrap();
+    let store = setup.restore_shard(ShardId(0)).await.unwrap();
+    let delivery = store.get_shard(ShardId(0)).unwrap().read_restored_batch(entry.id).unwrap();
+    VerifiedBatch::new(&setup.spec, delivery.unwrap(), &entry.receipts_root).unwrap();
+}
+
+/// A base has only the batches between the exported shards.
+#[tokio::test]
+async fn neither_verifies_nor_restores_without_a_pending_chunk_until_export_repairs_it() {
+    let options =
+        ExportOptions { skip_history: true, shards: vec![ShardId(0)], ..Default::default() };
     let (setup, _) = create_stalled_setup(options, false).await;
     let height = setup.chain.read().unwrap().ledger.ledger().get_inbox(ShardId(1))[0].debit_height;
     setup.corrupt_chunk(ShardId(0), height.0);
