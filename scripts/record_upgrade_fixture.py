@@ -3,6 +3,7 @@
 
     scripts/record_upgrade_fixture.py BINARY_0_1_0 version-1.tar.xz --stop lock
     scripts/record_upgrade_fixture.py BINARY_0_2_0 version-2.tar.xz --stop load
+    scripts/record_upgrade_fixture.py BINARY_0_3_0 version-3.tar.xz --stop load
 
 Four validators and an archive run until they have written snapshots and index segments, which takes
 five minutes. The keys are generated and protect nothing. The network stops in one of two ways:

@@ -4,7 +4,8 @@
 The new build is a copy of this source that also has protocol version 5 and the next wire version.
 Version 5 hashes its headers in another domain, so this build cannot follow it. One validator stays
 on this build until after the activation, and must halt. The script fails unless every transfer is
-credited and the history check and the audit pass.
+credited and the history check and the audit pass. With --previous-binary, it instead upgrades a
+network of that release to this source.
 """
 
 import argparse
@@ -115,14 +116,14 @@ def restart_node(stack: ExitStack, node: Node, binary: str, erases_data: bool = 
         wait_until(f"{home} has its history", lambda: has_all_data(node))
 
 
-def upgrade_network(stack: ExitStack, nodes: list[Node]) -> None:
+def upgrade_network(stack: ExitStack, nodes: list[Node], version: int) -> None:
     """Each build also syncs an empty disk from peers that all run the other one."""
     outdated, first, *others = sorted(nodes, key=lambda node: node["stake"])
     restart_node(stack, first, "new", erases_data=True)
     for node in others:
         restart_node(stack, node, "new")
     restart_node(stack, outdated, "old", erases_data=True)
-    run_command(f"./new change propose {NETWORK} --output v.json --activate-version {NEXT_VERSION}")
+    run_command(f"./new change propose {NETWORK} --output v.json --activate-version {version}")
     run_command(f"./new change approve v.json --home {' '.join(map(get_home, [first, *others]))}")
     run_command(f"./new change submit v.json {NETWORK}")
     metrics_url = f"{outdated['api_url']}/metrics"
@@ -131,7 +132,7 @@ def upgrade_network(stack: ExitStack, nodes: list[Node]) -> None:
     restart_node(stack, first, "new", erases_data=True)
 
 
-def check_blocks(api_url: str) -> None:
+def check_blocks(api_url: str, version: int) -> None:
     """Check that the version rises exactly at the epoch, and print the intervals of the blocks."""
     head_height = json.loads(fetch_body(f"{api_url}/v1/head"))["height"]
     first_height = json.loads(fetch_body(f"{api_url}/v1/epochs"))["epochs"][0]["first_height"]
@@ -141,11 +142,11 @@ def check_blocks(api_url: str) -> None:
         fetch_body(f"{api_url}/v1/blocks/{height}", "application/octet-stream")[0]
         for height in (first_height - 1, first_height)
     ]
-    if versions != [NEXT_VERSION - 1, NEXT_VERSION]:
+    if versions != [version - 1, version]:
         raise SystemExit(f"the blocks before and at height {first_height} have versions {versions}")
     gaps_ms = [after["timestamp_ms"] - before["timestamp_ms"] for before, after in pairwise(blocks)]
     print(
-        f"{len(blocks)} blocks, version {NEXT_VERSION} from height {first_height}, mean interval "
+        f"{len(blocks)} blocks, version {version} from height {first_height}, mean interval "
         f"{sum(gaps_ms) / len(gaps_ms):.0f} ms, longest {max(gaps_ms)} ms, "
         f"{sum(block['round'] > 0 for block in blocks)} in a later round"
     )
@@ -157,12 +158,17 @@ def main() -> None:
     parser.add_argument("--base-port", default=0, help="first port of the network")
     parser.add_argument("--rate", default=500, help="transfers per second")
     parser.add_argument("--seconds", default=240, help="duration of the load")
+    parser.add_argument("--previous-binary", type=Path, help="basalt of the previous release")
     options = parser.parse_args()
     directory = options.dir.resolve()
     directory.mkdir()
+    if options.previous_binary:
+        shutil.copy(options.previous_binary, directory / "old")
     os.chdir(directory)
-    build_binary(create_successor_source(directory / "source"), "basalt", "new")
-    build_binary(ROOT, "basalt", "old")
+    version = NEXT_VERSION - 1 if options.previous_binary else NEXT_VERSION
+    if not options.previous_binary:
+        build_binary(create_successor_source(directory / "source"), "basalt", "new")
+    build_binary(ROOT, "basalt", "new" if options.previous_binary else "old")
     build_binary(ROOT, "basalt-check", "basalt-check")
     with ExitStack() as stack:
         localnet = f"./old localnet --dir net --base-port {options.base_port}"
@@ -171,7 +177,7 @@ def main() -> None:
         nodes = json.loads(Path("net/network.json").read_bytes())["nodes"]
         arguments = f"--rate {options.rate} --seconds {options.seconds} --history history.jsonl"
         load = start_process(stack, "load.log", f"./new load {NETWORK} {arguments} --report r.json")
-        upgrade_network(stack, nodes)
+        upgrade_network(stack, nodes, version)
         if load.poll() is not None:
             raise SystemExit("the load ended before the upgrade; raise --seconds")
         load.wait()
@@ -179,7 +185,7 @@ def main() -> None:
         print({name: report[name] for name in ("credited", "credit_ms", "chunk_inclusion_rate")})
         if load.returncode or report["credited"] != report["scheduled"]:
             raise SystemExit(f"the load has failed; see {directory / 'load.log'}")
-        check_blocks(nodes[0]["api_url"])
+        check_blocks(nodes[0]["api_url"], version)
         run_command(f"./basalt-check {NETWORK} --history history.jsonl --complete-for 0/1")
         run_command(f"./new audit {NETWORK}")
 

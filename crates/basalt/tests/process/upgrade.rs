@@ -1,4 +1,4 @@
-//! Opens the files of releases 0.1.0 and 0.2.0 that `scripts/record_upgrade_fixture.py` recorded.
+//! Opens the files of releases 0.1.0 to 0.3.0 that `scripts/record_upgrade_fixture.py` recorded.
 
 use std::{fs, process::Command};
 
@@ -16,13 +16,18 @@ use crate::{
 struct Fixture {
     file_name: &'static str,
     base_port: u16,
+    has_version_1_stores: bool,
 }
 
-const VERSION_1: Fixture = Fixture { file_name: "version-1.tar.xz", base_port: 13_370 };
-const VERSION_2: Fixture = Fixture { file_name: "version-2.tar.xz", base_port: 22_370 };
+const VERSION_1: Fixture =
+    Fixture { file_name: "version-1.tar.xz", base_port: 13_370, has_version_1_stores: true };
+const VERSION_2: Fixture =
+    Fixture { file_name: "version-2.tar.xz", base_port: 22_370, has_version_1_stores: true };
+const VERSION_3: Fixture =
+    Fixture { file_name: "version-3.tar.xz", base_port: 22_370, has_version_1_stores: false };
 const HOMES: [&str; 5] = ["v0", "v1", "v2", "v3", "archive"];
 const NETWORK: &str = "--network bundle/network.json";
-/// The balances of accounts 0 to 3 after the transfers that both fixtures begin with.
+/// The balances of accounts 0 to 3 after the transfers that all fixtures begin with.
 const COMMON_BALANCES: [u64; 4] = [99_997, 99_997, 100_006, 100_000];
 /// Those transfers, one of which is declined, and the opening of an account.
 const COMMON_TRANSACTION_COUNT: usize = 5;
@@ -95,7 +100,8 @@ impl RecordedNetwork {
         let (reservation, workspace) = (Reservation::acquire().await, Workspace::new());
         extract_fixture(&workspace, fixture, ".");
         for directory in list_stores() {
-            assert!(!is_refused_by_released_readers(&workspace, &directory), "{directory}");
+            let is_refused = is_refused_by_released_readers(&workspace, &directory);
+            assert_eq!(is_refused, !fixture.has_version_1_stores, "{directory}");
         }
         let config_paths = HOMES.map(|home| format!("{home}/config.toml"));
         for path in config_paths.iter().map(String::as_str).chain(["bundle/network.json"]) {
@@ -376,6 +382,28 @@ async fn version_2_network_killed_under_load_continues_under_version_3() {
     network.check_renamed_payout(switch_height).await;
     let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len() + 3;
     let balances = [balances[0] - 2, balances[1] + 2, balances[2], balances[3]];
+    network.check_upgraded_network(nodes, height, balances, transaction_count).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_3_network_killed_under_load_continues_and_activates_version_4() {
+    let network = RecordedNetwork::extract(VERSION_3).await;
+    let nodes = HOMES.map(|home| network.start_node(home));
+    network.get_json(0, "/v1/head", |_| true).await;
+    let height = network.ledger.wait_for_blocks(5).await;
+    let (balances, statuses) = network.check_payments(height).await;
+    assert_eq!(network.ledger.get_block(height).await.header.version, ProtocolVersion::V3);
+
+    for command in [
+        format!("change propose {NETWORK} --output version.json --activate-version 4"),
+        "change approve version.json --home v0 v1 v2 v3".to_owned(),
+        format!("change submit version.json {NETWORK}"),
+    ] {
+        network.workspace.run_command(&command);
+    }
+    let height = network.ledger.wait_for_blocks(2).await;
+    assert_eq!(network.ledger.get_block(height).await.header.version, ProtocolVersion::V4);
+    let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len();
     network.check_upgraded_network(nodes, height, balances, transaction_count).await;
 }
 
