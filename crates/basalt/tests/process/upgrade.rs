@@ -401,6 +401,7 @@ async fn version_3_network_killed_under_load_continues_and_activates_version_4()
     ] {
         network.workspace.run_command(&command);
     }
+    basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
     let height = network.ledger.wait_for_blocks(2).await;
     assert_eq!(network.ledger.get_block(height).await.header.version, ProtocolVersion::V4);
     let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len();

@@ -45,11 +45,12 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn open(network_path: &Path) -> Self {
-        Self::new(NetworkFile::read(network_path).unwrap())
+        let file = NetworkFile::read(network_path).unwrap();
+        let spec = Arc::new(ChainSpec::new(file.read_genesis().unwrap()).unwrap());
+        Self::new(file, spec)
     }
 
-    fn new(file: NetworkFile) -> Self {
-        let spec = Arc::new(ChainSpec::new(file.read_genesis().unwrap()).unwrap());
+    fn new(file: NetworkFile, spec: Arc<ChainSpec>) -> Self {
         let http_client = build_http_client().unwrap();
         let nodes = file
             .nodes
@@ -62,10 +63,8 @@ impl Ledger {
 
     /// Returns a view that sends every request to the node at `node_index`.
     pub fn select_node(&self, node_index: usize) -> Self {
-        Self::new(NetworkFile {
-            nodes: vec![self.file.nodes[node_index].clone()],
-            ..self.file.clone()
-        })
+        let nodes = vec![self.file.nodes[node_index].clone()];
+        Self::new(NetworkFile { nodes, ..self.file.clone() }, self.spec.clone())
     }
 
     /// Sends a request to the nodes in round-robin order until one answers it.
