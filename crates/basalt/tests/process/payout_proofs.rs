@@ -124,6 +124,21 @@ async fn replicas_that_omit_debits_or_fail_cause_no_second_payment() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn rerun_pays_nothing_although_every_node_omits_the_debit() {
+    let init_arguments = "--payment-id-window-ms 10000";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
+    let lying = start_faulty_node(network.ledger.nodes[0].api_url(), Fault::OmitsEntries).await;
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    network.ledger.wait_for_blocks(12).await;
+    let arguments = format!("{payout} {NETWORK} --journal copy --node {lying}");
+    workspace.spawn_command("copy", &arguments).wait_for_exit().await;
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100], "known issue: paid twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn interrupted_run_does_not_call_rows_unsent() {
     static SUBMISSION_GATE: Semaphore = Semaphore::const_new(0);
     let network = Network::start(NetworkOptions::default()).await;

@@ -50,6 +50,18 @@ async fn one_replica_cannot_falsify_the_balances_of_a_statement() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn two_replicas_cannot_falsify_the_balances_of_a_statement() {
+    let mut cluster = start_gateways();
+    finalize_debits(&mut cluster, 2..=12);
+    let expected = get_statement(&cluster, 4, "limit=3").await.unwrap();
+    cluster.network.lock().reply_faults = [0, 2].map(|node| (node, raise_balances())).into();
+    cluster.network.lock().disconnected_nodes = [4].into();
+    let actual = get_statement(&cluster, OBSERVER, "limit=3").await.ok();
+    assert!(actual.is_none_or(|page| page == expected), "known issue: the balances are false");
+}
+
+#[tokio::test]
 async fn one_replica_cannot_falsify_the_anchor_from_which_an_archive_continues() {
     let mut cluster = start_gateways();
     let archive = cluster.add_node(None, &[ShardId(0)]);

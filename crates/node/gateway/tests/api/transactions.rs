@@ -316,3 +316,15 @@ async fn refuses_a_public_key_that_belongs_to_no_secret_key() {
         assert_eq!((problem.code, problem.disposition), expected);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn refuses_every_secret_key_in_place_of_a_public_key() {
+    let cluster = start_gateways();
+    let mut seeds = (0..=u8::MAX).map(|byte| basalt_types::PublicKey([byte; 32]));
+    let public_key = seeds.find(|key| key.is_usable() && key.has_prime_order()).unwrap();
+    let operation = basalt_types::Operation::RotateKey { public_key };
+    let rotation = cluster.ledger.sign_operation(AccountId(2), 0, operation);
+    let result = cluster.submit_transaction(0, &rotation, "").await;
+    assert!(result.is_err(), "known issue: a seed that is also a public key is accepted");
+}

@@ -14,6 +14,7 @@ mod flooding;
 mod history;
 mod history_operations;
 mod isolation;
+mod known_issues;
 mod last_copy;
 mod late_chunks;
 mod load;

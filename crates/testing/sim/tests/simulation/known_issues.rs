@@ -1,0 +1,57 @@
+//! Expected failures. Each test asserts the right behavior of one of the README's known issues.
+
+use basalt_sim::{FaultKind, Scenario, Simulation};
+use basalt_types::{AccountId, ShardId};
+
+use crate::support::*;
+
+const SHARD: ShardId = ShardId(0);
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn shard_keeps_its_chunks_while_a_third_of_stake_outside_it_is_stopped() {
+    // The replicas have an eighth of the stake, so they have no seats.
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 32, 8)).unwrap();
+    let replicas = list_replicas(&simulation, SHARD);
+    let others = simulation.scenario().iter_nodes().filter(|node| !replicas.contains(node));
+    simulation.inject_fault(FaultKind::Pause, Vec::from_iter(others.take(10)), 3600 * SECOND);
+    finalize_blocks(&mut simulation, 10).unwrap();
+    let chunk_count = list_chunks(finalize_blocks(&mut simulation, 40).unwrap(), SHARD).len();
+    assert!(chunk_count >= 38, "known issue: {chunk_count} of 40 blocks have the chunk");
+}
+
+/// Returns the bytes of transactions that replicas forward in 10 blocks, while `pending_count` wait.
+fn measure_forwarded_bytes(pending_count: u64) -> u64 {
+    let mut scenario = Scenario::new(get_seed(), 8, 2);
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario).unwrap();
+    simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == SHARD));
+    finalize_blocks(&mut simulation, 1).unwrap();
+    let replica = list_replicas(&simulation, SHARD)[0];
+    for nonce in 0..pending_count {
+        let transfer = build_transfer(&simulation, [AccountId(0), AccountId(2)], nonce, 1);
+        simulation.submit_transaction(replica, transfer);
+        simulation.run_for(SECOND / 1000).unwrap();
+    }
+    finalize_blocks(&mut simulation, 6).unwrap();
+    simulation.take_traffic();
+    finalize_blocks(&mut simulation, 10).unwrap();
+    let traffic = simulation.take_traffic().into_iter();
+    traffic.filter(|((kind, _), _)| *kind == "transactions").map(|(_, one)| one.byte_count).sum()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn forwarding_does_not_grow_with_a_backlog() {
+    let [small_bytes, large_bytes] = [50, 500].map(measure_forwarded_bytes);
+    assert!(large_bytes <= 2 * small_bytes, "known issue: {small_bytes} and {large_bytes} bytes");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn refuses_a_genesis_whose_expiry_is_too_short_for_clients() {
+    let simulation = Simulation::new(Scenario::new(get_seed(), 4, 2));
+    let mut genesis = simulation.head().spec().genesis().clone();
+    genesis.parameters.max_expiry_blocks = 4;
+    assert!(genesis.validate().is_err(), "known issue: max_expiry_blocks 4 is accepted");
+}
