@@ -16,3 +16,5 @@ positions.
 
 **Cost.** Two rows with an equal 39-bit hash take two rounds. A run of 0.3.0 refuses an unfinished round with hashed positions.
 Payouts that 0.3.0 began keep the probability of 2^-16 for each replaced row.
+That remainder is open, because the chain has no more bits of those ids.
+`test_payment_of_release_0_3_0_matches_no_row_with_another_id` shows it, and is expected to fail.

@@ -16,3 +16,7 @@ backup with the network.
 
 **Cost.** A restore without `--offline` waits up to a few seconds for a stopped network. Nothing can be compared for an
 empty home while no node serves the block; `restore` then warns.
+
+**Limit, without a test.** `restore --offline` into an empty home accepts a backup of a replaced branch. Both branches
+have valid commits of the same keys, and the choice between them is recorded only in the blocks that the home lacks. Its
+`genesis.epochs.json` contradicts only a backup that reaches the end of an epoch at which the branches differ.

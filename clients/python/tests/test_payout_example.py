@@ -106,6 +106,21 @@ def test_agrees_with_the_shared_vectors(vector):
     }
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_payment_of_release_0_3_0_matches_no_row_with_another_id():
+    genesis = SimpleNamespace(currency_codes=["USD"], payment_id_window_ms=3_600_000)
+    genesis.shard_count, genesis.get_shard = 1, lambda _sender: 0
+    transfer = Transfer("BP92-2", "USD", 100, "x")
+    # These two ids have the same 16-bit hash, and that release had only sorted positions.
+    original, replaced = (
+        PayoutIds(genesis, "BP66-140", "jan", [Row(transfer, row_id)])
+        for row_id in ("ORD-205", "ORD-441")
+    )
+    payout_round = Round(original.compute_window_start_ms(1_799_427_331_263), 0)
+    payment_id = original.assign_ids(payout_round, "sorted", [])[0]
+    assert replaced.match_payments([(transfer, payment_id)]) == [None]
+
+
 def test_folds_the_names_of_the_shared_vectors():
     for names in json.loads((PACKAGE_DIRECTORY.parent / "payout-name-vectors.json").read_bytes()):
         assert set(map(fold_name, names)) == {names[0]}

@@ -128,3 +128,24 @@ async fn an_earlier_set_proves_neither_pending_nor_expiry_within_the_window() {
         assert!(matches!(state, Ok(Credited) | Err(_)), "index={index} state={state:?}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn unused_id_in_a_gap_of_the_history_leaves_older_ids_of_its_request_decided() {
+    let mut cluster = start_gateways();
+    finalize_payments(&mut cluster, 230);
+    for node in [0, 2, 4] {
+        let chunks = cluster.nodes[node].store.get_shard(ShardId(0)).unwrap().chunks();
+        chunks.prune(|height| !(105..=160).contains(&height.0)).unwrap();
+    }
+    let [older_key, gap_key] = [70, 120].map(|height| create_key_at(height, 1));
+    assert_eq!(get_state(&cluster, OBSERVER, older_key).await, Ok(Expired));
+    assert_eq!(get_state(&cluster, OBSERVER, gap_key).await, Err(ErrorCode::NotRetained));
+
+    let request = PaymentStatusRequest { payments: vec![older_key, gap_key] };
+    let url = cluster.format_url(OBSERVER, routes::PAYMENT_STATUS);
+    let send = async || send_request(cluster.client.post(&url).json(&request)).await;
+    let response: PaymentStatusResponse = retry_while_overloaded(send).await.unwrap();
+    let states = Vec::from_iter(response.payments.iter().map(|payment| payment.status.state));
+    assert_eq!(states, [Expired, Unknown], "known issue");
+}

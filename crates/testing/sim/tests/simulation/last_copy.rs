@@ -218,7 +218,7 @@ fn nodes_keep_the_checkpoint_that_leads_to_their_retention_window() -> TestResul
 }
 
 /// Returns the number of running nodes that have released `validator`.
-fn count_releases(simulation: &Simulation, validator: ValidatorId) -> usize {
+pub fn count_releases(simulation: &Simulation, validator: ValidatorId) -> usize {
     let nodes = simulation.scenario().iter_nodes();
     let retirements = nodes.filter_map(|node| simulation.get_retirements(node));
     retirements.filter(|retirements| retirements.is_released(validator)).count()
@@ -226,7 +226,7 @@ fn count_releases(simulation: &Simulation, validator: ValidatorId) -> usize {
 
 /// Stops all backfills, wipes the nodes that `select_wiped` chooses given the replicas of [`SHARD`],
 /// and removes the first replica. Returns it once the chain's own condition for its release holds.
-fn remove_replica(
+pub fn remove_replica(
     select_wiped: impl Fn(&[PeerId]) -> Vec<PeerId>,
 ) -> Result<(Simulation, ValidatorId), Violation> {
     let mut simulation = start_simulation(build_scenario(8, 2))?;
