@@ -11,5 +11,5 @@ has one. Credits still apply.
 
 **Test.** `transfer_that_a_surviving_replica_accepts_is_not_dated_at_the_halt` in the simulator.
 
-**Cost.** The first block after a halt of over a minute has no transactions. If all clocks are also far ahead during such a halt, none executes until
-they are corrected.
+**Cost.** The first block after a halt of over a minute has no transactions. The first version also
+[stopped payments for good](bug-held-time-lost-halts.md) on a chain whose time was held.

@@ -312,7 +312,10 @@ fn build_block(
         body.seed_reveal = context.chain.head.validators().scheme().aggregate_shares(&[share]);
     }
     let max_lag_ms = compute_max_lag(context, &body.chunks).as_millis() as u64;
-    let lagging_ms = context.estimate_trusted_time_ms().unwrap_or(0).saturating_sub(max_lag_ms);
+    let lagging_ms = context.estimate_trusted_time_ms().map_or_else(
+        || context.compute_held_time_ms(),
+        |time_ms| time_ms.saturating_sub(max_lag_ms),
+    );
     let timestamp_ms = context.chain.head.get_next_timestamp_ms().max(lagging_ms);
     context
         .chain

@@ -1,7 +1,7 @@
 //! Keeps a wrong network time out of the blocks' timestamps, which can never decrease again.
 //!
 //! The monotonic clock shows how much time has really passed. While the network time is over
-//! [`MAX_STEP_MS`] ahead of that, the chain time is *held*: each block has its lowest valid timestamp.
+//! [`MAX_STEP_MS`] ahead of that, the chain time is *held*: it follows the monotonic clock.
 //! A halt of any length is no step, because both clocks advance during it. A step is measured from the
 //! time that the process first accepted, so smaller steps do not add up.
 //!
@@ -23,6 +23,9 @@ const MAX_STEP_MS: u64 = 60_000;
 const VOTER_MARGIN_MS: u64 = 10_000;
 /// Only a confirmation or a restart moves the chain time this far beyond the time of a running process.
 const MIN_CONFIRMED_STEP_MS: u64 = MAX_STEP_MS + 2 * VOTER_MARGIN_MS;
+/// A held chain time may lag the monotonic clock by this much before a proposer makes up for lost
+/// time. Voters accept the same lead, because their references differ by up to [`MAX_STEP_MS`].
+const HELD_MARGIN_MS: u64 = MAX_STEP_MS / 2;
 /// The downtime that a new process claims, unless half of the payment id window is shorter. After a
 /// wrong step of that size, ids with the true time are still in their window.
 const MAX_DOWNTIME_MS: u64 = 1_800_000;
@@ -107,6 +110,18 @@ impl Context {
         Some(self.estimate_network_time_ms()).filter(|&time_ms| self.is_time_trusted(time_ms))
     }
 
+    /// Returns the first accepted time, advanced by the monotonic clock.
+    fn compute_reference_time_ms(&self) -> u64 {
+        (self.time_guard.origin_ms - self.compute_origin_ms(0)).clamp(0, u64::MAX.into()) as u64
+    }
+
+    /// Returns the lowest timestamp that this validator proposes while the chain time is held.
+    pub fn compute_held_time_ms(&self) -> u64 {
+        let reference_ms =
+            if self.time_guard.is_measured { self.compute_reference_time_ms() } else { 0 };
+        reference_ms.saturating_sub(HELD_MARGIN_MS)
+    }
+
     /// Returns the highest timestamp of a new block that this validator prevotes. The lowest valid
     /// timestamp is accepted at any time, so no clock can halt the chain.
     pub fn compute_max_timestamp_ms(&self) -> u64 {
@@ -114,7 +129,10 @@ impl Context {
         let reduced_ms = time_ms.saturating_sub(VOTER_MARGIN_MS);
         let is_trusted = self.is_within_step(self.compute_claimed_origin_ms(), reduced_ms)
             || self.is_time_trusted(reduced_ms);
-        self.chain.head.get_next_timestamp_ms().max(if is_trusted { time_ms } else { 0 })
+        // The reference of a new process follows the chain, so a margin would add up.
+        let margin_ms = if self.time_guard.is_measured { HELD_MARGIN_MS } else { 0 };
+        let held_ms = self.compute_reference_time_ms().saturating_add(margin_ms);
+        self.chain.head.get_next_timestamp_ms().max(if is_trusted { time_ms } else { held_ms })
     }
 
     /// Returns whether this validator is new, and the chain time is behind the network time. It does

@@ -119,6 +119,25 @@ fn small_steps_of_all_clocks_do_not_add_up() -> TestResult {
 }
 
 #[test]
+fn held_chain_time_makes_up_for_halts_and_transfers_keep_executing() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: 90_000 }, WHOLE_RUN);
+    for halt_seconds in [15, 15, 15, 15, 15, 200] {
+        finalize_blocks(&mut simulation, 5)?;
+        simulation.inject_fault(FaultKind::Pause, (0..3).map(PeerId), halt_seconds * SECOND);
+        simulation.run_for(halt_seconds * SECOND)?;
+    }
+    finalize_blocks(&mut simulation, 5)?;
+    let lead_ms = get_chain_lead_ms(&simulation);
+    assert!((-35_000..=0).contains(&lead_ms), "lead_ms {lead_ms}");
+    let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], 0, 1);
+    simulation.submit_transaction(list_replicas(&simulation, ShardId(0))[0], transfer);
+    let mut chunks = finalize_blocks(&mut simulation, 5)?.iter().flat_map(|block| &block.chunks);
+    assert!(chunks.any(|chunk| !chunk.body.transactions.is_empty()));
+    Ok(())
+}
+
+#[test]
 fn first_proposer_cannot_date_its_block_in_1970() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 7, 2);
     let head = Simulation::new(scenario.clone()).head().clone();
