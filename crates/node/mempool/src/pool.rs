@@ -183,14 +183,18 @@ impl Mempool {
         self.remove(&Vec::from_iter(entries.map(|entry| entry.transaction.hash)));
     }
 
-    /// Removes what the senders of the `executed` transactions cannot execute on `state`: transactions
-    /// of a replaced key, and those whose nonces need too many gaps. It scans each queue at most once.
+    /// Removes what cannot execute on `state`: the transactions of a key that one of `executed` has
+    /// replaced, and those of a heavy sender whose nonces need too many gaps. It scans each queue at
+    /// most once.
     pub fn remove_unusable(&mut self, executed: &[SignedTransaction], state: &ShardState) {
-        let mut has_rotation: HashMap<AccountId, bool> = HashMap::default();
+        let heavy =
+            self.queues.iter().filter(|(_, queue)| queue.len() >= LIGHT_SENDER_TRANSACTIONS);
+        let mut has_rotation = HashMap::from_iter(heavy.map(|(&from, _)| (from, false)));
         for SignedTransaction { transaction, .. } in executed {
-            if self.queues.contains_key(&transaction.from) {
-                *has_rotation.entry(transaction.from).or_default() |=
-                    transaction.operation.get_replacement_key().is_some();
+            if transaction.operation.get_replacement_key().is_some()
+                && self.queues.contains_key(&transaction.from)
+            {
+                has_rotation.insert(transaction.from, true);
             }
         }
         let (height, max_expiry_blocks) =

@@ -45,8 +45,8 @@ fn burst_with_sparse_nonces_leaves_the_pool_once_its_sender_has_too_many_gaps() 
     }
     let executed_count: usize = (0..3).map(|_| producer.advance().len()).sum();
     assert_eq!((executed_count, producer.pool.len()), (MAX_NONCE_RANGES, 3000 - MAX_NONCE_RANGES));
-    let executed = producer.sign_transfer(100, get_account(1, 0), 1).signed.clone();
-    producer.pool.remove_unusable(&[executed], &producer.fixture.states[0]);
+    // The sender need not have a transaction in the chunk.
+    producer.pool.remove_unusable(&[], &producer.fixture.states[0]);
     assert!(producer.pool.is_empty());
 }
 
