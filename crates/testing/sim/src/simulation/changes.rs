@@ -54,6 +54,24 @@ impl Simulation {
         }
     }
 
+    /// Returns whether the quorum or a shard needs `validator` while the scenario's Byzantine and
+    /// lastingly faulty validators acknowledge nothing. It does not rely on the chain's own check.
+    fn is_indispensable(&self, validator: ValidatorId) -> bool {
+        let (head, scenario) = (self.head(), &self.scenario);
+        let is_available = |id: &ValidatorId| {
+            *id != validator
+                && !scenario.adversary.validators.contains(id)
+                && !scenario.lasting_fault.iter().any(|fault| fault.nodes.contains(&(*id).into()))
+        };
+        let validators = head.validators();
+        let available_stake =
+            validators.sum_stake(validators.iter_validators().filter(is_available));
+        let mut replicas =
+            head.spec().iter_shards().map(|shard| head.placement().get_replicas(shard));
+        available_stake < validators.quorum_stake()
+            || replicas.any(|ids| ids.contains(&validator) && !ids.iter().any(is_available))
+    }
+
     pub(super) fn submit_planned_change(&mut self) {
         let Some(planned) = self.scenario.changes.get(self.head().validators().epoch() as usize)
         else {
@@ -66,7 +84,7 @@ impl Simulation {
             Err(ChangeError::RotationQuorum { .. } | ChangeError::LastReplica { .. })
         ) && self.now > planned.start + CHANGE_TIMEOUT / 2
         {
-            let is_kept = |edit: &&Edit| !matches!(edit, Edit::RotateKeys { .. });
+            let is_kept = |edit: &&Edit| !matches!(edit, Edit::RotateKeys { validator, .. } if self.is_indispensable(*validator));
             result = self.approve_change(planned.edits.iter().filter(is_kept).cloned().collect());
         }
         if planned.start <= self.now
