@@ -110,6 +110,32 @@ impl ServerCertVerifier for PinnedKeys {
     }
 }
 
+/// Accepts only the keys of `peer`, so that a dial of a stale address fails before the dialer
+/// authenticates. Another listener would otherwise replace its working connection to the dialer.
+#[derive(Debug)]
+struct ExpectedPeer {
+    peer: PeerId,
+    pinned_keys: Arc<PinnedKeys>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for ExpectedPeer {
+    define_signature_methods!();
+
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        check_peer(self.pinned_keys.find_peer(key)?, self.peer)
+            .map(|()| ServerCertVerified::assertion())
+            .map_err(|error| Error::General(error.to_string()))
+    }
+}
+
 impl ClientCertVerifier for PinnedKeys {
     define_signature_methods!();
 
@@ -223,9 +249,17 @@ impl Authenticator {
         expected_peer: PeerId,
     ) -> io::Result<Box<TlsStream>> {
         socket::configure_stream(&stream, &self.socket_options)?;
+        let mut tls = Arc::unwrap_or_clone(config.tls);
+        tls.dangerous().set_certificate_verifier(Arc::new(ExpectedPeer {
+            peer: expected_peer,
+            pinned_keys: self.pinned_keys.clone(),
+            algorithms: self.pinned_keys.algorithms,
+        }));
+        let connector = TlsConnector::from(Arc::new(tls));
         let handshake = async {
             let server_name = ServerName::try_from(config.server_name).map_err(io::Error::other)?;
-            let mut stream = TlsConnector::from(config.tls).connect(server_name, stream).await?;
+            let mut stream =
+                connector.connect(server_name, stream).await.map_err(extract_verifier_error)?;
             let peer =
                 self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
             check_peer(peer, expected_peer)?;
@@ -265,6 +299,14 @@ pub(crate) fn check_peer(peer: PeerId, expected_peer: PeerId) -> io::Result<()> 
         return Ok(());
     }
     Err(io::Error::other(format!("reached peer {peer}, expected {expected_peer}")))
+}
+
+/// Removes the prefix "unexpected error" that rustls adds to the message of [`ExpectedPeer`].
+fn extract_verifier_error(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|source| source.downcast_ref()) {
+        Some(Error::General(message)) => io::Error::other(message.clone()),
+        _ => error,
+    }
 }
 
 /// Returns whether a dial failed because one end rejected the key, chain or version of the other.

@@ -58,6 +58,23 @@ async fn rejects_listener_with_unexpected_key() {
 }
 
 #[tokio::test]
+async fn does_not_authenticate_to_a_listener_that_is_another_peer() {
+    let mesh = TestMesh::new(3, Tcp);
+    let [dialer, acceptor] =
+        [1, 2].map(|index| build_authenticator(&mesh.build_config(index), index));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let outbound = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let inbound = listener.accept().await.unwrap().0;
+    let dial_config = dialer.build_dial_config(&derive_public_key(0), 0);
+    let (outbound, inbound) = tokio::join!(
+        dialer.authenticate_outbound(outbound, dial_config, PeerId(0)),
+        acceptor.authenticate_inbound(inbound)
+    );
+    assert_eq!(outbound.unwrap_err().to_string(), "reached peer 2, expected 0");
+    assert!(inbound.is_err(), "the listener would replace its connection to the dialer");
+}
+
+#[tokio::test]
 async fn starts_with_repeated_keys_and_attributes_them_to_the_validator() {
     let mesh = TestMesh::new(2, Tcp);
     let observers = [1, 9, 9, 0].map(derive_public_key).into();
