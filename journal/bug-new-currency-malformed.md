@@ -7,7 +7,7 @@ despite `min_height`.
 
 **Cause.** The body was converted before any height was considered.
 
-**Fix.** An unknown currency first waits for `min_height`, or passes the read barrier.
+**Fix.** An unknown currency first waits for `min_height`, and then [passes the read barrier](bug-new-currency-old-min-height.md).
 
 **Test.** `calls_a_currency_unknown_only_at_the_height_that_the_client_may_have_seen` in the gateway's `api` tests.
 

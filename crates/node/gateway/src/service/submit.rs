@@ -108,15 +108,31 @@ impl ShardSubmission<'_> {
 }
 
 impl Gateway {
-    /// Converts `transactions`. A currency is unknown only if the head for `min_height` lacks it.
+    /// Waits for `min_height`, and then for the read barrier, while `has_unknown_currency` holds.
+    /// The client may have learned of a currency that a change added above `min_height`.
+    async fn wait_for_currencies(
+        &self,
+        min_height: Option<Height>,
+        has_unknown_currency: impl Fn() -> bool,
+    ) -> Result<(), Problem> {
+        if min_height.is_some() && has_unknown_currency() {
+            self.select_head(min_height).await?;
+        }
+        if has_unknown_currency() {
+            self.select_head(None).await?;
+        }
+        Ok(())
+    }
+
+    /// Converts `transactions`. A currency is unknown only after the read barrier.
     pub(crate) async fn convert_transactions(
         &self,
         transactions: &[TransactionJson],
         min_height: Option<Height>,
     ) -> Result<Vec<SignedTransaction>, Problem> {
-        if transactions.iter().any(|json| json.operation.to_operation(&self.spec).is_err()) {
-            self.select_head(min_height).await?;
-        }
+        let has_unknown_currency =
+            || transactions.iter().any(|json| json.operation.to_operation(&self.spec).is_err());
+        self.wait_for_currencies(min_height, has_unknown_currency).await?;
         transactions.iter().map(|json| json.to_signed(&self.spec)).collect()
     }
 
@@ -135,13 +151,15 @@ impl Gateway {
             let detail = "the node's messages do not reach the validators; submit to another node";
             return Err(Problem::new(ErrorCode::NodeBehind, detail));
         }
-        let has_unknown_currency = transactions.iter().any(|signed| {
-            let result = validate_transaction(&self.spec, &signed.transaction);
-            matches!(result, Err(TransactionError::UnknownCurrency { .. }))
-        });
+        let has_unknown_currency = || {
+            transactions.iter().any(|signed| {
+                let result = validate_transaction(&self.spec, &signed.transaction);
+                matches!(result, Err(TransactionError::UnknownCurrency { .. }))
+            })
+        };
+        Box::pin(self.wait_for_currencies(min_height, has_unknown_currency)).await?;
         let client_height = min_height.unwrap_or_default();
-        // A change above this node's head may have added the currency.
-        if has_unknown_currency || client_height > self.chain.get_head_height() {
+        if client_height > self.chain.get_head_height() {
             self.select_head(min_height).await?;
         }
         let known_height = self.chain.get_head_height();

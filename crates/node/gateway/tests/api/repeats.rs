@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use basalt_api::TransactionState::{Accepted, Credited};
 use basalt_api::{
-    Disposition, ErrorCode, OperationJson, SubmitRequest, TransactionJson, TransactionResponse,
-    routes,
+    BatchResponse, BinaryBatch, Disposition, ErrorCode, OperationJson, SubmitRequest,
+    TransactionJson, TransactionResponse, routes,
 };
 use basalt_runtime::testing::{TestConfig, derive_account_key};
-use basalt_types::{AccountId, Height, Operation, ProtocolVersion, ShardId, Transaction};
+use basalt_types::{
+    AccountId, Height, Operation, ProtocolVersion, ShardId, Transaction, encoding::encode,
+};
 
 use crate::cluster::ReplyFault;
 use crate::payments::{create_key, sign_payment, start_gateways};
@@ -70,13 +72,29 @@ async fn calls_a_currency_unknown_only_at_the_height_that_the_client_may_have_se
     let body = SubmitRequest { chain_id: *cluster.spec().chain_id(), transaction };
     cluster.nodes[0].is_paused = true;
     cluster.finalize_blocks(1);
-    for query in ["min_height=2", ""] {
+    for query in ["min_height=2", "min_height=1", ""] {
         for (node, expected) in [(0, ErrorCode::NodeBehind), (2, ErrorCode::MalformedRequest)] {
             let url = cluster.format_url(node, &format!("{}?{query}", routes::TRANSACTIONS));
             let result = send_request::<TransactionResponse>(cluster.client.post(url).json(&body));
             assert_eq!(get_error_code(result.await), expected, "query={query}");
         }
     }
+}
+
+#[tokio::test]
+async fn calls_a_binary_currency_unknown_only_behind_the_read_barrier() {
+    let mut cluster = start_gateways();
+    let mut signed = sign_payment(&cluster, create_key(2, 0), 50).signed.clone();
+    let Operation::Transfer { currency, .. } = &mut signed.transaction.operation else { panic!() };
+    currency.0 = 99;
+    let body =
+        encode(&BinaryBatch { chain_id: *cluster.spec().chain_id(), transactions: vec![signed] });
+    cluster.nodes[0].is_paused = true;
+    cluster.finalize_blocks(1);
+    let url = cluster.format_url(0, &format!("{}?min_height=1", routes::TRANSACTION_BATCH));
+    let request =
+        cluster.client.post(url).header("content-type", routes::BINARY_MEDIA_TYPE).body(body);
+    assert_eq!(get_error_code(send_request::<BatchResponse>(request).await), ErrorCode::NodeBehind);
 }
 
 #[tokio::test]
