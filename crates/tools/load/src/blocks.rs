@@ -86,7 +86,8 @@ pub async fn wait_until_idle(
             omission_counts[header.shard.as_index()] = 0;
             idle_counts[header.shard.as_index()] += 1;
         }
-        if !block.body.chunks.iter().all(is_idle) {
+        let is_busy = !block.body.chunks.iter().all(is_idle);
+        if is_busy {
             idle_counts.fill(0);
         }
         if let Some(shard) = omission_counts.iter().position(|&count| count >= STALL_BLOCK_COUNT) {
@@ -100,7 +101,7 @@ pub async fn wait_until_idle(
             busy_deadline = Instant::now() + busy_timeout.max(IDLE_TIMEOUT);
         } else if idle_counts.iter().all(|&count| count >= IDLE_CHUNK_COUNT) {
             return Ok(());
-        } else if unseen_shards.is_empty() && Instant::now() >= busy_deadline {
+        } else if is_busy && unseen_shards.is_empty() && Instant::now() >= busy_deadline {
             eprintln!(
                 "warning: the network is not idle; other clients may cause balance mismatches"
             );

@@ -33,7 +33,7 @@ const DEFAULT_CHECKED_BALANCES: usize = 100_000;
 const DEFAULT_PARTITIONED_CHECKED_BALANCES: usize = 1_000;
 /// Time before `--start-at` at which the head is read for the chain's time and the first expiry.
 const HEAD_REFRESH_LEAD: Duration = Duration::from_secs(3);
-/// Time before `--start-at` at which the opening balances are read, even on a busy network.
+/// Time before `--start-at` at which a partition reads the opening balances, even on a busy network.
 const OPENING_READ_LEAD: Duration = Duration::from_secs(10);
 const REMAINING_BLOCKS_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -75,11 +75,12 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
         select_balances(&schedule, arguments.checked_balances.unwrap_or(default_count));
     eprintln!("{schedule}, partition {partition}: reading {} balances", balance_keys.len());
     if !balance_keys.is_empty() {
-        // The network gets busy at `--start-at`, when the other partitions start.
+        // The network gets busy at `--start-at` only if other partitions start then.
+        let min_timeout = if is_partitioned { Duration::ZERO } else { IDLE_TIMEOUT };
         let busy_timeout = arguments.start_at.map_or(IDLE_TIMEOUT, |start_at_ms| {
             Duration::from_millis(start_at_ms).saturating_sub(get_unix_time() + OPENING_READ_LEAD)
         });
-        wait_until_idle(&client, &nodes, busy_timeout).await?;
+        wait_until_idle(&client, &nodes, busy_timeout.max(min_timeout)).await?;
     }
     let openings = read_balances(&client, &nodes, &balance_keys).await;
     let model = Model::new(openings, shard_count, accounts.account_count, is_partitioned);

@@ -71,6 +71,16 @@ async fn reads_the_opening_balances_after_the_backlog_of_a_stalled_shard() {
 }
 
 #[tokio::test]
+async fn waits_for_an_earlier_run_despite_a_near_start_time() {
+    let start_at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() + 10_000;
+    let add_earlier_run =
+        |network: &MockNetwork| network.ledger.lock().last_busy_height = Height(10);
+    let (_, report) = run_mock_load(&format!("--start-at {start_at_ms}"), add_earlier_run).await;
+    assert_eq!(report["check"]["mismatches"], Value::Array(Vec::new()));
+    assert_eq!(report["check"]["exact_balances"], report["check"]["selected_balances"]);
+}
+
+#[tokio::test]
 async fn fails_if_one_credit_is_applied_twice() {
     let repeat_credit = |network: &MockNetwork| network.ledger.lock().repeats_next_credit = true;
     let (is_ok, report) = run_mock_load("", repeat_credit).await;

@@ -18,6 +18,8 @@ pub struct MockLedger {
     pub repeats_next_credit: bool,
     /// The blocks below this height omit shard 0. At this height, its backlog credits account 0.
     pub resumption_height: Height,
+    /// The blocks through this height contain transfers of an earlier run to account 0.
+    pub last_busy_height: Height,
     balances: HashMap<AccountId, u64>,
     accepted: Vec<Transfer>,
     debited: Vec<Transfer>,
@@ -42,6 +44,7 @@ impl MockLedger {
         let (previous, height) = (self.height, self.height.next());
         self.height = height;
         *self.get_balance(AccountId(0)) += u64::from(height == self.resumption_height);
+        *self.get_balance(AccountId(0)) += u64::from(height <= self.last_busy_height);
         for (id, to, amount) in std::mem::take(&mut self.debited) {
             let credit_count = 1 + u64::from(std::mem::take(&mut self.repeats_next_credit));
             *self.get_balance(to) += credit_count * amount;

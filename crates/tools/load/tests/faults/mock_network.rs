@@ -119,7 +119,7 @@ async fn apply_fault(
     next.run(request).await
 }
 
-/// Builds a block with an empty chunk of each shard that is not stalled.
+/// Builds a block with a chunk of each shard that is not stalled, empty above `last_busy_height`.
 fn build_block(network: &MockNetwork, height: Height) -> FinalizedBlock {
     fn build_zero_value<T: borsh::BorshDeserialize>() -> T {
         T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
@@ -141,9 +141,11 @@ fn build_block(network: &MockNetwork, height: Height) -> FinalizedBlock {
     let chunk: IncludedChunk =
         borsh::BorshDeserialize::deserialize_reader(&mut chunk_bytes).unwrap();
     let is_stalled = height < network.ledger.lock().resumption_height;
+    let is_busy = height <= network.ledger.lock().last_busy_height;
     let chunks = network.spec.iter_shards().skip(is_stalled.into()).map(|shard| {
         let mut chunk = chunk.clone();
         chunk.header.shard = shard;
+        chunk.header.transaction_count = is_busy.into();
         chunk
     });
     let body = BlockBody { chunks: chunks.collect(), ..BlockBody::default() };
