@@ -35,6 +35,11 @@ def parse_arguments() -> argparse.Namespace:
     identity.add_argument("--journal", type=Path, help="finish a payout of an earlier release")
     parser.add_argument("--date", type=parse_date, help="the --date of that earlier payout")
     parser.add_argument(
+        "--accept-earlier-run",
+        action="store_true",
+        help="state that release 0.3.0 has continued this journal, and no other with equal rows",
+    )
+    parser.add_argument(
         "--new-payments",
         action="store_true",
         help="state that no release before 0.3.0 has paid an unpaid row",
@@ -90,7 +95,12 @@ def main() -> int:
         )
         if arguments.journal:
             payout_id, rows = settle_journal(
-                client, arguments.journal, sender, rows, arguments.date or 0
+                client,
+                arguments.journal,
+                sender,
+                rows,
+                arguments.date or 0,
+                accept_earlier_run=arguments.accept_earlier_run,
             )
     receipts: list[Receipt | None] = []
     with Payout(

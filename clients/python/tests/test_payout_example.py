@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from uuid import UUID
 
 import httpx
 import pytest
+from blake3 import blake3
 
 from basalt_ledger import (
     Client,
@@ -422,6 +424,54 @@ def test_continues_a_journal_with_payment_ids(client, check_run, get_received_am
     write_rows(733, ["paid", "unconfirmed", "other"])
     check_run(1, "as paid, but no node proves that", "--journal=journal")
     assert get_received_amount(recipient) == 8
+
+
+def write_journal(client, name, transfer, state, attempt=None):
+    """Write a journal of release 0.2.0 with one row. Return the name that 0.3.0 derives from it."""
+    terms = f"2 USD from {SENDER} to {transfer.to} on chain {client.genesis.chain_id.hex()}"
+    with closing(sqlite3.connect(name)) as journal, journal:
+        journal.execute("CREATE TABLE payments (reference TEXT PRIMARY KEY, terms, attempt, state)")
+        record = [transfer.reference, terms, attempt and attempt.to_json(), state]
+        journal.execute("INSERT INTO payments VALUES (?, ?, ?, ?)", record)
+    return "unnamed-" + blake3(repr({transfer.reference: terms}).encode()).hexdigest(16)
+
+
+def test_journal_accepts_no_payment_of_another_journal(client, check_run, get_received_amount):
+    transfer = Transfer(write_rows(747, ["rent"]), "USD", 2, "rent")
+    for name in ("first", "second"):
+        write_journal(
+            client, name, transfer, "not_sent", client.prepare_attempt(SENDER, KEY, transfer)
+        )
+    shutil.copy("first", "copy")
+    check_run(0, "1 paid during this run, 0 already paid", "--journal=first")
+    check_run(1, "another journal with equal rows", "--journal=second")
+    check_run(1, "another journal with equal rows", "--journal=second", "--accept-earlier-run")
+    check_run(1, "another --date", "--journal=first", "--date=2999-01-01")
+    check_run(0, "0 paid during this run, 1 already paid", "--journal=copy")
+    assert get_received_amount(transfer.to) == 2
+
+
+def test_continues_a_journal_after_release_0_3_0(localnet, client, check_run, get_received_amount):
+    transfer = Transfer(write_rows(749, ["rent", "added"]), "USD", 2, "rent")
+    name = write_journal(client, "journal", transfer, "not_sent")
+    with Payout(localnet.network_file, SENDER, name, [Row(transfer)]) as payout:
+        payout.pay_rows(KEY)
+    check_run(1, "pass --accept-earlier-run", "--journal=journal", "--new-payments")
+    check_run(0, "1 paid during this run, 1 already", "--journal=journal", "--accept-earlier-run")
+    assert get_received_amount(transfer.to) == 4
+
+
+def test_continues_a_journal_that_adopted_a_nonce_payment(client, check_run, get_received_amount):
+    transfer, genesis = Transfer(write_rows(751, ["rent"]), "USD", 2, "rent"), client.genesis
+    write_journal(client, "journal", transfer, "paid_by_another_run")
+    check_run(1, "as paid, but no node proves that", "--journal=journal")
+    height = client.get_head_height()
+    transaction = Transaction(
+        SENDER, client.get_account(SENDER).find_usable_nonce(0), height + 30, transfer
+    )
+    client.submit_attempt(transaction.sign(genesis.chain_id, genesis.currency_codes, KEY, height))
+    check_run(0, "0 paid during this run, 1 already paid", "--journal=journal")
+    assert get_received_amount(transfer.to) == 2
 
 
 def test_refuses_rows_that_an_unnamed_payout_has_paid(

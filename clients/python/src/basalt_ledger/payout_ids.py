@@ -23,6 +23,8 @@ MAX_NAME_BYTES = 200
 ROUND_COUNT = 256
 DERIVED_NAME_PREFIX = "unnamed-"
 """Starts the name under which a payout of an earlier release continues."""
+JOURNAL_SEPARATOR = "/"
+"""Precedes the digest of a journal in such a name. Only the row hashes depend on that digest."""
 _INVISIBLE_PATTERN = re.compile(
     r"[\u034f\u115f\u1160\u17b4\u17b5\u180b-\u180f\u2065\u2800\u3164\ufe00-\ufe0f\uffa0"
     r"\ufff0-\ufff8\U000e0000-\U000e0fff]"
@@ -122,13 +124,14 @@ class PayoutIds:
         if len(rows) > MAX_ROW_COUNT:
             raise ValueError(f"{len(rows)} rows exceed the limit of {MAX_ROW_COUNT}")
         name, prefix = parse_payout_id(payout_id), parse_account_id(sender).to_bytes(8)
+        self.is_migrated = payout_id.startswith(DERIVED_NAME_PREFIX)
+        shared_name = name.partition(JOURNAL_SEPARATOR)[0] if self.is_migrated else name
         self._seed, exact_seed = (
             blake3(prefix + text.encode(), derive_key_context="basalt payout id").digest()
-            for text in (fold_name(name), name)
+            for text in (fold_name(shared_name), name)
         )
         self._genesis, self._window_ms, self._rows = genesis, genesis.payment_id_window_ms, rows
         self._sender_number = parse_account_id(sender)
-        self.is_migrated = payout_id.startswith(DERIVED_NAME_PREFIX)
         phase = self._sender_number + 1 if self.is_migrated else int.from_bytes(self._seed[-8:])
         self._phase_ms = phase % self._window_ms
         hashes = [blake3(row.id.encode(), key=exact_seed).digest(5) for row in rows]

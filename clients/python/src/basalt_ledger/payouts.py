@@ -34,6 +34,12 @@ MAX_IDLE_STEPS = 12
 OTHER_SPELLING_CAUSE = (
     "that run's name was spelled differently, or the row had another id. Restore that name or id"
 )
+OTHER_JOURNAL_CAUSE = (
+    "that run had another journal with equal rows, another --date or another row id, or used "
+    "release 0.3.0. Repeat that run's options, or pass --accept-earlier-run if 0.3.0 has continued "
+    "this journal and no other with equal rows. Otherwise the row is unpaid: give it a reference "
+    "of its own in a new payout, and pass --new-payments"
+)
 MISSING_ROW_CAUSE = "the file has no such row. Restore the row, and add any correction as a new row"
 OTHER_REFERENCE_CAUSE = (
     "its row has another reference. If this is the same file, restore the reference or pass "
@@ -174,7 +180,8 @@ class Payout:
             has_equal_row = any(
                 index is None and _get_terms(row) == _get_terms(transfer) for row, index in rows
             )
-            cause = OTHER_SPELLING_CAUSE if has_equal_row else MISSING_ROW_CAUSE
+            other_run_cause = OTHER_JOURNAL_CAUSE if self.ids.is_migrated else OTHER_SPELLING_CAUSE
+            cause = other_run_cause if has_equal_row else MISSING_ROW_CAUSE
         elif changed and not self._accepts_references:
             transfer, cause = changed[0], OTHER_REFERENCE_CAUSE
         else:
