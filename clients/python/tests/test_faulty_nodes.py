@@ -1,14 +1,16 @@
 """The client's answers when nodes lie, lack history or disagree with the local clock."""
 
+import asyncio
 import json
 import multiprocessing
 import signal
 import sys
 import threading
 import time
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import asdict
-from itertools import count, islice, takewhile
+from itertools import count, islice, permutations, takewhile
+from urllib.parse import parse_qsl
 from uuid import UUID
 
 import pytest
@@ -426,3 +428,63 @@ def test_one_node_cannot_falsify_a_listing(
         assert read_amounts(create_client(*nodes)) == expected
     with pytest.raises(UnavailableError, match="differ"):
         read_amounts(create_client(liar, first))
+
+
+def start_paging_node(start_mock_node, edit_page=lambda _query: {}):
+    """Serve entries at heights 3 and 1. `edit_page` returns the fields to replace for a query."""
+
+    def get_page(handler):
+        query = dict(parse_qsl(handler.path.partition("?")[2]))
+        page = {"height": 4, "from_height": 1, "to_height": min(4, int(query.get("to_height", 4)))}
+        page |= edit_page(query)
+        heights = [height for height in (3, 1) if height <= page["to_height"]]
+        return {"entries": [{"cursor": f"{height}-1"} for height in heights]} | page
+
+    return start_mock_node({STATEMENT_PATH: get_page})
+
+
+def list_cursors(client, **bounds):
+    return [entry["cursor"] for entry in client.iter_statement(SENDER, **bounds)]
+
+
+@pytest.mark.parametrize("is_unfinished", [False, True])
+def test_one_node_cannot_extend_a_period(start_mock_node, create_client, is_unfinished):
+    fields = {"to_height": 4, "is_unfinished": is_unfinished}
+    liar = start_paging_node(start_mock_node, lambda _query: fields)
+    first, second = (start_paging_node(start_mock_node) for _ in range(2))
+    for nodes in permutations([liar, first, second]):
+        assert list_cursors(create_client(*nodes), to_height=2) == ["1-1"]
+    with pytest.raises(UnavailableError, match="differ"):
+        list_cursors(create_client(liar, first), to_height=2)
+
+
+@pytest.mark.parametrize("end", ["4-1000", "4-0"])
+def test_empty_page_of_one_node_does_not_shorten_a_page(start_mock_node, create_client, end):
+    fields = {"entries": [], "next_cursor": end}
+    short = start_paging_node(start_mock_node, lambda query: {} if "cursor" in query else fields)
+    first, second = (start_paging_node(start_mock_node) for _ in range(2))
+    for nodes in permutations([short, first, second]):
+        assert list_cursors(create_client(*nodes)) == ["3-1", "1-1"]
+    assert not any("cursor=" in path for node in (short, first, second) for path in node.paths)
+    # A correct node ends an empty page at the height where its history ends.
+    for nodes in permutations([short, first]):
+        with nullcontext() if end == "4-0" else pytest.raises(UnavailableError, match="differ"):
+            assert list_cursors(create_client(*nodes)) == ["3-1", "1-1"]
+
+
+def test_events_are_compared_again_once_another_node_answers(
+    start_mock_node, create_client, monkeypatch
+):
+    monkeypatch.setattr(events, "COMPARISON_TIMEOUT_SECONDS", 1)
+    liar = start_listing_node(start_mock_node, {1: 5, 2: 7, 3: 900})
+    correct = start_listing_node(start_mock_node, {1: 5, 2: 7, 3: 9})
+    encode_stream, correct.routes["events"] = correct.routes["events"], b""
+    blocks = create_client(liar, correct).iter_events(1, SENDER)
+    assert next(blocks).height == 1
+    correct.routes["events"] = encode_stream
+    assert next(blocks).height == 2
+    time.sleep(events.COMPARISON_TIMEOUT_SECONDS)
+    if search := getattr(blocks._streams[0], "_search", None):
+        asyncio.run_coroutine_threadsafe(asyncio.wait([search]), get_event_loop()).result()
+    with pytest.raises(UnavailableError, match="differ"):
+        next(blocks)

@@ -4,6 +4,8 @@ from .encoding import Json
 
 # A listing rests on one node if no other answers within this time.
 COMPARISON_TIMEOUT_SECONDS = 3.0
+# The indexes of the cursors before and after all entries of a height.
+BOUNDARY_INDEXES = (0, 2**32 - 1)
 
 
 def parse_cursor(cursor: str) -> tuple[int, int]:
@@ -18,6 +20,18 @@ def are_equal_items(items: list[Json], others: list[Json]) -> bool:
         == {"timestamp_ms": item.get("timestamp_ms")} | other
         for item, other in zip(items, others, strict=True)
     )
+
+
+def build_comparable_bounds(bounds: Json, page: Json) -> Json:
+    """Return the bounds that make another node state what `page` claims for `bounds`."""
+    # That node may be ahead, so a period that continues after the head must end at the same
+    # height. `page` can never extend the period of `bounds`.
+    height, to_height = int(page["height"]), bounds["to_height"]
+    has_end = to_height is not None or bounds["until_time_ms"] is not None
+    reaches_head = page.get("to_height", height) >= height >= (bounds["from_height"] or 0)
+    if reaches_head and (page.get("is_unfinished") or not has_end):
+        return bounds | {"to_height": height if to_height is None else min(height, to_height)}
+    return bounds
 
 
 def find_common_part(page: Json, other: Json) -> Json | None:
@@ -40,6 +54,8 @@ def find_common_part(page: Json, other: Json) -> Json | None:
     is_equal = (
         describe_period(page) == describe_period(other)
         and (page.get("is_unfinished") or not other.get("is_unfinished"))
+        # A correct page ends at an entry or between two heights.
+        and (list_entries(page) or not end or parse_cursor(end)[1] in BOUNDARY_INDEXES)
         and are_equal_items(list_entries(page), list_entries(other))
     )
     return page | {"entries": list_entries(page), "next_cursor": end} if is_equal else None

@@ -4,7 +4,7 @@ import asyncio
 import json
 import math
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from functools import partial
 from time import monotonic
@@ -14,7 +14,7 @@ from .encoding import Json
 from .errors import SHAPE_ERRORS, ProofError, UnavailableError
 from .event_loop import PendingResult
 from .node import MAX_BULK_BYTES, REQUEST_TIMEOUT_SECONDS, Node, NodeError, limit_duration
-from .node_pool import DEMOTION_SECONDS, HEDGE_DELAY_SECONDS, apply_deadline
+from .node_pool import HEDGE_DELAY_SECONDS, apply_deadline
 from .session import BARRIER_BLOCKS, Session, check_min_height
 
 MAX_EVENT_BYTES = 64 << 10
@@ -23,8 +23,6 @@ MAX_BLOCK_BYTES = 4 << 30
 # A stream that delivers this much of one block restarts its timeout, and delays other connections.
 PROGRESS_BYTES = 1 << 20
 PROGRESS_SECONDS = 2.0
-# A failed search for a second node is repeated after this multiple of its duration.
-COMPARISON_BACKOFF_FACTOR = 5
 
 
 @dataclass(frozen=True)
@@ -127,7 +125,9 @@ class ComparedStream:
         self._session = session
         # The last one connects only if the others differ.
         self._streams = [EventStream(session, shard, query) for _ in range(3)]
-        self._next_comparison_at = -math.inf
+        # After a failed search for a second node, further ones run without delaying any block.
+        self._search: asyncio.Task[None] | None = None
+        self._search_failed_at = -math.inf
 
     async def peek_block(self, from_height: int, timeout_seconds: float) -> BlockEvents:
         """Like `EventStream.peek_block`. Raises `UnavailableError` if no two nodes agree."""
@@ -137,8 +137,13 @@ class ComparedStream:
         # Another node may need as long for a large block.
         timeout_seconds = COMPARISON_TIMEOUT_SECONDS + 2 * (monotonic() - started_at)
         timeout_seconds += BARRIER_BLOCKS * self._session.block_interval_seconds
-        for stream in others if monotonic() >= self._next_comparison_at else ():
-            nodes, started_at = [item.node for item in blocks], monotonic()
+        if self._search and not self._search.done():
+            return blocks[first]
+        if monotonic() < self._search_failed_at + COMPARISON_TIMEOUT_SECONDS:
+            self._search = asyncio.create_task(self._search_node(from_height, timeout_seconds))
+            return blocks[first]
+        for stream in others:
+            nodes = [item.node for item in blocks]
             stream.oversize_count = first.oversize_count
             try:
                 block = await stream.peek_block(from_height, timeout_seconds, nodes)
@@ -147,8 +152,7 @@ class ComparedStream:
                     stream.close_connection()
                     continue
                 if len(blocks) == 1:
-                    delay_seconds = COMPARISON_BACKOFF_FACTOR * (monotonic() - started_at)
-                    self._next_comparison_at = monotonic() + min(delay_seconds, DEMOTION_SECONDS)
+                    self._search_failed_at = monotonic()
                 break
             for other_stream, other in blocks.items():
                 if common_block := _find_common_block(other, block):
@@ -160,6 +164,17 @@ class ComparedStream:
         urls = ", ".join(stream.node.api_url for stream in blocks if stream.node)
         self._keep_streams([])
         raise UnavailableError(f"the events from height {from_height} on differ between {urls}")
+
+    async def _search_node(self, from_height: int, timeout_seconds: float) -> None:
+        """Connect the second stream, and record whether that has failed."""
+        first, second, _ = self._streams
+        self._search_failed_at = -math.inf
+        # The next comparison raises any other error again, if it persists.
+        with suppress(Exception):
+            try:
+                await second.peek_block(from_height, timeout_seconds, [first.node])
+            except UnavailableError:
+                self._search_failed_at = monotonic()
 
     def _keep_streams(self, kept: list[EventStream]) -> None:
         dropped = [stream for stream in self._streams if stream not in kept]

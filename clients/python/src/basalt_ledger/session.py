@@ -11,7 +11,12 @@ from typing import TypeVar
 from uuid import UUID
 
 from .commits import BlockHeader
-from .comparison import COMPARISON_TIMEOUT_SECONDS, find_common_part, parse_cursor
+from .comparison import (
+    COMPARISON_TIMEOUT_SECONDS,
+    build_comparable_bounds,
+    find_common_part,
+    parse_cursor,
+)
 from .encoding import Json, Reader
 from .epochs import EpochFollower
 from .errors import SHAPE_ERRORS, ProofError, UnavailableError
@@ -335,9 +340,8 @@ class Session:
         async def fetch_and_compare(node: Node) -> Json:
             page = await fetch_from_node(node, self.min_height, bounds)
             await self.confirm_height(node, height := int(page["height"]))
-            # Another node may be ahead, so a period that reaches the head must end at this height.
-            is_open = page.get("to_height", height) >= height >= (bounds["from_height"] or 0)
-            other_bounds = bounds | {"to_height": height} if is_open else bounds
+            other_bounds, end = build_comparable_bounds(bounds, page), page.get("next_cursor")
+            empty_parts: list[Json] = []
             differences: list[ProofError] = []
 
             async def compare_with_node(other: Node) -> Json:
@@ -347,7 +351,12 @@ class Session:
                     raise NodeError(str(error)) from None  # One pass suffices.
                 with suppress(*SHAPE_ERRORS):
                     if common_part := find_common_part(page, other_page):
-                        return common_part
+                        if common_part["entries"] or end == other_page.get("next_cursor"):
+                            return common_part
+                        # One node could delay the listing with empty pages, so `other` sets the
+                        # end only if no node confirms more, and `node` never does.
+                        if common_part["next_cursor"] != end:
+                            empty_parts.append(common_part)
                 differences.append(
                     ProofError(f"the statement differs from that of {other.api_url}")
                 )
@@ -356,6 +365,8 @@ class Session:
             others, started_at = self.pool.exclude_nodes([node]), monotonic()
             with apply_deadline(COMPARISON_TIMEOUT_SECONDS) as deadline, suppress(UnavailableError):
                 return await others.call_any(compare_with_node, COMPARISON_TIMEOUT_SECONDS, shard)
+            if empty_parts:
+                return empty_parts[0]
             if differences:
                 raise differences[0]
             # The end of the caller's time does not show that the other nodes are silent.

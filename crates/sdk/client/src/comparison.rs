@@ -25,19 +25,22 @@ pub(crate) async fn confirm_page(
     page: StatementResponse,
 ) -> Result<StatementResponse, NodeError> {
     let Some(others) = pool.exclude_node(node) else { return Ok(page) };
-    // The other node may be ahead, so a period that reaches the head must end at the same height.
-    let is_open = page.to_height >= page.height && query.from_height <= Some(page.height);
-    let to_height = if is_open { Some(page.height) } else { query.to_height };
-    let query = StatementQuery { min_height: Some(page.height), to_height, ..query };
-    let difference = Mutex::new(None);
+    let query = build_comparable_query(query, &page);
+    let (difference, empty_part) = (Mutex::new(None), Mutex::new(None));
     let request = async |other: NodeClient| {
         // One pass suffices, so no error is temporary.
         let result = other.get_statement(account, query).await;
         let other_page = result.map_err(NodeError::from_invalid_response)?;
-        find_common_part(&page, &other_page, &query).ok_or_else(|| {
-            let cause = format!("the statement differs from that of {}", other.api_url());
-            difference.lock().insert(NodeError::InvalidResponse(cause)).clone()
-        })
+        match find_common_part(&page, &other_page, &query) {
+            Some(part) if !part.entries.is_empty() => return Ok(part),
+            Some(part) if page.next_cursor == other_page.next_cursor => return Ok(part),
+            // One node could delay the listing with empty pages, so `other` sets the end only if no
+            // node confirms more, and `node` never does.
+            Some(part) if part.next_cursor != page.next_cursor => *empty_part.lock() = Some(part),
+            _ => {}
+        }
+        let cause = format!("the statement differs from that of {}", other.api_url());
+        Err(difference.lock().insert(NodeError::InvalidResponse(cause)).clone())
     };
     let started_at = Instant::now();
     let options = build_call_options(Some(shard), COMPARISON_TIMEOUT, HEDGE_DELAY);
@@ -48,8 +51,23 @@ pub(crate) async fn confirm_page(
         Err(_) if is_cut_short && options.deadline <= Instant::now() => {
             Err(NodeError::Transport("the deadline of the call passed".into()))
         }
-        Err(_) => difference.into_inner().map_or(Ok(page), Err),
+        Err(_) => match empty_part.into_inner() {
+            Some(part) => Ok(part),
+            None => difference.into_inner().map_or(Ok(page), Err),
+        },
     }
+}
+
+/// Returns the query that makes another node state what `page` claims in answer to `query`.
+fn build_comparable_query(query: StatementQuery, page: &StatementResponse) -> StatementQuery {
+    // The other node may be ahead, so a period that continues after the head must end at the same
+    // height. `page` can never extend the period of `query`.
+    let has_end = query.to_height.is_some() || query.until_time_ms.is_some();
+    let is_open = (page.is_unfinished || !has_end)
+        && page.to_height >= page.height
+        && query.from_height <= Some(page.height);
+    let to_height = query.to_height.into_iter().chain(is_open.then_some(page.height)).min();
+    StatementQuery { min_height: Some(page.height), to_height, ..query }
 }
 
 /// Returns `page` without the entries beyond the end of `other`, if the two agree up to there.
@@ -75,11 +93,16 @@ fn find_common_part(
         let timestamp_ms = left.timestamp_ms.and(right.timestamp_ms.or(left.timestamp_ms));
         *left == StatementEntry { timestamp_ms, ..right.clone() }
     };
+    // A correct page ends at an entry or between two heights.
+    let is_height_boundary = |end: Cursor| {
+        [Cursor::from_height_start(end.height), Cursor::from_height_end(end.height)].contains(&end)
+    };
     let is_equal = get_period(page) == get_period(other)
         && (page.is_unfinished || !other.is_unfinished)
         && page.opening_balances == other.opening_balances
         && page.closing_balances == other.closing_balances
         && query.cursor.zip(end).is_none_or(|(start, end)| precedes(start, end))
+        && (!entries.is_empty() || end.is_none_or(is_height_boundary))
         && entries.len() == other_entries.len()
         && entries.iter().zip(&other_entries).all(is_equal_entry);
     is_equal.then(|| StatementResponse { entries, next_cursor: end, ..page.clone() })
@@ -119,6 +142,69 @@ mod tests {
             next_cursor: entries.last().filter(|_| has_next_page).map(|entry| entry.cursor),
             entries,
         }
+    }
+
+    #[test]
+    fn first_page_cannot_change_the_end_of_the_period() {
+        for (to_height, until_time_ms, is_unfinished, expected) in [
+            (Some(5), None, false, Some(5)),
+            (Some(5), None, true, Some(5)),
+            (Some(12), None, false, Some(12)),
+            (Some(12), None, true, Some(9)),
+            (None, Some(1), false, None),
+            (None, Some(1), true, Some(9)),
+            (None, None, false, Some(9)),
+        ] {
+            let to_height = to_height.map(Height);
+            let query = StatementQuery { to_height, until_time_ms, ..Default::default() };
+            let page = StatementResponse { is_unfinished, ..build_page(&[], false) };
+            assert_eq!(build_comparable_query(query, &page).to_height, expected.map(Height));
+        }
+    }
+
+    #[test]
+    fn empty_page_must_end_between_two_heights() {
+        let query =
+            StatementQuery { order: Some(StatementOrder::Descending), ..Default::default() };
+        let page = build_page(&[(5, 1)], false);
+        for (end, is_valid) in [
+            (Cursor { height: Height(6), index: 1000 }, false),
+            (Cursor::from_height_start(Height(6)), true),
+        ] {
+            let empty = StatementResponse { next_cursor: Some(end), ..build_page(&[], false) };
+            assert_eq!(find_common_part(&page, &empty, &query).is_some(), is_valid);
+            assert_eq!(find_common_part(&empty, &page, &query).is_some(), is_valid);
+        }
+    }
+
+    /// Returns the result of `confirm_page` for the first of `pages`, each of which a node serves.
+    async fn confirm_first_page(pages: &[&StatementResponse]) -> Option<StatementResponse> {
+        let mut api_urls = Vec::new();
+        for &page in pages {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            api_urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            let response = axum::Json(page.clone());
+            let router = axum::Router::new().fallback(move || std::future::ready(response.clone()));
+            tokio::spawn(axum::serve(listener, router).into_future());
+        }
+        let endpoints = api_urls.iter().map(|api_url| api_url.as_str().into()).collect();
+        let pool = NodePool::new(endpoints, COMPARISON_TIMEOUT).unwrap();
+        let node = NodeClient::new(reqwest::Client::new(), &api_urls[0]);
+        let query =
+            StatementQuery { order: Some(StatementOrder::Descending), ..Default::default() };
+        confirm_page(&pool, &node, (ShardId(0), AccountId(1)), query, pages[0].clone()).await.ok()
+    }
+
+    #[tokio::test]
+    async fn empty_page_of_one_node_does_not_shorten_a_page() {
+        let page = build_page(&[(5, 1)], false);
+        let next_cursor = Some(Cursor::from_height_start(Height(6)));
+        let empty = StatementResponse { next_cursor, ..build_page(&[], false) };
+        assert_eq!(confirm_first_page(&[&empty, &page, &page]).await, None);
+        assert_eq!(confirm_first_page(&[&page, &empty, &page]).await.as_ref(), Some(&page));
+        // A correct node ends an empty page at the height where its history ends.
+        assert_eq!(confirm_first_page(&[&page, &empty]).await.as_ref(), Some(&empty));
+        assert_eq!(confirm_first_page(&[&empty, &empty]).await.as_ref(), Some(&empty));
     }
 
     #[test]
