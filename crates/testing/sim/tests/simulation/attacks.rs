@@ -44,18 +44,25 @@ fn no_attack_of_a_fifth_of_stake_stops_a_shard_or_gets_an_honest_validator_banne
 
 #[test]
 fn withholding_relays_and_floods_leave_nine_tenths_of_the_rate_after_a_crash() -> TestResult {
+    const OFFERED_RATE: f64 = 25_000.0;
+    const WARMUP_SECONDS: u32 = 4;
     const SECOND_COUNT: u32 = 12;
     let cases: [&[Attack]; 3] = [&[], &[Attack::WithheldParts], &[Attack::RelayFlood]];
     let rates = cases.into_par_iter().map(|attacks| {
         let mut scenario = Scenario::from_reference_hosts(get_seed(), 10);
         scenario.config.max_upload_bytes = 0;
-        let mut generator = LoadGenerator::start(scenario, 25_000.0)?;
+        let mut generator = LoadGenerator::start(scenario, OFFERED_RATE)?;
         generator.start_coalition(20, attacks, 60 * SECOND);
-        generator.run_for(4)?;
-        Ok(generator.run_for(SECOND_COUNT)?.transfers_per_second)
+        let warmup_rate = generator.run_for(WARMUP_SECONDS)?.transfers_per_second;
+        let rate = generator.run_for(SECOND_COUNT)?.transfers_per_second;
+        Ok((rate, warmup_rate * f64::from(WARMUP_SECONDS) + rate * f64::from(SECOND_COUNT)))
     });
-    let rates = rates.collect::<Result<Vec<f64>, Violation>>()?;
-    assert!(rates.iter().all(|&rate| rate >= 0.9 * rates[0]), "rates {rates:?}");
+    let (rates, totals) = rates.collect::<Result<(Vec<f64>, Vec<f64>), Violation>>()?;
+    println!("rates {rates:.0?}, totals {totals:.0?}");
+    // Any excess over `OFFERED_RATE` is backlog of the warm-up, which `totals` accounts for.
+    let crash_rate = rates[0].min(OFFERED_RATE);
+    assert!(rates.iter().all(|&rate| rate >= 0.9 * crash_rate), "rates {rates:?}");
+    assert!(totals.iter().all(|&total| total >= 0.9 * totals[0]), "totals {totals:?}");
     Ok(())
 }
 
