@@ -32,7 +32,7 @@ const MAX_PARTS_IN_FLIGHT: usize = 8;
 const PART_TIMEOUT_MS: u32 = 1500;
 /// A download without a new part for this long is replaced by the newest offer.
 const DOWNLOAD_TIMEOUT_MS: u32 = 6000;
-/// The same applies once every source has let this many requests time out.
+/// The same applies once every source has let this many requests time out since its last part.
 const MAX_PART_TIMEOUTS: u32 = 32;
 /// An offer is dropped after this many unanswered requests for the headers that authenticate it.
 const MAX_HEADER_ATTEMPTS: u32 = 6;
@@ -212,6 +212,7 @@ impl Snapshots {
         match result {
             Ok(()) => {
                 download.progressed_at = context.timers.now();
+                download.timeout_counts.entry(from).and_modify(|count| *count = 0);
                 // An answer from another peer belongs to a request that has timed out.
                 let response_time = request
                     .map_or(context.timers.scale_ms(PART_TIMEOUT_MS), |request| {
