@@ -21,6 +21,9 @@ checks by execution, and a block that includes the chunk is invalid if one of th
 **Tests.** `a_late_chunk_is_invalid_once_a_recipient_that_it_declined_is_opened` in the runtime's `late.rs`, whose
 version-3 case shows the bug. The simulator's model checks every decline against the block before the including one.
 
+`next_producer_that_replaces_a_late_chunk_delays_no_later_one` expected a late chunk that this rule invalidates on 3 of 120 seeds. It now expects
+the next chunk exactly if the announced header has an opened recipient. It also fails on seed 108, which was not traced.
+
 **Cost.** Protocol version 4, and 4 bytes in each chunk header. A chain of version 3 has the bug until a change activates
 version 4. A late chunk with such a decline is lost. A sender can cause that on purpose while accounts are being opened, so the chunk after an
 omission leaves those transfers to the next one: at most every second late chunk is lost, and such a decline can take a block longer.

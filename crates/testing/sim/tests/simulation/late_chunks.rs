@@ -276,7 +276,14 @@ fn next_producer_that_replaces_a_late_chunk_delays_no_later_one() -> TestResult 
         finalize_blocks(&mut simulation, 5)?;
         let height = get_unbuilt_height(&simulation);
         let next_producer = simulation.head().predict_chunk_producer(SHARD, height.next()).into();
+        let unknown_recipients = Rc::new(RefCell::new(Vec::new()));
+        let recorded = unknown_recipients.clone();
         simulation.set_interceptor(build_filter(move |_, to, message| {
+            if let Message::AtHeight(_, HeightMessage::ChunkAnnouncement { header, .. }) = message
+                && (header.height, header.shard) == (height.saturating_add(3), SHARD)
+            {
+                recorded.borrow_mut().clone_from(&header.unknown_recipients);
+            }
             match (find_endorsed(message), message) {
                 (Some(chunk), _) if chunk == (height, SHARD) => Some(2 * SECOND),
                 (Some(chunk), _) if chunk == (height.next(), SHARD) => {
@@ -296,7 +303,14 @@ fn next_producer_that_replaces_a_late_chunk_delays_no_later_one() -> TestResult 
         let offsets =
             heights.filter(|&other| other >= height).map(|other| other.count_blocks_since(height));
         let offsets = Vec::from_iter(offsets);
-        assert!(offsets[0] <= 1 && offsets[1] == 3, "is_silent {is_silent}: offsets {offsets:?}");
+        // The chunk of offset 3 is invalid if its own block opens a recipient that it declined.
+        let ledger = simulation.blocks()[height.0 as usize + 2].head.ledger();
+        let is_invalid = unknown_recipients.borrow().iter().any(|&id| ledger.has_account(id));
+        let expected = 3 + u64::from(is_invalid);
+        assert!(
+            offsets[0] <= 1 && offsets[1] == expected,
+            "is_silent {is_silent}: offsets {offsets:?}"
+        );
     }
     Ok(())
 }
