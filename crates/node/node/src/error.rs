@@ -9,6 +9,11 @@ use basalt_store::StoreError;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum NodeError {
+    /// Data that only a start reads has become readable.
+    #[error(
+        "files that were unreadable at the start can be read now, and no block arrives; start the node again"
+    )]
+    RestartRequired,
     #[error("the [protocol] table of the configuration is invalid")]
     ProtocolConfig(#[source] Box<toml::de::Error>),
     #[error(transparent)]

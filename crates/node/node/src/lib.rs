@@ -19,6 +19,7 @@ mod filter;
 mod membership;
 mod metrics;
 mod process;
+mod read_recovery;
 mod reporter;
 mod scheduling;
 mod signals;

@@ -31,6 +31,7 @@ use crate::{
     executor::Executor,
     membership::Membership,
     metrics::{JobMetrics, ProtocolMetrics, ResourceCollector, TrafficMetrics},
+    read_recovery::wait_for_required_restart,
     reporter::Reporter,
     scheduling::SchedulingClass,
     signals::listen_for_stop_signal,
@@ -95,6 +96,7 @@ struct RunningNode {
     event_loop: EventLoop,
     network_driver: NetworkDriver,
     api_server: JoinHandle<()>,
+    required_restart: JoinHandle<NodeError>,
 }
 
 impl RunningNode {
@@ -150,6 +152,7 @@ impl RunningNode {
         let job_metrics = Arc::new(JobMetrics::register(registry));
         backend.registry.get_or_init(|| root_registry);
 
+        let required_restart = api_runtime.spawn(wait_for_required_restart(store.clone()));
         let worker_count = resolve_thread_count(home.config.threads.worker_count, 4);
         let executor =
             Executor::start(store, clock, worker_count, job_metrics).map_err(NodeError::Threads)?;
@@ -196,7 +199,7 @@ impl RunningNode {
             membership,
             observers,
         };
-        Ok(Self { event_loop, network_driver, api_server })
+        Ok(Self { event_loop, network_driver, api_server, required_restart })
     }
 
     async fn run_until_stopped(
@@ -224,6 +227,11 @@ impl RunningNode {
         let result = tokio::select! {
             result = disconnect_after_halt => result,
             () = drain_api => Ok(()),
+            Ok(error) = self.required_restart => {
+                tracing::error!(error = &error as &dyn std::error::Error, "stopping the node");
+                gateway.stop();
+                Err(error)
+            }
             error = self.event_loop.handle_inputs() => {
                 tracing::error!(error = &error as &dyn std::error::Error, "storage failed, stopping the node");
                 gateway.stop();

@@ -68,6 +68,8 @@ struct Index<K> {
     /// The segments that could not be loaded, and whether all their keys have been read since. They
     /// are groups without key bounds, and are never deleted.
     unreadable_segments: BTreeMap<u32, bool>,
+    /// Whether a record of such a segment was listed since [`RecordLog::poll_recovered_records`].
+    has_recovered_records: bool,
     /// The bounds of the keys that were deleted since [`RecordLog::take_pruned_keys`].
     pruned_keys: Option<(K, K)>,
     /// Sealed segments are opened for each read, so that a log holds at most two file descriptors.
@@ -127,6 +129,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
                 corrupt_keys: BTreeMap::new(),
                 unreadable_keys: BTreeSet::new(),
                 unreadable_segments: BTreeMap::new(),
+                has_recovered_records: false,
                 pruned_keys: None,
                 sealed_segments: SegmentGroups(BTreeMap::new()),
                 active_segments: BTreeMap::new(),
@@ -143,7 +146,14 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             .open_directory()?
             .into_iter()
             .try_for_each(|segment| log.load_segment(segment))?;
-        log.rescan_unreadable_segments().map(|()| log)
+        log.poll_recovered_records().map(|_| log)
+    }
+
+    /// Returns whether a record that was unreadable at the opening has become readable since the
+    /// last call.
+    pub(crate) fn poll_recovered_records(&self) -> Result<bool> {
+        self.rescan_unreadable_segments()?;
+        Ok(std::mem::take(&mut self.index.write().has_recovered_records))
     }
 
     /// Registers `segment`, which is newer than all registered ones.
@@ -307,6 +317,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         if value.is_some() {
             index.remove_corrupt_key(key);
             index.segments.insert(key, segment);
+            index.has_recovered_records |= index.unreadable_segments.contains_key(&segment);
         } else if index.corrupt_keys.insert(key, segment).is_none() {
             index.segments.remove(key);
             drop(index);

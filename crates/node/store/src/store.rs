@@ -144,6 +144,15 @@ impl Store {
         self.volume.get_corrupt_record_count()
     }
 
+    /// Returns whether a vote record, block or checkpoint that [`Self::open`] could not read has become
+    /// readable. A node derives its votes and its head from them only at a start. Each block and
+    /// checkpoint counts in one call.
+    pub fn poll_recovered_data(&self) -> Result<bool> {
+        Ok(self.blocks.poll_recovered_records()?
+            | self.checkpoints.poll_recovered_records()?
+            | self.votes.has_recovered_file())
+    }
+
     /// Returns whether [`Self::mark_archive`] was ever called on this directory.
     pub fn is_archive(&self) -> Result<bool> {
         Ok(self.volume.open_file(ARCHIVE_MARKER_PATH)?.is_some())

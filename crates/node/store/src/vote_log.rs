@@ -202,18 +202,37 @@ pub struct VoteLog {
     /// `None` while the file is missing or corrupt.
     writer: Mutex<Option<Writer>>,
     last_record: Mutex<Option<Vec<u8>>>,
+    was_unreadable: bool,
 }
 
 impl VoteLog {
     /// Reads the file. The caller must sync the root directory.
     pub(crate) fn open(volume: &Arc<Volume>) -> Result<Self> {
         let result = volume.open_file(PATH).and_then(|file| file.map(Writer::recover).transpose());
-        let recovered = allow_read_error(result)?.unwrap_or(Some(None));
+        let recovered = allow_read_error(result)?;
+        let was_unreadable = recovered.is_none();
+        let recovered = recovered.unwrap_or(Some(None));
         if matches!(recovered, Some(None)) {
             volume.report_corruption(PATH, "the last vote is unknown");
         }
         let (writer, last_record) = recovered.flatten().unzip();
-        Ok(Self { volume: volume.clone(), writer: writer.into(), last_record: last_record.into() })
+        Ok(Self {
+            volume: volume.clone(),
+            writer: writer.into(),
+            last_record: last_record.into(),
+            was_unreadable,
+        })
+    }
+
+    /// Returns whether the file was unreadable at the opening, is not replaced, and can be read now.
+    pub(crate) fn has_recovered_file(&self) -> bool {
+        let is_readable = || {
+            let file = self.volume.open_file(PATH);
+            file.is_ok_and(|file| file.is_some_and(|file| file.read_contents().is_ok()))
+        };
+        // A write may replace the file during the read.
+        let is_unwritten = || self.last_record.lock().is_none();
+        self.was_unreadable && is_unwritten() && is_readable() && is_unwritten()
     }
 
     /// Returns the last record, which is never older than the last successful

@@ -352,3 +352,34 @@ fn opens_with_any_unreadable_byte_and_loses_nothing() {
         }
     }
 }
+
+#[test]
+fn reports_data_that_becomes_readable_after_the_opening() {
+    for path in ["votes", "checkpoints/0000000001.log"] {
+        let (file_system, store) = create_store(0..7);
+        store.votes().write_synced(&[1]).unwrap();
+        drop(store);
+        file_system.fail_reads(path, 0..usize::MAX).unwrap();
+        let store = open_store(&file_system);
+        assert_eq!(store.poll_recovered_data(), Ok(false), "{path}");
+        file_system.fail_reads(path, 0..0).unwrap();
+        assert_eq!(store.poll_recovered_data(), Ok(true), "{path}");
+        store.votes().write_synced(&[2]).unwrap();
+        assert_eq!(store.poll_recovered_data(), Ok(false), "{path}");
+        drop(store);
+        assert_eq!(open_store(&file_system).poll_recovered_data(), Ok(false), "{path}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn segment_that_is_unreadable_at_the_opening_hides_nothing_once_its_keys_are_unneeded() {
+    let (file_system, store) = create_store(10..17);
+    drop(store);
+    file_system.fail_reads("checkpoints/0000000001.log", 0..usize::MAX).unwrap();
+    let store = open_store(&file_system);
+    let log = store.checkpoints();
+    (13..40).for_each(|key| log.put(Height(key), &build_value(key, 16)).unwrap());
+    log.prune(|key| key.0 >= 30).unwrap();
+    assert!(!log.has_unreadable_records(Height(0)..=Height(9)), "known issue");
+}
