@@ -77,6 +77,8 @@ pub struct Backup {
     /// The shards and heights at the time of opening.
     pub manifest: Manifest,
     has_manifest_file: bool,
+    /// The argument of [`Self::limit_height`].
+    max_height: Option<Height>,
     directory: PathBuf,
     pub(crate) spec: Arc<ChainSpec>,
     pub(crate) store: Arc<Store>,
@@ -93,9 +95,31 @@ impl Backup {
             // An export deletes the old snapshots after it moves the base. Open ones stay readable.
             if Manifest::read(directory, &spec)?.base_height == manifest.base_height {
                 let (directory, store) = (directory.into(), Arc::new(store));
-                return Ok(Self { manifest, has_manifest_file, directory, spec, store });
+                return Ok(Self {
+                    manifest,
+                    has_manifest_file,
+                    max_height: None,
+                    directory,
+                    spec,
+                    store,
+                });
             }
         }
+    }
+
+    /// Hides the heights above `max_height`, which must be one of the backup's heights.
+    pub fn limit_height(mut self, max_height: Option<Height>) -> Result<Self> {
+        let Some(height) = max_height else { return Ok(self) };
+        let (first_height, last_height) =
+            (self.manifest.get_first_height(), self.manifest.last_height);
+        if !(first_height..=last_height).contains(&height) {
+            return Err(AuditError::HeightOutsideBackup { height, first_height, last_height });
+        }
+        if height < self.manifest.base_height {
+            self.manifest.base_height = first_height;
+        }
+        (self.manifest.last_height, self.max_height) = (height, max_height);
+        Ok(self)
     }
 
     /// Runs `read`, and repeats it on the new heights if an export has deleted some of the old ones.
@@ -110,7 +134,7 @@ impl Backup {
             }
             match Self::open(&self.directory, self.spec.clone()) {
                 Ok(next) if next.manifest.get_first_height() > self.manifest.get_first_height() => {
-                    self = next;
+                    self = next.limit_height(self.max_height)?;
                 }
                 _ => return result,
             }

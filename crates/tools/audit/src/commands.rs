@@ -141,6 +141,9 @@ pub enum SnapshotCommand {
         /// Do not check the backup against the network
         #[arg(long, conflicts_with = "network")]
         offline: bool,
+        /// Restore through this height instead of the backup's last. The home keeps any later blocks that it has
+        #[arg(long)]
+        height: Option<Height>,
     },
     /// Copy history from an archive into a node's home. The node must be stopped
     Import {
@@ -220,9 +223,9 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             let backup = Backup::open(&directory, spec.into())?;
             print_report(&verify_backup(backup).await?, json)
         }
-        SnapshotCommand::Restore { directory, home, network, offline } => {
+        SnapshotCommand::Restore { directory, home, network, offline, height } => {
             let home = StoppedHome::open(home)?;
-            let backup = Backup::open(&directory, home.spec.clone())?;
+            let backup = Backup::open(&directory, home.spec.clone())?.limit_height(height)?;
             let network = network.or(backup.manifest.network_path.clone());
             if let Some(network) = network.clone().filter(|_| !offline) {
                 check_running_branch(&backup, network).await?;

@@ -114,6 +114,8 @@ pub enum AuditError {
     OccupiedDirectory { path: PathBuf },
     #[error("height {height} is below the backup's last_height {last_height}")]
     HeightBelowBackup { height: Height, last_height: Height },
+    #[error("height {height} is outside the backup's heights {first_height} to {last_height}")]
+    HeightOutsideBackup { height: Height, first_height: Height, last_height: Height },
     #[error("shard {shard} must be below shard_count {shard_count}")]
     UnknownShard { shard: ShardId, shard_count: u16 },
     #[error(transparent)]

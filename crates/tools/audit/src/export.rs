@@ -215,7 +215,7 @@ impl Exporter {
     async fn commit_manifest(&mut self) -> Result<()> {
         self.writer.pool.verify_final_head(&self.head).await?;
         sync_history(&self.writer.store).await?;
-        save_backup_epochs(&self.directory, self.head.spec())?;
+        save_backup_epochs(&self.directory, self.head.spec(), self.head.height())?;
         self.manifest.last_height = self.head.height();
         self.manifest.write(&self.directory)
     }
@@ -296,8 +296,34 @@ pub(crate) fn discard_corrupt_epochs(directory: &Path, spec: &ChainSpec) -> Resu
     }
 }
 
-/// Saves the epoch proofs of `spec` in the backup, replacing a file that cannot be parsed.
-pub(crate) fn save_backup_epochs(directory: &Path, spec: &ChainSpec) -> Result<()> {
+/// Returns a copy of `spec` without the proofs and hashes above `last_height`, if it has any.
+fn truncate_spec(spec: &ChainSpec, last_height: Height) -> Option<ChainSpec> {
+    let hashes = spec.get_trusted_hashes();
+    if spec.get_latest_validators().first_height() <= last_height.next()
+        && hashes.keys().all(|&height| height <= last_height)
+    {
+        return None;
+    }
+    let copy = spec.clone_without_epochs();
+    let proofs = spec.list_epoch_proofs(0, usize::MAX).into_iter();
+    for proof in proofs.take_while(|proof| proof.last_header.header.height <= last_height) {
+        copy.add_epoch(proof).expect("spec has verified the proof");
+    }
+    for (&height, &hash) in hashes.range(..=last_height) {
+        assert!(copy.add_trusted_hash(height, hash), "height {height} has two hashes");
+    }
+    Some(copy)
+}
+
+/// Saves the epoch proofs of `spec` in the backup, replacing a file that cannot be parsed. It omits
+/// those above `last_height`, because a restore of the whole network replaces their blocks.
+pub(crate) fn save_backup_epochs(
+    directory: &Path,
+    spec: &ChainSpec,
+    last_height: Height,
+) -> Result<()> {
+    let truncated = truncate_spec(spec, last_height);
+    let spec = truncated.as_ref().unwrap_or(spec);
     let genesis_path = directory.join(GENESIS_FILE_NAME);
     save_epochs(&genesis_path, spec).or_else(|_| {
         discard_corrupt_epochs(directory, spec)?;

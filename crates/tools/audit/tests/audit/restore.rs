@@ -274,3 +274,23 @@ async fn restore_names_only_the_heights_that_neither_endorsers_nor_nodes_keep() 
         assert_eq!(check_shard(certified_height, held_from).await, None);
     }
 }
+
+#[tokio::test]
+async fn restores_through_a_height_on_either_side_of_the_newest_base() {
+    let options = ExportOptions { base_interval_blocks: 3, ..Default::default() };
+    let setup = Setup { options, ..Setup::new().await };
+    setup.export_backup(Some(8)).await.unwrap();
+    setup.export_backup(Some(10)).await.unwrap();
+    assert_eq!(setup.open_backup().manifest.base_height, Height(8));
+    for height in [7, 8, 9].map(Height) {
+        let backup = setup.open_backup().limit_height(Some(height)).unwrap();
+        let store = setup.open_node_store(&MemoryFileSystem::new(), ShardId(0));
+        restore_backup(&backup, &store, &ProtocolConfig::default()).await.unwrap();
+        assert_eq!(store.blocks().get_last_key(), Some(height));
+        let state = store.get_shard(ShardId(0)).unwrap().load_state(&setup.spec, Height(u64::MAX));
+        let expected = setup.chain.read().unwrap().heads[height.0 as usize].ledger().shards()[0];
+        assert_eq!(state.unwrap().unwrap().summary(), expected, "height {height}");
+    }
+    let error = setup.open_backup().limit_height(Some(Height(11))).err().unwrap();
+    assert_eq!(error.to_string(), "height 11 is outside the backup's heights 0 to 10");
+}

@@ -13,7 +13,9 @@ use basalt_files::NetworkNode;
 use basalt_protocol::ProtocolConfig;
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::encoding::encode;
-use basalt_types::{ChainSpec, Change, Edit, EpochProof, Hash, Height, ShardId, ValidatorId};
+use basalt_types::{
+    ChainSpec, Change, Edit, EpochProof, Hash, Height, ShardId, SignedChange, ValidatorId,
+};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -28,6 +30,23 @@ struct Setup {
     spec: Arc<ChainSpec>,
     nodes: Vec<NetworkNode>,
     directory: TempDir,
+}
+
+impl TestChain {
+    /// Finalizes blocks without chunks, from one with a change through the last of the first epoch.
+    fn finish_first_epoch(&mut self) {
+        let edits = vec![Edit::SetRegion { validator: ValidatorId(0), region: "moved".into() }];
+        let change = Change { epoch: 1, expiry_height: self.get_head().height().next(), edits };
+        let signers = self.ledger.spec().genesis_validators().iter_validators();
+        let approvals = self.sign_payload(signers, change.to_payload());
+        self.finalize_block(&[], |body| {
+            body.change = Some(SignedChange { approvals, change }.into())
+        });
+        while self.get_head().state().epochs().pending().is_some() {
+            self.finalize_block(&[], |_| {});
+        }
+        self.get_head().record_epoch(&self.blocks[&self.get_head().height()]).unwrap();
+    }
 }
 
 impl Setup {
@@ -130,6 +149,16 @@ async fn export_claims_no_forged_block_and_replaces_it_later() {
 }
 
 #[tokio::test]
+async fn backup_has_no_proof_or_hash_above_its_last_height() {
+    let setup = Setup::new().await;
+    let repairer = setup.export_backup(FORGED_HEIGHT).await.unwrap().create_repairer();
+    repairer.repair_backup(Height(0)).await.unwrap();
+    let spec = basalt_files::read_spec(&setup.directory.path().join("genesis.json")).unwrap();
+    assert_eq!(spec.get_latest_validators().epoch(), 0);
+    assert!(spec.get_trusted_hashes().keys().all(|&height| height <= FORGED_HEIGHT));
+}
+
+#[tokio::test]
 async fn repair_fills_no_gap_with_a_forged_block() {
     let mut setup = Setup::new().await;
     let repairer = setup.export_backup(Height(3)).await.unwrap().create_repairer();
@@ -177,8 +206,13 @@ async fn export_writes_a_new_base_despite_a_forged_chunk_of_a_failed_run() {
 
 #[tokio::test]
 async fn export_repairs_any_damage_to_the_epoch_proofs() {
-    let setup = Setup::new().await;
-    let repairer = setup.export_backup(Height(3)).await.unwrap().create_repairer();
+    let mut chain = TestChain::with_blocks(1);
+    chain.finish_first_epoch();
+    let (spec, last_height) = (chain.ledger.spec().clone(), chain.get_head().height());
+    let (fork, chain) = (chain.clone(), chain.into_shared());
+    let nodes = serve_nodes(&[MockNode::new(&chain)]).await;
+    let setup = Setup { chain, fork, spec, nodes, directory: TempDir::new().unwrap() };
+    let repairer = setup.export_backup(last_height).await.unwrap().create_repairer();
     let [genesis_path, path] =
         ["genesis.json", "genesis.epochs.json"].map(|name| setup.directory.path().join(name));
     let original = std::fs::read(&path).unwrap();
@@ -198,7 +232,7 @@ async fn export_repairs_any_damage_to_the_epoch_proofs() {
     drop(repairer);
     for index in indexes() {
         damage_byte(index);
-        setup.export_backup(Height(3)).await.unwrap();
+        setup.export_backup(last_height).await.unwrap();
         assert_eq!(count_epochs(), 1, "index={index}");
     }
 }
