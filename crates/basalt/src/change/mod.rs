@@ -156,13 +156,23 @@ fn print_unconfirmed_history(history: &basalt_api::UnconfirmedHistoryJson) {
     }
 }
 
+/// A node before 0.4.0 lists no dependent shard even while the history is not handed over.
+fn is_released(validator: &ValidatorJson) -> bool {
+    validator.dependent_shards.as_ref().is_some_and(Vec::is_empty)
+        && validator.unconfirmed_history.is_some()
+}
+
 /// Prints which retired validators are released, and what the others wait for.
 fn print_releases(listing: &ValidatorListResponse) {
     let mut released_ids = Vec::new();
-    for ValidatorJson { id, dependent_shards, unconfirmed_history, .. } in &listing.validators {
+    for validator @ ValidatorJson { id, dependent_shards, .. } in &listing.validators {
+        let unconfirmed_history = validator.unconfirmed_history.as_deref().unwrap_or_default();
         match dependent_shards.as_deref() {
             None => {}
-            Some([]) => released_ids.push(id.to_string()),
+            Some(_) if is_released(validator) => released_ids.push(id.to_string()),
+            Some([]) => print_line!(
+                "Validator {id} is not released, so keep its node running: the node that answered must be upgraded to confirm the handover of its history"
+            ),
             Some(_) if !unconfirmed_history.is_empty() => {
                 print_line!("Validator {id} is not released, so keep its node running:");
                 unconfirmed_history.iter().for_each(print_unconfirmed_history);
@@ -233,4 +243,20 @@ async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
         print_change(&pending.change);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_a_release_only_from_a_node_that_checks_the_history() {
+        let mut json = serde_json::json!({
+            "id": 3, "stake": 1, "region": "local", "consensus_key": "00".repeat(96),
+            "is_retired": true, "is_online": false, "dependent_shards": [],
+        });
+        assert!(!is_released(&serde_json::from_value(json.clone()).unwrap()));
+        json["unconfirmed_history"] = serde_json::json!([]);
+        assert!(is_released(&serde_json::from_value(json).unwrap()));
+    }
 }

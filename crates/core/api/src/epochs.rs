@@ -72,9 +72,9 @@ pub struct ValidatorJson {
     #[schema(value_type = Option<Vec<u16>>)]
     pub dependent_shards: Option<Vec<ShardId>>,
     /// The history of a retired validator that others must confirm before its release. It is listed
-    /// once nothing else is outstanding.
+    /// once nothing else is outstanding. Nodes before 0.4.0 omit it, and do not wait for that history.
     #[serde(default)]
-    pub unconfirmed_history: Vec<UnconfirmedHistoryJson>,
+    pub unconfirmed_history: Option<Vec<UnconfirmedHistoryJson>>,
 }
 
 /// History of which a retired validator may have the only copy.

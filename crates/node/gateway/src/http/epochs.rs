@@ -88,7 +88,7 @@ pub(super) async fn list_validators(
             is_retired: !config.is_member(id),
             is_online: head.state().is_online(id),
             dependent_shards: (!config.is_member(id)).then(|| list_dependent_shards(id)),
-            unconfirmed_history: list_unconfirmed_history(id),
+            unconfirmed_history: Some(list_unconfirmed_history(id)),
         });
     let pending_change = head.state().epochs().pending().map(|pending| PendingChangeJson {
         change: pending.change.as_ref().clone(),

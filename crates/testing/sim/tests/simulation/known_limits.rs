@@ -101,3 +101,20 @@ fn false_clock_costs_no_round_while_honest_clocks_are_spread_over_ten_seconds() 
     assert_eq!(count_retried_heights(false), Ok(0));
     assert_eq!(count_retried_heights(true).unwrap(), 0, "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn release_by_an_earlier_version_outlasts_the_upgrade() {
+    let (mut simulation, validator) = remove_replica(|_| Vec::new()).unwrap();
+    simulation.run_until(160 * SECOND, |state| count_releases(state, validator) == 8).unwrap();
+    simulation.run_for(SECOND).unwrap();
+    // Release 0.3.0 stores no release, and its nodes send no report.
+    let node = PeerId((validator.0 + 1) % 8);
+    simulation.get_disk(node).corrupt_file("released-validators", Vec::clear).unwrap();
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        (!matches!(message, Message::HistoryReports(_))).then_some(Duration::ZERO)
+    }));
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [node], SECOND);
+    simulation.run_for(20 * SECOND).unwrap();
+    assert!(simulation.get_retirements(node).unwrap().is_released(validator), "known issue");
+}
