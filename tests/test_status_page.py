@@ -318,6 +318,19 @@ def test_resuming_chain_is_not_halted_despite_its_old_timestamps(node):
     expect(condition).to_have_text("Degraded")
 
 
+@pytest.mark.parametrize("phase", ["observing", "voting"])
+def test_blocks_of_a_constant_age_show_that_the_chain_time_is_behind(page, node, phase):
+    node.time_seconds, node.status["phase"] = 4000, phase
+    condition, problems = node.load_page()
+    wait_for_text(condition, "No recent block")
+    for _ in range(6):
+        node.height, node.time_seconds = node.height + 1, node.time_seconds + 1
+        expect(page.locator("#height")).to_have_text(str(node.height))
+    expect(condition).to_have_text("Degraded")
+    expect(problems).to_contain_text("The chain time is behind this node's clock")
+    wait_for_text(condition, "No recent block")
+
+
 def test_stalled_shard_counts_replicas_that_have_just_stopped(node):
     node.shards[1] |= {"is_stalled": True, "replicas": [4, 5, 6, 7]}
     node.absence_heights = dict.fromkeys([4, 5, 6, 7], 98)

@@ -6,6 +6,8 @@ const HALT_BLOCK_COUNT = 10;
 const MIN_HALT_MS = 5000;
 // A node that was suspended or disconnected gets its missed blocks within this time.
 const MIN_UNCHANGED_MS = 3000;
+// This many consecutive heads of a constant age show a running chain, however old their timestamps are.
+const MIN_STEADY_HEAD_COUNT = 5;
 const OMISSION_BLOCK_COUNT = 20;
 const MAX_OMITTED_SHARE = 0.05;
 // A validator is missing once this many blocks in a row lack its acknowledgement.
@@ -70,6 +72,11 @@ function describeOldHead({ node, blocks, headAgeMs, isCatchingUp }) {
   if (isCatchingUp) return `${age} The node is catching up with the chain.`;
   const check = node.has_probed_validators ? "" : " Still checking which validators answer.";
   return `${age} The chain has halted, this node is behind, or the chain time is behind this node's clock.${check}`;
+}
+
+function describeTimeLag({ headAgeMs }) {
+  const lag = `The chain time is behind this node's clock by ${formatDuration(headAgeMs)}, although blocks arrive.`;
+  return `${lag} After a long halt, payments resume once the validators' clocks have been steady for 10 minutes, or operators confirm the time. Otherwise check this node's clock, and compare its height with another node's.`;
 }
 
 const countOnlineReplicas = (replicas, missingValidators) => replicas.filter((id) => !missingValidators.includes(id)).length;
@@ -140,7 +147,10 @@ export function assessHealth(view) {
   }
   const haltMs = Math.max(MIN_HALT_MS, HALT_BLOCK_COUNT * genesis.parameters.block_interval_ms);
   const isRemoved = ["retired", "released"].includes(node.phase);
-  const isHeadOld = !isRemoved && (node.phase === "stalled" || headAgeMs > haltMs || !blocks.length);
+  // Only a validator that holds the chain time reports that by its phase.
+  const isFollowing = ["observing", "voting"].includes(node.phase) && view.unchangedMs < haltMs / 2;
+  const isTimeBehind = isFollowing && view.steadyHeadCount >= MIN_STEADY_HEAD_COUNT && headAgeMs > haltMs;
+  const isHeadOld = !isRemoved && (node.phase === "stalled" || (headAgeMs > haltMs && !isTimeBehind) || !blocks.length);
   const isBehind = ["syncing_blocks", "halted", "disk_stalled"].includes(node.phase);
   const isStale = isHeadOld || isRemoved || isBehind;
   const isMember = (id) => id in validators && !validators[id].is_retired;
@@ -159,6 +169,7 @@ export function assessHealth(view) {
   const runningShards = shards.filter((shard) => !shard.is_stalled);
   const problems = [
     ...(node.phase in PHASE_PROBLEMS ? [PHASE_PROBLEMS[node.phase]] : []),
+    ...(isTimeBehind ? [describeTimeLag(view)] : []),
     ...(isHalted ? [describeHalt(view, presentShare), ...describeShardsWithoutReplicas(shards, missingValidators, true)] : []),
     ...(isHeadOld && !isHalted ? [describeOldHead(view)] : []),
     ...(isStale ? [] : [...describeStalledShards(stalledShards, offlineReplicas), ...describeOmissions(view)]),

@@ -13,6 +13,7 @@ const HEAD_WAIT_MS = 2000;
 const POLL_TIMEOUT_MS = 5000;
 // Exceeds the resolution of the node's `Date` header.
 const MIN_CATCH_UP_MS = 2000;
+const MAX_AGE_DEVIATION_MS = 3000;
 
 const state = {
   node: null,
@@ -27,6 +28,9 @@ const state = {
   // The head's age at the latest poll, and whether that poll reduced it.
   polledAgeMs: 0,
   isCatchingUp: false,
+  // The age of an earlier head on its arrival, and the number of consecutive later heads of about that age.
+  steadyAgeMs: 0,
+  steadyHeadCount: 0,
   // The error of the latest poll.
   error: null,
 };
@@ -128,6 +132,11 @@ function updateHeadAge(hasNewHead) {
     isCatchingUp: followsAnswer && hasNewHead && ageMs < state.polledAgeMs - MIN_CATCH_UP_MS,
     polledAgeMs: ageMs,
   });
+  if (!followsAnswer || (hasNewHead && Math.abs(ageMs - state.steadyAgeMs) > MAX_AGE_DEVIATION_MS)) {
+    Object.assign(state, { steadyAgeMs: ageMs, steadyHeadCount: 0 });
+  } else if (hasNewHead) {
+    state.steadyHeadCount++;
+  }
 }
 
 async function pollNode() {
