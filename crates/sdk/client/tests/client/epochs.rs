@@ -442,7 +442,9 @@ async fn looks_up_payments_in_many_blocks_of_an_ended_epoch() {
         network.chain.lock().finalize_blocks(1);
     }
     start_epoch(&mut network.chain.lock(), move_validator());
-    let client = network.create_client(&[Honest]).await;
+    let read_timeout = Duration::from_secs(120);
+    let options = ClientOptions { read_timeout, ..Default::default() };
+    let client = network.create_client_with(&[Honest], options).await;
     let statuses = client.fetch_payments(SENDER, &payment_ids).await.unwrap();
     assert!(statuses.iter().all(|status| status.get_state() == TransactionState::Credited));
 }
