@@ -9,6 +9,10 @@
 **Fix.** They allow for four. The block of round 0 would then close before any equally slow endorser has synced its chunk, so a proposer
 keeps it open until its own parent block is on disk. The proposal could not leave earlier anyway.
 
-**Test.** `blocks_have_seed_reveals_and_chunks_while_every_write_is_slow` in the simulator: 19 of 20 blocks have a reveal, instead of 7.
+That first fix failed its test on 3 of 5 seeds. The measured write time is the shorter of two, so it underestimates writes that vary, and
+the proposer's one write often ended before the endorsers'. Voters now count the part of a write above 300 ms twice, and an incomplete block waits
+for twice that part. Faster disks keep their timeouts.
 
-**Cost.** That of [the halt with slow disks](bug-slow-disks-halt-chain.md).
+**Test.** `blocks_have_seed_reveals_and_chunks_while_every_write_is_slow` in the simulator: 20 of 20 blocks have a reveal, instead of 7.
+
+**Cost.** That of [the halt with slow disks](bug-slow-disks-halt-chain.md), and each write above 300 ms counts up to twice.

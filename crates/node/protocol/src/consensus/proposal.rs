@@ -24,6 +24,8 @@ const LOADED_CERTIFICATE_TIMEOUT_SHARE: f64 = 2.0 / 3.0;
 const LOADED_LAG_DIVISOR: u32 = 3;
 /// Keeps changes of the estimated network time from moving the schedule of a loaded network.
 const CLOCK_ERROR_MS: u32 = 20;
+/// A block waits for this many slow writes: an endorser's running one, and that of its chunk.
+const CLOSING_WRITE_COUNT: u32 = 2;
 
 impl Consensus {
     pub fn handle_proposal(
@@ -209,8 +211,9 @@ impl Consensus {
             && acknowledgements.is_aggregated(&context.chain)
             && context.timers.poll_deadline(earliest).is_ready();
         // The proposal cannot leave before the parent is on disk, and endorsers may be as slow.
+        let disk_deadline = deadline + CLOSING_WRITE_COUNT * write_ahead.get_write_margin();
         if !is_complete
-            && (context.timers.poll_deadline(deadline).is_pending()
+            && (context.timers.poll_deadline(disk_deadline).is_pending()
                 || write_ahead.has_unsynced_block()
                 || self.is_draining(context, assembler))
         {

@@ -142,7 +142,8 @@ impl Consensus {
         }
         // The proposal and each vote wait for a write, and other disks may be as slow as this one.
         let write_count = if has_proposal { WRITES_PER_ROUND } else { WRITES_BEFORE_PROPOSAL };
-        let disk_deadline = deadline + write_count * write_ahead.get_write_time();
+        let write_time = write_ahead.get_write_time() + write_ahead.get_write_margin();
+        let disk_deadline = deadline + write_count * write_time;
         if context.timers.poll_deadline(disk_deadline).is_pending() {
             // Only another write shows whether the disk has recovered.
             if write_ahead.poll_outdated_write_time(&mut context.timers) {

@@ -21,6 +21,8 @@ use crate::{HeightMessage, Lane, Message, Voter, context::Context};
 const MAX_PENDING_BLOCKS: usize = 256;
 /// Time without a write after which the measured write time is outdated.
 const MAX_WRITE_TIME_AGE_MS: u32 = 1000;
+/// The fixed timeouts cover the variation of writes that take up to this long.
+const MAX_COVERED_WRITE_TIME: Duration = Duration::from_millis(300);
 /// A write that takes this long has hung. Disks do not scale with a short block interval.
 const HUNG_WRITE_MS: u32 = 10_000;
 const MIN_HUNG_WRITE_TIME: Duration = Duration::from_secs(5);
@@ -181,6 +183,12 @@ impl WriteAhead {
     /// Returns how long a write currently takes. One slow write, as across a pause, does not count.
     pub fn get_write_time(&self) -> Duration {
         self.write_times[0].min(self.write_times[1])
+    }
+
+    /// Returns by how much a write may exceed [`Self::get_write_time`], which is the shorter of two.
+    /// It is zero for a disk whose variation the fixed timeouts cover.
+    pub fn get_write_margin(&self) -> Duration {
+        self.get_write_time().saturating_sub(MAX_COVERED_WRITE_TIME)
     }
 
     /// Returns whether no write has ended recently, is running or is pending.
