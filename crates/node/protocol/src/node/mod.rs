@@ -161,22 +161,27 @@ impl Node {
             return;
         }
         loop {
-            if let Some((finalized, head)) = self
-                .current
-                .consensus
-                .get_decision()
-                .filter(|_| !self.write_ahead.is_full() && !self.recovery.is_halted)
-            {
+            if let Some((finalized, head)) = self.get_applicable_decision() {
                 self.context.report_step(HeightStep::Finalized);
                 self.chunks.report_omissions(&mut self.context.outbox, &finalized.block);
                 self.advance_head(finalized, head);
             }
             if !self.context.outbox.has_local_messages() {
                 self.poll();
+                // The poll can take the commit from a peer's head. Later certificates cause no poll.
+                if self.get_applicable_decision().is_some() {
+                    continue;
+                }
             }
             let Some((from, message)) = self.context.outbox.pop_local_message() else { return };
             self.dispatch_message(from, message);
         }
+    }
+
+    /// Returns the final block of the current height, if the head may advance to it.
+    fn get_applicable_decision(&self) -> Option<(FinalizedBlock, Arc<ChainHead>)> {
+        let decision = self.current.consensus.get_decision();
+        decision.filter(|_| !self.write_ahead.is_full() && !self.recovery.is_halted)
     }
 
     /// Returns whether `input` can only cause a reply or an aggregation job, so that no component
