@@ -216,6 +216,10 @@ impl MonitoredPeers {
 
     fn is_available(&self, context: &Context, peer: ValidatorId, max_latency: Duration) -> bool {
         let (latency, can_propose) = self.measure_peer(context, peer);
+        let replaced_latency = context.peers.pings.get_replaced_latency(peer, context.timers.now());
+        let latency = replaced_latency.map_or(latency, |replaced| {
+            latency.min(replaced.saturating_sub(self.get_distance(context, peer)))
+        });
         latency < max_latency && can_propose != Some(false)
     }
 }

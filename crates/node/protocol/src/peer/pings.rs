@@ -77,6 +77,10 @@ struct PeerTiming {
     pending_ping: Option<(u64, Duration)>,
     /// The send time of the first ping after the latest reply.
     unanswered_since: Option<Duration>,
+    /// The nonce of that ping. A later ping replaces it in `pending_ping`.
+    first_nonce: u64,
+    /// If it was answered after its replacement: its round trip, and the pending ping's send time.
+    replaced_reply: Option<(Duration, Duration)>,
 }
 
 #[derive(Default)]
@@ -119,6 +123,13 @@ impl Pings {
     pub fn get_latency(&self, peer: ValidatorId, now: Duration) -> Duration {
         let timing = &self.peers[peer.as_index()];
         timing.latest_round_trip.max(now - timing.unanswered_since.unwrap_or(now))
+    }
+
+    /// Returns the latency that a reply to a replaced ping shows. [`Self::get_latency`] counts that
+    /// ping as unanswered, and so can be almost twice the round trip.
+    pub fn get_replaced_latency(&self, peer: ValidatorId, now: Duration) -> Option<Duration> {
+        let (round_trip, unanswered_since) = self.peers[peer.as_index()].replaced_reply?;
+        Some(round_trip.max(now - unanswered_since))
     }
 }
 
@@ -165,7 +176,9 @@ impl Context {
         // A peer that could predict the nonce could reply early and appear nearer than it is.
         let (nonce, timing) = (self.rng.random(), &mut self.peers.pings.peers[peer.as_index()]);
         timing.pending_ping = Some((nonce, self.timers.now()));
-        timing.unanswered_since.get_or_insert(self.timers.now());
+        if timing.unanswered_since.is_none() {
+            (timing.unanswered_since, timing.first_nonce) = (Some(self.timers.now()), nonce);
+        }
         self.send([peer], Message::Ping { nonce });
     }
 
@@ -182,6 +195,13 @@ impl Context {
         });
         let timing = &mut self.peers.pings.peers[from.as_index()];
         let Some((_, sent_at)) = timing.pending_ping.take_if(|ping| ping.0 == nonce) else {
+            if nonce == timing.first_nonce
+                && let Some(first_sent_at) = timing.unanswered_since
+                && let Some((_, pending_sent_at)) = timing.pending_ping
+            {
+                let round_trip = self.timers.now() - first_sent_at;
+                timing.replaced_reply.get_or_insert((round_trip, pending_sent_at));
+            }
             return;
         };
         let round_trip = self.timers.now() - sent_at;
@@ -190,6 +210,7 @@ impl Context {
         let sample = timing.sample.filter(|old| old.is_more_accurate(&sample)).unwrap_or(sample);
         let previous = timing.sample.replace(sample);
         (timing.latest_round_trip, timing.unanswered_since) = (round_trip, None);
+        timing.replaced_reply = None;
         timing.latest_reply = Some(Reply { received_at: self.timers.now(), can_propose });
         self.peers.pings.has_seen_change |= latency
             >= round_trip + self.timers.scale_ms(LATENCY_CHANGE_MS)
