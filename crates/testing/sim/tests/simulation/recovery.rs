@@ -240,7 +240,7 @@ fn detected_rollback_is_remembered_after_every_node_restarts() -> TestResult {
 }
 
 /// The round then never ends, and its collectors hold the prevote of `voter`.
-pub fn drop_votes_except_from(voter: PeerId) -> Option<Interceptor> {
+fn drop_votes_except_from(voter: PeerId) -> Option<Interceptor> {
     build_filter(move |from, _, message| {
         let is_vote = matches!(message, Message::AtHeight(_, HeightMessage::Vote(_)));
         (from == voter || !is_vote).then_some(Duration::ZERO)

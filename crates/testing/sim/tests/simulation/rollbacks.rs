@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use basalt_protocol::{HaltCause, VotingState};
+use basalt_protocol::{HaltCause, HeightMessage, Message, VotingState};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
 use basalt_types::{PeerId, Round};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-use crate::{recovery::drop_votes_except_from, support::*};
+use crate::support::*;
 
 const NODE: PeerId = PeerId(0);
 const OBSERVER: PeerId = PeerId(13);
@@ -20,7 +20,14 @@ fn old_disk_does_not_sign_twice_although_its_collectors_restarted() -> TestResul
         let collectors = simulation.head().duties().get_collectors(Round(0));
         let proposer = PeerId::from(collectors[0]);
         simulation.inject_fault(FaultKind::Backup, [proposer], Duration::ZERO);
-        simulation.set_interceptor(drop_votes_except_from(proposer));
+        // A late vote of the parent's height would leave evidence with other collectors.
+        let height = simulation.head().height().next();
+        simulation.set_interceptor(build_filter(move |from, _, message| match message {
+            Message::AtHeight(_, HeightMessage::Vote(signed)) => {
+                (from == proposer && signed.vote.height == height).then_some(Duration::ZERO)
+            }
+            _ => Some(Duration::ZERO),
+        }));
         simulation.run_for(3 * SECOND)?;
         simulation.inject_fault(FaultKind::Outage(Outage::OldDisk), [proposer], SECOND);
         simulation.inject_fault(KILL, collectors[1..].to_vec(), SECOND);
