@@ -54,18 +54,23 @@ def test_avoids_a_slow_node_after_one_request(start_mock_node, create_client):
     assert [path.partition("?")[0] for path in slow_node.paths] == ["epochs"]
 
 
-def test_refuses_compressed_and_oversized_responses(start_mock_node, create_client):
+@pytest.mark.parametrize("route", ["head", "epochs"])
+def test_refuses_compressed_and_oversized_responses(start_mock_node, create_client, route):
     def send_compressed_body(handler):
         handler.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\n\r\n")
         handler.wfile.write(gzip.compress(bytes(1 << 24)))
 
+    max_bytes = 2_097_152 if route == "head" else 67_108_864
     for reply, expected in [
         (send_compressed_body, "Content-Encoding is gzip, expected identity"),
-        (build_endless_reply(RESPONSE_PREFIXES[1], bytes(1 << 16), 0), "exceeds 2097152 bytes"),
+        (
+            build_endless_reply(RESPONSE_PREFIXES[1], bytes(1 << 16), 0),
+            f"exceeds {max_bytes} bytes",
+        ),
         (b"<html>", "the body is malformed"),
     ]:
         with pytest.raises(UnavailableError, match=expected):
-            create_client(start_mock_node({"head": reply})).get_account(ACCOUNT)
+            create_client(start_mock_node({route: reply})).get_account(ACCOUNT)
 
 
 @pytest.mark.parametrize(

@@ -87,13 +87,17 @@ async fn asks_an_overloaded_node_once_per_requested_delay() {
 #[tokio::test]
 async fn errors_name_the_cause_and_no_password() {
     let oversized = NodeError::InvalidResponse("the body exceeds 2097152 bytes".to_owned());
-    for (status, byte_count, expected) in [
-        (StatusCode::UNAUTHORIZED, 10, NodeError::Http(StatusCode::UNAUTHORIZED)),
-        (StatusCode::BAD_GATEWAY, 10, NodeError::Http(StatusCode::BAD_GATEWAY)),
-        (StatusCode::OK, 3 << 20, oversized),
+    for (status, byte_count, lists_epochs, expected) in [
+        (StatusCode::UNAUTHORIZED, 10, true, NodeError::Http(StatusCode::UNAUTHORIZED)),
+        (StatusCode::UNAUTHORIZED, 10, false, NodeError::Http(StatusCode::UNAUTHORIZED)),
+        (StatusCode::BAD_GATEWAY, 10, true, NodeError::Http(StatusCode::BAD_GATEWAY)),
+        (StatusCode::BAD_GATEWAY, 10, false, NodeError::Http(StatusCode::BAD_GATEWAY)),
+        (StatusCode::OK, 3 << 20, true, oversized),
     ] {
-        let router = Router::new().fallback(async move || (status, " ".repeat(byte_count)));
-        let router = router.route(routes::EPOCHS, get(async || r#"{"epochs": []}"#));
+        let mut router = Router::new().fallback(async move || (status, " ".repeat(byte_count)));
+        if lists_epochs {
+            router = router.route(routes::EPOCHS, get(async || r#"{"epochs": []}"#));
+        }
         let public_url = start_server(router).await;
         let endpoint = Endpoint::from(&public_url.replace("//", "//alice:secret@")[..]);
         let options = ClientOptions { read_timeout: Duration::from_secs(3), ..Default::default() };
