@@ -10,6 +10,10 @@
 **Fix.** While the time is held, a proposer that has measured it dates its block at most 30 s before its monotonic reference, and voters
 accept 30 s after theirs. A new process accepts no lead, because its reference follows the chain.
 
-**Test.** `held_chain_time_makes_up_for_halts_and_transfers_keep_executing` in the simulator.
+**Second fault.** A model that tested this fix (last-1) restarted half of the validators during a hold. Their references lacked their downtime,
+so they refused the others' blocks. A new process now also accepts a time that over a third of stake has measured.
+
+**Tests.** `held_chain_time_makes_up_for_halts_and_transfers_keep_executing` and
+`restarted_validators_follow_a_held_chain_time_across_their_downtime` in the simulator.
 
 **Cost.** Voters of 0.3.0 refuse such a block, which costs rounds in a mixed network whose time is held.

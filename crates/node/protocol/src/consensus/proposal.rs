@@ -109,8 +109,9 @@ impl Consensus {
             None => {
                 header.version == context.chain.head.duties().get_block_version()
                     && header.proposer == self.round_state.proposer
-                    && (context.compute_min_timestamp_ms()..=context.compute_max_timestamp_ms())
-                        .contains(&header.timestamp_ms)
+                    && header.timestamp_ms >= context.compute_min_timestamp_ms()
+                    && (header.timestamp_ms <= context.compute_max_timestamp_ms()
+                        || context.is_time_measured_by_peers(header.timestamp_ms))
             }
         }
     }

@@ -135,6 +135,16 @@ impl Context {
         self.chain.head.get_next_timestamp_ms().max(if is_trusted { time_ms } else { held_ms })
     }
 
+    /// Returns whether this validator is new, and running validators have measured that `time_ms` has
+    /// passed. While the chain time is held, its own reference lacks its downtime.
+    pub fn is_time_measured_by_peers(&self, time_ms: u64) -> bool {
+        let min_origin_ms = self.compute_origin_ms(time_ms);
+        !self.time_guard.is_measured
+            && self.has_honest_claim(|(origin_ms, is_measured)| {
+                is_measured && origin_ms >= min_origin_ms
+            })
+    }
+
     /// Returns whether this validator is new, and the chain time is behind the network time. It does
     /// not wait if running validators have measured that the network time is wrong.
     pub fn is_awaiting_time_step(&self) -> bool {

@@ -138,6 +138,19 @@ fn held_chain_time_makes_up_for_halts_and_transfers_keep_executing() -> TestResu
 }
 
 #[test]
+fn restarted_validators_follow_a_held_chain_time_across_their_downtime() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: DAY_MS }, WHOLE_RUN);
+    finalize_blocks(&mut simulation, 5)?;
+    restart_validators(&mut simulation, 3, 100 * SECOND)?;
+    let blocks = finalize_blocks(&mut simulation, 20)?;
+    assert!(blocks.iter().all(|record| record.finalized.commit.round.0 == 0));
+    let lead_ms = get_chain_lead_ms(&simulation);
+    assert!((-35_000..=0).contains(&lead_ms), "lead_ms {lead_ms}");
+    Ok(())
+}
+
+#[test]
 fn first_proposer_cannot_date_its_block_in_1970() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 7, 2);
     let head = Simulation::new(scenario.clone()).head().clone();
