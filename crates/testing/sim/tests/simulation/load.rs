@@ -8,16 +8,16 @@ use crate::support::*;
 
 const HOST_COUNT: usize = 12;
 const MEASURED_SECONDS: u32 = 12;
-/// The seeds from 1 to 16 on which chunk budgets overshoot under overload, so that included chunks
-/// cover at most 97% of the heights. That check is expected to fail on them.
-const BUDGET_OVERSHOOT_SEEDS: [u64; 2] = [2, 8];
+/// A seed on which chunk budgets overshoot under overload. A change of the protocol can require another.
+const BUDGET_OVERSHOOT_SEED: u64 = 8;
 
 fn start_case(
+    seed: u64,
     case: LoadCase,
     rate: f64,
     fixed_seat_count: Option<u16>,
 ) -> Result<LoadGenerator, Violation> {
-    let mut scenario = Scenario::from_reference_hosts(get_seed(), HOST_COUNT);
+    let mut scenario = Scenario::from_reference_hosts(seed, HOST_COUNT);
     scenario.config.fixed_seat_count = fixed_seat_count;
     case.limit_links(&mut scenario);
     let mut generator = LoadGenerator::start(scenario, rate)?;
@@ -31,7 +31,7 @@ fn measure_case(
     rate: f64,
     fixed_seat_count: Option<u16>,
 ) -> Result<LoadReport, Violation> {
-    let report = start_case(case, rate, fixed_seat_count)?.run_for(MEASURED_SECONDS)?;
+    let report = start_case(get_seed(), case, rate, fixed_seat_count)?.run_for(MEASURED_SECONDS)?;
     println!("{case:?} at {rate}/s: {report}");
     Ok(report)
 }
@@ -69,33 +69,50 @@ fn list_byte_shares(blocks: &[BlockRecord], height: Height) -> Vec<u32> {
         .collect()
 }
 
+/// Returns [`list_byte_shares`] for each height of `report`.
+fn collect_byte_shares(
+    generator: &mut LoadGenerator,
+    report: &LoadReport,
+) -> Result<Vec<Vec<u32>>, Violation> {
+    // Later blocks include the chunks of the last heights.
+    generator.run_for(3)?;
+    let heights = report.blocks.iter().map(|record| record.head.height());
+    Ok(heights.map(|height| list_byte_shares(generator.simulation.blocks(), height)).collect())
+}
+
+/// Returns how many pairs of a shard and a height have a share, and how many pairs there are.
+fn count_covered_heights(generator: &LoadGenerator, shares: &[Vec<u32>]) -> (usize, usize) {
+    let shard_count = usize::from(generator.simulation.scenario().shard_count);
+    (shares.iter().map(Vec::len).sum(), shares.len() * shard_count)
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn chunk_budgets_do_not_overshoot_together() {
+    let mut generator =
+        start_case(BUDGET_OVERSHOOT_SEED, LoadCase::Healthy, 90_000.0, None).unwrap();
+    let report = generator.run_for(MEASURED_SECONDS).unwrap();
+    let shares = collect_byte_shares(&mut generator, &report).unwrap();
+    let (useful_count, total_count) = count_covered_heights(&generator, &shares);
+    assert!(100 * useful_count > 97 * total_count, "known issue: {useful_count} of {total_count}");
+}
+
 #[test]
 fn overload_gives_steady_blocks() -> TestResult {
     for (case, offered_rate, min_rate, max_latency) in [
         (LoadCase::Healthy, 90_000.0, 50_000.0, 14 * SECOND),
         (LoadCase::SlowHostLinks, 50_000.0, 40_000.0, 10 * SECOND),
     ] {
-        let mut generator = start_case(case, offered_rate, None)?;
+        let mut generator = start_case(get_seed(), case, offered_rate, None)?;
         let report = generator.run_for(MEASURED_SECONDS)?;
         println!("{case:?}: {report}");
         assert!(report.transfers_per_second > min_rate);
         assert!(report.get_debit_latency(100) < max_latency);
         assert!(find_longest_gap(&report.blocks) < STALL_BLOCKS as usize);
 
-        // Later blocks include the chunks of the last heights.
-        generator.run_for(3)?;
-        let simulation = &generator.simulation;
-        let heights = report.blocks.iter().map(|record| record.head.height());
-        let shares =
-            Vec::from_iter(heights.map(|height| list_byte_shares(simulation.blocks(), height)));
-        let useful_count: usize = shares.iter().map(Vec::len).sum();
-        let total_count = shares.len() * usize::from(simulation.scenario().shard_count);
-        let is_covered = 100 * useful_count > 97 * total_count;
-        if case == LoadCase::Healthy && BUDGET_OVERSHOOT_SEEDS.contains(&get_seed()) {
-            assert!(!is_covered, "known issue: remove this seed from BUDGET_OVERSHOOT_SEEDS");
-        } else {
-            assert!(is_covered, "{useful_count} of {total_count}");
-        }
+        let shares = collect_byte_shares(&mut generator, &report)?;
+        let (useful_count, total_count) = count_covered_heights(&generator, &shares);
+        assert!(100 * useful_count > 97 * total_count, "{useful_count} of {total_count}");
         // An overloaded shard has a cycle of two blocks. One of three would cover all heights too.
         assert!(report.compute_included_share() > 0.4);
         let sizes = Vec::from_iter(shares.windows(2).map(|pair| pair.concat().iter().sum::<u32>()));
