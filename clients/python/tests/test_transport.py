@@ -119,3 +119,11 @@ def test_errors_behind_nginx_name_the_cause_and_no_password(
         monkeypatch.setenv("SSL_CERT_FILE", str(nginx.ca_certificate_path))
         check_errors(nginx.authenticated_url.replace("@", "2@"), "HTTP 401 Unauthorized: check")
         check_errors(nginx.authenticated_url, "HTTP 502 Bad Gateway: the proxy", timeout_seconds=2)
+
+
+def test_expiry_can_execute_with_the_lowest_max_expiry_blocks(
+    start_mock_node, create_client, genesis
+):
+    genesis.max_expiry_blocks = 4
+    client = create_client(start_mock_node())
+    assert client.choose_expiry_height() == client.verified_height + 4

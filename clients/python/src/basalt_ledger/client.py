@@ -47,6 +47,8 @@ from .transactions import (
 T = TypeVar("T")
 
 DEFAULT_EXPIRY_BLOCKS = 48
+# Every chain allows it, and such a signature can execute in the next two blocks.
+MIN_EXPIRY_BLOCKS = 4
 # More attempts could expire before a shard has executed them.
 MAX_BATCH_SIZE = 65_536
 # Six weeks of the default id window.
@@ -288,7 +290,8 @@ class Client:
     def choose_expiry_height(self, expiry_blocks: int = DEFAULT_EXPIRY_BLOCKS) -> int:
         """Return the height `expiry_blocks` above the head, limited by `max_expiry_blocks`."""
         self._refresh_head()
-        return self.verified_height + min(expiry_blocks, self.genesis.max_expiry_blocks // 2)
+        chain_limit = max(self.genesis.max_expiry_blocks // 2, MIN_EXPIRY_BLOCKS)
+        return self.verified_height + min(expiry_blocks, chain_limit)
 
     def prepare_attempt(
         self,

@@ -15,6 +15,8 @@ use crate::{
 pub const GENESIS_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
 /// One hour: the default `payment_id_window_ms`, and that of every chain with a version-1 genesis.
 pub const DEFAULT_PAYMENT_ID_WINDOW_MS: u64 = 3_600_000;
+/// The lowest `max_expiry_blocks`. A signature for this many blocks can execute in the next two.
+pub const MIN_EXPIRY_BLOCKS: u32 = 4;
 const MIN_PAYMENT_ID_WINDOW_MS: u64 = 1000;
 const MAX_PAYMENT_ID_WINDOW_MS: u64 = 24 * 3_600_000;
 /// The default `repair_after_blocks`, and that of every chain with an older genesis.
@@ -351,7 +353,8 @@ impl Genesis {
         let interval_ms = u64::from(parameters.block_interval_ms);
         check_range("block_interval_ms", interval_ms, 10, 60_000)?;
         check_range("endorsement_timeout_ms", parameters.endorsement_timeout_ms, 1, interval_ms)?;
-        check_range("max_expiry_blocks", parameters.max_expiry_blocks, 4, 4096)?;
+        let min_expiry_blocks = MIN_EXPIRY_BLOCKS.into();
+        check_range("max_expiry_blocks", parameters.max_expiry_blocks, min_expiry_blocks, 4096)?;
         check_range("repair_after_blocks", parameters.get_repair_after_blocks(), 4, 1 << 32)?;
         check_range("max_witness_bytes", parameters.max_witness_bytes, 1 << 12, 8 << 20)?;
         check_range(

@@ -55,8 +55,9 @@ pub use epoch_proof::{EpochError, EpochProof};
 pub use genesis::{
     CommitteeSize, Currency, DEFAULT_CREDIT_LIMIT, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION,
     Genesis, GenesisError, GenesisShard, GenesisValidator, MAX_ACCOUNTS_PER_SHARD,
-    MAX_CURRENCY_COUNT, MAX_INDEPENDENT_SEATS, MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT, Parameters,
-    SeatDraw, TOTAL_STAKE_SEATS, compute_max_seat_count, count_stake_seats,
+    MAX_CURRENCY_COUNT, MAX_INDEPENDENT_SEATS, MAX_SHARD_COUNT, MAX_VALIDATOR_COUNT,
+    MIN_EXPIRY_BLOCKS, Parameters, SeatDraw, TOTAL_STAKE_SEATS, compute_max_seat_count,
+    count_stake_seats,
 };
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,

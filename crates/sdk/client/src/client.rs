@@ -38,7 +38,7 @@ pub struct ClientOptions {
     pub transaction_timeout: Duration,
     /// Reads reflect every block that two nodes had finalized this long ago.
     pub max_staleness: Duration,
-    /// Maximum lifetime of a signature. It is capped at half of the chain's `max_expiry_blocks`.
+    /// Maximum lifetime of a signature. It is capped at half of the chain's `max_expiry_blocks`, or 4.
     pub expiry_blocks: u32,
     /// Whether to spread clients over the nodes. Otherwise earlier endpoints are preferred.
     pub shuffle_endpoints: bool,

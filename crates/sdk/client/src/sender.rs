@@ -7,8 +7,8 @@ use basalt_api::{
 };
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Height, Operation, PaymentId, ProtocolVersion, ReplayKey, SecretKey, ShardId,
-    Transaction,
+    AccountId, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProtocolVersion, ReplayKey,
+    SecretKey, ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryFutureExt;
@@ -306,8 +306,8 @@ impl Client {
         operation: Operation,
     ) -> Attempt {
         let created_after = self.get_verified_height();
-        let max_lifetime =
-            self.options.expiry_blocks.min(self.spec.parameters().max_expiry_blocks / 2);
+        let chain_limit = (self.spec.parameters().max_expiry_blocks / 2).max(MIN_EXPIRY_BLOCKS);
+        let max_lifetime = self.options.expiry_blocks.min(chain_limit);
         // With random expiries, processes that race for one id can usually tell which of them won.
         let lifetime = max_lifetime - rand::random_range(0..=max_lifetime / 3);
         let (replay_key, expiry_height) =

@@ -25,7 +25,7 @@ use crate::{
     report::{RunRecord, RunSettings},
     schedule::{Schedule, Workload, read_trace},
     shard::ShardTask,
-    signer::{SIGNING_LEAD, sign_schedule},
+    signer::{SIGNING_LEAD, check_expiry, sign_schedule},
 };
 
 const DEFAULT_CHECKED_BALANCES: usize = 100_000;
@@ -44,6 +44,7 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     let accounts = (network.test_accounts.filter(|accounts| accounts.account_count > 0))
         .context("the network file has no test_accounts, whose keys the load generator needs")?;
     let spec = network.read_spec()?;
+    check_expiry(spec.parameters())?;
     let schedule = build_schedule(&arguments, &spec, accounts.account_count)?;
     let (partition, shard_count) = (arguments.partition, spec.shard_count());
     let settings = RunSettings {

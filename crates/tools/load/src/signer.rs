@@ -5,7 +5,10 @@ use std::{thread, time::Duration};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use basalt_files::{DerivedKeys, KeySeed};
 use basalt_types::ed25519::{Signature, build_message};
-use basalt_types::{Hash, Height, Operation, PaymentId, Reference, SignedTransaction, Transaction};
+use basalt_types::{
+    Hash, Height, MAX_INCLUSION_DELAY_BLOCKS, Operation, Parameters, PaymentId, Reference,
+    SignedTransaction, Transaction,
+};
 use rayon::prelude::*;
 use tokio::{sync::mpsc::UnboundedSender, time::Instant};
 
@@ -25,6 +28,23 @@ const MIN_TRANSFERS_PER_THREAD: usize = 256;
 /// also bounds the channels to the shard tasks.
 const MAX_PENDING_TRANSFERS: usize = 4_000_000;
 
+/// A replica that trails the highest known height would refuse the longest expiry.
+fn compute_expiry_blocks(parameters: &Parameters) -> u64 {
+    u64::from(parameters.max_expiry_blocks) * 7 / 8
+}
+
+/// Refuses a chain on which a transfer would expire within [`SIGNING_LEAD`].
+pub fn check_expiry(parameters: &Parameters) -> anyhow::Result<()> {
+    let Parameters { max_expiry_blocks, block_interval_ms, .. } = *parameters;
+    let lead_blocks = (SIGNING_LEAD.as_millis() as u64).div_ceil(block_interval_ms.into());
+    anyhow::ensure!(
+        compute_expiry_blocks(parameters) > lead_blocks + u64::from(MAX_INCLUSION_DELAY_BLOCKS),
+        "with max_expiry_blocks {max_expiry_blocks} and block_interval_ms {block_interval_ms}, \
+         transfers that are signed {SIGNING_LEAD:?} ahead expire before they can execute"
+    );
+    Ok(())
+}
+
 /// Signs this partition's transfers and sends each to its shard's element of `shard_queues`.
 /// Blocks until shortly before the end of the schedule.
 pub fn sign_schedule(
@@ -33,8 +53,7 @@ pub fn sign_schedule(
     shard_queues: Vec<UnboundedSender<Vec<SignedTransfer>>>,
 ) {
     let spec = &context.client.spec;
-    // A replica that trails the highest known height would refuse the longest expiry.
-    let expiry_blocks = u64::from(spec.parameters().max_expiry_blocks) * 7 / 8;
+    let expiry_blocks = compute_expiry_blocks(spec.parameters());
     let mut transfers = (context.schedule.iter())
         .filter(|transfer| context.partition.contains(transfer.from, spec.shard_count()))
         .peekable();
@@ -102,6 +121,16 @@ fn sign_digest(seed: KeySeed, digest: &Hash) -> Signature {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refuses_a_chain_on_which_signed_transfers_expire_unsent() {
+        let is_accepted = |max_expiry_blocks| {
+            let block_interval_ms = 300;
+            check_expiry(&Parameters { max_expiry_blocks, block_interval_ms, ..Default::default() })
+                .is_ok()
+        };
+        assert_eq!([4, 7, 8, 128].map(is_accepted), [false, false, true, true]);
+    }
 
     #[test]
     fn signs_like_secret_key() {

@@ -61,8 +61,12 @@ impl MockChain {
 
     /// Creates a chain of 2 shards at height 1.
     pub fn with_accounts(accounts_per_shard: u32) -> Self {
+        Self::with_expiry(accounts_per_shard, 16)
+    }
+
+    pub fn with_expiry(accounts_per_shard: u32, max_expiry_blocks: u32) -> Self {
         let parameters = Parameters {
-            max_expiry_blocks: 16,
+            max_expiry_blocks,
             payment_id_window_ms: Some(1000 * PAYMENT_WINDOW_BLOCKS),
             ..Parameters::default()
         };

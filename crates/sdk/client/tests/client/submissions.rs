@@ -5,6 +5,7 @@ use basalt_client::{ClientError, ClientOptions, PaymentStatus, Rejection, Sender
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer, derive_account_key};
 use basalt_types::{DeclineReason, Height, Operation, PaymentId};
 
+use crate::mock_chain::MockChain;
 use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, RETRY_AFTER, SENDER, create_sender};
 
 #[tokio::test]
@@ -296,4 +297,13 @@ async fn continues_with_the_successor_of_a_generated_id_that_expires() {
     let receipt = client.execute_with_callback(&sender, None, transfer, record_attempt).await;
     assert_eq!(payment_ids, [payment_ids[0], derive_successor_id(client.spec(), payment_ids[0])]);
     assert_eq!(receipt.unwrap().payment_id, Some(payment_ids[1]));
+}
+
+#[tokio::test]
+async fn pays_on_a_chain_with_the_lowest_max_expiry_blocks() {
+    let network = MockNetwork::new();
+    *network.chain.lock() = MockChain::with_expiry(11, basalt_types::MIN_EXPIRY_BLOCKS);
+    let client = network.create_client(&[Honest]).await;
+    client.execute_operation(&create_sender(), build_transfer(RECIPIENT, 7)).await.unwrap();
+    assert_eq!(network.get_received_amount(), 7);
 }

@@ -1,6 +1,6 @@
 //! Expected failures. Each test asserts the right behavior of one of the README's known issues.
 
-use basalt_sim::{FaultKind, Scenario, Simulation};
+use basalt_sim::{FaultKind, Scenario};
 use basalt_types::{AccountId, ShardId};
 
 use crate::support::*;
@@ -45,13 +45,4 @@ fn measure_forwarded_bytes(pending_count: u64) -> u64 {
 fn forwarding_does_not_grow_with_a_backlog() {
     let [small_bytes, large_bytes] = [50, 500].map(measure_forwarded_bytes);
     assert!(large_bytes <= 2 * small_bytes, "known issue: {small_bytes} and {large_bytes} bytes");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn refuses_a_genesis_whose_expiry_is_too_short_for_clients() {
-    let simulation = Simulation::new(Scenario::new(get_seed(), 4, 2));
-    let mut genesis = simulation.head().spec().genesis().clone();
-    genesis.parameters.max_expiry_blocks = 4;
-    assert!(genesis.validate().is_err(), "known issue: max_expiry_blocks 4 is accepted");
 }
