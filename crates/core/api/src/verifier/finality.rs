@@ -29,6 +29,8 @@ pub(super) struct VerifiedHeaders {
     final_headers: BTreeSet<(u32, Height, Hash)>,
     /// The ancestors that verified descendants name.
     linked_hashes: BTreeMap<(u32, Height), Hash>,
+    /// The highest such descendant before version 3. Blocks up to it have only parent links.
+    max_legacy_height: Height,
 }
 
 impl ProofVerifier {
@@ -40,15 +42,19 @@ impl ProofVerifier {
             return Ok(());
         }
         self.spec.verify_commit(header, commit)?;
-        if header.epoch < latest_epoch {
-            self.check_link(latest_epoch, header)?;
-        }
+        self.check_finality(header)?;
         let final_headers = &mut self.headers.lock().final_headers;
         if final_headers.len() >= MAX_CACHED_HEADERS {
             *final_headers = final_headers.iter().skip(MAX_CACHED_HEADERS / 2).copied().collect();
         }
         final_headers.insert(cache_key);
         Ok(())
+    }
+
+    /// Checks that `header`, whose commit is verified, is of the latest epoch or linked.
+    pub fn check_finality(&self, header: &BlockHeader) -> Result<(), ProofError> {
+        let latest_epoch = self.spec.get_latest_validators().epoch();
+        if header.epoch < latest_epoch { self.check_link(latest_epoch, header) } else { Ok(()) }
     }
 
     /// Returns the height and hash of the highest header that [`Self::verify_header`] has accepted.
@@ -59,8 +65,13 @@ impl ProofVerifier {
     /// Checks that the ancestors of `descendant` are final, and links the two that it names.
     pub fn verify_descendant(&self, descendant: &FinalizedHeader) -> Result<(), ProofError> {
         let FinalizedHeader { header, commit } = descendant;
-        let (height, latest) = (header.height, self.spec.get_latest_validators());
         self.spec.verify_commit(header, commit)?;
+        self.add_descendant(header, commit)
+    }
+
+    /// Like [`Self::verify_descendant`], for a `commit` that is verified.
+    pub fn add_descendant(&self, header: &BlockHeader, commit: &Commit) -> Result<(), ProofError> {
+        let (height, latest) = (header.height, self.spec.get_latest_validators());
         if !self.has_current_signers(height, commit, &latest) {
             self.check_link(latest.epoch(), header)?;
         }
@@ -76,7 +87,10 @@ impl ProofVerifier {
 
     fn link_ancestors(&self, latest_epoch: u32, header: &BlockHeader) {
         let height = header.height;
-        let linked_hashes = &mut self.headers.lock().linked_hashes;
+        let VerifiedHeaders { linked_hashes, max_legacy_height, .. } = &mut *self.headers.lock();
+        if header.version < ProtocolVersion::V3 {
+            *max_legacy_height = height.max(*max_legacy_height);
+        }
         if linked_hashes.len() >= MAX_LINKED_HASHES {
             linked_hashes.retain(|&(_, height), _| height.0.is_multiple_of(KEPT_LINK_INTERVAL));
         }
@@ -119,6 +133,31 @@ impl ProofVerifier {
             };
             fetch_descendant(successor.take().unwrap_or(next_height)).await?;
         }
+    }
+
+    /// Links the header of the latest epoch proof, on which the latest validator set already rests.
+    /// A node needs that block before the latest epoch has any.
+    pub fn link_epoch_end(&self) {
+        let Some(ended_epoch) = self.spec.get_latest_validators().epoch().checked_sub(1) else {
+            return;
+        };
+        let header = self.spec.list_epoch_proofs(ended_epoch, 1).remove(0).last_header.header;
+        let key = (ended_epoch + 1, header.height);
+        self.headers.lock().linked_hashes.insert(key, header.compute_hash());
+    }
+
+    /// Returns the heights whose headers link `height` if [`Self::follow_link`] gets them in this
+    /// order. It assumes skip links until a followed header has shown that there are none.
+    pub fn iter_link_path(&self, height: Height) -> impl Iterator<Item = Height> {
+        let link = self.find_link(self.spec.get_latest_validators().epoch(), height);
+        let max_legacy_height = self.headers.lock().max_legacy_height;
+        let get_next_height = move |&current: &Height| {
+            let skip_height = BlockHeader::compute_skip_height(current);
+            let is_skipped = skip_height >= height && current > max_legacy_height;
+            Some(if is_skipped { skip_height } else { current.saturating_sub(1) })
+        };
+        let path = std::iter::successors(link.map(|link| link.0), get_next_height);
+        path.take_while(move |&current| current > height)
     }
 
     /// Returns the lowest linked height from `min_height` on, with the hash of its block.

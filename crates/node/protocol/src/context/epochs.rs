@@ -3,8 +3,8 @@
 //!
 //! A node fetches missing proofs from peers before it accepts a later checkpoint, and neither votes
 //! nor answers reads until its chain has reached the latest epoch that it knows. Retired keys can
-//! sign another history, so it takes an old block of an ended epoch only with a hash link from a
-//! later one.
+//! sign another history, so it takes a block of an ended epoch only with a hash link from a later
+//! one.
 //!
 //! A validator signs each height with the keys of that height's set, with one vote record for all.
 //! At an activation its peers close the connections of the old network key.

@@ -6,8 +6,8 @@ use basalt_mempool::AdmissionError;
 use basalt_types::{Block, Height, PeerId, ShardConfirmation, ShardId, ValidatorId};
 
 use crate::{
-    Action, HeightMessage, Input, Message, Node, Request, VotingState, context::Context,
-    replica::Replica,
+    Action, HeightMessage, HistoryRecords, Input, Message, Node, Request, VotingState,
+    context::Context, replica::Replica,
 };
 
 impl Node {
@@ -107,7 +107,14 @@ impl Node {
                 if let Some((from, shard)) = sender.zip(shard) {
                     self.retention.confirmations.handle_sample(from, shard, &records);
                 }
-                self.backfill.handle_records(context, &self.replicas, peer, shard, records)
+                let blocks = match &records {
+                    HistoryRecords::Blocks(links) => self.block_sync.handle_links(context, links),
+                    _ => Vec::new(),
+                };
+                self.backfill.handle_records(context, &self.replicas, peer, shard, records);
+                for (finalized, head) in blocks {
+                    self.advance_head(finalized, head);
+                }
             }
             (Message::SnapshotOffer { shard, summary }, _) => {
                 self.visit_replica(shard, |context, replica| {

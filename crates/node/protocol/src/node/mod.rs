@@ -135,7 +135,7 @@ impl Node {
             proposer_monitor: ProposerMonitor::default(),
             chunks: ChunkPipelines::new(&context),
             read_barrier: ReadBarrier::new(),
-            block_sync: BlockSync::default(),
+            block_sync: BlockSync::new(context.chain.spec.clone()),
             server: Server::default(),
             backfill: Backfill::default(),
             retention: Retention::default(),
@@ -181,7 +181,9 @@ impl Node {
     /// Returns the final block of the current height, if the head may advance to it.
     fn get_applicable_decision(&self) -> Option<(FinalizedBlock, Arc<ChainHead>)> {
         let decision = self.current.consensus.get_decision();
-        decision.filter(|_| !self.write_ahead.is_full() && !self.recovery.is_halted)
+        decision
+            .filter(|_| !self.write_ahead.is_full() && !self.recovery.is_halted)
+            .filter(|(finalized, _)| self.block_sync.is_final(&finalized.block.header))
     }
 
     /// Returns whether `input` can only cause a reply or an aggregation job, so that no component

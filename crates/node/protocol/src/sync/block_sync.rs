@@ -9,9 +9,10 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::{BlockError, ChainHead};
-use basalt_types::{FinalizedBlock, Height, ValidatorId};
+use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height, ValidatorId};
 use rand::seq::IndexedRandom;
 
+use super::finality::Finality;
 use super::server::{MAX_REQUEST_ITEMS, is_full_answer};
 use crate::context::height_context::HeightContext;
 use crate::context::job::JobResult;
@@ -28,6 +29,9 @@ const MAX_REPLAY_ATTEMPTS: u32 = 5;
 /// This many claimants are drawn by stake, so that a nearby one is usually among them.
 const CLAIMANT_SAMPLE_COUNT: usize = 8;
 
+/// The keys of an older head may have retired and leaked, so the node also asks for later epochs.
+const MAX_TRUSTED_HEAD_AGE_MS: u64 = 60_000;
+
 /// A node that fetches this many blocks at once has been stopped or cut off.
 const MIN_OUTAGE_BLOCKS: usize = 3;
 /// The time that such a node needs to reconnect to all validators.
@@ -36,8 +40,10 @@ const RECONNECT_MS: u32 = 4000;
 /// Finalized blocks in ascending order, each with the head after it.
 pub(crate) type VerifiedBlocks = Vec<(FinalizedBlock, Arc<ChainHead>)>;
 
-#[derive(Default)]
 pub(crate) struct BlockSync {
+    finality: Finality,
+    /// Blocks of an ended epoch, with their sender, which was asked for a hash link to the last one.
+    unlinked: Option<(ValidatorId, VerifiedBlocks)>,
     /// Unverified claims of heads above this node's.
     claimed_heights: BTreeMap<ValidatorId, Height>,
     /// The latest claimant that was asked and has not answered, with the height that it claimed.
@@ -54,6 +60,27 @@ pub(crate) struct BlockSync {
 }
 
 impl BlockSync {
+    pub fn new(spec: Arc<ChainSpec>) -> Self {
+        Self {
+            finality: Finality::new(spec),
+            unlinked: None,
+            claimed_heights: BTreeMap::new(),
+            asked_claim: None,
+            failure_counts: BTreeMap::new(),
+            behind_retry: Retry::default(),
+            stalled_retry: Retry::default(),
+            asked_peers: Vec::new(),
+            min_skipped_blocks: 0,
+            is_verifying: false,
+            reconnecting_until: Duration::ZERO,
+        }
+    }
+
+    /// Returns whether `header`, whose commit is verified, cannot be a forgery by retired keys.
+    pub fn is_final(&self, header: &BlockHeader) -> bool {
+        self.finality.check_header(header).is_ok()
+    }
+
     pub fn record_claim(&mut self, chain: &HeightContext, from: ValidatorId, height: Height) {
         if height > chain.head.height() {
             self.claimed_heights.insert(from, height);
@@ -74,7 +101,7 @@ impl BlockSync {
         self.claimed_heights.retain(|_, height| *height > chain.head.height());
         (self.behind_retry, self.stalled_retry) = Default::default();
         self.asked_peers.clear();
-        self.asked_claim = None;
+        (self.asked_claim, self.unlinked) = (None, None);
     }
 
     pub fn poll(&mut self, context: &mut Context) {
@@ -197,6 +224,11 @@ impl BlockSync {
         if !self.asked_peers.contains(&peer) {
             self.asked_peers.push(peer);
         }
+        let head_age_ms =
+            context.timers.unix_ms().saturating_sub(context.chain.head.get_next_timestamp_ms());
+        if head_age_ms > MAX_TRUSTED_HEAD_AGE_MS {
+            context.request_epoch_proofs(peer.into());
+        }
         let request = Request::Blocks {
             first_height: context.chain.height(),
             min_skipped_blocks: self.min_skipped_blocks,
@@ -234,7 +266,45 @@ impl BlockSync {
     ) -> VerifiedBlocks {
         self.is_verifying = false;
         let blocks = result.inspect_err(|error| context.ban_peer(from, error)).unwrap_or_default();
+        self.take_final_blocks(context, from, blocks)
+    }
+
+    /// Follows the hash links in `links`, and returns the blocks by which the head may advance.
+    pub fn handle_links(
+        &mut self,
+        context: &mut Context,
+        links: &BTreeMap<Height, FinalizedBlock>,
+    ) -> VerifiedBlocks {
+        let has_advanced = |(_, blocks): &mut (ValidatorId, VerifiedBlocks)| {
+            blocks.last().is_some_and(|(_, head)| self.finality.follow_links(head.height(), links))
+        };
+        let unlinked = self.unlinked.take_if(has_advanced);
+        unlinked.map_or(Vec::new(), |(from, blocks)| self.take_final_blocks(context, from, blocks))
+    }
+
+    /// Returns the final prefix of `blocks`. If none is proved, it asks `from` for hash links.
+    fn take_final_blocks(
+        &mut self,
+        context: &mut Context,
+        from: ValidatorId,
+        mut blocks: VerifiedBlocks,
+    ) -> VerifiedBlocks {
+        let final_count = match (self.finality.count_final_blocks(&blocks), blocks.last()) {
+            (Ok(0), Some((_, head))) => {
+                let request = self.finality.build_link_request(head.height());
+                context.send([from], Message::Request(Request::History(request)));
+                self.unlinked = Some((from, blocks));
+                return Vec::new();
+            }
+            (Ok(final_count), _) => final_count,
+            (Err(error), _) => {
+                context.ban_peer(from, error);
+                blocks.clear();
+                0
+            }
+        };
         self.check_claim(&context.chain, from, &blocks);
+        blocks.truncate(final_count);
         if blocks.len() >= MIN_OUTAGE_BLOCKS {
             self.reconnecting_until = context.timers.compute_deadline(RECONNECT_MS);
         }

@@ -3,6 +3,7 @@
 pub(crate) mod backfill;
 pub(crate) mod block_sync;
 pub(crate) mod departure;
+mod finality;
 pub(crate) mod handover;
 pub(crate) mod large_part;
 pub(crate) mod part_sources;

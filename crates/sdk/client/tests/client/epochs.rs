@@ -166,6 +166,24 @@ async fn follows_ranges_of_version_2_headers_and_refuses_forged_ones() {
     assert_eq!(client.get_block(Height(150)).await.unwrap().header.timestamp_ms, 1);
 }
 
+#[test]
+fn link_path_leads_from_the_epoch_end_to_any_height_in_few_requests() {
+    let network = build_upgraded_network(100, 1);
+    let mut chain = network.chain.lock();
+    chain.finalize_blocks(100);
+    start_epoch(&mut chain, move_validator());
+    let get_header = |height: Height| &chain.heights[height.0 as usize - 1].block.block.header;
+    for (height, max_request_count) in [(150, 1), (100, 8), (2, 12)] {
+        let (height, proofs) = (Height(height), ProofVerifier::new(chain.ledger.spec().clone()));
+        proofs.link_epoch_end();
+        for _ in 0..max_request_count {
+            let path = Vec::from_iter(proofs.iter_link_path(height).take(32));
+            path.into_iter().try_for_each(|one| proofs.follow_link(get_header(one))).ok();
+        }
+        assert_eq!(proofs.check_finality(get_header(height)), Ok(()), "{height}");
+    }
+}
+
 #[tokio::test]
 async fn links_from_the_nearest_trusted_hash() {
     let [honest, forged] = [1, 2].map(|timestamp_ms| build_upgraded_network(12, timestamp_ms));

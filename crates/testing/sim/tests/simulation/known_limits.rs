@@ -3,11 +3,8 @@
 use std::time::Duration;
 
 use basalt_protocol::Message;
-use basalt_sim::{Fault, FaultKind, Outage, Scenario, Simulation, Violation, build_rotation};
-use basalt_types::{
-    Commit, FinalizedBlock, Height, PeerId, Round, ShardId, SigningPayload, ValidatorId, Vote,
-    VoteKind,
-};
+use basalt_sim::{Fault, FaultKind, Outage, Scenario, Simulation, Violation};
+use basalt_types::{PeerId, Round};
 
 use crate::last_copy::{count_releases, remove_replica};
 use crate::support::*;
@@ -22,56 +19,6 @@ fn history_that_no_node_has_does_not_prevent_the_release_of_a_stopped_validator(
     // A running validator is released within 160 s.
     simulation.run_for(320 * SECOND).unwrap();
     assert_eq!(count_releases(&simulation, validator), 7, "known issue");
-}
-
-/// Returns a valid block 2 that conflicts with the final one, signed with the genesis keys.
-fn forge_second_block(simulation: &Simulation) -> FinalizedBlock {
-    let (parent, original) =
-        (&simulation.blocks()[0].head, &simulation.blocks()[1].finalized.block);
-    let (proposer, timestamp_ms) = (original.header.proposer, original.header.timestamp_ms + 1);
-    let block = parent.build_block(proposer, timestamp_ms, original.body.clone()).unwrap();
-    let kind = VoteKind::Precommit(block.header.compute_hash());
-    let payload = SigningPayload::Vote(Vote { height: Height(2), round: Round(0), kind });
-    let precommits = simulation.sign_by_all(parent.spec().genesis_validators(), payload);
-    FinalizedBlock { block: block.into(), commit: Commit { round: Round(0), precommits } }
-}
-
-/// Replaces the answers to the block requests of `target` by `blocks` if their sender is
-/// validator 0, and drops the others.
-fn replace_synced_blocks(simulation: &mut Simulation, target: PeerId, blocks: Vec<FinalizedBlock>) {
-    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
-        if to != target || !matches!(message, Message::Blocks(_) | Message::Checkpoint { .. }) {
-            return vec![(Duration::ZERO, message.clone())];
-        }
-        let is_sent = from == PeerId(0) && !blocks.is_empty();
-        Vec::from_iter(is_sent.then(|| (Duration::ZERO, Message::Blocks(blocks.clone()))))
-    })));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn node_that_is_far_behind_keeps_no_block_that_retired_keys_have_forged() {
-    let observer = PeerId(4);
-    let mut scenario = Scenario::new(get_seed(), 4, 2);
-    (scenario.observers, scenario.config.retention_blocks) = (vec![vec![ShardId(0)]], None);
-    (0..4).for_each(|index| scenario.plan_change(vec![build_rotation(ValidatorId(index))]));
-    let mut simulation = start_simulation(scenario).unwrap();
-    simulation.finish_changes().unwrap();
-    replace_synced_blocks(&mut simulation, observer, Vec::new());
-    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [observer], SECOND);
-    simulation.run_for(20 * SECOND).unwrap();
-
-    let blocks = vec![simulation.blocks()[0].finalized.clone(), forge_second_block(&simulation)];
-    replace_synced_blocks(&mut simulation, observer, blocks);
-    match simulation.run_for(20 * SECOND) {
-        Err(Violation::ConflictingBlock { node, height: Height(2), .. }) if node == observer => {}
-        result => result.unwrap(),
-    }
-    simulation.set_interceptor(None);
-    simulation.run_for(60 * SECOND).unwrap();
-    let stored = simulation.copy_store(observer).blocks().get(&Height(2)).unwrap().unwrap();
-    let expected = simulation.blocks()[1].head.hash();
-    assert_eq!(stored.block.header.compute_hash(), expected, "known issue");
 }
 
 /// Returns how many of 40 heights need a second round, while the honest clocks are spread over 10 s.

@@ -11,6 +11,7 @@ mod consensus_traffic;
 mod delivery;
 mod epochs;
 mod flooding;
+mod forged_history;
 mod history;
 mod history_operations;
 mod isolation;

@@ -1,0 +1,133 @@
+//! A node that is far behind, and a peer with every key of an ended epoch. The simulator fails a test
+//! as soon as a node finalizes a block that is off the chain.
+
+use std::time::Duration;
+
+use basalt_protocol::{HeightMessage, Message};
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation, build_rotation};
+use basalt_types::{
+    Commit, FinalizedBlock, Height, PeerId, Round, ShardId, SigningPayload, ValidatorId, Vote,
+    VoteKind, encoding::encode,
+};
+
+use crate::support::*;
+
+const FORGER: PeerId = PeerId(0);
+const VALIDATOR: PeerId = PeerId(3);
+const OBSERVER: PeerId = PeerId(4);
+
+/// Returns a chain that has rotated every genesis key.
+fn start_rekeyed_chain(archive: bool) -> Simulation {
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
+    (scenario.observers, scenario.config.retention_blocks) = (vec![vec![ShardId(0)]], None);
+    scenario.config.archive = archive;
+    (0..4).for_each(|index| scenario.plan_change(vec![build_rotation(ValidatorId(index))]));
+    let mut simulation = start_simulation(scenario).unwrap();
+    simulation.finish_changes().unwrap();
+    simulation
+}
+
+/// Returns a valid block that conflicts with the final one at `height`, signed with the keys of its
+/// epoch, and the encoded state after it.
+fn forge_block(simulation: &Simulation, height: Height) -> (FinalizedBlock, Vec<u8>) {
+    let index = height.0 as usize - 1;
+    let (parent, original) =
+        (&simulation.blocks()[index - 1].head, &simulation.blocks()[index].finalized.block);
+    let (proposer, timestamp_ms) = (original.header.proposer, original.header.timestamp_ms + 1);
+    let block = parent.build_block(proposer, timestamp_ms, original.body.clone()).unwrap();
+    let kind = VoteKind::Precommit(block.header.compute_hash());
+    let payload = SigningPayload::Vote(Vote { height, round: Round(0), kind });
+    let precommits = simulation.sign_by_all(parent.validators(), payload);
+    let commit = Commit { round: Round(0), precommits };
+    let forged = FinalizedBlock { block: block.into(), commit };
+    let state = encode(parent.apply_finalized_block(&forged).unwrap().state());
+    (forged, state)
+}
+
+/// Drops the answers to the block requests of `target`, and replaces those of [`FORGER`] by `messages`.
+fn replace_synced_blocks(simulation: &mut Simulation, target: PeerId, messages: Vec<Message>) {
+    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+        if to != target || !matches!(message, Message::Blocks(_) | Message::Checkpoint { .. }) {
+            return vec![(Duration::ZERO, message.clone())];
+        }
+        let sent = messages.iter().filter(|_| from == FORGER);
+        sent.map(|message| (Duration::ZERO, message.clone())).collect()
+    })));
+}
+
+/// Erases the disk of `target`, sends it `messages`, and requires that it then stores the whole chain.
+fn check_replay(mut simulation: Simulation, target: PeerId, messages: Vec<Message>) {
+    replace_synced_blocks(&mut simulation, target, Vec::new());
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [target], SECOND);
+    simulation.run_for(20 * SECOND).unwrap();
+    replace_synced_blocks(&mut simulation, target, messages);
+    for _ in 0..20 {
+        match simulation.run_for(SECOND) {
+            Err(Violation::HonestPeerBanned { peer: FORGER, .. }) => {}
+            result => result.unwrap(),
+        }
+    }
+
+    simulation.set_interceptor(None);
+    let block_count = simulation.blocks().len();
+    simulation.run_for(60 * SECOND).unwrap();
+    let store = simulation.copy_store(target);
+    for record in &simulation.blocks()[..block_count] {
+        let stored = store.blocks().get(&record.head.height()).unwrap().unwrap();
+        assert_eq!(stored.block.header.compute_hash(), record.head.hash());
+    }
+}
+
+#[test]
+fn node_that_is_far_behind_keeps_no_block_that_retired_keys_have_forged() {
+    for archive in [false, true] {
+        let simulation = start_rekeyed_chain(archive);
+        let first_block = simulation.blocks()[0].finalized.clone();
+        let blocks = vec![first_block, forge_block(&simulation, Height(2)).0];
+        check_replay(simulation, OBSERVER, vec![Message::Blocks(blocks)]);
+    }
+}
+
+#[test]
+fn node_that_is_far_behind_takes_no_checkpoint_that_retired_keys_have_forged() {
+    let mut simulation = start_rekeyed_chain(false);
+    let mut config = simulation.scenario().config.clone();
+    config.snapshot_interval_blocks = 4.try_into().unwrap();
+    simulation.set_config(config);
+    let (block, state) = forge_block(&simulation, Height(20));
+    check_replay(simulation, OBSERVER, vec![Message::Checkpoint { block, state }]);
+}
+
+#[test]
+fn validator_that_is_far_behind_decides_no_block_that_retired_keys_have_forged() {
+    let simulation = start_rekeyed_chain(true);
+    let FinalizedBlock { block, commit } = forge_block(&simulation, Height(2)).0;
+    let kind = VoteKind::Precommit(block.header.compute_hash());
+    let vote = Vote { height: Height(2), round: commit.round, kind };
+    let certificate = basalt_types::VoteCertificate { vote, aggregate: commit.precommits };
+    let true_blocks = vec![simulation.blocks()[0].finalized.clone()];
+    let messages = vec![
+        Message::Blocks(true_blocks),
+        Message::AtHeight(Height(2), HeightMessage::Certificate(certificate)),
+        Message::AtHeight(Height(2), HeightMessage::Candidate(block)),
+    ];
+    check_replay(simulation, VALIDATOR, messages);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn node_without_epoch_proofs_keeps_no_forged_block_that_precedes_every_honest_answer() {
+    let mut simulation = start_rekeyed_chain(false);
+    let blocks =
+        vec![simulation.blocks()[0].finalized.clone(), forge_block(&simulation, Height(2)).0];
+    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+        match (from, to, message) {
+            (FORGER, OBSERVER, _) => vec![(Duration::ZERO, Message::Blocks(blocks.clone()))],
+            (_, OBSERVER, _) => vec![(10 * SECOND, message.clone())],
+            _ => vec![(Duration::ZERO, message.clone())],
+        }
+    })));
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);
+    let result = simulation.run_for(60 * SECOND);
+    assert!(!matches!(result, Err(Violation::ConflictingBlock { .. })), "known issue");
+}
