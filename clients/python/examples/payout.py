@@ -50,6 +50,11 @@ def parse_arguments() -> argparse.Namespace:
         help="state that this is the file that the payout has paid, with other references",
     )
     parser.add_argument(
+        "--trust-statement",
+        action="store_true",
+        help="state that one replica is honest, so that statements replace the proofs of past ids",
+    )
+    parser.add_argument(
         "--allow-hex-text",
         action="store_true",
         help="accept a value of 64 hexadecimal digits, which is public and no secret key",
@@ -110,6 +115,7 @@ def main() -> int:
         rows,
         new_payments=arguments.new_payments,
         accept_changed_references=arguments.accept_changed_references,
+        trust_statement=arguments.trust_statement,
     ) as payout:
         receipts += payout.pay_rows(key) if rows else []
     results = dict(zip(map(id, rows), map(describe_result, rows, receipts), strict=True))

@@ -205,12 +205,59 @@ def test_one_node_cannot_show_that_rows_are_unpaid(
     check_run(0, "1 paid during this run", "--network=network.json", "--payout-id=rent")
     rows = [Row(Transfer(recipient, "USD", 2, reference)) for reference in ("rent", "added")]
     monkeypatch.setattr(Client, "iter_statement", lambda *_arguments, **_bounds: iter([]))
-    refusal = pytest.raises(ValueError, match="had other rows, whose ids are unknown")
-    with Payout(Path("network.json"), SENDER, "rent", rows) as payout, refusal:
-        payout.pay_rows(KEY)
-    with Payout(Path("network.json"), SENDER, "rent", rows[:1]) as payout:
-        assert payout.pay_rows(KEY)[0].debit_height <= payout.start_height
-    assert get_received_amount(recipient) == 2
+    for row_count in (1, 2):
+        arguments = Path("network.json"), SENDER, "rent", rows[:row_count]
+        with Payout(*arguments, trust_statement=True) as payout:
+            assert payout.pay_rows(KEY)[0].debit_height <= payout.start_height
+    assert get_received_amount(recipient) == 4
+
+
+def test_rerun_pays_nothing_although_every_node_omits_the_debit(start_localnet, monkeypatch):
+    network = start_localnet("--payment-id-window-ms=8000", "--block-interval-ms=500")
+    key = SigningKey.from_test_seed(network.network["test_accounts"]["seed"], SENDER)
+    paid, declined, added = (
+        Row(Transfer(format_account_id(to), "USD", 2), f"order {to}") for to in (1, 10**9, 2)
+    )
+    monkeypatch.setattr(Client, "iter_statement", lambda *_arguments, **_bounds: iter([]))
+    monkeypatch.setattr("basalt_ledger.payout_rounds.MAX_WINDOWS_PER_LOOKUP", 0)
+
+    def list_new_states(*rows):
+        with Payout(network.network_file, SENDER, "omitted", rows) as payout:
+            receipts = payout.pay_rows(key)
+        return [item.state for item in receipts if item.debit_height > payout.start_height]
+
+    assert list_new_states(paid, declined) == ["credited", "declined"]
+    with Client.from_network_file(network.network_file) as client:
+        end_ms = client.get_block_timestamp_ms(client.get_head_height()) + 8000
+        while client.verified_timestamp_ms <= end_ms:
+            client.wait_for_height(client.verified_height + 1)
+    with pytest.raises(ValueError, match="the file has no such row"):
+        list_new_states(added)
+    assert list_new_states(paid, added) == ["credited"]
+    assert list_new_states(paid, added) == []
+
+
+def test_needs_no_history_from_before_the_opening(localnet, client, derive_sender, monkeypatch):
+    first_retained_height = client.wait_for_height(client.get_head_height() + 1)
+    seed = localnet.network["test_accounts"]["seed"]
+    registrar_key, payment_id = (
+        SigningKey.from_test_registrar_seed(seed),
+        client.generate_payment_id(),
+    )
+    opening = client.prepare_opening(registrar_key, KEY.public_key, payment_id=payment_id)
+    sender = client.submit_attempt(opening).opened_account
+    client.submit_attempt(client.prepare_attempt(*derive_sender(753), Transfer(sender, "USD", 2)))
+    get_block_timestamp_ms = Client.get_block_timestamp_ms
+
+    def get_retained_timestamp_ms(node, height):
+        assert height >= first_retained_height
+        return get_block_timestamp_ms(node, height)
+
+    monkeypatch.setattr(Client, "get_block_timestamp_ms", get_retained_timestamp_ms)
+    rows = [Row(Transfer(format_account_id(753), "USD", 2))]
+    for _ in range(2):
+        with Payout(localnet.network_file, sender, "opened", rows) as payout:
+            assert [receipt.state for receipt in payout.pay_rows(KEY)] == ["credited"]
 
 
 @pytest.mark.usefixtures("start_example")
@@ -231,7 +278,7 @@ def test_replica_with_endless_pages_only_delays_a_run(
     write_network_file(localnet, client, localnet.api_urls[0], mock.url)
     monkeypatch.setattr("basalt_ledger.payout_history.MAX_EXTRA_SECONDS", 1)
     rows = [Row(Transfer(format_account_id(745), "USD", 2))]
-    with Payout(Path("network.json"), SENDER, "endless", rows) as payout:
+    with Payout(Path("network.json"), SENDER, "endless", rows, trust_statement=True) as payout:
         assert [receipt.state for receipt in payout.pay_rows(KEY)] == ["credited"]
     assert any("cursor=" in path for path in mock.paths)
 
@@ -287,6 +334,7 @@ def test_needs_only_the_history_since_the_upgrade(
     head_height = client.wait_for_height(max(10, client.get_head_height() + 1))
     rows = [Row(Transfer(recipient := format_account_id(737), "USD", 2, "upgraded"))]
     get_block_version, iter_statement = Client.get_block_version, Client.iter_statement
+    get_block_timestamp_ms = Client.get_block_timestamp_ms
 
     def run_payout(upgrade_height, first_retained_height, **options):
         def check_retention(height):
@@ -299,13 +347,17 @@ def test_needs_only_the_history_since_the_upgrade(
             check_retention(height)
             return 2 if height < upgrade_height else get_block_version(node, height)
 
+        def get_mock_timestamp_ms(node, height):
+            check_retention(height)
+            return get_block_timestamp_ms(node, height)
+
         def iter_mock_statement(node, account_id, from_height, **bounds):
             check_retention(from_height)
             return iter_statement(node, account_id, from_height, **bounds)
 
         with monkeypatch.context() as patch:
             patch.setattr(Client, "get_block_version", get_mock_version)
-            patch.setattr(Client, "get_block_timestamp_ms", lambda _, at: check_retention(at))
+            patch.setattr(Client, "get_block_timestamp_ms", get_mock_timestamp_ms)
             patch.setattr(Client, "iter_statement", iter_mock_statement)
             with Payout(localnet.network_file, SENDER, "upgraded", rows, **options) as payout:
                 payout._client.genesis.version = 2

@@ -203,7 +203,7 @@ class Run(NamedTuple):
 class Scenario:
     def __init__(self, seed, cluster, http_client):
         self.random, self.cluster = random.Random(f"{cluster.release} {seed}"), cluster
-        self.seed, self.http_client = seed, http_client
+        self.seed, self.http_client, self.variations = seed, http_client, random.Random(seed)
         self.sender = format_account_id(100 + seed % 16)
         self.directory = cluster.directory / str(100 + seed % 16)
         self.directory.mkdir(exist_ok=True)
@@ -318,6 +318,14 @@ class Scenario:
                 + [["pruned"] * 3, ["lying", "lying", None]] * 2
                 + [["lying", "lying", "paused"], [None, None, "paused"], ["outage"] * 3]
             )
+            # Only statements show the payments of earlier releases, and they need an honest node.
+            variation = self.variations.randrange(4)
+            if faults[0] == "lying" and variation == 0:
+                faults = ["lying", "pruned", "pruned"]
+            elif faults[0] == "lying" and variation == 1 and run.month > 0:
+                faults = ["lying"] * 3
+            if variation in (0, 2):
+                run = run._replace(options=(*run.options, "--trust-statement"))
             with ExitStack() as stack:
                 outcome, _ = self.execute_run(run, self.start_replicas(faults, stack))
             self.outcomes[outcome] += 1

@@ -20,7 +20,7 @@ from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import NamedTuple
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -50,12 +50,11 @@ class ModelRow(NamedTuple):
 
 
 class PrunedHandler(BaseHTTPRequestHandler):
-    """Forwards requests to a node, except for statements that start at the first block."""
+    """Forwards requests to a node, except those for the first block."""
 
     def do_GET(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
-        url = urlsplit(self.path)
-        if url.path.endswith("/statement") and parse_qs(url.query).get("from_height") == ["1"]:
+        if urlsplit(self.path).path == "/v1/blocks/1":
             problem = {"status": 410, "code": "not_retained", "retryable": False, "detail": "mock"}
             status, content = 410, json.dumps(problem).encode()
         else:

@@ -50,6 +50,7 @@ class Genesis:
         self.version: int = document["version"]
         self.chain_id = compute_hash(Domain.GENESIS, _encode_genesis(document))
         self.shard_count = len(document["shards"])
+        self._account_counts: list[int] = [shard["account_count"] for shard in document["shards"]]
         self.block_interval_ms: int = document["parameters"]["block_interval_ms"]
         self.max_expiry_blocks: int = document["parameters"]["max_expiry_blocks"]
         self.payment_id_window_ms: int = (
@@ -100,6 +101,11 @@ class Genesis:
 
     def get_shard(self, account_id: str) -> int:
         return parse_account_id(account_id) % self.shard_count
+
+    def has_account(self, account_id: str) -> bool:
+        """Return whether the account exists from the genesis on."""
+        index, shard = divmod(parse_account_id(account_id), self.shard_count)
+        return index < self._account_counts[shard]
 
     def get_registrar_account(self, shard: int) -> str:
         """Return the account that opens the accounts of `shard`."""

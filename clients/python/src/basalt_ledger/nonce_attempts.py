@@ -19,14 +19,14 @@ async def prove_never_executes(session: Session, attempt: Attempt) -> bool:
         account = await session.fetch_account(attempt.sender, attempt.expiry_height) or account
     shard, pointer = session.genesis.get_shard(attempt.sender), account.shard_summary.last_chunk
     while pointer[0] > attempt.created_after:
-        pointer, body = await _fetch_chunk(session, shard, pointer)
+        pointer, body = await fetch_chunk(session, shard, pointer)
         # A body contains the encoding of each of its transactions.
         if bytes.fromhex(attempt.transaction_hex) in body:
             return False
     return True
 
 
-async def _fetch_chunk(
+async def fetch_chunk(
     session: Session, shard: int, pointer: tuple[int, bytes]
 ) -> tuple[tuple[int, bytes], bytes]:
     """Return the pointer to the previous chunk, and the verified body."""

@@ -1,20 +1,26 @@
-"""Reads the debits of a payout's sender from every replica, since any of them could omit one."""
+"""Reads the history of a payout's sender: where it starts, its debits and its chunks.
+
+Any replica could omit a debit from the statement, so all are asked. Chunks are verified.
+"""
 
 import json
 import math
+import re
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from time import monotonic
 from typing import NamedTuple, TypeVar
 from uuid import UUID
 
 from .client import Client
-from .encoding import Json
+from .encoding import Json, encode_varint
 from .errors import UnavailableError
+from .nonce_attempts import fetch_chunk
 from .receipts import Receipt
-from .transactions import Transfer
+from .transactions import PAYMENT_ID_TAG, Transfer, parse_account_id
 
 # A replica that has not reached the verified height after this time has failed.
 REPLICA_TIMEOUT_SECONDS = 5
@@ -24,6 +30,31 @@ MAX_SLOWDOWN_FACTOR = 4
 MAX_EXTRA_SECONDS = 15
 
 T = TypeVar("T")
+
+
+class ChunkClient(Client):
+    """Also reads the chunks of a sender's shard."""
+
+    def find_payment_ids(self, sender: str, prefix: bytes, heights: range) -> list[UUID]:
+        """Return a superset of the ids with `prefix` that `sender` has used in `heights`."""
+        if (account := self.get_account(sender, heights[-1])) is None:
+            return []
+        # A body contains each transaction's sender, the nonce 0, an expiry height and the id.
+        pattern = re.compile(
+            rb"(?=%s\x00[\x80-\xff]{0,9}[\x00-\x7f]%s(.{%d}))"
+            % (
+                re.escape(encode_varint(parse_account_id(sender))),
+                re.escape(PAYMENT_ID_TAG + prefix),
+                16 - len(prefix),
+            ),
+            re.DOTALL,
+        )
+        shard, pointer = self.genesis.get_shard(sender), account.shard_summary.last_chunk
+        payment_ids: list[UUID] = []
+        while pointer[0] >= heights.start:
+            pointer, body = self._read_at_head(partial(fetch_chunk, self._session, shard, pointer))
+            payment_ids += (UUID(bytes=prefix + suffix) for suffix in pattern.findall(body))
+        return payment_ids
 
 
 class _ReplicaClient(Client):
@@ -139,26 +170,47 @@ class DebitReader:
         return has_moved
 
 
-def find_upgrade_bounds(client: Client) -> tuple[int, int]:
-    """Return the least and the greatest height that can be the first of protocol version 3."""
-    min_height, low, high = 1, 1, client.get_head_height()
-    if client.genesis.version >= 3:
-        return 1, 1
-    if client.get_block_version(high) < 3:
-        raise ValueError(
-            f"block {high} precedes protocol version 3, which a named payout needs. "
-            "Upgrade the nodes first"
-        )
+def find_history_bounds(client: Client, sender: str, is_migrated: bool) -> tuple[int, int]:
+    """Return a height through which a payout has no payment, and one from which no block has a
+    version below 3. A payout of an earlier release needs only version 2, which has payment ids."""
+    height, version = client.get_head_height(), 2 if is_migrated else 3
+    min_height = upgrade_height = 1
+
+    def has_version(block_height: int) -> bool:
+        return client.get_block_version(block_height) >= version
+
+    def is_open(account_height: int) -> bool:
+        return client.get_account(sender, account_height) is not None
+
+    if client.genesis.version < version:
+        if not (is_migrated or has_version(height)):
+            raise ValueError(
+                f"block {height} precedes protocol version 3, which a named payout needs. "
+                "Upgrade the nodes first"
+            )
+        earlier_height, upgrade_height = _bisect_heights(height, has_version)
+        min_height = earlier_height + 1
+    if not client.genesis.has_account(sender):
+        min_height = max(min_height, _bisect_heights(height, is_open)[0])
+    return min_height, upgrade_height
+
+
+def _bisect_heights(high: int, predicate: Callable[[int], bool]) -> tuple[int, int]:
+    """Return a height at which `predicate` is false, or 0, and one from which it is true.
+
+    It must be true at `high`, and stay true once it is.
+    """
+    false_height, low = 0, 1
     while low < high:
         middle = (low + high) // 2
-        # An unavailable block tightens neither bound, but a later one may.
+        # An unavailable height tightens neither bound, but a later one may.
         with suppress(UnavailableError):
-            if client.get_block_version(middle) >= 3:
+            if predicate(middle):
                 high = middle
                 continue
-            min_height = middle + 1
+            false_height = middle
         low = middle + 1
-    return min_height, high
+    return false_height, high
 
 
 def fetch_credits(

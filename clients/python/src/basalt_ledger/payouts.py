@@ -8,11 +8,10 @@ from pathlib import Path
 from typing import Self
 from uuid import UUID
 
-from .client import Client
 from .errors import BasaltError, NotAcceptedError, RejectedError
 from .keys import quote_input
 from .payment_set import derive_record_key
-from .payout_history import Debit, DebitReader, fetch_credits, find_upgrade_bounds
+from .payout_history import ChunkClient, Debit, DebitReader, fetch_credits, find_history_bounds
 from .payout_ids import (
     ROUND_COUNT,
     Lock,
@@ -24,7 +23,7 @@ from .payout_ids import (
     fold_name,
     normalize_reference,
 )
-from .payout_rounds import UsedLock, fetch_locks, prove_new_payments
+from .payout_rounds import PaymentSearch, UsedLock, fetch_locks
 from .receipts import Receipt
 from .transactions import SigningKey, Transfer
 
@@ -50,8 +49,8 @@ OTHER_REFERENCE_CAUSE = (
 class Payout:
     """One run of the payout that `sender` has named `payout_id`. Use it in a `with` statement.
 
-    It keeps no journal: every run reads the statement from each of the sender's replicas.
-    `new_payments` and `accept_changed_references` are the options of `basalt payout`.
+    It keeps no journal: every run proves the payout's payments from its locks.
+    The keyword arguments are the options of `basalt payout`.
     """
 
     def __init__(
@@ -63,19 +62,19 @@ class Payout:
         *,
         new_payments: bool = False,
         accept_changed_references: bool = False,
+        trust_statement: bool = False,
     ) -> None:
         self._stack = ExitStack()
-        self._client = client = self._stack.enter_context(Client.from_network_file(network_file))
+        client = self._stack.enter_context(ChunkClient.from_network_file(network_file))
+        self._client, self._trusts_statement = client, trust_statement
         client.get_head_height()  # Learns the currencies that were added after the genesis.
         self._sender, self._payout_id, self._rows = sender.upper(), payout_id, rows
         self._are_payments_new, self._accepts_references = new_payments, accept_changed_references
         self.ids = PayoutIds(client.genesis, sender, payout_id, rows)
         self._reader = DebitReader(client, network_file, self._sender, self._stack)
-        self._from_height = self._max_upgrade_height = 1
+        self._checked_height = self._max_upgrade_height = 1
         # The unpaid rows were compared with the payments of earlier releases through this height.
         self._compared_height = 0
-        # Why a replica's statement was unavailable. The run then relies on the payout's locks.
-        self._listing_error: BaseException | None = None
         self._paid: dict[UUID, tuple[Transfer, Receipt]] = {}
         self._declines: dict[int, Receipt] = {}
         self.start_height = 0
@@ -94,8 +93,8 @@ class Payout:
         `BasaltError` if the network fails. Running the payout again is always safe.
         """
         self.start_height = self._client.get_head_height()
-        if not self.ids.is_migrated:
-            self._from_height, self._max_upgrade_height = find_upgrade_bounds(self._client)
+        bounds = find_history_bounds(self._client, self._sender, self.ids.is_migrated)
+        self._checked_height, self._max_upgrade_height = bounds
         paid_count, idle_step_count = 0, 0
         while (step := self._reconcile_rows()) and not self._declines:
             idle_step_count = idle_step_count + 1 if len(self._paid) == paid_count else 0
@@ -128,7 +127,7 @@ class Payout:
         payout_round, lock, lock_height = (
             locks[-1] if locks else UsedLock(Round(window_start_ms, -1), Lock(), 0)
         )
-        # The statement is read through the lock's height, so it has all earlier rounds.
+        # The payments through the lock's height include all those of earlier rounds.
         height = client.wait_for_height(lock_height)
         self._adopt_debits(height)
         rows = zip(self._rows, self._match_rows(), strict=True)
@@ -193,29 +192,29 @@ class Payout:
 
     def _adopt_debits(self, height: int) -> None:
         """Add the payments through `height`, or raise an error if one could be missing."""
-        client, sender, from_height = self._client, self._sender, self._from_height
+        client, sender, checked_height = self._client, self._sender, self._checked_height
 
         def is_new(debit: Debit) -> bool:
             payment_id = debit.payment_id
             return bool(payment_id and payment_id in self.ids and payment_id not in self._paid)
 
-        if self._listing_error is None:
-            heights = range(from_height, height + 1)
-            debits, self._listing_error = self._reader.list_debits(heights, is_new)
+        if self._trusts_statement:
+            debits, cause = self._reader.list_debits(range(checked_height + 1, height + 1), is_new)
             ids = dict.fromkeys(debit.payment_id for debit in reversed(debits) if debit.payment_id)
             self._paid |= fetch_credits(client, sender, list(ids))
-        if self._listing_error is not None:
-            self._match_rows()
+            # The replica that has failed may be the honest one.
+            self._trusts_statement = cause is None
+        if not self._trusts_statement:
+            search = PaymentSearch(client, sender, self.ids, self._paid, checked_height, height)
             try:
-                self._paid |= prove_new_payments(client, sender, self.ids, self._paid, from_height)
+                search.search_windows()
             except (BasaltError, ValueError) as error:
                 raise ValueError(
                     f"the ledger cannot show what payout {quote_input(self._payout_id)} has paid. "
-                    "It needs an answer from each replica in a network file of nodes or archives "
-                    f"that retain the sender's history from height {from_height}: "
-                    f"{self._listing_error}. Its locks do not prove it either: {error}"
+                    "It needs a network file of nodes or archives that retain the sender's history "
+                    f"from height {checked_height}: {error}"
                 ) from error
-        self._from_height = max(from_height, height + 1)
+        self._checked_height = max(checked_height, height)
 
     def _check_earlier_payments(self, unpaid: Sequence[Transfer], heights: range) -> None:
         """Raise `ValueError` if an earlier release may have paid one of `unpaid` in `heights`.

@@ -1,11 +1,12 @@
 //! `basalt payout` reports only what the chain proves, and refuses whatever it cannot check.
 
+use basalt_types::Height;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::{
     harness::{Network, NetworkOptions, Workspace, wait_until},
-    payouts::{Fault, run_payout, start_faulty_node},
+    payouts::{Fault, read_checked_height, run_payout, start_faulty_node},
     wallet::{NETWORK, assert_failure, run_json},
 };
 
@@ -80,6 +81,26 @@ async fn complete_journal_does_not_replace_the_chain() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn finished_rerun_adds_only_its_checked_height_to_the_journal() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
+    let read_journal = || workspace.read_file("rows.payout-journal");
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    let (finished_journal, height) = (read_journal(), network.ledger.wait_for_blocks(2).await);
+    run_json(workspace, &format!("{payout} --dry-run"));
+    assert_eq!(read_journal(), finished_journal);
+
+    assert_eq!(run_payout(workspace, payout), [0, 1]);
+    let journal = read_journal();
+    let (_checksum, line) =
+        journal.strip_prefix(&finished_journal).unwrap().split_once(' ').unwrap();
+    let header = &serde_json::from_str::<Value>(line).unwrap()["header"];
+    assert_eq!((&header["payout_id"], &header["paid"]), (&json!("a"), &json!([])));
+    assert!(header["checked_height"].as_u64() >= Some(height.0 - 1), "{header}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refused_run_advances_its_journal() {
     let network = Network::start(NetworkOptions::default()).await;
     let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
@@ -100,42 +121,92 @@ async fn replicas_that_omit_debits_or_fail_cause_no_second_payment() {
     let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
     let honest = network.ledger.nodes[0].api_url();
     let lying = start_faulty_node(honest, Fault::OmitsEntries).await;
+    let pruned = start_faulty_node(honest, Fault::Pruned(Height(2))).await;
     let stopped = format!("http://127.0.0.1:{}", network.get_spare_port());
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
     assert_eq!(run_payout(workspace, payout), [1, 0]);
     network.ledger.wait_for_blocks(10).await;
     let build_copy = |journal, nodes: &[&str]| {
-        format!("{payout} --journal {journal} --node {}", nodes.join(","))
+        format!("{payout} --journal {journal} --trust-statement --node {}", nodes.join(","))
     };
     // A minority lists the debit. Without that node, the first run's lock reveals it.
     for (journal, nodes) in [
         ("outvoted", &[&*lying, &lying, honest][..]),
         ("half", &[&lying, &stopped]),
         ("majority", &[&lying, &lying, &stopped]),
+        ("pruned", &[&lying, &pruned, &pruned]),
     ] {
         assert_eq!(run_payout(workspace, &build_copy(journal, nodes)), [0, 1], "{journal}");
     }
-    // The lock of another file does not reveal that file's ids.
+    // The lock of another file does not reveal that file's ids, but the next chunks do.
     workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
-    let copy = build_copy("added", &[&lying, &lying, &stopped]);
-    assert_failure(workspace, &copy, "had other rows, whose ids are unknown");
-    assert_eq!(run_payout(workspace, &build_copy("added", &[honest, &stopped])), [1, 1]);
+    assert_eq!(run_payout(workspace, &build_copy("added", &[&lying, &lying, &stopped])), [1, 1]);
     assert_eq!(network.ledger.get_balance_changes([1, 2]).await, [100, 100]);
 }
 
+/// Waits until the id windows of 10 s that are open now have ended.
+async fn wait_for_next_window(network: &Network) {
+    let fetch_time_ms = async || {
+        let height = network.ledger.wait_for_blocks(1).await;
+        network.ledger.get_block(height).await.header.timestamp_ms
+    };
+    let end_ms = fetch_time_ms().await + 10_000;
+    while fetch_time_ms().await <= end_ms {}
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn rerun_pays_nothing_although_every_node_omits_the_debit() {
     let init_arguments = "--payment-id-window-ms 10000";
     let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
     let lying = start_faulty_node(network.ledger.nodes[0].api_url(), Fault::OmitsEntries).await;
+    workspace.write_file("rows.csv", "to,amount,id\n1,1.00,first\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    wait_for_next_window(&network).await;
+    let build_copy = |journal| format!("{payout} --journal {journal} --node {lying}");
+    assert_eq!(run_payout(workspace, &build_copy("equal")), [0, 1]);
+    workspace.write_file("rows.csv", "to,amount,id\n1,2.00,edited\n");
+    assert_failure(workspace, &build_copy("edited"), "the file has no such row");
+    workspace.write_file("rows.csv", "to,amount,id\n1,1.00,first\n2,1.00,added\n");
+    assert_eq!(run_payout(workspace, &build_copy("added")), [1, 1]);
+    assert_eq!(network.ledger.get_balance_changes([1, 2]).await, [100, 100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn journal_needs_no_lock_from_before_its_last_run() {
+    let init_arguments = "--payment-id-window-ms 10000";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
     assert_eq!(run_payout(workspace, payout), [1, 0]);
-    network.ledger.wait_for_blocks(12).await;
-    let arguments = format!("{payout} {NETWORK} --journal copy --node {lying}");
-    workspace.spawn_command("copy", &arguments).wait_for_exit().await;
-    assert_eq!(network.ledger.get_balance_changes([1]).await, [100], "known issue: paid twice");
+    // The first line precedes the lock and the payment, as in the journal of a killed run.
+    let journal = workspace.read_file("rows.payout-journal");
+    workspace.write_file("rows.payout-journal", journal.split_inclusive('\n').next().unwrap());
+    let checked_height = read_checked_height(workspace, "rows.payout-journal");
+    let time_ms = network.ledger.get_block(checked_height).await.header.timestamp_ms;
+    wait_for_next_window(&network).await;
+    let fault = Fault::PrunedPayments(time_ms);
+    let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), [0, 1]);
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_account_needs_no_history_from_before_its_opening() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    let fault = Fault::Pruned(network.ledger.wait_for_blocks(2).await.saturating_sub(1));
+    let public_key = workspace.run_command("key generate new.key");
+    let opening = run_json(workspace, &format!("account open --public-key {public_key}"));
+    let account = opening["opened_account"].as_str().unwrap();
+    run_json(workspace, &format!("transfer --from 0 --to {account} --amount 1"));
+    let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
+    let payout = format!("payout rows.csv --from {account} --key new.key --payout-id a");
+    for (journal, expected) in [("first", [1, 0]), ("second", [0, 1])] {
+        let command = format!("{payout} --journal {journal} --node {pruned}");
+        assert_eq!(run_payout(workspace, &command), expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

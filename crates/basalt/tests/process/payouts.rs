@@ -9,7 +9,7 @@ use axum::{
     response::IntoResponse,
 };
 use basalt_api::{ErrorCode, HeightRange, Problem, routes};
-use basalt_types::Height;
+use basalt_types::{Height, PaymentId};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -268,6 +268,8 @@ pub enum Fault {
     Pruned(Height),
     /// Like `Pruned`, but the node retains the block at this height and the one before it.
     PrunedStatement(Height),
+    /// The node decides no look-up whose last payment id was created before this Unix time in ms.
+    PrunedPayments(u64),
     /// The replicas that have the statements through this height do not answer.
     Outage(Height),
     /// The node claims that every statement is empty.
@@ -308,6 +310,12 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
             let mut problem = Problem::new(code, "mock");
             problem.missing_heights = Some(Box::new(HeightRange { first: Height(1), last }));
             return (status, Json(problem)).into_response();
+        }
+        if let (Fault::PrunedPayments(time_ms), routes::PAYMENT_STATUS) = (fault, path)
+            && PaymentId(*body.last_chunk().unwrap()).get_created_ms() < time_ms
+        {
+            let problem = Problem::new(ErrorCode::NotRetained, "mock");
+            return (StatusCode::GONE, Json(problem)).into_response();
         }
         if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
             _ = gate.acquire().await.map(SemaphorePermit::forget);
@@ -363,7 +371,7 @@ async fn only_one_of_two_simultaneous_versions_of_a_file_is_paid() {
     assert_eq!(ledger.get_balance_changes([1, 2, 3]).await, expected);
 }
 
-fn read_checked_height(workspace: &Workspace, journal_path: &str) -> Height {
+pub fn read_checked_height(workspace: &Workspace, journal_path: &str) -> Height {
     let journal = std::fs::read_to_string(workspace.resolve_path(journal_path)).unwrap();
     let parse_height = |line: &str| {
         serde_json::from_str::<Value>(line.split_once(' ')?.1).ok()?["header"]["checked_height"]
@@ -400,14 +408,17 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     // The journal covers the history through its last checked height, and no further.
     let checked_height = read_checked_height(workspace, "rows.payout-journal");
     network.ledger.wait_for_blocks(2).await;
-    let build_rerun = async |height| {
-        let url = start_faulty_node(archive_url, Fault::PrunedStatement(height)).await;
-        format!("{payout} --node {url}")
+    let build_rerun = async |fault, options| {
+        format!("{payout} {options} --node {}", start_faulty_node(archive_url, fault).await)
     };
-    let unchecked_height = checked_height.next();
-    let (refused, accepted) =
-        (build_rerun(unchecked_height).await, build_rerun(checked_height).await);
-    assert_failure(workspace, &refused, &format!("history from height {unchecked_height}."));
+    let refused = build_rerun(Fault::Pruned(checked_height), "").await;
+    assert_failure(workspace, &refused, "archive");
+    let fault = Fault::PrunedStatement(checked_height);
+    assert_eq!(
+        run_json(workspace, &build_rerun(fault, "--trust-statement --dry-run").await)["row_count"],
+        2
+    );
+    let accepted = build_rerun(Fault::Pruned(checked_height.saturating_sub(1)), "").await;
     assert_eq!(run_payout(workspace, &accepted), [1, 1]);
     assert_eq!(network.ledger.get_balance_changes([1, 3]).await, [100, 100]);
 }

@@ -42,6 +42,7 @@ mod node_client;
 mod node_error;
 mod node_pool;
 mod outcomes;
+mod past_accounts;
 mod receipt;
 mod sender;
 mod submission;

@@ -1,7 +1,7 @@
-//! Finds a payout's payments in the sender's statement, and proves them.
+//! Reads the sender's history: where it starts, its debits, and the proofs of their credits.
 //!
 //! A node can omit a debit, so each debit that any replica lists counts, and the list is complete
-//! only if every replica has answered. Otherwise the payout's [locks](super::rounds) must prove it.
+//! only if every replica has answered and one is honest. [Locks](super::rounds) need no such trust.
 
 use std::{collections::HashSet, sync::Mutex};
 
@@ -12,47 +12,66 @@ use basalt_client::{
 };
 use basalt_types::{AccountId, Height, PaymentId, ProtocolVersion, Transaction};
 
-use super::journal::Outcome;
+use super::journal::{Outcome, PayoutState};
 use crate::{statement::StatementPages, wallet::Wallet};
 
-/// What verified blocks show about the first height of protocol version 3.
+/// What proofs show about the start of a payout's history.
 #[derive(Clone, Copy, Debug)]
-pub struct UpgradeBounds {
-    /// No named payout has a payment below this height.
+pub struct HistoryBounds {
+    /// The payout has no payment at or below this height.
     pub min_height: Height,
-    /// No block from this height on has an earlier version.
-    pub max_height: Height,
+    /// No block from this height on has a version below 3.
+    pub upgrade_height: Height,
 }
 
-impl Default for UpgradeBounds {
-    fn default() -> Self {
-        Self { min_height: Height(1), max_height: Height(1) }
+/// Fails if the payout has a name and the chain has not reached protocol version 3.
+pub async fn find_history_bounds(
+    wallet: &Wallet,
+    state: &PayoutState,
+) -> anyhow::Result<HistoryBounds> {
+    let (client, spec, sender) = (&wallet.client, wallet.spec(), state.sender);
+    let height = client.get_verified_height();
+    let mut bounds = HistoryBounds { min_height: Height(1), upgrade_height: Height(1) };
+    // A payout of an earlier release continues with payment ids, which need version 2.
+    let version = if state.is_legacy() { ProtocolVersion::V2 } else { ProtocolVersion::V3 };
+    if spec.genesis().version < version {
+        let has_version =
+            async |height| Ok(client.get_block(height).await?.header.version >= version);
+        ensure!(
+            state.is_legacy() || has_version(height).await?,
+            "block {height} precedes protocol version 3, which a named payout needs; nothing was \
+             sent. Upgrade the nodes first"
+        );
+        let [low, high] = bisect_heights(height, has_version).await;
+        bounds = HistoryBounds { min_height: low.next(), upgrade_height: high };
     }
+    let genesis_count = spec.genesis().shards[spec.get_shard(sender).as_index()].account_count;
+    if state.checked_height == Height(0)
+        && sender.get_leaf_index(spec.shard_count()) >= genesis_count.into()
+    {
+        let is_open = async |height| client.is_account_open(sender, height).await;
+        bounds.min_height = bounds.min_height.max(bisect_heights(height, is_open).await[0]);
+    }
+    Ok(bounds)
 }
 
-/// Fails if the chain has not reached protocol version 3.
-pub async fn find_upgrade_bounds(wallet: &Wallet) -> anyhow::Result<UpgradeBounds> {
-    let mut bounds = UpgradeBounds::default();
-    if wallet.spec().genesis().version >= ProtocolVersion::V3 {
-        return Ok(bounds);
-    }
-    let (mut low, mut high) = (Height(1), wallet.client.get_verified_height());
-    let version = wallet.client.get_block(high).await?.header.version;
-    ensure!(
-        version >= ProtocolVersion::V3,
-        "block {high} precedes protocol version 3, which a named payout needs; nothing was sent. \
-         Upgrade the nodes first"
-    );
+/// Returns a height at which `predicate` is false, or 0, and one from which it is true. It must be
+/// true at `high`, and stay true once it is.
+async fn bisect_heights(
+    mut high: Height,
+    predicate: impl AsyncFn(Height) -> Result<bool, ClientError>,
+) -> [Height; 2] {
+    let (mut false_height, mut low) = (Height(0), Height(1));
     while low < high {
         let middle = Height(low.0.midpoint(high.0));
-        match wallet.client.get_block(middle).await {
-            Ok(block) if block.header.version >= ProtocolVersion::V3 => high = middle,
-            Ok(_) => (low, bounds.min_height) = (middle.next(), middle.next()),
-            // An unavailable block tightens neither bound, but a later one may.
+        match predicate(middle).await {
+            Ok(true) => high = middle,
+            Ok(false) => (false_height, low) = (middle, middle.next()),
+            // An unavailable height tightens neither bound, but a later one may.
             Err(_) => low = middle.next(),
         }
     }
-    Ok(UpgradeBounds { max_height: high, ..bounds })
+    [false_height, high]
 }
 
 /// The debits that the replicas of the sender's shard have listed. They have no proof.

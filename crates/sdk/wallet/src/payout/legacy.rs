@@ -190,7 +190,7 @@ pub async fn check_earlier_payments(
     let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
     let is_suspect = |entry: &StatementEntry| {
         let is_earlier = state.is_legacy()
-            || entry.height < run.upgrade.max_height
+            || entry.height < run.bounds.upgrade_height
             || entry.payment_id.is_none_or(|id| has_legacy_phase(id, state.sender, window_ms));
         is_earlier
             && !known_ids.contains(&entry.id)

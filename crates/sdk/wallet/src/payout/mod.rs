@@ -1,7 +1,7 @@
 //! `basalt payout`: pays every row of a CSV file at most once, across crashes, reruns and machines.
 //!
 //! A payout is a sender and a name ([`identity`]). Its payment [`ids`] carry that name, so the
-//! sender's statement shows what it has paid ([`history`]), and the [`journal`] saves reading that
+//! locks of its [`rounds`] prove what it has paid, and the [`journal`] saves proving that
 //! again. A [`run`] locks one round of ids for its file, and the ledger executes each id once.
 
 mod history;
@@ -97,14 +97,11 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     // The balance precedes the reconciliation, so that a concurrent run's debits do not count twice.
     let account = wallet.client.get_sender_account(&sender).await?;
     let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
-    let upgrade = match state.is_legacy() {
-        true => Default::default(),
-        false => history::find_upgrade_bounds(&wallet).await?,
-    };
+    let bounds = history::find_history_bounds(&wallet, &state).await?;
     let is_recorded = state.is_latest_record || state.saved_count > 0;
     let mut run = PayoutRun {
         options: arguments.options,
-        upgrade,
+        bounds,
         wallet: &wallet,
         sender: &sender,
         journal,
@@ -114,7 +111,6 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         batch_rows: Vec::new(),
         start_height: account.height,
         compared_height: Default::default(),
-        listing_error: None,
         locked_round: None,
         has_sent_rows: false,
         new_credits: Default::default(),

@@ -3,20 +3,20 @@
 //! No row is paid twice, because:
 //! - Round 0 of a window starts after the ids of earlier windows have expired, and each further
 //!   round after every id of the previous one is used.
-//! - A run sends rows only after it has read the statement through the height of the round's lock,
-//!   so it knows every payment of earlier rounds.
+//! - A run sends rows only after it has proved the payments through the height of the round's lock,
+//!   so it knows all those of earlier rounds.
 //! - All runs of a round have the same row keys, and therefore the same ids.
 
 use std::{collections::HashSet, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use basalt_api::TransactionState::{Credited, Declined, Expired, Unknown};
-use basalt_client::{AgreementError, Attempt, BatchEntry, BatchJournal, Receipt, Sender};
+use basalt_client::{Attempt, BatchEntry, BatchJournal, Receipt, Sender};
 use basalt_types::{Height, TransactionId};
 use clap::Args;
 
 use super::{
-    history::{DebitListing, UpgradeBounds, fetch_credits, list_debits},
+    history::{DebitListing, HistoryBounds, fetch_credits, list_debits},
     ids::{Lock, Positions, Round, has_ascii_folding},
     input::Payment,
     journal::{Journal, Outcome, PayoutState},
@@ -39,11 +39,15 @@ pub struct RunOptions {
     /// State that this is the file that the payout has paid, although references have changed
     #[arg(long)]
     pub accept_changed_references: bool,
+    /// State that one of the sender's replicas is honest, so that their statements replace the
+    /// proof for each past id window. If all of them omit a debit, its row is paid again
+    #[arg(long)]
+    pub trust_statement: bool,
 }
 
 pub struct PayoutRun<'a> {
     pub options: RunOptions,
-    pub upgrade: UpgradeBounds,
+    pub bounds: HistoryBounds,
     pub wallet: &'a Wallet,
     pub sender: &'a Sender,
     pub journal: Journal,
@@ -57,8 +61,6 @@ pub struct PayoutRun<'a> {
     pub start_height: Height,
     /// The unpaid rows were compared with the payments of earlier releases through this height.
     pub compared_height: Height,
-    /// Why a replica's statement was unavailable. The run then relies on the payout's locks.
-    pub listing_error: Option<AgreementError>,
     /// The latest round whose lock this run has signed.
     pub locked_round: Option<Round>,
     /// Whether the run has signed a row.
@@ -241,13 +243,13 @@ impl PayoutRun<'_> {
     /// Adds the payments through `height` that the journal has not checked.
     async fn adopt_payments(&mut self, height: Height) -> anyhow::Result<()> {
         let (wallet, sender) = (self.wallet, self.state.sender);
-        let from_height = self.state.checked_height.next().max(self.upgrade.min_height);
-        if self.listing_error.is_none() {
+        let checked_height = self.state.checked_height.max(self.bounds.min_height);
+        if self.options.trust_statement {
             let mut known_ids =
                 HashSet::<_>::from_iter(self.state.paid.iter().filter_map(|one| one.payment_id));
             let is_new = |id| self.matcher.ids.contains(id) && !known_ids.contains(&id);
             let DebitListing { debits, error } =
-                list_debits(wallet, sender, [from_height, height], false, |entry| {
+                list_debits(wallet, sender, [checked_height.next(), height], false, |entry| {
                     entry.payment_id.is_some_and(is_new)
                 })
                 .await;
@@ -255,18 +257,18 @@ impl PayoutRun<'_> {
             let payment_ids = Vec::from_iter(payment_ids.filter(|&id| known_ids.insert(id)));
             let credits = fetch_credits(wallet, sender, &payment_ids).await?;
             credits.into_iter().for_each(|credit| self.add_credit(credit, true));
-            self.listing_error = error;
+            // The replica that has failed may be the honest one.
+            self.options.trust_statement = error.is_none();
         }
-        if let Some(listing_error) = self.listing_error.clone() {
-            self.match_rows()?;
-            let credits = prove_new_payments(wallet, &self.state, &self.matcher, from_height).await;
+        if !self.options.trust_statement {
+            let heights = [checked_height, height];
+            let credits = prove_new_payments(wallet, &self.state, &self.matcher, heights).await;
             let credits = credits.map_err(|error| {
                 anyhow!(
                     "the ledger cannot show what payout {:?} has paid. It needs nodes or archives \
-                     that retain the sender's history from height {from_height}. Run the command \
-                     again once all replicas answer, name only such nodes with --node, or pass the \
-                     payout's latest journal as --journal: {listing_error}. Its locks do not prove \
-                     it either: {error:#}",
+                     that retain the sender's history from height {checked_height}. Run the \
+                     command again once they answer, name them with --node, or pass the payout's \
+                     latest journal as --journal: {error:#}",
                     self.state.payout_id
                 )
             })?;
@@ -322,7 +324,7 @@ impl PayoutRun<'_> {
     }
 }
 
-/// Attempts need no durable record: a later run reuses their ids, or finds them in the statement.
+/// Attempts need no durable record: a later run reuses their ids, or finds them from the locks.
 impl BatchJournal for PayoutRun<'_> {
     fn record_attempts(&mut self, attempts: &[(usize, Attempt)]) -> io::Result<()> {
         for (index, attempt) in attempts {
