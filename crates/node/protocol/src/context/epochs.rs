@@ -17,7 +17,7 @@ use basalt_types::{
 };
 
 use super::{Context, job::JobResult};
-use crate::{Event, Lane, Message, Request};
+use crate::{Event, Lane, Message, Request, SafetyMessage};
 
 /// Number of proofs in one answer.
 pub(crate) const MAX_EPOCH_PROOFS: usize = 16;
@@ -112,6 +112,15 @@ impl Context {
     pub fn handle_epoch_proofs(&mut self, from: PeerId, proofs: Vec<EpochProof>) {
         if self.epochs.is_verifying_proofs || !self.epochs.asked_peers.remove(&from) {
             return;
+        }
+        // An end of the head's epoch at or below the head is on another branch, which proves a fork.
+        let head = &self.chain.head;
+        let mut ends = proofs.iter().map(|proof| &proof.last_header);
+        if let Some(end) = ends.find(|end| {
+            end.header.epoch == head.validators().epoch() && end.header.height <= head.height()
+        }) {
+            let message = Message::Safety(SafetyMessage::Head(end.clone().into()));
+            return self.outbox.push_local_messages(std::iter::once((from, message)));
         }
         self.epochs.is_verifying_proofs = true;
         let spec = self.chain.spec.clone();

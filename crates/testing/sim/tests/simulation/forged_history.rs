@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use basalt_protocol::{HeightMessage, Message};
+use basalt_protocol::{HaltCause, HeightMessage, Message, SafetyMessage};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation, build_rotation};
 use basalt_types::{
     Commit, FinalizedBlock, Height, PeerId, Round, ShardId, SigningPayload, ValidatorId, Vote,
@@ -130,4 +130,37 @@ fn node_without_epoch_proofs_keeps_no_forged_block_that_precedes_every_honest_an
     simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);
     let result = simulation.run_for(60 * SECOND);
     assert!(!matches!(result, Err(Violation::ConflictingBlock { .. })), "known issue");
+}
+
+#[test]
+fn epoch_proof_that_contradicts_the_own_chain_proves_a_fork() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 4, 2);
+    let mut simulation = start_simulation(scenario.clone())?;
+    scenario.plan_change(vec![build_rotation(ValidatorId(0))]);
+    let mut branch = start_simulation(scenario)?;
+    branch.finish_changes()?;
+    let head = finalize_blocks(&mut branch, 1)?[0].finalized.to_finalized_header();
+    let proofs = branch.head().spec().list_epoch_proofs(0, 1);
+    finalize_blocks(&mut simulation, head.header.height.0 as u32 + 5)?;
+
+    simulation.set_interceptor(Some(Box::new(move |from, _, message| {
+        let mut messages = vec![message.clone()];
+        if from == FORGER && matches!(message, Message::Pong { .. }) {
+            messages.push(Message::Safety(SafetyMessage::Head(head.clone().into())));
+            messages.push(Message::EpochProofs(proofs.clone()));
+        }
+        messages.into_iter().map(|message| (Duration::ZERO, message)).collect()
+    })));
+    for _ in 0..20 {
+        match simulation.run_for(SECOND) {
+            Err(Violation::Halted { .. }) => {}
+            result => result?,
+        }
+    }
+    for node in simulation.scenario().iter_nodes() {
+        let cause = simulation.get_halt_cause(node);
+        assert!(matches!(cause, Some(HaltCause::ConflictingCommits { .. })), "{node}: {cause:?}");
+        assert_eq!(simulation.copy_store(node).epoch_proofs().list_keys(..), [], "{node}");
+    }
+    Ok(())
 }
