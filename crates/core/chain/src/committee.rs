@@ -2,14 +2,20 @@
 //!
 //! Validators are drawn in proportion to stake, and each seat has equal weight. A smaller committee
 //! is a prefix of the draws of a larger one. The draw ignores participation.
+//!
+//! With nearly a third of stake stopped, any sample can lack a quorum. The *full committee* of all
+//! validators then still has one.
 
 use basalt_types::{
-    Bitmap, CommitteeSize, Hash, Placement, SeatDraw, ShardId, ValidatorId, ValidatorSet,
-    count_stake_seats,
+    Bitmap, CommitteeSize, Hash, Placement, SeatDraw, ShardId, TOTAL_STAKE_SEATS, ValidatorId,
+    ValidatorSet, count_stake_seats,
 };
 
 use crate::QuorumTable;
 use crate::draw::{Purpose, StakeTable, generate_fractions};
+
+/// The size of the full committee. No drawn committee has this many seats.
+pub const FULL_COMMITTEE_SIZE: CommitteeSize = CommitteeSize::new(TOTAL_STAKE_SEATS);
 
 /// Returns whether a shard's replicas are left out of its committees. Leaving out more than an
 /// eighth of the stake would raise the faulty share of the remainder too far.
@@ -99,6 +105,29 @@ impl Committee {
             free_seats -= seat_count;
         }
         Self { size, members, assignments }
+    }
+
+    /// Returns the full committee, in the order of the ids. It has no prefixes.
+    ///
+    /// Rounding the cumulative stake fills every seat, and gives each validator less than one seat
+    /// more than its stake is worth.
+    pub(crate) fn from_all_validators(validators: &ValidatorSet) -> Self {
+        let (mut members, mut cumulative_stake, mut filled_seats) = (Vec::new(), 0_u64, 0);
+        for validator in validators.iter_validators() {
+            cumulative_stake =
+                cumulative_stake.strict_add(validators.get_validator(validator).stake);
+            let seat_count =
+                count_stake_seats(cumulative_stake, validators.total_stake()) - filled_seats;
+            members.extend((seat_count > 0).then_some(Member { validator, seat_count }));
+            filled_seats += seat_count;
+        }
+        Self { size: FULL_COMMITTEE_SIZE, members, assignments: Vec::new() }
+    }
+
+    /// Returns whether the selected validators hold the quorum of all seats.
+    pub fn has_quorum(&self, is_selected: impl Fn(ValidatorId) -> bool) -> bool {
+        let selected = self.members.iter().filter(|member| is_selected(member.validator));
+        selected.map(|member| member.seat_count).sum::<u16>() >= self.size.quorum
     }
 
     /// Iterates over the prefixes that end with a draw and that `table` permits, shortest first.

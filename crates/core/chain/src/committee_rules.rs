@@ -3,6 +3,7 @@
 //! Version 1 permits the sizes of the genesis. Version 2 permits every prefix that the fault
 //! threshold and the seed's bias level allow, and small networks also get committees that cannot be
 //! captured. A genesis with a single size keeps one length, which grows with the bias level.
+//! Version 4 also permits the full committee, unless the genesis has a single size.
 
 use std::sync::{Arc, OnceLock};
 
@@ -12,7 +13,9 @@ use basalt_types::{
 };
 
 use crate::draw::StakeTable;
-use crate::{Committee, FaultThreshold, MAX_SEED_BIAS_LEVEL, QuorumTable, RiskModel};
+use crate::{
+    Committee, FULL_COMMITTEE_SIZE, FaultThreshold, MAX_SEED_BIAS_LEVEL, QuorumTable, RiskModel,
+};
 
 /// With more validators, a draw without replacement has more members than independent seats need.
 const MAX_SMALL_NETWORK_VALIDATORS: usize = 320;
@@ -78,10 +81,32 @@ impl CommitteeRules {
         shard: ShardId,
         seat_count: u16,
     ) -> Option<Committee> {
+        if shard.0 >= self.shard_count {
+            return None;
+        }
+        if seat_count == FULL_COMMITTEE_SIZE.seat_count {
+            let is_permitted = self.permits_full_committee(version);
+            return is_permitted.then(|| Committee::from_all_validators(&self.validators));
+        }
         let size = self.get_quorum_table(version, seed.bias_level).find_size(seat_count)?;
-        (shard.0 < self.shard_count).then(|| {
-            Committee::draw(&self.validators, &self.stakes, &self.excluded, &seed.hash, shard, size)
-        })
+        Some(Committee::draw(
+            &self.validators,
+            &self.stakes,
+            &self.excluded,
+            &seed.hash,
+            shard,
+            size,
+        ))
+    }
+
+    /// Returns whether `version` permits the full committee. Its quorum must exceed the faulty stake
+    /// even if rounding adds a seat to every validator, so that it adds no risk.
+    fn permits_full_committee(&self, version: ProtocolVersion) -> bool {
+        let margin_seats =
+            FULL_COMMITTEE_SIZE.quorum - self.fault_threshold.compute_uncapturable_quorum();
+        version >= ProtocolVersion::V4
+            && self.fixed_size.is_none()
+            && self.validators.validator_count() <= margin_seats.into()
     }
 
     fn derive_table(&self, bias_level: u16) -> QuorumTable {

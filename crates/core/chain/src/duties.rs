@@ -297,6 +297,11 @@ impl Duties {
         rules.find_committee(self.rules.version, self.get_seed(), shard, seat_count)
     }
 
+    /// Returns the committee of all validators, if this height permits it for `shard`.
+    pub fn find_full_committee(&self, shard: ShardId) -> Option<Committee> {
+        self.find_committee(shard, crate::FULL_COMMITTEE_SIZE.seat_count)
+    }
+
     /// Draws the shortest committee with at least `min_seat_count` seats, or else the longest.
     /// `shard` must exist.
     pub fn draw_committee(&self, shard: ShardId, min_seat_count: u16) -> Committee {
@@ -304,7 +309,7 @@ impl Duties {
         self.find_committee(shard, size.seat_count).expect("the shard exists")
     }
 
-    /// Draws the committees of which all others of `shard` are prefixes, independent seats first.
+    /// Draws the longest committee of each sequence of `shard`, independent seats first.
     pub fn iter_longest_committees(&self, shard: ShardId) -> impl Iterator<Item = Committee> + '_ {
         let sizes = self.get_quorum_table().iter_longest_sizes();
         sizes.map(move |size| self.draw_committee(shard, size.seat_count))

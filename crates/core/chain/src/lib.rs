@@ -23,7 +23,7 @@ mod state;
 mod step_limits;
 mod topology;
 
-pub use committee::{Committee, Member, Prefix};
+pub use committee::{Committee, FULL_COMMITTEE_SIZE, Member, Prefix};
 pub use committee_rules::CommitteeRules;
 pub use duties::Duties;
 pub use epoch::{ACTIVATION_DELAY_BLOCKS, AcceptedChange, EpochState};

@@ -42,6 +42,13 @@ impl Genesis {
             *sum += u128::from(validator.stake);
             Some(*sum)
         }));
+        if seat_count == TOTAL_STAKE_SEATS {
+            // The full committee is not drawn. It rounds the cumulative stakes down to seats.
+            let seat_ends = stake_ends.iter().map(|end| end * u128::from(seat_count) / total_stake);
+            let seat_counts =
+                seat_ends.scan(0, |start, end| Some((end - std::mem::replace(start, end)) as u16));
+            return (0..).zip(seat_counts).filter(|&(_, held_seats)| held_seats > 0).collect();
+        }
         // A varint; shard ids are below 1,024.
         let shard_bytes = if shard < 128 {
             vec![shard as u8]

@@ -4,6 +4,7 @@ mod blocks;
 mod duties;
 mod epochs;
 mod fixture;
+mod full_committee;
 mod late;
 mod participation;
 mod repair;

@@ -157,6 +157,7 @@ fn describe_certified_chunk(
     let committee = body.seed.and_then(|seed| {
         rules.find_committee(body.version, seed, chunk.header.shard, chunk.seat_count)
     });
+    let size = committee.as_ref().map(|committee| committee.size);
     let members = committee.iter().flat_map(|committee| &committee.members);
     let signers =
         committee.iter().flat_map(|committee| committee.iter_signers(&chunk.endorsements.signers));
@@ -169,7 +170,7 @@ fn describe_certified_chunk(
         outgoing_credit_count: chunk.header.credit_counts.iter().copied().map(u32::from).sum(),
         delay_blocks: chunk.header.delay_blocks,
         seat_count: chunk.seat_count,
-        quorum: table.round_up_size(chunk.seat_count).quorum,
+        quorum: size.unwrap_or_else(|| table.round_up_size(chunk.seat_count)).quorum,
         seats: members.map(|member| (member.validator, member.seat_count)).collect(),
         signers: signers.map(|member| member.validator).collect(),
         endorser_count: chunk.endorsements.signers.iter().count() as u32,

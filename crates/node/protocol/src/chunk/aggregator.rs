@@ -1,7 +1,7 @@
 //! Turning one chunk's endorsements into a certificate for the block proposers.
 //!
 //! The certificate uses whichever permitted prefix reaches its quorum first, so an aggregator need
-//! not know who has been sent the witness.
+//! not know who has been sent the witness. The full committee counts only while no prefix has one.
 
 use std::collections::BTreeMap;
 
@@ -125,10 +125,24 @@ impl Aggregator {
         let prefix = announced.longest_committees.iter().find_map(|committee| {
             committee.iter_prefixes(table, |id| self.has_endorsed(id)).find(Prefix::has_quorum)
         });
-        if let Some(Prefix { size, .. }) = prefix {
-            let committee = height.duties().draw_committee(self.shard, size.seat_count);
-            self.start_aggregation(context, height, committee, size.quorum);
+        let drawn =
+            prefix.map(|prefix| height.duties().draw_committee(self.shard, prefix.size.seat_count));
+        if let Some(committee) = drawn.or_else(|| self.find_endorsed_full_committee(height)) {
+            let quorum = committee.size.quorum;
+            self.start_aggregation(context, height, committee, quorum);
         }
+    }
+
+    /// Returns the full committee if the endorsements have a quorum of its stake and of its seats.
+    fn find_endorsed_full_committee(&self, height: &ChunkHeight) -> Option<Committee> {
+        let validators = height.duties().validators();
+        let endorsers = self.endorsements.keys().copied().filter(|&id| self.has_endorsed(id));
+        let stakes = endorsers.map(|id| validators.config().get_stake(id));
+        if stakes.fold(0, u64::strict_add) < validators.quorum_stake() {
+            return None;
+        }
+        let committee = height.duties().find_full_committee(self.shard);
+        committee.filter(|committee| committee.has_quorum(|id| self.has_endorsed(id)))
     }
 
     /// Starts to aggregate the endorsements of `committee` if they hold `min_seat_count` seats.

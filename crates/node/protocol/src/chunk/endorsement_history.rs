@@ -14,8 +14,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use basalt_chain::{ChainHead, Committee, Duties};
-use basalt_types::{Block, Height, ShardId, ValidatorId};
+use basalt_chain::{ChainHead, Committee, Duties, FULL_COMMITTEE_SIZE};
+use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
 
 use super::recipients::find_sufficient_size;
 
@@ -45,7 +45,10 @@ impl EndorsementHistory {
     pub fn record_block(&mut self, parent: &ChainHead, block: &Block) {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
         let silent = self.list_silent();
-        for chunk in &block.body.chunks {
+        // A full committee may have members that were sent no witness. Its length would also let
+        // faulty producers make honest ones send every witness to all validators.
+        let is_drawn = |chunk: &&IncludedChunk| chunk.seat_count != FULL_COMMITTEE_SIZE.seat_count;
+        for chunk in block.body.chunks.iter().filter(is_drawn) {
             self.record_length(chunk.seat_count);
             let (shard, height) = (chunk.header.shard, chunk.header.get_execution_height());
             let Some(duties) = parent.find_duties(height) else { continue };

@@ -9,6 +9,7 @@
 //! - The last spare seats would cost many copies, as without a quarter of stake: A shorter prefix,
 //!   whose spare seats still cover any one member.
 //! - No prefix has enough spare seats: The longest prefix of independent seats.
+//! - No prefix of that has a quorum of counted members, but all validators have: The full committee.
 //! - A validator is missing from nearly all recent certificates of its committees, such as 15 in a
 //!   row. One miss suffices if the committee had to grow past it, and the chunk is among the first
 //!   late ones after a complete block: It is *silent*. Its seats are not counted, but it gets the
@@ -57,15 +58,22 @@ impl Recipients {
         unreachable
             .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
         let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
+        let (duties, is_counted) = (chain.head.duties(), |id| !uncounted.contains(&id));
         let committee = match chain.config.fixed_seat_count {
-            Some(seat_count) => chain.head.duties().draw_committee(shard, seat_count),
-            None => choose_committee(chain, shard, |id| !uncounted.contains(&id)),
+            Some(seat_count) => duties.draw_committee(shard, seat_count),
+            None => {
+                let drawn = choose_committee(chain, shard, is_counted);
+                if can_certify(duties, &drawn, is_counted) {
+                    drawn
+                } else {
+                    let full = duties.find_full_committee(shard);
+                    full.filter(|full| full.has_quorum(is_counted)).unwrap_or(drawn)
+                }
+            }
         };
         let is_reachable = |id| !unreachable.contains(&id);
         // Without a reachable quorum, the chunk's only chance is that members have returned.
-        let has_quorum = committee
-            .iter_prefixes(chain.head.duties().get_quorum_table(), is_reachable)
-            .any(|prefix| prefix.has_quorum());
+        let has_quorum = can_certify(duties, &committee, is_reachable);
         let members =
             committee.iter_validators().filter(|&id| is_reachable(id) || !has_quorum).collect();
         Self { committee, members, uncounted, unreachable }
@@ -78,6 +86,16 @@ impl Recipients {
             (0..drawn.len()).filter(|&index| !self.members.contains(&drawn[index].validator));
         Bitmap::from_indexes(drawn.len(), indexes)
     }
+}
+
+/// Returns whether the selected validators have a quorum of `committee` or of one of its prefixes.
+fn can_certify(
+    duties: &Duties,
+    committee: &Committee,
+    is_selected: impl Fn(ValidatorId) -> bool + Copy,
+) -> bool {
+    let mut prefixes = committee.iter_prefixes(duties.get_quorum_table(), is_selected);
+    committee.has_quorum(is_selected) || prefixes.any(|prefix| prefix.has_quorum())
 }
 
 /// Returns the other validators that are silent, absent, or missing from the head's acknowledgements.

@@ -56,6 +56,8 @@ fn requires_a_safe_quorum_above_two_thirds() {
     for (size, signer_count, expected) in [
         ([240, 161], 30, NONE),
         ([240, 160], 30, &[P2]),
+        ([20_000, 13_334], 21, NONE),
+        ([20_000, 13_334], 19, &[P2]),
         ([240, 161], 12, &[P2]),
         ([32, 32], 30, NONE),
         ([31, 31], 30, &[P2]),

@@ -191,3 +191,21 @@ fn chain_includes_every_chunk_at_the_highest_bias_level() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn shard_keeps_its_chunks_while_a_third_of_stake_outside_it_is_stopped() -> TestResult {
+    // In the first network the replicas have an eighth of the stake, so they have no drawn seats. The
+    // second has only independent seats, of which each draw can lack a quorum by chance.
+    for (validator_count, shard_count, block_count) in [(32, 8, 40), (330, 4, 10)] {
+        let scenario = Scenario::new(get_seed(), validator_count, shard_count);
+        let mut simulation = start_simulation(scenario)?;
+        let replicas = list_replicas(&simulation, ShardId(0));
+        let others = simulation.scenario().iter_nodes().filter(|node| !replicas.contains(node));
+        let stopped = Vec::from_iter(others.take((validator_count - 1) / 3));
+        simulation.inject_fault(FaultKind::Pause, stopped, 3600 * SECOND);
+        finalize_blocks(&mut simulation, 10)?;
+        let chunks = list_chunks(finalize_blocks(&mut simulation, block_count)?, ShardId(0));
+        assert_eq!(chunks.len(), block_count as usize, "validator_count {validator_count}");
+    }
+    Ok(())
+}

@@ -1,24 +1,11 @@
 //! Expected failures. Each test asserts the right behavior of one of the README's known issues.
 
-use basalt_sim::{FaultKind, Scenario};
+use basalt_sim::Scenario;
 use basalt_types::{AccountId, ShardId};
 
 use crate::support::*;
 
 const SHARD: ShardId = ShardId(0);
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn shard_keeps_its_chunks_while_a_third_of_stake_outside_it_is_stopped() {
-    // The replicas have an eighth of the stake, so they have no seats.
-    let mut simulation = start_simulation(Scenario::new(get_seed(), 32, 8)).unwrap();
-    let replicas = list_replicas(&simulation, SHARD);
-    let others = simulation.scenario().iter_nodes().filter(|node| !replicas.contains(node));
-    simulation.inject_fault(FaultKind::Pause, Vec::from_iter(others.take(10)), 3600 * SECOND);
-    finalize_blocks(&mut simulation, 10).unwrap();
-    let chunk_count = list_chunks(finalize_blocks(&mut simulation, 40).unwrap(), SHARD).len();
-    assert!(chunk_count >= 38, "known issue: {chunk_count} of 40 blocks have the chunk");
-}
 
 /// Returns the bytes of transactions that replicas forward in 10 blocks, while `pending_count` wait.
 fn measure_forwarded_bytes(pending_count: u64) -> u64 {
