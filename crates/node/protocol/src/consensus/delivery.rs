@@ -15,7 +15,7 @@ use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 use basalt_types::{Round, Signature, ValidatorId, VoteCertificate, VoteKind};
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::{AcknowledgementPool, Consensus, write_ahead::WriteAhead};
+use super::{AcknowledgementPool, Consensus};
 use crate::context::{Context, height_context::HeightContext};
 use crate::peer::peers::prefer_candidates;
 use crate::{HeightMessage, Proposal, RelayRole, peer::retry::Retry};
@@ -39,7 +39,7 @@ const COMMIT_TIMEOUT_MS: u32 = 350;
 /// The CPU time of sending one small message.
 const CERTIFICATE_SEND_TIME: Duration = Duration::from_micros(100);
 
-/// This validator's proposal for the current round.
+/// This validator's proposal for the current round, whose record is on disk.
 pub(super) struct OwnProposal {
     proposal: Arc<Proposal>,
     signature: Signature,
@@ -53,12 +53,7 @@ impl OwnProposal {
         Self { proposal, signature, retry: Retry::default(), requesters: BTreeSet::new() }
     }
 
-    pub fn poll(
-        &mut self,
-        context: &mut Context,
-        write_ahead: &mut WriteAhead,
-        acknowledgements: &AcknowledgementPool,
-    ) {
+    pub fn poll(&mut self, context: &mut Context, acknowledgements: &AcknowledgementPool) {
         if self.retry.attempt_count == MAX_SEND_COUNT
             || self.retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS).is_none()
         {
@@ -66,18 +61,13 @@ impl OwnProposal {
         }
         let validators = context.chain.head.validators();
         if validators.validator_count() <= MAX_DIRECT_RECIPIENTS {
-            let recipients = validators.iter_validators().collect();
-            return write_ahead.send_after_sync(
-                &context.chain,
-                recipients,
-                self.build_message(None),
-            );
+            return context.send_at_height(validators.iter_validators(), self.build_message(None));
         }
         let is_repeat = self.retry.attempt_count > 1;
         let roles =
             [RelayRole::Primary, if is_repeat { RelayRole::Primary } else { RelayRole::Backup }];
         for (relays, role) in choose_relays(context, acknowledgements).into_iter().zip(roles) {
-            write_ahead.send_after_sync(&context.chain, relays, self.build_message(Some(role)));
+            context.send_at_height(relays, self.build_message(Some(role)));
         }
     }
 
@@ -250,8 +240,7 @@ impl Consensus {
 
     pub fn handle_proposal_request(
         &mut self,
-        chain: &HeightContext,
-        write_ahead: &mut WriteAhead,
+        context: &mut Context,
         from: ValidatorId,
         round: Round,
     ) {
@@ -259,7 +248,7 @@ impl Consensus {
             && let Some(own_proposal) = &mut self.round_state.own_proposal
             && own_proposal.requesters.insert(from)
         {
-            write_ahead.send_after_sync(chain, vec![from], own_proposal.build_message(None));
+            context.send_at_height([from], own_proposal.build_message(None));
         }
     }
 }

@@ -63,6 +63,7 @@ use self::{
     collector::Collector,
     delivery::{OwnProposal, Relay, SpareCopies},
     monitor::MONITORED_ROUND_COUNT,
+    proposal::BlockChoice,
     standby::Standby,
     timeout::LateRounds,
 };
@@ -88,6 +89,8 @@ struct RoundState {
     relay: Relay,
     /// When the proposer noticed that its deadline had passed.
     overdue_since: Option<Duration>,
+    /// This validator's choice as the proposer, while its record is being written.
+    block_choice: Option<BlockChoice>,
     own_proposal: Option<OwnProposal>,
     has_requested_proposal: bool,
     timeout_retry: Retry,
@@ -109,6 +112,7 @@ impl RoundState {
             proposal: None,
             relay: Relay::default(),
             overdue_since: None,
+            block_choice: None,
             own_proposal: None,
             has_requested_proposal: false,
             timeout_retry: Retry::default(),

@@ -24,8 +24,15 @@ const LOADED_CERTIFICATE_TIMEOUT_SHARE: f64 = 2.0 / 3.0;
 const LOADED_LAG_DIVISOR: u32 = 3;
 /// Keeps changes of the estimated network time from moving the schedule of a loaded network.
 const CLOCK_ERROR_MS: u32 = 20;
-/// A block waits for this many slow writes: an endorser's running one, and that of its chunk.
-const CLOSING_WRITE_COUNT: u32 = 2;
+
+/// What a proposer sends once the record of its proposal is on disk.
+pub(super) enum BlockChoice {
+    /// The block that the certificate has prevoted in an earlier round.
+    Prevoted(Arc<Block>, VoteCertificate),
+    /// A block that is built only then. The record does not name it, so a chunk that is certified
+    /// during the write delays nothing. With slow disks no chunk is certified sooner.
+    New,
+}
 
 impl Consensus {
     pub fn handle_proposal(
@@ -131,9 +138,24 @@ impl Consensus {
             return;
         }
         if self.voter.can_propose()
-            && let Some((block, earlier_prevotes)) =
-                self.choose_block(context, write_ahead, assembler, acknowledgements, statements)
+            && let Some(choice) = self.choose_block(context, assembler, acknowledgements)
         {
+            self.round_state.block_choice = Some(choice);
+            assembler.is_closed = false;
+            self.voter.record_proposal();
+            self.store_record(&context.chain, write_ahead);
+        }
+        if self.round_state.block_choice.is_some() {
+            assembler.start_verification(context);
+        }
+        let is_synced = write_ahead.is_voter_synced(context.chain.height(), self.voter);
+        if let Some(choice) = self.round_state.block_choice.take_if(|_| is_synced) {
+            let (block, earlier_prevotes) = match choice {
+                BlockChoice::Prevoted(block, certificate) => (block, Some(certificate)),
+                BlockChoice::New => {
+                    (Arc::new(build_block(context, assembler, acknowledgements, statements)), None)
+                }
+            };
             context.report_step(HeightStep::BlockProposed);
             let entry_certificate = self.round_state.entry_certificate.clone();
             let proposal = Arc::new(Proposal {
@@ -148,11 +170,9 @@ impl Consensus {
                 .network_key
                 .sign(&proposal.compute_digest(context.chain.spec.chain_id()));
             self.round_state.own_proposal = Some(OwnProposal::new(proposal, signature));
-            self.voter.record_proposal();
-            self.store_record(&context.chain, write_ahead);
         }
         if let Some(own_proposal) = &mut self.round_state.own_proposal {
-            own_proposal.poll(context, write_ahead, acknowledgements);
+            own_proposal.poll(context, acknowledgements);
         }
     }
 
@@ -196,11 +216,9 @@ impl Consensus {
     fn choose_block(
         &mut self,
         context: &mut Context,
-        write_ahead: &WriteAhead,
         assembler: &mut Assembler,
         acknowledgements: &AcknowledgementPool,
-        statements: (&Slices, &mut ConfirmationPool),
-    ) -> Option<(Arc<Block>, Option<VoteCertificate>)> {
+    ) -> Option<BlockChoice> {
         assembler.start_verification(context);
         for certificate in self.prevote_certificates.values() {
             self.candidates.fetch_block(context, certificate);
@@ -211,11 +229,8 @@ impl Consensus {
         let is_complete = assembler.poll_complete(context)
             && acknowledgements.is_aggregated(&context.chain)
             && context.timers.poll_deadline(earliest).is_ready();
-        // The proposal cannot leave before the parent is on disk, and endorsers may be as slow.
-        let disk_deadline = deadline + CLOSING_WRITE_COUNT * write_ahead.get_write_margin();
         if !is_complete
-            && (context.timers.poll_deadline(disk_deadline).is_pending()
-                || write_ahead.has_unsynced_block()
+            && (context.timers.poll_deadline(deadline).is_pending()
                 || self.is_draining(context, assembler))
         {
             return None;
@@ -226,7 +241,8 @@ impl Consensus {
             let block_hash = certificate.vote.kind.get_block_hash()?;
             match self.candidates.get_validity(&block_hash) {
                 Some(true) => {
-                    return Some((self.find_block(&block_hash)?, Some(certificate.clone())));
+                    let block = self.find_block(&block_hash)?;
+                    return Some(BlockChoice::Prevoted(block, certificate.clone()));
                 }
                 None if may_wait => return None,
                 _ => {}
@@ -238,7 +254,7 @@ impl Consensus {
         if may_wait && !is_complete && (assembler.is_verifying() || awaits_acknowledgements) {
             return None;
         }
-        Some((Arc::new(build_block(context, assembler, acknowledgements, statements)), None))
+        Some(BlockChoice::New)
     }
 }
 

@@ -147,12 +147,14 @@ impl Batch {
 
 struct RunningBatch {
     started_at: Duration,
-    has_blocks: bool,
+    voter: Option<(Height, Voter)>,
     has_writes: bool,
 }
 
 pub(crate) struct WriteAhead {
     record: VoteRecord,
+    /// The height and the voter of the record that this process wrote last.
+    synced_voter: Option<(Height, Voter)>,
     pending: Batch,
     /// The latest epoch whose proof is on disk or being written.
     stored_epoch: u32,
@@ -168,6 +170,7 @@ impl WriteAhead {
         Self {
             record,
             stored_epoch,
+            synced_voter: None,
             pending: Batch::default(),
             running: None,
             written_at: Duration::ZERO,
@@ -204,8 +207,9 @@ impl WriteAhead {
         self.running.as_ref().is_some_and(|batch| timers.has_passed(batch.started_at + timeout))
     }
 
-    pub fn has_unsynced_block(&self) -> bool {
-        !self.pending.blocks.is_empty() || self.running.as_ref().is_some_and(|one| one.has_blocks)
+    /// Returns whether a record of `height` with `voter` is on disk.
+    pub fn is_voter_synced(&self, height: Height, voter: Voter) -> bool {
+        self.synced_voter == Some((height, voter))
     }
 
     pub fn is_full(&self) -> bool {
@@ -253,7 +257,7 @@ impl WriteAhead {
         }
         self.running = Some(RunningBatch {
             started_at: context.timers.now(),
-            has_blocks: !self.pending.blocks.is_empty(),
+            voter: self.pending.record.as_ref().map(|record| (record.height, record.voter)),
             has_writes: self.pending.has_writes(),
         });
         self.pending.epoch_proofs =
@@ -268,6 +272,7 @@ impl WriteAhead {
 
     pub fn finish_write(&mut self, context: &mut Context, messages: DeferredMessages) {
         let batch = self.running.take().expect("a write is running");
+        self.synced_voter = batch.voter.or(self.synced_voter);
         // A batch of only messages says nothing about the disk.
         if batch.has_writes {
             self.written_at = context.timers.now();

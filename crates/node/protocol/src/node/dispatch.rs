@@ -266,12 +266,9 @@ impl Node {
             HeightMessage::Proposal { proposal, signature, relay_role } => {
                 current.consensus.handle_proposal(context, from, (proposal, signature), relay_role);
             }
-            HeightMessage::ProposalRequest { round } => current.consensus.handle_proposal_request(
-                &context.chain,
-                &mut self.write_ahead,
-                from,
-                round,
-            ),
+            HeightMessage::ProposalRequest { round } => {
+                current.consensus.handle_proposal_request(context, from, round)
+            }
             HeightMessage::Vote(signed) => current.consensus.handle_vote(context, from, signed),
             HeightMessage::Certificate(certificate) => {
                 current.consensus.handle_certificate(context, from, certificate)

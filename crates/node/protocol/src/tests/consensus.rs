@@ -298,6 +298,43 @@ fn proposes_in_any_round_with_all_chunks_or_at_the_endorsement_deadline() {
 }
 
 #[test]
+fn proposal_has_the_chunks_that_are_certified_during_the_write_of_its_record() {
+    let steps = iter_acknowledgements().chain([
+        (Suspend(Some(Lane::ConsensusDisk)), vec![]),
+        (AdvanceMs(700), vec![]),
+        (Replay(|_| true), vec![]),
+        (Suspend(None), vec![Proposed { round: 0, chunk_count: 2 }, Prevoted(0)]),
+    ]);
+    TestNode::start_voting(get_proposer(0)).check_steps(describe_action, steps);
+}
+
+#[test]
+fn proposer_with_slow_writes_waits_for_no_chunk_past_the_endorsement_deadline() {
+    let mut node = TestNode::start_voting(GENESIS.following_duties().get_base_proposer());
+    let commit = certify_vote(0, VoteKind::Precommit(build_block(0).header.compute_hash()));
+    // The prevote, the precommit and the block each take 2 s to write.
+    for step in [
+        receive_proposal(0, build_block(0), None),
+        receive_certificate(certify_prevotes(0)),
+        receive_certificate(commit),
+    ] {
+        [Suspend(Some(Lane::ConsensusDisk)), step, AdvanceMs(2000), Suspend(None)]
+            .into_iter()
+            .for_each(|step| node.run_step(step));
+    }
+    let has_proposed = node.actions.iter().any(|action| {
+        matches!(
+            action,
+            Action::Send {
+                message: Message::AtHeight(Height(2), HeightMessage::Proposal { .. }),
+                ..
+            }
+        )
+    });
+    assert!(has_proposed);
+}
+
+#[test]
 fn complete_block_waits_for_acknowledgements_and_is_served_once_to_each_voter() {
     let request = || Receive(get_proposer(1), HeightMessage::ProposalRequest { round: Round(0) });
     let proposed = || Proposed { round: 0, chunk_count: 2 };
