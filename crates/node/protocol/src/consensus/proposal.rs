@@ -332,9 +332,11 @@ fn build_block(
         body.seed_reveal = context.chain.head.validators().scheme().aggregate_shares(&[share]);
     }
     let max_lag_ms = compute_max_lag(context, &body.chunks).as_millis() as u64;
+    let [lower_bound_ms, _] = context.estimate_time_bounds_ms();
+    let accepted_ms = lower_bound_ms.saturating_sub(CLOCK_ERROR_MS.into());
     let lagging_ms = context.estimate_trusted_time_ms().map_or_else(
         || context.compute_held_time_ms(),
-        |time_ms| time_ms.saturating_sub(max_lag_ms),
+        |time_ms| time_ms.saturating_sub(max_lag_ms).min(accepted_ms),
     );
     let timestamp_ms = context.chain.head.get_next_timestamp_ms().max(lagging_ms);
     context

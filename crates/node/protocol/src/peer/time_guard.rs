@@ -125,14 +125,18 @@ impl Context {
     /// Returns the highest timestamp of a new block that this validator prevotes. The lowest valid
     /// timestamp is accepted at any time, so no clock can halt the chain.
     pub fn compute_max_timestamp_ms(&self) -> u64 {
-        let time_ms = self.estimate_network_time_ms();
-        let reduced_ms = time_ms.saturating_sub(VOTER_MARGIN_MS);
-        let is_trusted = self.is_within_step(self.compute_claimed_origin_ms(), reduced_ms)
-            || self.is_time_trusted(reduced_ms);
+        let is_trusted = |time_ms: &u64| {
+            let reduced_ms = time_ms.saturating_sub(VOTER_MARGIN_MS);
+            self.is_within_step(self.compute_claimed_origin_ms(), reduced_ms)
+                || self.is_time_trusted(reduced_ms)
+        };
+        let [_, upper_bound_ms] = self.estimate_time_bounds_ms();
+        let trusted_ms =
+            [upper_bound_ms, self.estimate_network_time_ms()].into_iter().find(is_trusted);
         // The reference of a new process follows the chain, so a margin would add up.
         let margin_ms = if self.time_guard.is_measured { HELD_MARGIN_MS } else { 0 };
         let held_ms = self.compute_reference_time_ms().saturating_add(margin_ms);
-        self.chain.head.get_next_timestamp_ms().max(if is_trusted { time_ms } else { held_ms })
+        self.chain.head.get_next_timestamp_ms().max(trusted_ms.unwrap_or(held_ms))
     }
 
     /// Returns whether this validator is new, and running validators have measured that `time_ms` has

@@ -448,6 +448,43 @@ fn false_clocks_of_a_third_of_stake_leave_network_time_in_the_honest_range() -> 
     Ok(())
 }
 
+/// Returns how many of 40 heights need a second round, while the honest clocks have `offsets_ms`.
+/// The further `liar_count` validators report the highest time to the peers that `is_ahead` selects,
+/// and the lowest to the others.
+fn count_retried_heights(
+    offsets_ms: &[i64],
+    liar_count: usize,
+    is_ahead: fn(PeerId) -> bool,
+) -> Result<usize, Violation> {
+    let honest_count = offsets_ms.len();
+    let mut scenario = Scenario::new(get_seed(), honest_count + liar_count, 2);
+    for (node, &offset_ms) in (0..).map(PeerId).zip(offsets_ms) {
+        let (kind, nodes) = (FaultKind::ClockSkew { offset_ms }, vec![node]);
+        scenario.faults.push(Fault { start: Duration::ZERO, duration: WHOLE_RUN, nodes, kind });
+    }
+    let mut simulation = Simulation::new(scenario);
+    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+        let mut message = message.clone();
+        if let Message::Pong { unix_ms, .. } = &mut message
+            && from.as_index() >= honest_count
+        {
+            *unix_ms = if is_ahead(to) { u64::MAX } else { 0 };
+        }
+        vec![(Duration::ZERO, message)]
+    })));
+    finalize_blocks(&mut simulation, 10)?;
+    let blocks = finalize_blocks(&mut simulation, 40)?;
+    Ok(blocks.iter().filter(|record| record.finalized.commit.round.0 > 0).count())
+}
+
+#[test]
+fn false_clock_costs_no_round_while_honest_clocks_are_spread_over_ten_seconds() {
+    assert_eq!(count_retried_heights(&[-5000, 0, 5000], 1, |to| to.0 == 2), Ok(0));
+    let offsets_ms = [-5000, -4000, 0, 4000, 5000];
+    assert_eq!(count_retried_heights(&offsets_ms, 2, |to| to.0 == 2), Ok(0));
+    assert_eq!(count_retried_heights(&offsets_ms, 2, |to| to.0 % 2 == 0), Ok(0));
+}
+
 #[test]
 fn clock_jump_of_one_validator_is_reported_and_costs_no_round() -> TestResult {
     for offset_ms in [-DAY_MS, -250, 250, DAY_MS] {
