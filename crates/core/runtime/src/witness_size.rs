@@ -8,6 +8,7 @@ use basalt_types::{
     SignedTransaction,
 };
 
+use crate::segments::{SEGMENT_CREDITS, count_max_part_bytes};
 use crate::witness::{count_receipt_proof_hashes, pack_credit};
 use crate::{CreditLimits, ShardState};
 
@@ -174,8 +175,27 @@ pub fn compute_max_mandatory_witness_bytes(genesis: &Genesis) -> usize {
 
 /// Like [`compute_max_mandatory_witness_bytes`], with `limits` in place of those of `genesis`.
 pub(crate) fn count_max_mandatory_witness_bytes(genesis: &Genesis, limits: CreditLimits) -> usize {
+    let max_credit_count = limits.get_max_mandatory_credits() as usize;
+    let whole_bytes = count_max_credit_witness_bytes(genesis, limits, max_credit_count);
+    // The limits of an earlier genesis are fixed. The parts below fit its bound too, unless it has
+    // a `max_batch_credits` below every default.
+    if genesis.version < ProtocolVersion::V4 {
+        return whole_bytes;
+    }
+    // Divisible batches make at most `min_applied_credits` mandatory, rounded up to a segment. Each
+    // source can have a batch that an earlier chunk began, and this chunk can begin one more.
+    let credit_count = max_credit_count.min(limits.min_applied_credits as usize + SEGMENT_CREDITS);
+    let part_bytes = genesis.shards.len() * count_max_part_bytes(limits.max_batch_credits.into());
+    whole_bytes.max(count_max_credit_witness_bytes(genesis, limits, credit_count) + part_bytes)
+}
+
+/// Returns an upper bound on a witness with `credit_count` mandatory credits, without segment proofs.
+fn count_max_credit_witness_bytes(
+    genesis: &Genesis,
+    limits: CreditLimits,
+    credit_count: usize,
+) -> usize {
     let batch_count = limits.get_max_mandatory_batches(genesis.shards.len());
-    let credit_count = limits.get_max_mandatory_credits() as usize;
     let amount_sizes = genesis.currencies.iter().map(|entry| count_encoded_bytes(&entry.supply));
     let credit_bytes = MAX_CREDIT_KEY_BYTES + amount_sizes.clone().max().unwrap_or(0);
     let leaf_bytes = HASH_BYTES + 1 + amount_sizes.sum::<usize>();

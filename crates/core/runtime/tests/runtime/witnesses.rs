@@ -7,7 +7,10 @@ use basalt_runtime::{
     Account, BuiltChunk, ExecutionError, HeaderError, ShardState, WitnessError, WitnessLimitError,
     build_chunk, compute_max_mandatory_witness_bytes, validate_witness, validate_witness_limit,
 };
-use basalt_types::{AccountId, Amount, CurrencyId, Height, Parameters, ShardId};
+use basalt_types::{
+    AccountId, Amount, CurrencyId, DEFAULT_CREDIT_LIMIT, Height, Parameters, ProtocolVersion,
+    ShardId,
+};
 use proptest::prelude::*;
 
 use crate::random_chains::RandomChain;
@@ -193,6 +196,34 @@ fn enforces_max_witness_bytes() {
     let required_bytes = compute_max_mandatory_witness_bytes(fixture.spec().genesis());
     let expected = WitnessLimitError { required_bytes, max_witness_bytes };
     assert_eq!(validate_witness_limit(fixture.spec().genesis()), Err(expected));
+}
+
+/// Returns the bytes that segment proofs add to the bound on a mandatory witness.
+fn count_added_bytes(currency_count: u8, shard_count: usize, credit_limits: (u32, u16)) -> usize {
+    let config = TestConfig { currency_count, ..TestConfig::default() };
+    let mut genesis = TestLedger::new(&config).spec().genesis().clone();
+    genesis.shards.resize(shard_count, genesis.shards[0]);
+    (genesis.parameters.min_applied_credits, genesis.parameters.max_batch_credits) = credit_limits;
+    let [earlier_bytes, current_bytes] =
+        [ProtocolVersion::V3, ProtocolVersion::V4].map(|version| {
+            genesis.version = version;
+            compute_max_mandatory_witness_bytes(&genesis)
+        });
+    current_bytes - earlier_bytes
+}
+
+#[test]
+fn the_bound_counts_segment_proofs_which_fit_the_slack_of_every_default_limit() {
+    // Each of 4 parts has two varints and two paths of one hash.
+    assert_eq!(count_added_bytes(1, 4, (128, 128)), 4 * (6 + 2 * 32));
+    // One currency gives the smallest leaves, and so the least slack.
+    for shard_count in [2, 64, basalt_types::MAX_SHARD_COUNT] {
+        let fitted = (4096..=DEFAULT_CREDIT_LIMIT).step_by(1024).map(|count| (count.into(), count));
+        for credit_limits in fitted.chain([(4096, 2048)]) {
+            let added_bytes = count_added_bytes(1, shard_count, credit_limits);
+            assert_eq!(added_bytes, 0, "shard_count {shard_count}, limits {credit_limits:?}");
+        }
+    }
 }
 
 #[test]
