@@ -15,8 +15,8 @@
 //!
 //! Among a shard's certified chunks a proposer prefers one that is a block late, so that the next
 //! producer cannot replace it, and then the newest, because an older certificate may have been
-//! withheld. It waits until its deadline while a preferred chunk is possible: 100 ms before its
-//! timeout, or the timeout in a loaded network.
+//! withheld. While a preferred chunk is possible it waits, but once every shard has a chunk, only
+//! until 100 ms before its timeout.
 
 use std::time::Duration;
 

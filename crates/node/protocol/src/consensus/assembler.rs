@@ -13,9 +13,8 @@ use crate::context::job::{HeightJob, HeightJobResult};
 /// Larger batches save little, and smaller ones spread over more threads.
 const MAX_BATCH_CERTIFICATES: usize = 8;
 const MAX_CONCURRENT_JOBS: usize = 4;
-/// Without load, the wait for a late chunk to replace a timely one ends this long before the
-/// endorsement deadline. That chunk may not exist, and a block with a chunk of every shard should
-/// be within half an interval of its schedule.
+/// Once every shard has a chunk, the wait for better ones ends this long before the endorsement
+/// deadline. Those may not exist, and such a block should be within half an interval of its schedule.
 const LATE_CHUNK_MARGIN_MS: u32 = 100;
 
 pub(crate) struct Offer {
@@ -74,13 +73,9 @@ impl Assembler {
         let late_deadline =
             chain.get_endorsement_deadline().saturating_sub(timers.scale_ms(LATE_CHUNK_MARGIN_MS));
         self.verified.len() == usize::from(chain.spec.shard_count())
-            && self.verified.iter().all(|(&shard, chunk)| {
-                chunk.header.height == parent_height
-                    || !chain.is_includable(shard, parent_height)
-                    || (chunk.header.height > parent_height
-                        && !chain.is_loaded()
-                        && timers.poll_deadline(late_deadline).is_ready())
-            })
+            && (self.verified.iter().all(|(&shard, chunk)| {
+                chunk.header.height == parent_height || !chain.is_includable(shard, parent_height)
+            }) || timers.poll_deadline(late_deadline).is_ready())
     }
 
     pub fn has_late_chunk(&self, chain: &HeightContext) -> bool {

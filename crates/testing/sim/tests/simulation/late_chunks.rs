@@ -108,6 +108,28 @@ fn complete_block_after_an_omission_closes_before_the_deadline() -> TestResult {
     Ok(())
 }
 
+/// The same after a block without any chunk, which makes the network count as loaded.
+#[test]
+fn complete_block_after_omissions_of_all_shards_closes_before_the_deadline() -> TestResult {
+    for shard_count in [2, SHARD_COUNT] {
+        let scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 16, shard_count) };
+        let mut simulation = start_simulation(scenario)?;
+        finalize_blocks(&mut simulation, 5)?;
+        let height = get_unbuilt_height(&simulation);
+        simulation.set_interceptor(build_filter(move |_, _, message| {
+            let is_dropped = find_endorsed(message).is_some_and(|(other, _)| other == height)
+                || matches!(message, Message::AtHeight(_, HeightMessage::ChunkProgress { .. }));
+            (!is_dropped).then_some(Duration::ZERO)
+        }));
+        finalize_blocks(&mut simulation, 3)?;
+        let blocks = &simulation.blocks()[height.0 as usize - 1..];
+        assert_eq!([blocks[0].chunks.len(), blocks[1].chunks.len()], [0, shard_count.into()]);
+        let interval = blocks[1].finalized_at - blocks[0].finalized_at;
+        assert!(interval < SECOND * 95 / 100, "shard_count {shard_count}: {interval:?}");
+    }
+    Ok(())
+}
+
 /// They lack the chunks of all shards, because producers wait a second time only in a loaded network.
 #[test]
 fn chunk_that_two_proposers_lack_is_included_by_the_third() -> TestResult {
