@@ -6,7 +6,7 @@
 //! `join` converts into the record once. The marker names the network key, so keys that are restored
 //! into a home have none.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use basalt_config::{
@@ -18,7 +18,7 @@ use basalt_files::{
     write_json,
 };
 use basalt_protocol::{load_vote_height, reset_vote_record};
-use basalt_store::Store;
+use basalt_store::{Store, VoteReset};
 use basalt_types::{Height, ValidatorSet};
 use clap::Subcommand;
 
@@ -64,7 +64,8 @@ pub enum ValidatorCommand {
         home: PathBuf,
     },
     /// Last resort after over a third of stake lost its vote records: declare that this validator
-    /// has not voted above its last stored block. Finalized transfers can be lost
+    /// has not voted above its last stored block. If it has since reported finalized blocks that it cannot
+    /// fetch, a further run gives those up. Finalized transfers can be lost
     UnsafeResetVotes {
         /// The stopped validator's home
         #[arg(long)]
@@ -242,15 +243,29 @@ fn reset_votes(home: &Home) -> Result<()> {
     let head_height = store.blocks().get_last_key().unwrap_or_default();
     let has_discarded = discard_later_epochs(&loaded_home, &store, head_height)?;
     let is_intact = load_vote_height(&store)? >= Some(head_height);
-    if is_intact && has_discarded {
-        return Ok(());
-    }
+    let mut branch = store.read_branch_record()?;
+    // The run that resets the votes gives up no block, so that the node first reports what peers hold.
+    let abandons_blocks = is_intact && branch.missing_height > head_height;
     ensure!(
-        !is_intact,
+        !is_intact || has_discarded || abandons_blocks,
         "validator {id} has an intact vote record for its head height {head_height}, which was left unchanged"
     );
-    reset_vote_record(&store, head_height.next())?;
-    print_line!("Validator {id} will vote as if it had signed nothing after block {head_height}");
+    let abandoned_height = if abandons_blocks { branch.missing_height } else { head_height };
+    let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+    branch.reset = Some(VoteReset { height: head_height, unix_ms, abandoned_height });
+    store.write_branch_record(&branch)?;
+    if abandons_blocks {
+        print_line!(
+            "Validator {id} gives up blocks {} to {abandoned_height}, which a peer has proved final. Their transfers will be lost",
+            head_height.next()
+        );
+    }
+    if !is_intact {
+        reset_vote_record(&store, head_height.next())?;
+        print_line!(
+            "Validator {id} will vote as if it had signed nothing after block {head_height}"
+        );
+    }
     Ok(())
 }
 

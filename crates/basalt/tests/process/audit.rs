@@ -168,9 +168,10 @@ async fn nodes_report_a_chunk_that_is_corrupt_everywhere_until_a_backup_supplies
 }
 
 #[tokio::test]
-async fn restore_of_an_old_backup_succeeds_while_the_later_chunks_are_kept() {
+async fn restore_of_an_old_backup_succeeds_only_while_the_later_chunks_are_kept() {
     let init_arguments = "--block-interval-ms 250";
-    let options = NetworkOptions { init_arguments, ..Default::default() };
+    let node_arguments = "--set protocol.snapshot_interval_blocks=16";
+    let options = NetworkOptions { init_arguments, node_arguments, ..Default::default() };
     let mut network = Network::start(options).await;
     network.ledger.send_transfer(0, 1, 25).await;
     network.workspace.run_command("snapshot export --network net/network.json --dir backup");
@@ -186,6 +187,20 @@ async fn restore_of_an_old_backup_succeeds_while_the_later_chunks_are_kept() {
     network.workspace.run_command(&restore);
     network.start_nodes([replica]).await;
     assert_eq!(network.ledger.select_node(replica).get_balance_changes([0, 2]).await, [-25, -25]);
+
+    let manifest: Value = network.workspace.read_file("backup/manifest.json").parse().unwrap();
+    let first_missing = Height(manifest["last_height"].as_u64().unwrap()).next();
+    let replicas = network.ledger.spec.genesis_placement().get_replicas(ShardId(0)).to_vec();
+    let other = (0..).find(|&index| replicas.iter().all(|id| id.as_index() != index)).unwrap();
+    wait_until("the endorsers may delete the chunk after the backup", async || {
+        let listing = network.ledger.nodes[other].list_shards(Default::default()).await;
+        listing.is_ok_and(|one| one.shards[0].certified_snapshot_height >= Some(first_missing))
+    })
+    .await;
+    network.kill_nodes(replicas.iter().map(|id| id.as_index()));
+    fs::remove_dir_all(network.workspace.resolve_path(&home).join("data")).unwrap();
+    let expected = format!("is outdated: shard 0 lacks heights {first_missing} to ");
+    network.workspace.assert_failure(&restore, &expected);
 }
 
 #[tokio::test]

@@ -1,8 +1,9 @@
 //! Restores of validators that have all lost their disks, and of those that changes have added.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
 use basalt_api::{ReadQuery, ShardOverview};
+use basalt_store::{DiskFileSystem, Store};
 use basalt_types::{Height, ShardId};
 use serde_json::Value;
 
@@ -19,18 +20,33 @@ fn list_validators(network: &Network) -> std::ops::Range<usize> {
     0..network.ledger.spec.genesis().validators.len()
 }
 
-/// Replaces the data of all validators, which are stopped, by `backup`, and starts them.
-async fn restore_validators(network: &mut Network, backup: &str) {
+/// Replaces the data of all validators, which are stopped, by `backup`.
+fn restore_validators(network: &Network, backup: &str) {
     network.workspace.run_command(&format!("snapshot verify --dir {backup}"));
     for home in list_validators(network).map(|index| network.get_home(index)) {
         delete_data(network, &home);
         let workspace = &network.workspace;
         workspace.run_command(&format!("snapshot restore --dir {backup} --home {home} --offline"));
-        workspace.run_command(&format!(
-            "validator unsafe-reset-votes --home {home} --accept-double-signing-risk"
-        ));
+        reset_votes(network, &home);
     }
-    network.start_nodes(list_validators(network)).await;
+}
+
+fn reset_votes(network: &Network, home: &str) -> String {
+    let command =
+        format!("validator unsafe-reset-votes --home {home} --accept-double-signing-risk");
+    network.workspace.run_command(&command)
+}
+
+/// Starts the validators, and stops the running node `node_index` once it has halted.
+async fn start_validators_and_stop_halted_node(network: &mut Network, node_index: usize) {
+    list_validators(network).for_each(|index| network.spawn_node(index));
+    wait_until("the node has halted", async || {
+        let status = network.ledger.nodes[node_index].get_node_status().await;
+        status.is_ok_and(|status| status.phase == "halted")
+    })
+    .await;
+    network.stop_node(node_index).await;
+    network.start_nodes([]).await;
 }
 
 async fn activate_change(network: &Network, name: &str, edits: &str) {
@@ -90,7 +106,8 @@ async fn credits_in_flight_to_a_stalled_shard_survive_a_backup_with_a_retention(
     drop(exporter);
     network.kill_nodes(list_validators(&network).filter(|index| !stopped.contains(index)));
 
-    restore_validators(&mut network, "backup").await;
+    restore_validators(&network, "backup");
+    network.start_nodes(list_validators(&network)).await;
     wait_until("shard 0 has applied its credits", async || {
         let (_, shard) = get_first_shard(&network, running).await;
         shard.inbox_credit_count == 0 && shard.last_chunk_height > stall_height
@@ -120,7 +137,8 @@ async fn resumes_below_a_lost_change_and_refuses_the_backup_of_the_replaced_bran
     for directory in [&gateway, "net"] {
         network.workspace.write_file(&format!("{directory}/genesis.epochs.json"), &kept_epochs);
     }
-    restore_validators(&mut network, "older").await;
+    restore_validators(&network, "older");
+    network.start_nodes(list_validators(&network)).await;
     network.start_nodes([gateway_index]).await;
     basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
     network.ledger.send_transfer(0, 1, 7).await;
@@ -138,6 +156,55 @@ async fn resumes_below_a_lost_change_and_refuses_the_backup_of_the_replaced_bran
     network.workspace.assert_failure(&restore, "Nothing was copied");
     network.start_nodes([gateway_index]).await;
     network.ledger.send_transfer(0, 1, 1).await;
+}
+
+#[tokio::test]
+async fn nodes_with_the_blocks_of_a_replaced_branch_stop_only_themselves() {
+    let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1";
+    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
+    let (mut network, gateway_index) = (Network::start(options).await, 4);
+    for (directory, amount) in [("older", 25), ("newer", 100)] {
+        network.ledger.send_transfer(0, 1, amount).await;
+        network.workspace.run_command(&format!("snapshot export {NETWORK} --dir {directory}"));
+    }
+    network.ledger.select_node(gateway_index).wait_for_blocks(2).await;
+    network.stop_all_nodes().await;
+
+    // The gateway proves blocks that the older backup lacks, which only a second reset gives up.
+    restore_validators(&network, "older");
+    network.list_node_indexes().into_iter().for_each(|index| network.spawn_node(index));
+    for home in list_validators(&network).map(|index| network.get_home(index)) {
+        let path = network.workspace.resolve_path(&home).join("data");
+        let read_missing_height = || {
+            let files = Arc::new(DiskFileSystem::new_read_only(path.clone()));
+            let store = Store::open(files, network.ledger.spec.chain_id(), &[], Default::default());
+            store.unwrap().read_branch_record().unwrap().missing_height
+        };
+        wait_until("blocks are missing", async || read_missing_height() > Height(0)).await;
+    }
+    for index in list_validators(&network) {
+        network.stop_node(index).await;
+        let output = reset_votes(&network, &network.get_home(index));
+        assert!(output.contains("gives up blocks"), "{output}");
+    }
+    start_validators_and_stop_halted_node(&mut network, gateway_index).await;
+    network.ledger.send_transfer(0, 1, 7).await;
+    assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [-32, 32]);
+
+    // Without the records of their resets, the validators would halt on seeing a replaced block.
+    network.stop_all_nodes().await;
+    for home in list_validators(&network).map(|index| network.get_home(index)) {
+        fs::remove_file(network.workspace.resolve_path(&home).join("data/branch")).unwrap();
+    }
+    let gateway = network.get_home(gateway_index);
+    delete_data(&network, &gateway);
+    network
+        .workspace
+        .run_command(&format!("snapshot restore --dir newer --home {gateway} --offline"));
+    network.spawn_node(gateway_index);
+    start_validators_and_stop_halted_node(&mut network, gateway_index).await;
+    network.ledger.send_transfer(0, 1, 1).await;
+    assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [-33, 33]);
 }
 
 #[tokio::test]

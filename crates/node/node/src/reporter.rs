@@ -126,6 +126,20 @@ fn log_event(event: &Event) {
                 "cannot fetch the blocks that a peer has proved final"
             )
         }
+        Event::ReplacedBlockIgnored { peer, height } => {
+            warn!(
+                peer = peer.0,
+                height = height.0,
+                "a peer holds a finalized block that `unsafe-reset-votes` has replaced"
+            )
+        }
+        Event::Halted(HaltCause::ReplacedBackup { height }) => {
+            error!(
+                height = height.0,
+                "halted: the validators have another block than the restored one, so the backup is \
+                 of a replaced branch; delete this node's data/"
+            )
+        }
         Event::Halted(HaltCause::DuplicateProcess) => {
             error!("halted: another process uses this validator's keys")
         }

@@ -9,6 +9,7 @@
 //! each 512-byte sector and each rename being atomic, and any stored byte may later be corrupted.
 //! A failed sync may leave unwritten sectors readable, so opening rewrites what it recovers.
 
+mod branch_record;
 mod coverage;
 mod error;
 mod file_system;
@@ -25,9 +26,11 @@ mod segment_groups;
 mod shard_store;
 mod snapshots;
 mod store;
+mod value_file;
 mod volume;
 mod vote_log;
 
+pub use branch_record::{BranchRecord, VoteReset};
 pub use error::{Result, StoreError};
 pub use file_system::{DiskFileSystem, File, FileSystem, FileSystemLock, SECTOR_BYTES};
 pub use format::FORMAT_VERSION;
@@ -38,4 +41,5 @@ pub use run_map::{LogKey, subtract_ranges};
 pub use shard_store::ShardStore;
 pub use snapshots::SnapshotStore;
 pub use store::{Store, StoreOptions};
+pub use value_file::ValueFile;
 pub use vote_log::VoteLog;

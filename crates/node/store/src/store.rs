@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use basalt_types::encoding::{decode, encode};
+use basalt_types::encoding::decode;
 use basalt_types::{
     Chunk, ChunkPointer, EpochProof, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT, ShardId,
     ValidatorId,
@@ -15,12 +15,16 @@ use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
 use crate::record_log::SegmentLimits;
 use crate::shard_store::SHARDS_DIRECTORY;
 use crate::volume::Volume;
-use crate::{FileSystem, RecordLog, Result, ShardStore, StoreError, VoteLog};
+use crate::{
+    BranchRecord, FileSystem, RecordLog, Result, ShardStore, StoreError, ValueFile, VoteLog,
+};
 
 const ARCHIVE_MARKER_PATH: &str = "archive";
 const CONFLICTING_COMMITS_PATH: &str = "conflicting-commits";
 const RELEASED_PATH: &str = "released-validators";
 const RELEASED_MAGIC: Magic = b"BSLTRLSD";
+const BRANCH_PATH: &str = "branch";
+const BRANCH_MAGIC: Magic = b"BSLTBRCH";
 const CHAIN_ID_PATH: &str = "chain-id";
 const CHAIN_ID_MAGIC: Magic = b"BSLTCHID";
 
@@ -177,22 +181,21 @@ impl Store {
         self.volume.replace_file(CONFLICTING_COMMITS_PATH, proof).map(drop)
     }
 
-    /// Returns the set of the last [`Self::write_released_validators`], or an empty one if its file is
-    /// missing, corrupt or unreadable.
-    pub fn read_released_validators(&self) -> Result<BTreeSet<ValidatorId>> {
-        let Some(file) = self.volume.open_file(RELEASED_PATH)? else { return Ok(BTreeSet::new()) };
-        let bytes = allow_read_error(file.read_contents())?.unwrap_or_default();
-        let checksummer = self.volume.get_checksummer(RELEASED_PATH);
-        let payload =
-            bytes.get(FILE_HEADER_BYTES..).and_then(|rest| checksummer.strip_checksum(rest));
-        Ok(payload.and_then(|payload| decode(payload).ok()).unwrap_or_default())
+    /// Returns the file with the retired validators that this node has released.
+    pub fn released_validators(&self) -> ValueFile<BTreeSet<ValidatorId>> {
+        ValueFile::new(&self.volume, RELEASED_PATH, RELEASED_MAGIC)
     }
 
-    /// Durably stores the retired validators that this node has released.
-    pub fn write_released_validators(&self, validators: &BTreeSet<ValidatorId>) -> Result<()> {
-        let mut bytes = [encode_file_header(RELEASED_MAGIC), encode(validators)].concat();
-        self.volume.get_checksummer(RELEASED_PATH).append_checksum(&mut bytes, FILE_HEADER_BYTES);
-        self.volume.replace_file(RELEASED_PATH, &bytes).map(drop)
+    /// Returns the record of restores and vote resets, or an empty one.
+    pub fn read_branch_record(&self) -> Result<BranchRecord> {
+        Ok(ValueFile::new(&self.volume, BRANCH_PATH, BRANCH_MAGIC)
+            .read_value()?
+            .unwrap_or_default())
+    }
+
+    /// Durably replaces that record.
+    pub fn write_branch_record(&self, record: &BranchRecord) -> Result<()> {
+        ValueFile::new(&self.volume, BRANCH_PATH, BRANCH_MAGIC).write_value(record)
     }
 
     /// Opens or creates the data of `shard`, which must be below [`MAX_SHARD_COUNT`].

@@ -1,12 +1,12 @@
 //! Keeps the blocks of two branches out of one store.
 //!
 //! The recovery from a fork or from lost disks replaces finalized blocks, whose commits stay valid.
-//! A node that holds such a block halts every validator to which it sends that block.
+//! A node that holds such a block serves reverted transfers until it halts.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use basalt_store::Store;
+use basalt_store::{BranchRecord, Store};
 use basalt_types::{ChainSpec, Height};
 
 use crate::history::Source;
@@ -46,4 +46,17 @@ pub(crate) async fn check_network_branch(
     let last_height = head_height.min(backup.manifest.last_height);
     let (source, names) = (Source::Network(pool.clone()), ["the backup", "the network"]);
     compare_branches(&pool.spec, &backup.store, &source, Height(1)..=last_height, names).await
+}
+
+/// Makes the node of `store` confirm its branch with the validators, if a copy through `last_height`
+/// will raise its head. This must precede the copy.
+pub(crate) fn mark_restored_head(store: &Store, last_height: Height) -> Result<()> {
+    if last_height > store.blocks().get_last_key().unwrap_or_default() {
+        let restored_height = Some(last_height);
+        store.write_branch_record(&BranchRecord {
+            restored_height,
+            ..store.read_branch_record()?
+        })?;
+    }
+    Ok(())
 }

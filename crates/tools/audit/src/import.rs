@@ -14,7 +14,7 @@ use basalt_types::{ChainSpec, CreditDetails, Height, ShardId};
 use futures::{Stream, StreamExt, TryStreamExt, future::join_all, stream, stream::TryChunksError};
 
 use crate::backup::Base;
-use crate::branch::compare_branches;
+use crate::branch::{compare_branches, mark_restored_head};
 use crate::download::{download_base, download_state};
 use crate::history::{
     HeightRecord, Source, count_buffered_heights, get_shard_store, put_missing, sync_history,
@@ -40,6 +40,7 @@ pub async fn import_history(
     });
     let states = downloads.buffered(count_cores()).try_collect().await?;
     let copy = HistoryCopy { source, source_shards: &source_shards, store, config, last_height };
+    mark_restored_head(store, last_height)?;
     copy.copy_records(base).await?;
     copy.write_snapshots(base, states, last_height).await.map(|()| last_height)
 }

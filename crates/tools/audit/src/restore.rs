@@ -15,7 +15,7 @@ use basalt_types::{Height, ProtocolVersion, ShardId};
 use futures::TryStreamExt;
 
 use crate::backup::Base;
-use crate::branch::compare_branches;
+use crate::branch::{compare_branches, mark_restored_head};
 use crate::download::download_in_flight;
 use crate::history::{get_shard_store, put_missing, sync_history};
 use crate::import::HistoryCopy;
@@ -70,6 +70,7 @@ impl Restore<'_> {
         let heights = backup.store.blocks().get_first_key().unwrap_or_default()..=copy.last_height;
         let names = ["the home", "the backup"];
         compare_branches(&backup.spec, self.store, &copy.source, heights, names).await?;
+        mark_restored_head(self.store, copy.last_height)?;
 
         // The node can run after this first copy, even if an older record is corrupt.
         let base = backup.load_base(backup.manifest.base_height).await?;

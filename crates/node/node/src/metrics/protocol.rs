@@ -141,6 +141,7 @@ impl ProtocolMetrics {
             Event::ChunkApplied { .. }
             | Event::ChunkBuildFailed { .. }
             | Event::RetirementsChanged(_)
+            | Event::ReplacedBlockIgnored { .. }
             | Event::CreditDetailsStored { .. } => return,
         };
         counter.inc();

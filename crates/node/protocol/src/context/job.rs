@@ -124,6 +124,12 @@ pub(crate) enum JobResult {
         from: PeerId,
         comparison: HeadComparison,
     },
+    RestoredBlockCompared {
+        peer: ValidatorId,
+        /// The peer's header, if this node has another at its height.
+        conflicting: Option<Box<basalt_types::FinalizedHeader>>,
+    },
+    BranchRecordWritten,
     ConflictWritten,
     ReleaseWritten,
     StorePruned(Vec<crate::sync::departure::Inquiry>),

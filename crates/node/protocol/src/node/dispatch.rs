@@ -7,7 +7,7 @@ use basalt_types::{Block, Height, PeerId, ShardConfirmation, ShardId, ValidatorI
 
 use crate::{
     Action, HeightMessage, HistoryRecords, Input, Message, Node, Request, VotingState,
-    context::Context, replica::Replica,
+    context::Context, recovery::Recovery, replica::Replica,
 };
 
 impl Node {
@@ -63,6 +63,9 @@ impl Node {
             (Message::AddressRequest(_) | Message::Addresses(_), _) => {}
             (Message::Change(signed), _) => context.handle_change(Some(peer), signed),
             (Message::EpochProofs(proofs), _) => context.handle_epoch_proofs(peer, proofs),
+            (Message::Request(request), _) if self.recovery.must_withhold_answer(&request) => {
+                Recovery::decline_request(context, peer, &request)
+            }
             // A replica that will delete the history sooner than the former one confirms nothing.
             (Message::Request(Request::HistoryCopy(copy)), _)
                 if context.chain.config.get_retention_blocks() < copy.retention_blocks => {}
@@ -107,6 +110,7 @@ impl Node {
                 if let Some((from, shard)) = sender.zip(shard) {
                     self.retention.confirmations.handle_sample(from, shard, &records);
                 }
+                self.recovery.handle_history(context, peer, &records);
                 let blocks = match &records {
                     HistoryRecords::Blocks(links) => self.block_sync.handle_links(context, links),
                     _ => Vec::new(),

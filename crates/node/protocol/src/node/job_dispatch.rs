@@ -42,7 +42,13 @@ impl Node {
             JobResult::HeadCompared { from, comparison } => {
                 self.recovery.finish_comparison(context, from, comparison)
             }
-            JobResult::ConflictWritten | JobResult::ReleaseWritten | JobResult::Expired => {}
+            JobResult::RestoredBlockCompared { peer, conflicting } => {
+                self.recovery.finish_restore_comparison(context, peer, conflicting)
+            }
+            JobResult::BranchRecordWritten
+            | JobResult::ConflictWritten
+            | JobResult::ReleaseWritten
+            | JobResult::Expired => {}
             JobResult::StorePruned(departed) => self.retention.finish_pruning(context, departed),
         }
     }

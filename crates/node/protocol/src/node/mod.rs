@@ -121,7 +121,12 @@ impl Node {
             replicas.insert(shard, Replica::new(&mut context, shard, state));
         }
         let record = VoteRecord::load(store)?;
-        let mut recovery = Recovery::new(&mut context, record.as_ref(), head_block.as_ref());
+        let mut recovery = Recovery::new(
+            &mut context,
+            record.as_ref(),
+            head_block.as_ref(),
+            store.read_branch_record()?,
+        );
         if store.has_conflicting_commits()? {
             recovery.halt_node(&mut context, HaltCause::StoredConflict);
         }
@@ -139,7 +144,10 @@ impl Node {
             server: Server::default(),
             backfill: Backfill::default(),
             retention: Retention::default(),
-            handover: Handover::new(&mut context, &store.read_released_validators()?),
+            handover: Handover::new(
+                &mut context,
+                &store.released_validators().read_value()?.unwrap_or_default(),
+            ),
             slices: Slices::default(),
             confirmations: ConfirmationPool::default(),
             reported_status: None,

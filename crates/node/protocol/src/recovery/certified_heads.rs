@@ -3,13 +3,17 @@
 //! Only a verified commit has an effect. A commit above the head suspends voting until the node has
 //! that block. This cannot halt a chain within the fault assumptions: the honest signers have
 //! synced the block in their vote records, and its parent in their block logs.
+//!
+//! A [reset of the votes](VoteReset) replaces blocks on purpose. Once the chain has continued, a block
+//! of another branch that is dated before the reset halts only the node that holds it. A branch that has
+//! run since the reset has later blocks, which halt every node.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use basalt_store::{Store, StoreError};
+use basalt_store::{BranchRecord, Store, StoreError, VoteReset};
 use basalt_types::encoding::encode;
 use basalt_types::{CertificateError, ChainSpec, FinalizedBlock, FinalizedHeader, Height, PeerId};
 
@@ -50,11 +54,24 @@ pub(super) struct CertifiedHeads {
     ignored_until: BTreeMap<PeerId, Duration>,
     is_comparing: bool,
     report_retry: Retry,
+    branch: BranchRecord,
 }
 
 impl CertifiedHeads {
-    pub fn new(head_block: Option<&FinalizedBlock>) -> Self {
-        Self { own_head: head_block.map(FinalizedBlock::to_finalized_header), ..Self::default() }
+    pub fn new(head_block: Option<&FinalizedBlock>, branch: BranchRecord) -> Self {
+        let own_head = head_block.map(FinalizedBlock::to_finalized_header);
+        Self { own_head, branch, ..Self::default() }
+    }
+
+    /// Returns whether no header awaits its comparison.
+    pub fn is_idle(&self) -> bool {
+        !self.is_comparing && self.queue.is_empty()
+    }
+
+    /// Lets the node reveal its blocks, also after a restart.
+    pub fn confirm_restored_head(&mut self, context: &mut Context) {
+        self.branch.restored_height = None;
+        write_branch_record(context, self.branch);
     }
 
     pub fn observe_block(&mut self, now: Duration, finalized: &FinalizedBlock) {
@@ -75,7 +92,8 @@ impl CertifiedHeads {
         context: &mut Context,
         recipients: impl IntoIterator<Item: Into<PeerId>>,
     ) {
-        if let Some(head) = &self.own_head {
+        if let Some(head) = self.own_head.as_ref().filter(|_| self.branch.restored_height.is_none())
+        {
             context.send(recipients, Message::Safety(SafetyMessage::Head(head.clone().into())));
         }
     }
@@ -109,6 +127,10 @@ impl CertifiedHeads {
                 peer: *peer,
                 height: higher.header.height,
             });
+            if higher.header.height > self.branch.missing_height {
+                self.branch.missing_height = higher.header.height;
+                write_branch_record(context, self.branch);
+            }
         }
     }
 
@@ -121,6 +143,17 @@ impl CertifiedHeads {
     ) -> Option<HaltCause> {
         self.is_comparing = false;
         match comparison {
+            HeadComparison::Higher(head) if self.is_abandoned(&head) => {
+                report_replaced_block(context, from, &head);
+                self.send_own_head(context, [from]);
+            }
+            HeadComparison::Conflicting(heads) if self.branch.restored_height.is_some() => {
+                return Some(HaltCause::ReplacedBackup { height: heads[0].header.height });
+            }
+            HeadComparison::Conflicting(heads) if self.is_replaced(&heads[1]) => {
+                report_replaced_block(context, from, &heads[1]);
+                context.send([from], Message::Safety(SafetyMessage::Conflict(heads)));
+            }
             HeadComparison::Higher(head) if head.header.height > self.get_certified_height() => {
                 self.higher_head = Some((from, *head));
             }
@@ -144,11 +177,12 @@ impl CertifiedHeads {
     /// Handles a peer's claim that `heads` are certified and conflict. One such claim either halts
     /// the node or bans its sender, so the event loop can verify it.
     pub fn handle_conflict(
+        &self,
         context: &mut Context,
         from: PeerId,
         heads: &[FinalizedHeader; 2],
     ) -> Option<HaltCause> {
-        if !heads.iter().all(|head| is_comparable(context, head))
+        if !heads.iter().all(|head| is_comparable(context, head) && !self.is_replaced(head))
             || heads
                 .iter()
                 .any(|head| head.header.epoch > context.chain.spec.get_latest_validators().epoch())
@@ -163,6 +197,27 @@ impl CertifiedHeads {
             return None;
         }
         Some(record_conflict(context, from, heads))
+    }
+
+    /// Returns the reset of this validator's votes, if `head` is dated before it.
+    fn find_later_reset(&self, head: &FinalizedHeader) -> Option<VoteReset> {
+        self.branch.reset.filter(|reset| head.header.timestamp_ms <= reset.unix_ms)
+    }
+
+    /// Returns whether a reset explains a conflict with `head`.
+    fn is_replaced(&self, head: &FinalizedHeader) -> bool {
+        let reset = self.find_later_reset(head).zip(self.own_head.as_ref());
+        reset.is_some_and(|(reset, own)| own.header.height > reset.height)
+    }
+
+    /// Returns whether a reset has given up the `higher` block, or it cannot descend from the head,
+    /// because timestamps never decrease.
+    fn is_abandoned(&self, higher: &FinalizedHeader) -> bool {
+        let is_older = |own: &FinalizedHeader| higher.header.timestamp_ms < own.header.timestamp_ms;
+        self.find_later_reset(higher).is_some_and(|reset| {
+            higher.header.height <= reset.abandoned_height
+                || self.own_head.as_ref().is_some_and(is_older)
+        })
     }
 
     fn get_certified_height(&self) -> Height {
@@ -198,6 +253,16 @@ impl CertifiedHeads {
             Ok(JobResult::HeadCompared { from, comparison })
         });
     }
+}
+
+fn report_replaced_block(context: &mut Context, peer: PeerId, head: &FinalizedHeader) {
+    context.outbox.report_event(Event::ReplacedBlockIgnored { peer, height: head.header.height });
+}
+
+fn write_branch_record(context: &mut Context, record: BranchRecord) {
+    context.outbox.spawn_job(Lane::Maintenance, "write_branch_record", move |store| {
+        store.write_branch_record(&record).map(|()| JobResult::BranchRecordWritten)
+    });
 }
 
 /// Stores `heads`, so that a restart does not end the halt, and returns the cause of that halt.

@@ -9,7 +9,7 @@ use basalt_types::{FinalizedHeader, Hash, Height, PeerId, Round};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::broadcast::{sample_recipients, send_first_copy};
-use super::certified_heads::{CertifiedHeads, HeadComparison};
+use super::certified_heads::HeadComparison;
 use super::{Objection, ProcessId, Recovery, VotingState};
 use crate::consensus::{Consensus, write_ahead::VoteRecord};
 use crate::{Event, HeightMessage, Message, SignedVote, context::Context};
@@ -52,6 +52,9 @@ pub enum HaltCause {
     /// A peer supplied the proof of an epoch that contradicts the finalized block at `height`.
     #[strum(serialize = "conflicting_commits")]
     ConflictingEpoch { height: Height },
+    /// The validators have another block at `height` than the one that was restored.
+    #[strum(serialize = "conflicting_commits")]
+    ReplacedBackup { height: Height },
     /// The next block must have `min_version`, which this release does not support.
     OutdatedRelease { min_version: u16 },
     /// An earlier process stored such a pair of commits.
@@ -79,7 +82,7 @@ impl Recovery {
                 self.heads.handle_head(context, peer, heads[0].clone())
             }
             (SafetyMessage::Conflict(heads), _) => {
-                if let Some(cause) = CertifiedHeads::handle_conflict(context, peer, &heads) {
+                if let Some(cause) = self.heads.handle_conflict(context, peer, &heads) {
                     self.halt_node(context, cause);
                 }
             }

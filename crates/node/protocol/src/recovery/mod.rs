@@ -13,18 +13,21 @@ mod certified_heads;
 mod checks;
 mod duplicate;
 mod probe;
+mod restore_check;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
+use basalt_store::BranchRecord;
 use basalt_types::bls::AggregateClaim;
 use basalt_types::{FinalizedBlock, Height, PeerId, Round, SigningPayload, ValidatorId, VoteKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::checks::{HaltCause, SafetyMessage};
 pub use self::duplicate::{Objection, ProcessId};
+use self::restore_check::RestoreCheck;
 pub(crate) use self::{barrier::ReadBarrier, certified_heads::HeadComparison};
 use self::{certified_heads::CertifiedHeads, duplicate::DuplicateDetector, probe::Probe};
 use crate::consensus::Consensus;
@@ -99,6 +102,8 @@ pub(crate) struct Recovery {
     /// Whether the node ignores its peers and signs nothing until it is restarted.
     pub is_halted: bool,
     heads: CertifiedHeads,
+    /// `None` unless the head is restored and not yet confirmed.
+    restore_check: Option<RestoreCheck>,
     duplicates: DuplicateDetector,
     next_check_at: Duration,
 }
@@ -108,6 +113,7 @@ impl Recovery {
         context: &mut Context,
         record: Option<&VoteRecord>,
         head_block: Option<&FinalizedBlock>,
+        branch: BranchRecord,
     ) -> Self {
         let voting_state = match context.chain.find_own_id() {
             None => VotingState::Observing,
@@ -130,7 +136,10 @@ impl Recovery {
             has_unrecorded_rollback: false,
             first_voting_height: Height(0),
             is_halted: false,
-            heads: CertifiedHeads::new(head_block),
+            heads: CertifiedHeads::new(head_block, branch),
+            // The restore may have been interrupted.
+            restore_check: (branch.restored_height)
+                .map(|height| RestoreCheck::new(height.min(context.chain.head.height()))),
             duplicates: DuplicateDetector::new(context),
             next_check_at: Duration::ZERO,
         }
@@ -140,7 +149,9 @@ impl Recovery {
         let has_reached = |probe: &Probe| {
             probe.find_voting_height(chain).is_some_and(|height| height <= chain.head.height())
         };
-        !self.is_halted && self.probe.as_ref().is_none_or(has_reached)
+        !self.is_halted
+            && self.restore_check.is_none()
+            && self.probe.as_ref().is_none_or(has_reached)
     }
 
     /// Returns the state that the node shows to its operator and its own components.
@@ -220,6 +231,9 @@ impl Recovery {
         from: ValidatorId,
         reply: &HeadReply,
     ) {
+        if let Some(check) = &mut self.restore_check {
+            check.handle_head_height(context, from, reply.height);
+        }
         if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(from, reply))
             && let Some(signed) = reply.latest_vote
         {
@@ -266,6 +280,7 @@ impl Recovery {
         if min_version > basalt_types::ProtocolVersion::LATEST.into() {
             self.halt_node(context, HaltCause::OutdatedRelease { min_version });
         }
+        self.poll_restore_check(context);
         if self.is_halted {
             return;
         }
@@ -295,6 +310,9 @@ impl Recovery {
     ) {
         let Some(probe) = &mut self.probe else { return };
         probe.poll(context);
+        if self.restore_check.is_some() {
+            return;
+        }
         let head_height = context.chain.head.height();
         let non_voting_block_count =
             if self.voting_state == VotingState::Observing { 0 } else { NON_VOTING_BLOCK_COUNT };

@@ -55,7 +55,8 @@ impl Fixture {
         let mut context = Context::new(setup, head, build_time(start_ms.into()));
         let record = VoteRecord { height: Height(1), ..VoteRecord::default() };
         let consensus = Consensus::new(&mut context, &record);
-        let recovery = Recovery::new(&mut context, has_log.then_some(&record), None);
+        let recovery =
+            Recovery::new(&mut context, has_log.then_some(&record), None, Default::default());
         let mut fixture =
             Self { context, record, consensus, recovery, store, sent_messages: Vec::new() };
         fixture.poll_recovery();

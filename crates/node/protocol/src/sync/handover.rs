@@ -116,7 +116,10 @@ impl Handover {
                 Lane::Maintenance,
                 "write_released_validators",
                 move |store| {
-                    store.write_released_validators(&released).map(|()| JobResult::ReleaseWritten)
+                    store
+                        .released_validators()
+                        .write_value(&released)
+                        .map(|()| JobResult::ReleaseWritten)
                 },
             );
         }

@@ -13,7 +13,7 @@ const NODE: ValidatorId = ValidatorId(0);
 const PEER: ValidatorId = ValidatorId(1);
 
 /// Returns a child of `parent` with a commit of all validators except [`NODE`].
-fn certify_block(parent: &ChainHead, timestamp_ms: u64) -> FinalizedBlock {
+pub(super) fn certify_block(parent: &ChainHead, timestamp_ms: u64) -> FinalizedBlock {
     let proposer = parent.duties().get_proposer(Round(1));
     let block = parent.build_block(proposer, timestamp_ms, BlockBody::default()).unwrap();
     let kind = VoteKind::Precommit(block.header.compute_hash());
@@ -38,7 +38,7 @@ fn receive_head(voter: &mut TestNode, timestamp_ms: u64) -> Message {
     message
 }
 
-fn list_answers(voter: &mut TestNode, request: Message) -> Vec<Message> {
+pub(super) fn list_answers(voter: &mut TestNode, request: Message) -> Vec<Message> {
     voter.actions.clear();
     voter.receive_message(ValidatorId(2), request);
     Vec::from_iter(voter.actions.drain(..).filter_map(|action| match action {
@@ -47,7 +47,7 @@ fn list_answers(voter: &mut TestNode, request: Message) -> Vec<Message> {
     }))
 }
 
-fn find_halt_cause(voter: &TestNode) -> Option<HaltCause> {
+pub(super) fn find_halt_cause(voter: &TestNode) -> Option<HaltCause> {
     voter.actions.iter().find_map(|action| match action {
         Action::Report(Event::Halted(cause)) => Some(*cause),
         _ => None,
