@@ -230,7 +230,9 @@ impl ChainState {
             return Err(ChangeError::ReadyStake { ready_stake, total_stake });
         }
         spec.iter_shards().try_for_each(|shard| {
-            let replicas = self.get_latest_placement(spec).get_replicas(shard);
+            let mut replicas = self.get_latest_placement(spec).get_replicas(shard).to_vec();
+            // A retired replica cannot approve, and stays in the placement until it has a successor.
+            replicas.retain(|&id| self.version() < ProtocolVersion::V4 || config.is_member(id));
             let (ready_count, required_count) = (
                 replicas.iter().copied().filter(is_ready).count(),
                 READY_REPLICA_COUNT.min(replicas.len()),

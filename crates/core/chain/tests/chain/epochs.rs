@@ -575,3 +575,15 @@ fn adds_only_a_valid_currency_with_an_opened_treasury_whose_leaves_fit_a_witness
     let result = network.validate_edits(add_currency(currency));
     assert!(matches!(result, Err(ChangeError::WitnessLimit { .. })), "{result:?}");
 }
+
+#[test]
+fn retired_replica_without_a_successor_does_not_block_a_new_version() {
+    let mut network = Network::with_shards(2, 3);
+    let replicas = network.chain.head.placement().get_replicas(ShardId(0)).to_vec();
+    network.certifies_slices = true;
+    network.activate_change(vec![remove_validator(replicas[0].0)]);
+    let head = &network.chain.head;
+    assert_eq!(head.placement().get_replicas(ShardId(0)), replicas);
+    let signed = network.sign_change(vec![Edit::ActivateVersion { version: 5, is_forced: false }]);
+    assert_eq!(head.verify_change(&signed), Ok(()));
+}
