@@ -33,9 +33,8 @@ impl NodeArguments {
         revoke_public_access(home.path());
         revoke_public_access(&home.data_directory());
         install_logger(&loaded_home.config.log)?;
-        crate::opening_copy::restore_opening_states(&loaded_home)?;
 
-        Ok(basalt_node::run_node(loaded_home)?)
+        Ok(basalt_node::run_node(loaded_home, crate::opening_copy::restore_opening_states)?)
     }
 }
 

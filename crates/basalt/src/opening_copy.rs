@@ -6,10 +6,10 @@
 use anyhow::Result;
 use basalt_config::{Home, LoadedHome};
 use basalt_runtime::{FrozenState, LedgerState};
-use basalt_store::Store;
+use basalt_store::{Store, StoreError};
 use basalt_types::ShardId;
 
-use crate::home_setup::{install_snapshot, open_store};
+use crate::home_setup::install_snapshot;
 use crate::production::bundle::Bundle;
 
 /// Writes the opening `state` of `shard` into `store`, and its copy into `home`.
@@ -25,19 +25,15 @@ pub fn install_opening_state(
 
 /// Installs the copy of each shard whose store has no snapshot. The node then replays the later
 /// chunks, which their endorsers keep. It syncs a shard whose copy is damaged from its peers.
-pub fn restore_opening_states(LoadedHome { home, spec, shards, .. }: &LoadedHome) -> Result<()> {
-    let copies = Bundle { directory: &home.opening_directory() };
-    let mut shards = shards.clone();
-    shards.retain(|&shard| copies.get_snapshot_path(shard).exists());
-    if shards.is_empty() {
-        return Ok(());
-    }
-    let (store, ledger) = (open_store(home, spec, &shards)?, LedgerState::from_genesis(spec));
-    for shard in shards {
-        let stored = store.get_shard(shard).expect("the store was opened with this shard");
-        if stored.snapshots().list_complete().is_empty() {
-            match copies.read_snapshot(shard, ledger.shards()[shard.as_index()]) {
-                Ok(state) => install_snapshot(&store, shard, &state)?,
+pub fn restore_opening_states(loaded: &LoadedHome, store: &Store) -> Result<(), StoreError> {
+    let copies = Bundle { directory: &loaded.home.opening_directory() };
+    for stored in store.iter_shards() {
+        let shard = stored.shard();
+        if copies.get_snapshot_path(shard).exists() && stored.snapshots().list_complete().is_empty()
+        {
+            let summary = LedgerState::from_genesis(&loaded.spec).shards()[shard.as_index()];
+            match copies.read_snapshot(shard, summary) {
+                Ok(state) => stored.snapshots().write(&state)?,
                 Err(error) => {
                     tracing::warn!(shard = shard.0, "cannot restore the opening state: {error:#}")
                 }

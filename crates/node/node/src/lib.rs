@@ -28,5 +28,5 @@ mod thread_pool;
 pub use error::NodeError;
 pub use filter::MessageFilter;
 pub use membership::{AddressBook, read_address_records};
-pub use process::{run_filtered_node, run_node};
+pub use process::{PrepareStore, run_filtered_node, run_node};
 pub use signals::listen_for_stop_signal;

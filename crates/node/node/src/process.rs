@@ -53,16 +53,20 @@ const HALT_FLUSH_TIME: Duration = Duration::from_secs(1);
 /// Time that blocking tasks of a runtime get to finish at shutdown.
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Writes to the opened store before the node reads it.
+pub type PrepareStore = fn(&LoadedHome, &Store) -> Result<(), basalt_store::StoreError>;
+
 /// Runs a node until SIGINT, SIGTERM or a storage failure.
 ///
 /// It takes over the process: it installs signal handlers and makes a panic on any thread abort.
-pub fn run_node(home: LoadedHome) -> Result<(), NodeError> {
-    run_filtered_node(home, None)
+pub fn run_node(home: LoadedHome, prepare_store: PrepareStore) -> Result<(), NodeError> {
+    run_filtered_node(home, prepare_store, None)
 }
 
 /// Like [`run_node`], and passes each peer message through `filter`.
 pub fn run_filtered_node(
     home: LoadedHome,
+    prepare_store: PrepareStore,
     filter: Option<Box<dyn MessageFilter>>,
 ) -> Result<(), NodeError> {
     install_panic_hook();
@@ -81,7 +85,7 @@ pub fn run_filtered_node(
     let task = {
         let _context = network_runtime.enter();
         let stop_signal = listen_for_stop_signal().map_err(NodeError::Signals)?;
-        let mut running_node = RunningNode::start(&home, &api_runtime)?;
+        let mut running_node = RunningNode::start(&home, prepare_store, &api_runtime)?;
         running_node.event_loop.filter = filter;
         tokio::spawn(running_node.run_until_stopped(stop_signal))
     };
@@ -101,12 +105,17 @@ struct RunningNode {
 
 impl RunningNode {
     /// Opens the store and starts every component. The network runtime must be the current one.
-    fn start(home: &LoadedHome, api_runtime: &Runtime) -> Result<Self, NodeError> {
+    fn start(
+        home: &LoadedHome,
+        prepare_store: PrepareStore,
+        api_runtime: &Runtime,
+    ) -> Result<Self, NodeError> {
         let setup = build_node_setup(home)?;
         let (spec, clock) = (setup.spec.clone(), Clock::start());
         let file_system = Arc::new(DiskFileSystem::new(home.home.data_directory()));
         let store =
             Store::open(file_system, spec.chain_id(), &home.shards, StoreOptions::default())?;
+        prepare_store(home, &store)?;
         let store = Arc::new(store);
         basalt_protocol::initialize_coding_tables();
         let own_id = match setup.role {

@@ -55,5 +55,9 @@ fn main() -> Result<()> {
     };
     tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
     let attacker = Attacker::new(id, loaded_home.network_key.to_secret_key(), attacks, 1);
-    Ok(basalt_node::run_filtered_node(loaded_home, Some(Box::new(AttackFilter(attacker))))?)
+    Ok(basalt_node::run_filtered_node(
+        loaded_home,
+        |_, _| Ok(()),
+        Some(Box::new(AttackFilter(attacker))),
+    )?)
 }
