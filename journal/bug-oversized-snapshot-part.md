@@ -18,5 +18,5 @@ message that it drops for its size.
 **Tests.** `parts_above_the_message_limit_are_certified_and_restore_replicas` in the simulator, the tests of `large_part.rs`
 with a part of over 40 MiB, and `splits_the_batches_of_two_full_chunks_into_two_messages`.
 
-**Cost.** Peer protocol 5. A server reads the whole part for each range. During a rolling upgrade, a node of 0.3.0 cannot fetch a part of over
-1 MiB from an upgraded node.
+**Cost.** Peer protocol 5. Only the first range of a part verifies its checksum on the server. Before version 4, a part that fits a message
+is [sent whole](bug-old-part-size-during-the-upgrade.md), also to an upgraded node.

@@ -3,7 +3,7 @@
 //! A scan stops at the first corrupt record header. It does not search for the next one, because
 //! values contain client data, which could imitate a record.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use basalt_types::encoding::{decode, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,6 +49,24 @@ impl Extent {
     }
 }
 
+/// Consecutive bytes of a stored value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ValueRange {
+    /// The size of the whole value.
+    pub value_bytes: usize,
+    /// The requested bytes, as far as the value has them.
+    pub bytes: Vec<u8>,
+}
+
+impl ValueRange {
+    pub(crate) fn from_value(mut value: Vec<u8>, range: Range<usize>) -> Self {
+        let value_bytes = value.len();
+        value.truncate(range.end);
+        value.drain(..range.start.min(value.len()));
+        Self { value_bytes, bytes: value }
+    }
+}
+
 /// Reads the records of one file.
 #[derive(Clone)]
 pub(crate) struct RecordFile {
@@ -87,6 +105,22 @@ impl RecordFile {
             bytes.drain(..header.count_prefix_bytes());
             (crc32fast::hash(&bytes) == header.value_checksum).then_some(bytes)
         }))
+    }
+
+    /// Like [`Self::read_value`], for `range` of the value. Only a range from 0 reads the whole value
+    /// and verifies its checksum, so the reader of further ranges must verify their concatenation.
+    pub fn read_range(&self, extent: Extent, range: Range<usize>) -> Result<Option<ValueRange>> {
+        if range.start == 0 {
+            return Ok(self.read_value(extent)?.map(|value| ValueRange::from_value(value, range)));
+        }
+        let prefix_bytes = MAX_PREFIX_BYTES.min(extent.byte_count as usize);
+        let prefix = self.file.read_bytes(extent.offset, prefix_bytes)?.unwrap_or_default();
+        let Some((header, _)) = self.decode_prefix(extent.offset, &prefix) else { return Ok(None) };
+        let value_bytes = header.value_bytes as usize;
+        let range = range.start.min(value_bytes)..range.end.min(value_bytes);
+        let offset = extent.offset + (header.count_prefix_bytes() + range.start) as u64;
+        let bytes = self.file.read_bytes(offset, range.len())?;
+        Ok(bytes.map(|bytes| ValueRange { value_bytes, bytes }))
     }
 
     /// Returns whether the file ends within the record at `offset`, as after an interrupted write.

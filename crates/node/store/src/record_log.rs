@@ -10,7 +10,7 @@
 //! for as long as its key is needed, and it is listed again once a read succeeds.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, RangeBounds, RangeInclusive};
+use std::ops::{Bound, Range, RangeBounds, RangeInclusive};
 use std::{marker::PhantomData, num::NonZeroUsize, sync::Arc};
 
 use basalt_types::Height;
@@ -19,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
-use crate::record_file::{Extent, RecordFile, RecordWriter};
+use crate::record_file::{Extent, RecordFile, RecordWriter, ValueRange};
 use crate::run_map::{Run, RunMap, iter_gaps, iter_runs};
 use crate::segment::{LoadedSegment, SegmentFiles};
 use crate::segment_groups::{Group, SegmentGroups};
@@ -68,6 +68,8 @@ struct Index<K> {
     /// The segments that could not be loaded, and whether all their keys have been read since. They
     /// are groups without key bounds, and are never deleted.
     unreadable_segments: BTreeMap<u32, bool>,
+    /// The argument of the last [`RecordLog::confirm_complete_from`].
+    complete_from: Option<K>,
     /// Whether a record of such a segment was listed since [`RecordLog::poll_recovered_records`].
     has_recovered_records: bool,
     /// The bounds of the keys that were deleted since [`RecordLog::take_pruned_keys`].
@@ -129,6 +131,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
                 corrupt_keys: BTreeMap::new(),
                 unreadable_keys: BTreeSet::new(),
                 unreadable_segments: BTreeMap::new(),
+                complete_from: None,
                 has_recovered_records: false,
                 pruned_keys: None,
                 sealed_segments: SegmentGroups(BTreeMap::new()),
@@ -328,17 +331,19 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
     }
 
     fn read_value(&self, key: K, segment: u32) -> Result<Option<Vec<u8>>> {
+        self.locate_record(key, segment)?.map_or(Ok(None), |(file, extent)| file.read_value(extent))
+    }
+
+    fn locate_record(&self, key: K, segment: u32) -> Result<Option<(RecordFile, Extent)>> {
         let index = self.index.read();
-        let active = index.active_segments.get(&segment);
-        let active = active.map(|(file, extents)| (file.clone(), extents[&key]));
+        if let Some((file, extents)) = index.active_segments.get(&segment) {
+            return Ok(Some((file.clone(), extents[&key])));
+        }
         let group = index.sealed_segments.find_segments(segment);
         drop(index);
-        if let Some((file, extent)) = active {
-            return file.read_value(extent);
-        }
         let Some(group) = group else { return Ok(None) };
         let Some((segment, extent)) = self.find_extent(key, group)? else { return Ok(None) };
-        self.files.open_segment(segment)?.map_or(Ok(None), |file| file.read_value(extent))
+        Ok(self.files.open_segment(segment)?.map(|file| (file, extent)))
     }
 
     /// Searches the segments of one `group` for `key`.
@@ -418,11 +423,19 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.index.read().corrupt_keys.keys().copied().collect()
     }
 
-    /// Returns whether a read error may be hiding a record with a key in `range`.
+    /// Returns whether a read error may be hiding a record with a key in `range` that the owner retains.
     pub fn has_unreadable_records(&self, range: RangeInclusive<K>) -> bool {
         let index = self.index.read();
-        index.unreadable_keys.range(range.start()..).next().is_some_and(|key| key <= range.end())
-            || index.unreadable_segments.values().any(|is_scanned| !is_scanned)
+        let first_key = index.complete_from.map_or(*range.start(), |key| key.max(*range.start()));
+        index.unreadable_keys.range(first_key..).next().is_some_and(|key| key <= range.end())
+            || (index.complete_from.is_none()
+                && index.unreadable_segments.values().any(|is_scanned| !is_scanned))
+    }
+
+    /// States that the owner retains no key below `first_key`, and lacks no record from there on. A
+    /// segment whose keys are unknown then hides nothing. Its file stays.
+    pub fn confirm_complete_from(&self, first_key: K) {
+        self.index.write().complete_from = Some(first_key);
     }
 
     /// Returns whether `key` is listed, without reading or verifying its record.
@@ -576,6 +589,21 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
         self.sync_writer(&mut writer)?;
         drop(writer);
         self.prune(is_needed)
+    }
+}
+
+impl<K: LogKey> RecordLog<K, Vec<u8>> {
+    /// Like [`Self::get`], for `range` of the bytes. Only a range from 0 verifies their checksum.
+    pub fn get_range(&self, key: &K, range: Range<usize>) -> Result<Option<ValueRange>> {
+        const LENGTH_BYTES: usize = size_of::<u32>();
+        if range.start == 0 {
+            return Ok(self.get(key)?.map(|value| ValueRange::from_value(value, range)));
+        }
+        let Some(segment) = self.index.read().segments.get(*key) else { return Ok(None) };
+        let Some((file, extent)) = self.locate_record(*key, segment)? else { return Ok(None) };
+        let encoded =
+            file.read_range(extent, range.start + LENGTH_BYTES..range.end + LENGTH_BYTES)?;
+        Ok(encoded.map(|one| ValueRange { value_bytes: one.value_bytes - LENGTH_BYTES, ..one }))
     }
 }
 

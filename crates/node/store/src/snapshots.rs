@@ -12,7 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::{Arc, OnceLock};
 
 use basalt_runtime::{
@@ -28,9 +28,12 @@ use crate::error::allow_read_error;
 use crate::format::Magic;
 use crate::page_files::{FileSet, PageFiles};
 use crate::paged_map::PagedMap;
-use crate::record_file::{Extent, RecordFile, RecordWriter};
+use crate::record_file::{Extent, RecordFile, RecordWriter, ValueRange};
 use crate::volume::{DiscardFile, Volume};
 use crate::{Result, StoreError};
+
+/// Exceeds a part whose 4,096 accounts each have all currencies and 1,024 nonce ranges of 16 bytes.
+pub const MAX_PART_BYTES: usize = 80 << 20;
 
 const MAGIC: Magic = b"BSLTSNAP";
 const COMPLETE_EXTENSION: &str = ".snapshot";
@@ -366,6 +369,20 @@ impl SnapshotStore {
     /// Returns a part of the complete snapshot at `height`, unless it is missing or corrupt.
     pub fn read_part(&self, height: Height, index: u32) -> Result<Option<Vec<u8>>> {
         self.open_snapshot(height)?.map_or(Ok(None), |open| self.read_open_part(&open, index))
+    }
+
+    /// Like [`Self::read_part`], for `range` of the part. Only a range from 0 verifies its checksum.
+    pub fn read_part_range(
+        &self,
+        height: Height,
+        index: u32,
+        range: Range<usize>,
+    ) -> Result<Option<ValueRange>> {
+        let Some(snapshot) = self.open_snapshot(height)? else { return Ok(None) };
+        if let Some(&extent) = snapshot.index.parts.get(&index) {
+            return snapshot.file.read_range(extent, range);
+        }
+        Ok(self.read_open_part(&snapshot, index)?.map(|part| ValueRange::from_value(part, range)))
     }
 
     fn read_open_part(&self, snapshot: &OpenSnapshot, index: u32) -> Result<Option<Vec<u8>>> {

@@ -18,9 +18,6 @@ use crate::replica::{
 };
 use crate::routing::Route;
 
-/// Bounds the download from a faulty replica. It exceeds the largest part of a valid state.
-const MAX_SNAPSHOT_PART_BYTES: usize = 96 << 20;
-
 pub(super) fn check_shard(spec: &ChainSpec, shard: ShardId) -> ApiResult<()> {
     let shard_count = spec.shard_count();
     if shard.0 < shard_count {
@@ -195,7 +192,7 @@ pub(super) async fn get_snapshot_part(
     'sources: while let Some(mut bytes) = route.fetch_next_reply(&part).await {
         let mut page_length = bytes.len();
         while page_length == MAX_PAGE_BYTES {
-            if bytes.len() > MAX_SNAPSHOT_PART_BYTES {
+            if bytes.len() > basalt_store::MAX_PART_BYTES {
                 route.reject_reply();
                 continue 'sources;
             }

@@ -243,16 +243,15 @@ impl Query for SnapshotRangeQuery {
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
         let (SnapshotPartQuery { height, index }, replica) = (self.part, replica.clone());
+        let range = self.offset as usize..self.offset as usize + MAX_PAGE_BYTES;
         let read_part = move || {
-            let part = replica.get_store().snapshots().read_part(height, index);
+            let part = replica.get_store().snapshots().read_part_range(height, index, range);
             part.map_err(report_internal_error)?.ok_or_else(|| {
                 replica.build_missing_problem(format!(
                     "no retained snapshot at height {height} has a part with index {index}"
                 ))
             })
         };
-        let part = gateway.limits.disk_reads.run_blocking(read_part).await?;
-        let remainder = part.get(self.offset as usize..).unwrap_or_default();
-        Ok(remainder[..remainder.len().min(MAX_PAGE_BYTES)].to_vec())
+        Ok(gateway.limits.disk_reads.run_blocking(read_part).await?.bytes)
     }
 }

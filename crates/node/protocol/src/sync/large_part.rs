@@ -3,16 +3,19 @@
 //! A server answers the request for such a part with its size only. The requester then fetches it
 //! range by range from one server, and verifies the whole. Its requests to other servers continue
 //! meanwhile, so a false size delays no part of an ordinary size.
+//!
+//! Release 0.3.0 knows no ranges. While the chain's version admits it, a part that fits a message is
+//! sent whole.
 
-use basalt_types::{Height, PeerId, ShardId};
+use basalt_store::{MAX_PART_BYTES, Store, StoreError, ValueRange};
+use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::{Height, PeerId, ProtocolVersion, ShardId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Message, Request, context::Context, peer::retry::Retry};
+use crate::{MAX_MESSAGE_BYTES, Message, Request, context::Context, peer::retry::Retry};
 
 /// A larger part is sent in ranges of this size.
 const RANGE_BYTES: usize = 1 << 20;
-/// Exceeds a part whose 4,096 accounts each have all currencies and 1,024 nonce ranges of 16 bytes.
-const MAX_PART_BYTES: u32 = 80 << 20;
 const RANGE_TIMEOUT_MS: u32 = 1500;
 /// A transfer is abandoned after this many requests for one range.
 const MAX_RANGE_ATTEMPTS: u32 = 4;
@@ -31,16 +34,48 @@ pub struct PartRange {
     pub bytes: Vec<u8>,
 }
 
-/// Returns the answer to a request for `part`, or for its range at `offset`.
-pub(super) fn build_part_answer(key: PartKey, part: Vec<u8>, offset: Option<u32>) -> Message {
-    let (shard, height, index) = key;
-    if part.len() <= RANGE_BYTES {
-        return Message::SnapshotPart { shard, height, index, bytes: part };
+/// Returns the answer to a request for the part `key` on a chain of `version`.
+pub(super) fn read_part_answer(
+    store: &Store,
+    key @ (shard, height, index): PartKey,
+    version: ProtocolVersion,
+) -> Result<Option<Message>, StoreError> {
+    let build_message = |bytes| Message::SnapshotPart { shard, height, index, bytes };
+    let max_bytes = if version >= ProtocolVersion::V4 {
+        RANGE_BYTES
+    } else {
+        MAX_MESSAGE_BYTES - count_encoded_bytes(&build_message(Vec::new()))
+    };
+    Ok(read_range(store, key, 0..max_bytes)?.map(|ValueRange { value_bytes, bytes }| {
+        if value_bytes <= max_bytes {
+            return build_message(bytes);
+        }
+        let part_bytes = value_bytes as u32;
+        Message::SnapshotRange(PartRange { key, part_bytes, offset: 0, bytes: Vec::new() })
+    }))
+}
+
+/// Returns the answer to a request for the range at `offset` of the part `key`.
+pub(super) fn read_range_answer(
+    store: &Store,
+    key: PartKey,
+    offset: u32,
+) -> Result<Option<Message>, StoreError> {
+    let range = read_range(store, key, offset as usize..offset as usize + RANGE_BYTES)?;
+    Ok(range.map(|ValueRange { value_bytes, bytes }| {
+        Message::SnapshotRange(PartRange { key, part_bytes: value_bytes as u32, offset, bytes })
+    }))
+}
+
+fn read_range(
+    store: &Store,
+    key @ (shard, height, index): PartKey,
+    range: std::ops::Range<usize>,
+) -> Result<Option<ValueRange>, StoreError> {
+    match (store.slice_parts().get_range(&key, range.clone())?, store.get_shard(shard)) {
+        (None, Some(stored)) => stored.snapshots().read_part_range(height, index, range),
+        (part, _) => Ok(part),
     }
-    let rest = offset.and_then(|offset| part.get(offset as usize..)).unwrap_or_default();
-    let bytes = rest[..rest.len().min(RANGE_BYTES)].to_vec();
-    let (part_bytes, offset) = (part.len() as u32, offset.unwrap_or(0));
-    Message::SnapshotRange(PartRange { key, part_bytes, offset, bytes })
 }
 
 /// The effect of a received [`PartRange`].
@@ -67,14 +102,15 @@ impl LargePart {
     /// The caller must need the part of `range`. An announcement starts a transfer, if none runs.
     pub fn handle_range(&mut self, from: PeerId, range: &PartRange) -> RangeResult {
         let Some(transfer) = &mut self.0 else {
-            self.0 =
-                (range.bytes.is_empty() && range.part_bytes <= MAX_PART_BYTES).then(|| Transfer {
+            self.0 = (range.bytes.is_empty() && range.part_bytes as usize <= MAX_PART_BYTES).then(
+                || Transfer {
                     source: from,
                     key: range.key,
                     part_bytes: range.part_bytes as usize,
                     bytes: Vec::new(),
                     retry: Retry::default(),
-                });
+                },
+            );
             return RangeResult::Ignored;
         };
         let offset = transfer.bytes.len();
@@ -108,18 +144,51 @@ impl LargePart {
 #[cfg(test)]
 mod tests {
     use basalt_runtime::{Account, MAX_NONCE_RANGES, ShardState};
-    use basalt_types::encoding::count_encoded_bytes;
     use basalt_types::{Amount, CurrencyId, MAX_CURRENCY_COUNT, Nonce, SecretKey};
 
     use super::*;
 
-    const KEY: PartKey = (ShardId(0), Height(5), 0);
+    const KEY: PartKey = (ShardId(0), Height(0), 0);
 
-    fn build_range(part: &[u8], offset: Option<usize>) -> PartRange {
-        let answer = build_part_answer(KEY, part.to_vec(), offset.map(|offset| offset as u32));
-        assert!(count_encoded_bytes(&answer) <= crate::MAX_MESSAGE_BYTES);
+    fn open_store() -> Store {
+        let files = std::sync::Arc::new(basalt_store::MemoryFileSystem::new());
+        Store::open(files, &Default::default(), &[KEY.0], Default::default()).unwrap()
+    }
+
+    /// Returns the store of a holder of `part`.
+    fn store_slice_part(part: &Vec<u8>) -> Store {
+        let store = open_store();
+        store.slice_parts().put(KEY, part).map(|()| store).unwrap()
+    }
+
+    fn build_range(store: &Store, offset: Option<usize>) -> PartRange {
+        let answer = match offset {
+            None => read_part_answer(store, KEY, ProtocolVersion::V4),
+            Some(offset) => read_range_answer(store, KEY, offset as u32),
+        };
+        let answer = answer.unwrap().unwrap();
+        assert!(count_encoded_bytes(&answer) <= MAX_MESSAGE_BYTES);
         let Message::SnapshotRange(range) = answer else { panic!("the part is not large") };
         range
+    }
+
+    #[test]
+    fn sends_a_part_that_fits_a_message_whole_before_version_4() {
+        use ProtocolVersion::{V3, V4};
+        // The message has a variant index, the key and the length.
+        let max_bytes = MAX_MESSAGE_BYTES - 19;
+        for (version, part_bytes, expected) in [
+            (V3, max_bytes, true),
+            (V3, max_bytes + 1, false),
+            (V4, RANGE_BYTES, true),
+            (V4, RANGE_BYTES + 1, false),
+        ] {
+            let (part, (shard, height, index)) = (vec![7; part_bytes], KEY);
+            let answer = read_part_answer(&store_slice_part(&part), KEY, version).unwrap().unwrap();
+            assert!(count_encoded_bytes(&answer) <= MAX_MESSAGE_BYTES);
+            let is_whole = answer == Message::SnapshotPart { shard, height, index, bytes: part };
+            assert_eq!(is_whole, expected, "{version:?} with {part_bytes} bytes");
+        }
     }
 
     #[test]
@@ -134,19 +203,24 @@ mod tests {
         let part = state.freeze().encode_part(0).unwrap();
         assert!(part.len() > 4 * crate::MAX_MESSAGE_BYTES);
 
-        let mut transfer = LargePart::default();
-        let mut result = transfer.handle_range(PeerId(1), &build_range(&part, None));
-        for offset in (0..part.len()).step_by(RANGE_BYTES) {
-            result = transfer.handle_range(PeerId(1), &build_range(&part, Some(offset)));
+        let replica_store = open_store();
+        replica_store.get_shard(KEY.0).unwrap().snapshots().write(&state.freeze()).unwrap();
+        for store in [replica_store, store_slice_part(&part)] {
+            let mut transfer = LargePart::default();
+            let mut result = transfer.handle_range(PeerId(1), &build_range(&store, None));
+            for offset in (0..part.len()).step_by(RANGE_BYTES) {
+                result = transfer.handle_range(PeerId(1), &build_range(&store, Some(offset)));
+            }
+            assert!(matches!(result, RangeResult::Complete(bytes) if bytes == part));
         }
-        assert!(matches!(result, RangeResult::Complete(bytes) if bytes == part));
     }
 
     #[test]
     fn ignores_other_sources_short_ranges_and_oversized_parts() {
-        let (part, mut transfer) = (vec![7; RANGE_BYTES + 1], LargePart::default());
-        let (announcement, first) = (build_range(&part, None), build_range(&part, Some(0)));
-        let oversized = PartRange { part_bytes: MAX_PART_BYTES + 1, ..announcement.clone() };
+        let (store, mut transfer) =
+            (store_slice_part(&vec![7; RANGE_BYTES + 1]), LargePart::default());
+        let (announcement, first) = (build_range(&store, None), build_range(&store, Some(0)));
+        let oversized = PartRange { part_bytes: MAX_PART_BYTES as u32 + 1, ..announcement.clone() };
         transfer.handle_range(PeerId(2), &oversized);
         transfer.handle_range(PeerId(1), &announcement);
         let short = PartRange { bytes: vec![7], ..first.clone() };

@@ -8,12 +8,13 @@ use basalt_store::{Store, StoreError};
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
     BatchId, Bitmap, ChainSpec, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, Height,
-    MAX_INCLUSION_DELAY_BLOCKS, PeerId, ReceiptDelivery, ShardId, iter_inclusion_heights,
+    MAX_INCLUSION_DELAY_BLOCKS, PeerId, ProtocolVersion, ReceiptDelivery, ShardId,
+    iter_inclusion_heights,
 };
 use borsh::BorshSerialize;
 
 use super::backfill::{MAX_HISTORY_RECORDS, read_history};
-use super::large_part::{PartKey, build_part_answer};
+use super::large_part::{read_part_answer, read_range_answer};
 use super::request_queue::RequestQueue;
 use crate::context::job::JobResult;
 use crate::{Lane, Message, Request, context::Context};
@@ -53,7 +54,7 @@ impl Server {
             }
             Request::History(_) | Request::HistoryCopy(_) => MAX_HISTORY_RECORDS,
             Request::EpochProofs { .. } => crate::context::epochs::MAX_EPOCH_PROOFS,
-            // Each range costs a read of the whole part.
+            // The first range costs a read of the whole part.
             Request::SnapshotRange { .. } => MAX_REQUEST_ITEMS,
             _ => 1,
         };
@@ -82,9 +83,9 @@ impl Server {
 
     fn start_request(&mut self, context: &mut Context) {
         let Some((peer, request)) = self.queue.start_request() else { return };
-        let spec = context.chain.spec.clone();
+        let (spec, version) = (context.chain.spec.clone(), context.chain.head.state().version());
         context.outbox.spawn_job(Lane::Serving, "serve_request", move |store| {
-            let answer = match read_answer(&spec, store, request) {
+            let answer = match read_answer(&spec, version, store, request) {
                 // The scrubber reports and repairs unreadable data.
                 Err(error) if error.is_read_error() => None,
                 result => result?,
@@ -125,7 +126,12 @@ impl Server {
     }
 }
 
-fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
+fn read_answer(
+    spec: &ChainSpec,
+    version: ProtocolVersion,
+    store: &Store,
+    request: Request,
+) -> Answer {
     match request {
         Request::Blocks { first_height, min_skipped_blocks } => {
             read_blocks(store, first_height, min_skipped_blocks)
@@ -179,18 +185,10 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
             Ok(summary.map(|summary| Message::SnapshotOffer { shard, summary }))
         }
         Request::SnapshotPart { shard, height, index } => {
-            read_part(store, (shard, height, index), None)
+            read_part_answer(store, (shard, height, index), version)
         }
-        Request::SnapshotRange { key, offset } => read_part(store, key, Some(offset)),
+        Request::SnapshotRange { key, offset } => read_range_answer(store, key, offset),
     }
-}
-
-fn read_part(store: &Store, key @ (shard, height, index): PartKey, offset: Option<u32>) -> Answer {
-    let part = match (store.slice_parts().get(&key)?, store.get_shard(shard)) {
-        (None, Some(stored)) => stored.snapshots().read_part(height, index)?,
-        (part, _) => part,
-    };
-    Ok(part.map(|part| build_part_answer(key, part, offset)))
 }
 
 /// Splits an answer with credit batches, so that each message has at most one large batch.
