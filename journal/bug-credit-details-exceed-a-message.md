@@ -14,4 +14,7 @@ keeps only one page of entries in memory.
 
 **Test.** `routes_a_statement_whose_credit_details_exceed_one_message` in the gateway's `api` tests.
 
+The backfill's answer with such details is dropped too, but that is no bug: after any request without progress, the replica
+fetches the details batch by batch. `credit_details_that_exceed_a_message_are_backfilled_by_batch` shows that.
+
 **Cost.** A routing node holds the details of up to 8 chunks in memory.

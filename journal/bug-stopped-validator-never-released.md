@@ -1,10 +1,16 @@
-# A removed validator that is gone for good may never be released (open)
+# The key of a removed validator that was gone could read the ledger for good
 
 - **Found by:** the model that fixed the [early release](bug-release-before-history-handover.md), by reading.
-- **How it shows:** A replica of the validator's shard has a gap that no node can fill. The validator's key stays
-  admitted, and that history stays retryable instead of `not_retained`.
+- **How it showed:** A replica of the validator's shard had a gap that no node could fill. The validator was never released, so
+  its key stayed admitted.
 - **Cause:** A replica with a gap confirms only once the retired validator has answered that it lacks those heights too.
-  A stopped one never answers.
-- **Not fixed:** A timeout would release a validator that has the only copy and is merely offline.
-- **Workaround:** Restore the history, or set `protocol.retention_start_height` above the gap.
-- **Test:** `history_that_no_node_has_does_not_prevent_the_release_of_a_stopped_validator`, expected to fail.
+  A stopped one never answers, and the release was the only way to end its access.
+- **Fix:** Access is separate from the release. After 300 block intervals of a handover that waits only for stalled backfills,
+  each node restricts the key: it is sent nothing but requests, and only a node with a gap admits it. If it returns, it supplies
+  its history and is released as usual. This also covers a stolen key that connects and never answers.
+- **Rejected:** A release by timeout. No node can tell a validator that is gone from one that is offline with the only copy, so
+  that would strand the copy, and answer `not_retained` for history that exists. That history therefore stays retryable.
+- **Test:** `stopped_validator_with_the_only_copy_loses_its_access_and_can_still_supply_it`,
+  `restart_during_a_handover_does_not_restrict_the_retired_validator`.
+- **Cost:** A field in the reports of wire version 5, and a second set in `data/released-validators`. A restricted node does
+  not follow the chain, and so does not learn of its release.

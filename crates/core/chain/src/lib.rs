@@ -31,7 +31,7 @@ pub use error::BlockError;
 pub use head::ChainHead;
 pub use holders::Holders;
 pub use quorum_table::QuorumTable;
-pub use release::{Dependencies, Retirements};
+pub use release::{Access, Dependencies, Retirements};
 pub use repair::MAX_LEARNERS_PER_SHARD;
 pub use risk::{RiskModel, SHARE_DENOMINATOR};
 pub use seed::{MAX_SEED_BIAS_LEVEL, SEED_TREE_WEIGHT};

@@ -11,6 +11,18 @@ use basalt_types::{Height, ShardId, ValidatorId};
 
 use crate::{ChainHead, ChainState};
 
+/// What a node lets a validator's key do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Access {
+    /// It follows the chain.
+    #[default]
+    Full,
+    /// It may connect to answer this node's requests, and is sent nothing else.
+    SupplyOnly,
+    /// It may not connect.
+    Refused,
+}
+
 /// What the network still needs from a retired validator, as far as one node knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Dependencies {
@@ -19,6 +31,8 @@ pub struct Dependencies {
     /// Each history that is not handed over, with the online validators that have not confirmed it.
     /// The key `None` stands for the blocks. It is filled only once `unrenewed_shards` is empty.
     pub unconfirmed_history: BTreeMap<Option<ShardId>, Vec<ValidatorId>>,
+    /// Its access until the release.
+    pub access: Access,
 }
 
 impl Dependencies {
@@ -42,6 +56,19 @@ impl Retirements {
     /// Returns whether `validator` is released.
     pub fn is_released(&self, validator: ValidatorId) -> bool {
         self.0.get(&validator).is_some_and(Dependencies::is_empty)
+    }
+
+    /// Returns the access of any `validator`.
+    pub fn get_access(&self, validator: ValidatorId) -> Access {
+        match self.0.get(&validator) {
+            Some(dependencies) if dependencies.is_empty() => Access::Refused,
+            dependencies => dependencies.map_or(Access::Full, |one| one.access),
+        }
+    }
+
+    /// Iterates over the validators that may not connect.
+    pub fn iter_refused(&self) -> impl Iterator<Item = ValidatorId> {
+        self.0.keys().copied().filter(|&validator| self.get_access(validator) == Access::Refused)
     }
 
     /// Iterates over the released validators.

@@ -181,8 +181,9 @@ impl Store {
         self.volume.replace_file(CONFLICTING_COMMITS_PATH, proof).map(drop)
     }
 
-    /// Returns the file with the retired validators that this node has released.
-    pub fn released_validators(&self) -> ValueFile<BTreeSet<ValidatorId>> {
+    /// Returns the file with the retired validators that this node has released, and those that may
+    /// only supply history.
+    pub fn released_validators(&self) -> ValueFile<[BTreeSet<ValidatorId>; 2]> {
         ValueFile::new(&self.volume, RELEASED_PATH, RELEASED_MAGIC)
     }
 

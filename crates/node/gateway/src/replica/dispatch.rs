@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use basalt_api::{ErrorCode, Problem};
+use basalt_chain::Access;
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{PeerId, ShardId};
+use basalt_types::{PeerId, ShardId, ValidatorId};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tokio::time::timeout;
@@ -87,6 +88,10 @@ impl Gateway {
         peer: PeerId,
         mut request: &[u8],
     ) -> Result<Vec<u8>, Problem> {
+        if self.retirements.lock().get_access(ValidatorId(peer.0)) != Access::Full {
+            let detail = format!("the retired validator {peer} may only supply history");
+            return Err(Problem::new(ErrorCode::ShardUnavailable, detail));
+        }
         let _permit = self.limits.incoming_queries.acquire().await?;
         let mut kind = take_kind(&mut request)?;
         let is_stored = matches!(kind, QueryKind::Stored);

@@ -226,7 +226,7 @@ impl Membership {
         self.heard_peers.clear();
         let latest = self.home.spec.get_latest_validators();
         let mut released =
-            BTreeSet::from_iter(self.retirements.lock().iter_released().map(PeerId::from));
+            BTreeSet::from_iter(self.retirements.lock().iter_refused().map(PeerId::from));
         if self.find_own_id().is_some_and(|id| released.contains(&id.into())) {
             // Every validator would refuse this node's dials.
             released

@@ -78,7 +78,11 @@ impl Context {
             Priority::Witness => self.timers.compute_deadline(PART_LIFETIME_MS),
             _ => self.timers.compute_deadline(MESSAGE_LIFETIME_MS),
         };
-        self.outbox.send(recipients.into_iter().map(Into::into).collect(), message, expires_at);
+        let mut recipients: Vec<PeerId> = recipients.into_iter().map(Into::into).collect();
+        if !matches!(message, Message::Request(_)) {
+            recipients.retain(|&peer| self.has_full_access(peer));
+        }
+        self.outbox.send(recipients, message, expires_at);
     }
 
     /// Sends a message about the current height.

@@ -144,10 +144,7 @@ impl Node {
             server: Server::default(),
             backfill: Backfill::default(),
             retention: Retention::default(),
-            handover: Handover::new(
-                &mut context,
-                &store.released_validators().read_value()?.unwrap_or_default(),
-            ),
+            handover: Handover::new(&mut context, store)?,
             slices: Slices::default(),
             confirmations: ConfirmationPool::default(),
             reported_status: None,
@@ -353,7 +350,7 @@ impl Node {
         let is_caught_up = self.recovery.is_caught_up(&context.chain);
         self.backfill.poll(context, &self.replicas, is_caught_up);
         self.retention.poll(context);
-        self.handover.poll(context, is_caught_up);
+        self.handover.poll(context, is_caught_up, self.backfill.has_gaps());
         self.write_ahead.poll(context);
         self.report_status();
     }

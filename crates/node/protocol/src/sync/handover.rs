@@ -6,12 +6,18 @@
 //! two-thirds of stake. One honest replica then suffices, and a liar only delays the release. A release
 //! is stored, so it outlasts a restart and any later loss of history. A node that cannot reach every
 //! replica follows the releases of validators with over a third of stake.
+//!
+//! A retired validator that never answers may be gone, or may be offline with the only copy. It is not
+//! released, but *restricted*: it is sent nothing but requests, and only a node that lacks some history
+//! admits it. So is one on which the chain had ceased to depend before the node first stored its releases,
+//! because release 0.3.0 refuses it from then on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
-use basalt_chain::{ChainHead, Dependencies, Retirements};
-use basalt_types::{Height, ShardId, ValidatorId};
+use basalt_chain::{Access, ChainHead, Dependencies, Retirements};
+use basalt_store::{Store, StoreError};
+use basalt_types::{Height, PeerId, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::context::{Context, job::JobResult};
@@ -22,6 +28,8 @@ const UPDATE_INTERVAL_MS: u32 = 1000;
 const UPDATES_PER_REQUEST: u32 = 4;
 /// The others are asked at one of this many requests, because they may have lost data or released since.
 const REQUESTS_PER_REFRESH: u32 = 8;
+/// Number of updates that wait for a retired validator's handover before it can be restricted.
+const MIN_UPDATES_BEFORE_RESTRICTION: u32 = 300;
 
 /// What a node has of the blocks or of one shard, within its retention window.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +38,8 @@ pub struct HistoryReport {
     pub complete_height: Height,
     /// The retired validators that have nothing of what it lacks.
     pub exhausted_sources: BTreeSet<ValidatorId>,
+    /// Whether no peer has supplied anything of what it lacks for many requests.
+    pub is_stalled: bool,
 }
 
 /// A validator's answer to a [`Request::HistoryReports`].
@@ -47,16 +57,35 @@ pub(crate) struct Handover {
     next_update_at: Duration,
     /// Number of consecutive updates that have waited for reports.
     update_count: u32,
+    /// Number of those updates for each retired validator.
+    wait_counts: BTreeMap<ValidatorId, u32>,
+    restricted: BTreeSet<ValidatorId>,
 }
 
 impl Handover {
-    /// Starts with those of the stored `released` validators on which the chain does not depend.
-    pub fn new(context: &mut Context, released: &BTreeSet<ValidatorId>) -> Self {
-        let entries = context.chain.head.list_dependent_shards().into_iter();
-        let entries = entries.filter(|(id, shards)| shards.is_empty() && released.contains(id));
-        let retirements = Retirements(entries.map(|(id, _)| (id, Default::default())).collect());
-        context.set_retirements(retirements);
-        Self::default()
+    /// Starts with the stored releases and restrictions of validators on which the chain does not depend.
+    pub fn new(context: &mut Context, store: &Store) -> Result<Self, StoreError> {
+        let (head, file) = (context.chain.head.clone(), store.released_validators());
+        let entries = head.list_dependent_shards().into_iter();
+        let mut independent =
+            BTreeSet::from_iter(entries.filter_map(|(id, shards)| shards.is_empty().then_some(id)));
+        let [released, restricted] = match file.read_value()? {
+            Some(sets) => sets.map(|set| &set & &independent),
+            None => {
+                independent.retain(|&id| Some(id) != context.chain.find_own_id());
+                let sets = [BTreeSet::new(), independent];
+                file.write_value(&sets).map(|()| sets)?
+            }
+        };
+        let handover = Self { restricted, ..Self::default() };
+        let mut entries = BTreeMap::from_iter(released.iter().map(|&id| (id, Default::default())));
+        for &id in handover.restricted.difference(&released) {
+            let unconfirmed_history = handover.list_unconfirmed_history(&head, id, |_| false);
+            let access = Access::Refused;
+            entries.insert(id, Dependencies { unconfirmed_history, access, ..Default::default() });
+        }
+        context.set_retirements(Retirements(entries));
+        Ok(handover)
     }
 
     pub fn handle_reports(
@@ -78,7 +107,8 @@ impl Handover {
         self.answers.insert(from, answer);
     }
 
-    pub fn poll(&mut self, context: &mut Context, is_caught_up: bool) {
+    /// `lacks_history` is whether this node's backfill has anything to request.
+    pub fn poll(&mut self, context: &mut Context, is_caught_up: bool, lacks_history: bool) {
         let head = context.chain.head.clone();
         if head.validators().config().retired.len() == context.retirements.iter_released().count()
             || context.timers.poll_deadline(self.next_update_at).is_pending()
@@ -86,10 +116,18 @@ impl Handover {
             return;
         }
         self.next_update_at = context.timers.compute_deadline(UPDATE_INTERVAL_MS);
+        let restricted_count = self.restricted.len();
         let list_dependencies = |(validator, unrenewed_shards): (ValidatorId, Vec<ShardId>)| {
             let mut dependencies = Dependencies { unrenewed_shards, ..Dependencies::default() };
             if dependencies.is_empty() && !context.retirements.is_released(validator) {
-                dependencies.unconfirmed_history = self.list_unconfirmed_history(&head, validator);
+                dependencies.unconfirmed_history =
+                    self.list_unconfirmed_history(&head, validator, |_| false);
+                if Some(validator) != context.chain.find_own_id()
+                    && self.update_restriction(&head, validator)
+                {
+                    dependencies.access =
+                        if lacks_history { Access::SupplyOnly } else { Access::Refused };
+                }
             }
             (validator, dependencies)
         };
@@ -98,7 +136,7 @@ impl Handover {
         let histories = retirements.0.values().flat_map(|one| one.unconfirmed_history.values());
         let is_waiting = histories.clone().next().is_some();
         if !is_waiting || !is_caught_up {
-            (self.answers, self.update_count) = Default::default();
+            (self.answers, self.update_count, self.wait_counts) = Default::default();
         } else {
             if self.update_count.is_multiple_of(UPDATES_PER_REQUEST) {
                 let turn = self.update_count / UPDATES_PER_REQUEST % REQUESTS_PER_REFRESH;
@@ -110,15 +148,17 @@ impl Handover {
             }
             self.update_count += 1;
         }
-        if !retirements.iter_released().eq(context.retirements.iter_released()) {
-            let released = BTreeSet::from_iter(retirements.iter_released());
+        if !retirements.iter_released().eq(context.retirements.iter_released())
+            || self.restricted.len() != restricted_count
+        {
+            let sets = [retirements.iter_released().collect(), self.restricted.clone()];
             context.outbox.spawn_job(
                 Lane::Maintenance,
                 "write_released_validators",
                 move |store| {
                     store
                         .released_validators()
-                        .write_value(&released)
+                        .write_value(&sets)
                         .map(|()| JobResult::ReleaseWritten)
                 },
             );
@@ -126,11 +166,25 @@ impl Handover {
         context.set_retirements(retirements);
     }
 
-    /// See [`Dependencies::unconfirmed_history`].
+    /// Restricts `retired` once its handover has long waited only for stalled backfills. Returns
+    /// whether it is restricted.
+    fn update_restriction(&mut self, head: &ChainHead, retired: ValidatorId) -> bool {
+        let wait_count = self.wait_counts.entry(retired).or_default();
+        *wait_count = wait_count.saturating_add(1);
+        if *wait_count >= MIN_UPDATES_BEFORE_RESTRICTION
+            && self.list_unconfirmed_history(head, retired, |report| report.is_stalled).is_empty()
+        {
+            self.restricted.insert(retired);
+        }
+        self.restricted.contains(&retired)
+    }
+
+    /// See [`Dependencies::unconfirmed_history`]. A report for which `is_exempt` holds confirms too.
     fn list_unconfirmed_history(
         &self,
         head: &ChainHead,
         retired: ValidatorId,
+        is_exempt: fn(&HistoryReport) -> bool,
     ) -> BTreeMap<Option<ShardId>, Vec<ValidatorId>> {
         let (validators, state) = (head.validators(), head.state());
         let sum_stake = |ids: &[ValidatorId]| -> u128 {
@@ -154,6 +208,7 @@ impl Handover {
                 || report.is_some_and(|report| {
                     report.complete_height >= retirement_height.min(last_height)
                         || report.exhausted_sources.contains(&retired)
+                        || is_exempt(report)
                 })
         };
         let mut unconfirmed = BTreeMap::new();
@@ -190,6 +245,12 @@ impl Context {
             self.retirements = Arc::new(retirements);
             self.outbox.report_event(Event::RetirementsChanged(self.retirements.clone()));
         }
+    }
+
+    /// Returns whether `peer` may be sent more than requests.
+    pub fn has_full_access(&self, peer: PeerId) -> bool {
+        let id = ValidatorId(peer.0);
+        self.retirements.0.get(&id).is_none_or(|one| one.access == Access::Full)
     }
 
     /// Returns the retired validators that may still supply history, without this node.

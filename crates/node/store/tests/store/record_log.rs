@@ -372,7 +372,6 @@ fn reports_data_that_becomes_readable_after_the_opening() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn segment_that_is_unreadable_at_the_opening_hides_nothing_once_its_keys_are_unneeded() {
     let (file_system, store) = create_store(10..17);
     drop(store);
@@ -381,5 +380,30 @@ fn segment_that_is_unreadable_at_the_opening_hides_nothing_once_its_keys_are_unn
     let log = store.checkpoints();
     (13..40).for_each(|key| log.put(Height(key), &build_value(key, 16)).unwrap());
     log.prune(|key| key.0 >= 30).unwrap();
-    assert!(!log.has_unreadable_records(Height(0)..=Height(9)), "known issue");
+    assert!(log.has_unreadable_records(Height(0)..=Height(9)));
+    log.confirm_complete_from(Height(30));
+    assert!(!log.has_unreadable_records(Height(0)..=Height(u64::MAX)));
+
+    // A later read error hides only what is retained.
+    for (path, _) in file_system.list_files() {
+        file_system.fail_reads(&path, 0..usize::MAX).unwrap();
+    }
+    log.scrub_records().unwrap();
+    assert!(!log.has_unreadable_records(Height(0)..=Height(29)));
+    assert!(log.has_unreadable_records(Height(0)..=Height(30)));
+}
+
+#[test]
+fn later_range_of_a_value_reads_no_other_part_of_it() {
+    let (file_system, store) = create_store(0..0);
+    let (log, value) = (store.checkpoints(), Vec::from_iter((0..=255).cycle().take(4000)));
+    log.put(Height(1), &value).unwrap();
+    file_system.fail_reads("checkpoints/0000000000.log", 1000..2000).unwrap();
+    for (range, expected) in
+        [(3000..3500, 3000..3500), (3500..4500, 3500..4000), (4500..5000, 0..0)]
+    {
+        let actual = log.get_range(&Height(1), range).unwrap().unwrap();
+        assert_eq!((actual.value_bytes, &actual.bytes[..]), (4000, &value[expected]));
+    }
+    assert_eq!(log.get_range(&Height(1), 0..10), Ok(None));
 }

@@ -41,6 +41,11 @@ impl Simulation {
         Some(&self.machines[node.as_index()].process.as_ref()?.retirements)
     }
 
+    /// Returns the store of the running `node`.
+    pub fn get_store(&self, node: PeerId) -> Option<&Store> {
+        Some(&self.machines[node.as_index()].process.as_ref()?.store)
+    }
+
     /// Opens a copy of the store of `node`. A read of the store itself would find corrupt records
     /// in place of the node's scrubber.
     pub fn copy_store(&self, node: PeerId) -> Store {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use basalt_protocol::{HistoryKind, Message};
+use basalt_chain::Access;
+use basalt_protocol::{HistoryKind, HistoryRecords, Message, Request};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
 use basalt_types::{Edit, Height, PeerId, ShardId, ValidatorId};
 
@@ -201,6 +202,53 @@ fn validator_starts_with_unreadable_files_and_fetches_their_records() -> TestRes
 }
 
 #[test]
+fn unreadable_open_segment_hides_nothing_once_the_window_is_complete() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 12, 3))?;
+    finalize_blocks(&mut simulation, 15)?;
+    let node = list_replicas(&simulation, SHARD)[0];
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [node], SECOND);
+    simulation.run_for(SECOND / 2)?;
+    let disk = simulation.get_disk(node).clone();
+    let mut paths = Vec::from_iter(disk.list_files().into_iter().map(|(path, _)| path));
+    paths.retain(|path| path.starts_with("shards/0/chunks"));
+    paths.iter().for_each(|path| disk.fail_reads(path, 0..usize::MAX).unwrap());
+    let has_unreadable_records = |state: &Simulation| {
+        let stored = state.get_store(node).unwrap().get_shard(SHARD).unwrap();
+        stored.has_unreadable_records(Height(0)..=Height(u64::MAX))
+    };
+    simulation.set_interceptor(build_filter(move |_, to, message| {
+        let is_history = matches!(message, Message::History { .. } | Message::Chunks(_));
+        (to != node || !is_history).then_some(Duration::ZERO)
+    }));
+    simulation.run_for(10 * SECOND)?;
+    assert!(has_unreadable_records(&simulation));
+    simulation.set_interceptor(None);
+    simulation.run_until(40 * SECOND, |state| !has_unreadable_records(state))
+}
+
+/// The transport drops an answer with details of over 10 MiB, which no rule bounds.
+#[test]
+fn credit_details_that_exceed_a_message_are_backfilled_by_batch() -> TestResult {
+    let mut simulation = start_simulation(build_scenario(12, 3))?;
+    finalize_blocks(&mut simulation, 70)?;
+    let node = list_replicas(&simulation, SHARD)[0];
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        let is_dropped = match message {
+            Message::History { records, .. } => matches!(records, HistoryRecords::CreditDetails(_)),
+            // The source shards may have pruned their chunks.
+            Message::Request(Request::Receipts(_)) => from == node,
+            _ => false,
+        };
+        (!is_dropped).then_some(Duration::ZERO)
+    }));
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], Duration::ZERO);
+    simulation.run_for(10 * SECOND)?;
+    simulation.run_until(120 * SECOND, |state| state.is_history_reported_complete(node))?;
+    assert_eq!(simulation.check_history(), Ok(()));
+    Ok(())
+}
+
+#[test]
 fn nodes_keep_the_checkpoint_that_leads_to_their_retention_window() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 4, 2);
     // The window starts before the certified snapshots, and at each pruning 5 heights above a checkpoint.
@@ -218,7 +266,7 @@ fn nodes_keep_the_checkpoint_that_leads_to_their_retention_window() -> TestResul
 }
 
 /// Returns the number of running nodes that have released `validator`.
-pub fn count_releases(simulation: &Simulation, validator: ValidatorId) -> usize {
+fn count_releases(simulation: &Simulation, validator: ValidatorId) -> usize {
     let nodes = simulation.scenario().iter_nodes();
     let retirements = nodes.filter_map(|node| simulation.get_retirements(node));
     retirements.filter(|retirements| retirements.is_released(validator)).count()
@@ -226,7 +274,7 @@ pub fn count_releases(simulation: &Simulation, validator: ValidatorId) -> usize 
 
 /// Stops all backfills, wipes the nodes that `select_wiped` chooses given the replicas of [`SHARD`],
 /// and removes the first replica. Returns it once the chain's own condition for its release holds.
-pub fn remove_replica(
+fn remove_replica(
     select_wiped: impl Fn(&[PeerId]) -> Vec<PeerId>,
 ) -> Result<(Simulation, ValidatorId), Violation> {
     let mut simulation = start_simulation(build_scenario(8, 2))?;
@@ -292,6 +340,67 @@ fn history_that_no_node_has_does_not_prevent_a_release() -> TestResult {
     simulation.run_until(160 * SECOND, |state| count_releases(state, validator) == 8)?;
     let replicas = list_replicas(&simulation, SHARD);
     assert!(!replicas.into_iter().any(|node| has_chunk(&simulation, node, 2)));
+    Ok(())
+}
+
+fn get_access(simulation: &Simulation, node: PeerId, validator: ValidatorId) -> Access {
+    simulation.get_retirements(node).unwrap().get_access(validator)
+}
+
+#[test]
+fn stopped_validator_with_the_only_copy_loses_its_access_and_can_still_supply_it() -> TestResult {
+    let (mut simulation, validator) = remove_replica(|replicas| replicas[1..].to_vec())?;
+    let (retired, last_height) = (PeerId::from(validator), simulation.head().height());
+    simulation.inject_fault(POWER_LOSS, [retired], 330 * SECOND);
+    simulation.run_for(SECOND)?;
+    simulation.set_interceptor(None);
+    // A running validator is released within 160 s.
+    simulation.run_for(320 * SECOND)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    let others = Vec::from_iter(simulation.scenario().iter_nodes().filter(|&node| node != retired));
+    for &node in &others {
+        let expected = if replicas.contains(&node) { Access::SupplyOnly } else { Access::Refused };
+        assert_eq!(get_access(&simulation, node, validator), expected, "node {node}");
+    }
+    assert_eq!(count_releases(&simulation, validator), 0);
+
+    simulation.inject_fault(POWER_LOSS, others, SECOND);
+    simulation.run_until(200 * SECOND, |state| count_releases(state, validator) == 7)?;
+    for node in replicas.into_iter().filter(|&node| node != retired) {
+        assert!(has_state(&simulation, node, Height(2)), "node {node}");
+    }
+    assert!(simulation.get_status(retired).unwrap().height <= last_height);
+    Ok(())
+}
+
+#[test]
+fn release_by_an_earlier_version_outlasts_the_upgrade() -> TestResult {
+    let (mut simulation, validator) = remove_replica(|_| Vec::new())?;
+    simulation.set_interceptor(None);
+    simulation.run_until(160 * SECOND, |state| count_releases(state, validator) == 8)?;
+    simulation.run_for(SECOND)?;
+    // Release 0.3.0 stores no release, and its nodes send no report.
+    let node = PeerId((validator.0 + 1) % 8);
+    simulation.get_disk(node).corrupt_file("released-validators", Vec::clear).unwrap();
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        (!matches!(message, Message::HistoryReports(_))).then_some(Duration::ZERO)
+    }));
+    for _ in 0..2 {
+        simulation.inject_fault(POWER_LOSS, [node], SECOND);
+        simulation.run_for(20 * SECOND)?;
+        assert_eq!(get_access(&simulation, node, validator), Access::Refused);
+    }
+    Ok(())
+}
+
+#[test]
+fn restart_during_a_handover_does_not_restrict_the_retired_validator() -> TestResult {
+    let (mut simulation, validator) = remove_replica(|replicas| replicas[1..].to_vec())?;
+    let node = PeerId((validator.0 + 1) % 8);
+    simulation.run_for(2 * SECOND)?;
+    simulation.inject_fault(POWER_LOSS, [node], SECOND);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(get_access(&simulation, node, validator), Access::Full);
     Ok(())
 }
 

@@ -16,7 +16,6 @@ mod history;
 mod history_operations;
 mod isolation;
 mod known_issues;
-mod known_limits;
 mod last_copy;
 mod late_chunks;
 mod load;

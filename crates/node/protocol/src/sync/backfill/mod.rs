@@ -33,6 +33,8 @@ const IDLE_INTERVAL_MS: u32 = 1000;
 const SCAN_INTERVAL_MS: u32 = 5000;
 /// Number of requests without progress after which a task slows down.
 const MAX_FAST_ATTEMPTS: u32 = 8;
+/// Number of requests without progress after which a task is reported as stalled.
+const MIN_STALLED_ATTEMPTS: u32 = 32;
 const REQUEST_TIMEOUT_MS: u32 = 1000;
 /// Failures multiply the timeout by up to this factor, so that slow links make progress.
 const MAX_TIMEOUT_FACTOR: u32 = 4;
@@ -118,9 +120,22 @@ impl Backfill {
     pub fn list_reports(&self) -> BTreeMap<Option<ShardId>, HistoryReport> {
         let build_report = |(&shard, task): (_, &Task)| {
             let exhausted_sources = task.exhausted_sources.clone();
-            (shard, HistoryReport { complete_height: task.complete_height, exhausted_sources })
+            let is_stalled = task.failure_count >= MIN_STALLED_ATTEMPTS;
+            (
+                shard,
+                HistoryReport {
+                    complete_height: task.complete_height,
+                    exhausted_sources,
+                    is_stalled,
+                },
+            )
         };
         self.0.iter().map(build_report).collect()
+    }
+
+    /// Returns whether the last scan of any task has found something missing.
+    pub fn has_gaps(&self) -> bool {
+        self.0.values().any(|task| !task.requests.is_empty())
     }
 
     /// Ends the task of `shard`. Returns false if it has a running job.
@@ -277,7 +292,8 @@ impl Task {
         };
         let should_scan = self.is_active() || context.timers.has_passed(self.next_scan_at);
         let (shard, inspected_height) = (scope.shard, self.inspected_height);
-        let step = Step { scope, request, records, should_scan, inspected_height };
+        let is_caught_up = self.is_caught_up;
+        let step = Step { scope, request, records, should_scan, is_caught_up, inspected_height };
         context.outbox.spawn_job(Lane::Maintenance, "backfill_history", move |store| {
             Ok(JobResult::BackfillStepped(shard, step.run_job(store)?))
         });

@@ -115,6 +115,29 @@ impl Scope {
         stored.list_credit_detail_gaps(self.get_window(self.applied_height.unwrap_or_default()))
     }
 
+    /// Tells the store if `scan` has shown that its unreadable segments have nothing that the node lacks.
+    pub fn confirm_complete_window(&self, store: &Store, scan: &Scan) {
+        if scan.statuses.iter().any(|status| !status.gaps.is_empty()) {
+            return;
+        }
+        let first_height = self.get_retention_start();
+        match self.shard.map(|shard| (shard, store.get_shard(shard))) {
+            None if scan.requests.is_empty() => {
+                store.blocks().confirm_complete_from(first_height);
+                store.checkpoints().confirm_complete_from(first_height);
+            }
+            // A scan ends at the applied chunk, and an unreadable segment may have later ones.
+            Some((shard, Some(stored)))
+                if self.applied_height
+                    >= Some(self.head.ledger().shards()[shard.as_index()].last_chunk.height) =>
+            {
+                stored.chunks().confirm_complete_from(first_height);
+                stored.credit_details().confirm_complete_from(first_height);
+            }
+            _ => {}
+        }
+    }
+
     /// Returns `None` if the scan needs another step.
     pub fn scan_store(&self, store: &Store) -> Result<Option<Scan>, StoreError> {
         let mut scan = Scan {

@@ -23,6 +23,7 @@ pub(super) struct Step {
     /// The answer, unless the request timed out.
     pub records: Option<HistoryRecords>,
     pub should_scan: bool,
+    pub is_caught_up: bool,
     pub inspected_height: Option<Height>,
 }
 
@@ -43,7 +44,7 @@ pub(crate) struct StepResult {
 
 impl Step {
     pub fn run_job(self, store: &Store) -> Result<StepResult> {
-        let Self { scope, request, records, should_scan, inspected_height } = self;
+        let Self { scope, request, records, should_scan, is_caught_up, inspected_height } = self;
         let stored = scope.shard.and_then(|shard| store.get_shard(shard));
         let recipient = request.as_ref().map(|&(peer, _)| peer);
         let mut result = StepResult { recipient, inspected_height, ..StepResult::default() };
@@ -78,6 +79,9 @@ impl Step {
         }
         if should_scan || result.stored_count > 0 {
             result.scan = scope.scan_store(store)?;
+        }
+        if let Some(scan) = result.scan.as_ref().filter(|_| is_caught_up) {
+            scope.confirm_complete_window(store, scan);
         }
         Ok(result)
     }
