@@ -13,9 +13,7 @@ use basalt_files::NetworkNode;
 use basalt_protocol::ProtocolConfig;
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::encoding::encode;
-use basalt_types::{
-    ChainSpec, Change, Edit, EpochProof, Hash, Height, ShardId, SignedChange, ValidatorId,
-};
+use basalt_types::{ChainSpec, Change, Edit, EpochProof, Hash, Height, ShardId, ValidatorId};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -36,16 +34,11 @@ impl TestChain {
     /// Finalizes blocks without chunks, from one with a change through the last of the first epoch.
     fn finish_first_epoch(&mut self) {
         let edits = vec![Edit::SetRegion { validator: ValidatorId(0), region: "moved".into() }];
-        let change = Change { epoch: 1, expiry_height: self.get_head().height().next(), edits };
-        let signers = self.ledger.spec().genesis_validators().iter_validators();
-        let approvals = self.sign_payload(signers, change.to_payload());
-        self.finalize_block(&[], |body| {
-            body.change = Some(SignedChange { approvals, change }.into())
-        });
+        self.next_edits = Some(edits);
+        self.finalize_block(&[], |_| {});
         while self.get_head().state().epochs().pending().is_some() {
             self.finalize_block(&[], |_| {});
         }
-        self.get_head().record_epoch(&self.blocks[&self.get_head().height()]).unwrap();
     }
 }
 

@@ -8,7 +8,7 @@ use basalt_audit::{
 };
 use basalt_protocol::ProtocolConfig;
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
-use basalt_types::{Height, ShardId};
+use basalt_types::{Edit, Height, ShardId, ValidatorId};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -19,6 +19,8 @@ use crate::restore::read_pending_batches;
 use crate::support::*;
 
 const SEED_COUNT: u64 = 12;
+/// Number of further seeds, whose chains have changes.
+const CHANGE_SEED_COUNT: u64 = 6;
 
 struct Scenario {
     rng: ChaCha8Rng,
@@ -27,6 +29,8 @@ struct Scenario {
     /// Backups that together have every shard.
     backups: Vec<(TempDir, ExportOptions)>,
     stalled_shard: Option<ShardId>,
+    /// Whether each epoch starts with a change, so that the backups end in later epochs.
+    has_changes: bool,
 }
 
 impl Scenario {
@@ -48,7 +52,7 @@ impl Scenario {
         let (backups, chain) =
             (shard_lists.into_iter().map(create_backup).collect(), chain.into_shared());
         let pool = start_nodes(&[MockNode::new(&chain)]).await;
-        Self { rng, chain, pool, backups, stalled_shard: None }
+        Self { rng, chain, pool, backups, stalled_shard: None, has_changes: seed >= SEED_COUNT }
     }
 
     fn extend_chain(&mut self) {
@@ -57,6 +61,10 @@ impl Scenario {
             self.stalled_shard = self.rng.random_ratio(3, 4).then_some(shard);
         }
         let mut chain = self.chain.write().unwrap();
+        if self.has_changes && chain.get_head().state().epochs().pending().is_none() {
+            let region = format!("region-{}", chain.get_head().height());
+            chain.next_edits = Some(vec![Edit::SetRegion { validator: ValidatorId(0), region }]);
+        }
         chain.add_blocks(self.rng.random_range(1..8), self.stalled_shard.as_slice());
         if self.rng.random() {
             chain.take_snapshots();
@@ -112,7 +120,8 @@ impl Scenario {
                 backup.1.shards.is_empty() || backup.1.shards.contains(&shard)
             };
             let (directory, _) = self.backups.iter().find(has_shard).unwrap();
-            let backup = Backup::open(directory.path(), spec.clone()).unwrap();
+            let backup =
+                Backup::open(directory.path(), spec.clone_without_epochs().into()).unwrap();
             let files = Arc::new(MemoryFileSystem::new());
             let open_store = || {
                 Store::open(files.clone(), spec.chain_id(), &[shard], StoreOptions::default())
@@ -136,7 +145,7 @@ impl Scenario {
 
 #[tokio::test]
 async fn every_transfer_is_credited_once_after_the_restore_of_a_damaged_backup() {
-    for seed in 0..SEED_COUNT {
+    for seed in 0..SEED_COUNT + CHANGE_SEED_COUNT {
         println!("seed={seed}");
         let mut scenario = Scenario::new(seed).await;
         (0..scenario.rng.random_range(0..4)).for_each(|_| scenario.extend_chain());
@@ -151,9 +160,14 @@ async fn every_transfer_is_credited_once_after_the_restore_of_a_damaged_backup()
             }
             scenario.extend_chain();
         }
+        let find_epoch =
+            |scenario: &Scenario| scenario.chain.read().unwrap().get_head().validators().epoch();
+        while scenario.has_changes && find_epoch(&scenario) == 0 {
+            scenario.extend_chain();
+        }
         for (index, (directory, _)) in scenario.backups.iter().enumerate() {
             scenario.export_backup(index).await.unwrap();
-            let spec = scenario.chain.read().unwrap().ledger.spec().clone();
+            let spec = scenario.chain.read().unwrap().ledger.spec().clone_without_epochs().into();
             verify_backup(Backup::open(directory.path(), spec).unwrap()).await.unwrap();
         }
         scenario.restore_network().await;
