@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
 use basalt_client::NodeError;
-use basalt_types::{FinalizedBlock, Height, IncludedChunk};
+use basalt_types::{Block, ChunkHeader, FinalizedBlock, Height, IncludedChunk};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -24,6 +25,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(45);
 const STALL_BLOCK_COUNT: u32 = 4;
 /// The first chunk after a stall can be empty despite a backlog.
 const IDLE_CHUNK_COUNT: u32 = 2;
+/// A payment that executes this long after the time of its id is part of a backlog.
+const MIN_BACKLOG_AGE_MS: u64 = 5000;
+/// A credit follows its debit within this many blocks, unless it is part of a backlog.
+const CREDIT_DELAY_BLOCKS: u64 = 10;
 
 /// Repeats `request` on nearby nodes until it succeeds. `height` selects the first node.
 async fn retry_request<T>(
@@ -49,6 +54,31 @@ async fn fetch_block(client: &Client, nodes: &NodePool, height: Height) -> Final
     retry_request(client, nodes, height, async |call| client.get_block(call, height).await).await
 }
 
+/// Returns whether `block` executes payments or credits that have waited, unlike those of a client
+/// that is running now.
+async fn has_backlog(client: &Client, nodes: &NodePool, block: &Block) -> bool {
+    let checks = (block.body.chunks.iter())
+        .map(|chunk| has_chunk_backlog(client, nodes, &chunk.header, block.header.timestamp_ms));
+    timeout(REQUEST_TIMEOUT, join_all(checks)).await.map_or(true, |results| results.contains(&true))
+}
+
+async fn has_chunk_backlog(
+    client: &Client,
+    nodes: &NodePool,
+    header: &ChunkHeader,
+    timestamp_ms: u64,
+) -> bool {
+    let has_old_credits = header.applied_ages.iter().any(|&age| age > CREDIT_DELAY_BLOCKS);
+    if has_old_credits || header.transaction_count == 0 {
+        return has_old_credits;
+    }
+    let request = |call| client.get_chunk(call, header);
+    let chunk = retry_request(client, nodes, Height(header.shard.0.into()), request).await;
+    (chunk.body.transactions.iter())
+        .filter_map(|signed| signed.transaction.replay_key.get_payment_id())
+        .any(|payment_id| payment_id.get_created_ms() + MIN_BACKLOG_AGE_MS < timestamp_ms)
+}
+
 /// Waits for a block above the highest known height, and returns its height.
 pub async fn wait_for_next_block(client: &Client, nodes: &NodePool) -> anyhow::Result<Height> {
     let height = client.get_highest_height().next();
@@ -61,8 +91,8 @@ pub async fn wait_for_next_block(client: &Client, nodes: &NodePool) -> anyhow::R
 /// Waits until every shard has had `IDLE_CHUNK_COUNT` chunks since the last transaction or credit,
 /// so that the backlog of an earlier run does not change the opening balances.
 ///
-/// Prints a warning if the network is still busy after `busy_timeout`. Fails if a shard stays
-/// stalled, because no block shows its backlog.
+/// Prints a warning if the network is still busy after `busy_timeout`, but first waits until a
+/// backlog has drained or expired. Fails if a shard stays stalled, because no block shows its backlog.
 pub async fn wait_until_idle(
     client: &Client,
     nodes: &NodePool,
@@ -76,6 +106,9 @@ pub async fn wait_until_idle(
     let mut unseen_shards = BTreeSet::from_iter(client.spec.iter_shards());
     let started_at = Instant::now();
     let mut busy_deadline = started_at + busy_timeout;
+    let max_expiry_blocks = client.spec.parameters().max_expiry_blocks;
+    let expiry_height = client.get_highest_height().saturating_add(max_expiry_blocks.into());
+    let mut backlog_end = Height(0);
     loop {
         let height = wait_for_next_block(client, nodes).await?;
         let finalized = timeout(NEXT_BLOCK_TIMEOUT, fetch_block(client, nodes, height)).await;
@@ -89,6 +122,10 @@ pub async fn wait_until_idle(
         let is_busy = !block.body.chunks.iter().all(is_idle);
         if is_busy {
             idle_counts.fill(0);
+            if height <= expiry_height && has_backlog(client, nodes, &block).await {
+                eprintln!("height {height}: waiting for a backlog of earlier payments");
+                backlog_end = height.saturating_add(CREDIT_DELAY_BLOCKS);
+            }
         }
         if let Some(shard) = omission_counts.iter().position(|&count| count >= STALL_BLOCK_COUNT) {
             ensure!(
@@ -101,7 +138,11 @@ pub async fn wait_until_idle(
             busy_deadline = Instant::now() + busy_timeout.max(IDLE_TIMEOUT);
         } else if idle_counts.iter().all(|&count| count >= IDLE_CHUNK_COUNT) {
             return Ok(());
-        } else if is_busy && unseen_shards.is_empty() && Instant::now() >= busy_deadline {
+        } else if is_busy
+            && unseen_shards.is_empty()
+            && height > backlog_end
+            && Instant::now() >= busy_deadline
+        {
             eprintln!(
                 "warning: the network is not idle; other clients may cause balance mismatches"
             );

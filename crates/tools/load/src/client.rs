@@ -9,7 +9,10 @@ use basalt_api::{
 };
 use basalt_client::{NodeClient, NodeError, build_http_client};
 use basalt_files::NetworkNode;
-use basalt_types::{AccountId, Amount, ChainSpec, FinalizedBlock, Height, ShardId, TransactionId};
+use basalt_types::{
+    AccountId, Amount, ChainSpec, Chunk, ChunkHeader, FinalizedBlock, Height, ShardId,
+    TransactionId,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
@@ -186,6 +189,11 @@ impl Client {
             *newest_timestamp = (head.timestamp_ms, Instant::now());
         }
         Ok(head.height)
+    }
+
+    /// Reads a chunk, without recording it in the history.
+    pub async fn get_chunk(&self, call: Call, header: &ChunkHeader) -> Result<Chunk, NodeError> {
+        self.get_node(call).get_chunk(header.shard, header.height).await
     }
 
     pub async fn get_block(&self, call: Call, height: Height) -> Result<FinalizedBlock, NodeError> {

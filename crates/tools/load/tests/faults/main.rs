@@ -81,6 +81,18 @@ async fn waits_for_an_earlier_run_despite_a_near_start_time() {
 }
 
 #[tokio::test]
+async fn waits_for_a_backlog_that_outlasts_the_idle_timeout() {
+    // The backlog drains after 20 s.
+    let add_backlog = |network: &MockNetwork| {
+        let ledger = &mut *network.ledger.lock();
+        (ledger.last_busy_height, ledger.busy_age_ms) = (Height(100), 60_000);
+    };
+    let (_, report) = run_mock_load("", add_backlog).await;
+    assert_eq!(report["check"]["mismatches"], Value::Array(Vec::new()));
+    assert_eq!(report["check"]["exact_balances"], report["check"]["selected_balances"]);
+}
+
+#[tokio::test]
 async fn fails_if_one_credit_is_applied_twice() {
     let repeat_credit = |network: &MockNetwork| network.ledger.lock().repeats_next_credit = true;
     let (is_ok, report) = run_mock_load("", repeat_credit).await;

@@ -20,6 +20,8 @@ pub struct MockLedger {
     pub resumption_height: Height,
     /// The blocks through this height contain transfers of an earlier run to account 0.
     pub last_busy_height: Height,
+    /// The time by which the ids of those transfers precede their blocks.
+    pub busy_age_ms: u64,
     balances: HashMap<AccountId, u64>,
     accepted: Vec<Transfer>,
     debited: Vec<Transfer>,

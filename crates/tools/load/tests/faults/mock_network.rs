@@ -12,7 +12,7 @@ use axum::{
 };
 use basalt_api::*;
 use basalt_files::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts, write_json};
-use basalt_runtime::testing::TestConfig;
+use basalt_runtime::testing::{TestConfig, build_transfer};
 use basalt_types::{
     encoding::{decode, encode},
     *,
@@ -72,6 +72,7 @@ impl MockNetwork {
                 .route(routes::NODE_STATUS, get(get_node_status))
                 .route(routes::HEAD, get(get_head))
                 .route(routes::BLOCK, get(get_block))
+                .route(routes::CHUNK, get(get_chunk))
                 .route(routes::ACCOUNT, get(get_account))
                 .route(routes::TRANSACTION_BATCH, post(submit_batch))
                 .route(routes::TRANSACTION_STATUS, post(get_statuses))
@@ -129,7 +130,7 @@ fn build_block(network: &MockNetwork, height: Height) -> FinalizedBlock {
         epoch: 0,
         height,
         parent_hash: build_zero_value(),
-        timestamp_ms: 0,
+        timestamp_ms: network.ledger.lock().busy_age_ms,
         proposer: build_zero_value(),
         body_hash: build_zero_value(),
         shards_root: build_zero_value(),
@@ -188,6 +189,19 @@ async fn get_head(
 
 async fn get_block(State(network): Network, Path(height): Path<Height>) -> Vec<u8> {
     encode(&build_block(&network, height))
+}
+
+/// Returns a chunk with one payment whose id has the time 0.
+async fn get_chunk(State(network): Network, Path((_, height)): Path<(u16, Height)>) -> Vec<u8> {
+    let transaction = Transaction {
+        from: AccountId(1),
+        replay_key: PaymentId::new(0, [0; 10]).into(),
+        expiry_height: height,
+        operation: build_transfer(AccountId(0), 1),
+    };
+    let signed = transaction.sign(network.spec.chain_id(), &SecretKey::from_seed(&[1; 32]));
+    let header = build_block(&network, height).block.body.chunks[0].header.clone();
+    encode(&Chunk { header, body: ChunkBody { transactions: vec![signed], ..Default::default() } })
 }
 
 async fn get_account(
