@@ -7,8 +7,10 @@
 **Cause.** The probes, and the abuse test's honest client, treated all errors alike.
 
 **Fix.** A final error fails the run, except `account_not_found` below the account's opening and `not_retained`. Those
-requests are sent again after the faults, and must not succeed.
+requests are sent again after the faults, and must not succeed. That missed a `not_retained` that stays false, and one
+after the first events of a stream. The checker now reports each one if its own replay finds every chunk, and any other final error of a read.
 
-**Test.** `accepts_only_retryable_errors_and_final_ones_that_may_be_true` in `basalt-faults`.
+**Test.** `accepts_only_retryable_errors_and_final_ones_that_may_be_true` in `basalt-faults`, and
+`requires_a_final_error_of_a_read_to_be_true` in `basalt-check`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ use crate::{
     listing::Listings,
     ordering::{Scope, TimedAnswer},
     payment_id::{PaymentAnswer, PaymentAnswers, PaymentKey},
-    record::{Record, RecordType, RequestKind, Response, read_records},
+    record::{ErrorCode, Problem, Record, RecordType, RequestKind, Response, read_records},
     report::require,
     transfer::Transfer,
     values::{Account, Currency, Decimal, Hash, Height, TransactionId},
@@ -39,6 +39,8 @@ pub struct History {
     pub block_hashes: BTreeMap<Height, Hash>,
     pub answers: Vec<TimedAnswer>,
     pub listings: Listings,
+    /// Describes each request that was answered with `not_retained`.
+    pub unretained_requests: Vec<String>,
     pub request_count: u64,
     client_count: u32,
 }
@@ -110,6 +112,7 @@ impl History {
         report: &Report,
     ) -> Result<(), &'static str> {
         if let Some(problem) = reply.problem {
+            self.add_problem(request, problem, report);
             for transfer in &request.transfers {
                 self.get_transfer(transfer.id).add_refusal(problem);
             }
@@ -129,6 +132,24 @@ impl History {
                 self.add_response(request, *response, client_index, report)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// The recorded reads are valid, so only two final errors can be true. The replay checks those.
+    fn add_problem(&mut self, request: &Record, problem: Problem, report: &Report) {
+        let Record { request_id, node, operation, .. } = request;
+        let describe_request =
+            || format!("node {node:?} answered {operation:?} request {request_id}");
+        match problem.code {
+            Some(ErrorCode::NotRetained) => self.unretained_requests.push(describe_request()),
+            Some(ErrorCode::AccountNotFound) if *operation == RequestKind::Account => {}
+            _ => require!(
+                report,
+                P6,
+                *operation == RequestKind::Submit || problem.retryable != Some(false),
+                "{} with a final error: {problem:?}",
+                describe_request()
+            ),
         }
     }
 

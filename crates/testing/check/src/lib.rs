@@ -21,7 +21,8 @@
 //!   `min_height`; without one, at least that of every earlier reply to any client; through the
 //!   SDK, to that client.
 //! - P6: No transfer executes after its expiry, with other fields than submitted, or although it
-//!   was `rejected`, `expired`, only `not_accepted` or never submitted.
+//!   was `rejected`, `expired`, only `not_accepted` or never submitted. A read fails only retryably,
+//!   except for an unopened account, and nothing is `not_retained` if the replay finds every chunk.
 //! - Payment ids: An id executes only within its window, and is `expired` only after it. A repeat
 //!   and a look-up have the outcome of the id's first transaction, and a conflict has other terms
 //!   than that one. An id that was `pending` is unused through that height, and an `expired` one

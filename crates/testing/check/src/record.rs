@@ -134,6 +134,7 @@ pub struct Status {
 pub struct Problem {
     pub disposition: Disposition,
     pub code: Option<ErrorCode>,
+    pub retryable: Option<bool>,
     height: Option<Height>,
 }
 
@@ -141,6 +142,7 @@ pub struct Problem {
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     AccountNotFound,
+    NotRetained,
     PaymentConflict,
     PaymentExpired,
     #[serde(other)]

@@ -86,11 +86,11 @@ impl fmt::Display for Report {
 
 /// Records a violation of `$promise` unless `$condition` holds.
 macro_rules! require {
-    ($report:expr, $promise:ident, $condition:expr, $($message:tt)+) => {
+    ($report:expr, $promise:ident, $condition:expr, $($message:tt)+) => {{
         let is_satisfied: bool = $condition;
         if !is_satisfied {
             $report.add_violation($crate::Promise::$promise, format_args!($($message)+));
         }
-    };
+    }};
 }
 pub(crate) use require;

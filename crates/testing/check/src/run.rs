@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use crate::epochs::Epochs;
 use crate::{
-    CheckError, CheckOptions, Report,
+    CheckError, CheckOptions, Promise, Report,
     chain::Chain,
     history::{AccountRead, History},
     network::Network,
@@ -129,6 +129,15 @@ fn check_chain(
         history.listings.check_entries(network, &replays, first_height, report);
     } else {
         report.add_coverage("not checked: listings, which need all shards".to_owned());
+    }
+    if first_height == 1 && shards.len() == shard_count {
+        for request in &history.unretained_requests {
+            let message =
+                format_args!("{request} with not_retained, but the nodes have every chunk");
+            report.add_violation(Promise::P6, message);
+        }
+    } else {
+        report.add_coverage("not checked: not_retained, which needs the whole chain".to_owned());
     }
     if first_height > 1 || !network.is_test_network() {
         report.add_coverage(

@@ -36,7 +36,12 @@ fn finalize_activity(cluster: &mut Cluster) {
         ],
         &[],
     );
-    cluster.finalize_block(&[ledger.sign_transfer(AccountId(4), ACCOUNT, 1, 0)], &[]);
+    // A chunk declines a transfer to another shard only if the parent block has a chunk of its own.
+    let cross_shard_decline = ledger.sign_transfer(ACCOUNT, AccountId(99), 1, 3);
+    cluster.finalize_block(
+        &[cross_shard_decline, ledger.sign_transfer(AccountId(4), ACCOUNT, 1, 0)],
+        &[],
+    );
 }
 
 pub async fn get_statement(
@@ -193,7 +198,7 @@ async fn stops_before_credits_whose_details_have_not_arrived() {
         .put(Height(4), details)
         .unwrap();
     assert_eq!(get_statement(&cluster, 0, &query).await.unwrap().entries.len(), 6);
-    assert_eq!(stream.await.unwrap().unwrap().len(), 8);
+    assert_eq!(stream.await.unwrap().unwrap().len(), 9);
 }
 
 #[tokio::test]
@@ -255,9 +260,9 @@ async fn resumes_a_stream_after_any_event_on_any_node() {
     finalize_activity(&mut cluster);
     let events =
         read_events(request_events(&cluster, 0, "shard=0&from_height=0"), 5).await.unwrap();
-    let (debit, credit) = (EventKind::Debit, EventKind::Credit);
+    let (debit, credit, declined) = (EventKind::Debit, EventKind::Credit, EventKind::Declined);
     let expected_kinds =
-        [debit, credit, credit, credit, EventKind::Declined, debit, credit, debit, credit];
+        [debit, credit, credit, credit, declined, debit, credit, declined, debit, credit];
     assert_eq!(Vec::from_iter(events.iter().map(|event| event.kind)), expected_kinds);
 
     for (index, event) in events.iter().enumerate() {

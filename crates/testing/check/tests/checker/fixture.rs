@@ -156,9 +156,13 @@ impl Fixture {
 
     /// Adds a request and its reply after all earlier ones.
     pub fn add_call(&mut self, request: Value, response: Value) {
+        self.add_reply(request, "response", response);
+    }
+
+    pub fn add_reply(&mut self, request: Value, field: &str, value: Value) {
         let request_id = self.records.len();
         let client = request["client"].as_str().unwrap_or("a").to_owned();
-        let reply = json!({ "operation": request["operation"], "response": response });
+        let reply = json!({ "operation": request["operation"], field: value });
         for (record_type, fields) in [("request", request), ("reply", reply)] {
             let mut record = json!({ "type": record_type, "time_us": self.records.len(),
                                      "client": client, "node": 0, "request_id": request_id });

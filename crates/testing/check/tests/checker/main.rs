@@ -231,3 +231,20 @@ fn gives_no_verdict_for_malformed_input() {
     let message = fixture.run().unwrap_err().to_string();
     assert!(message.ends_with("request_id 6: the response has no hash"), "{message}");
 }
+
+#[test]
+fn requires_a_final_error_of_a_read_to_be_true() {
+    for (code, retryable, is_whole_chain, expected) in [
+        ("history_unavailable", true, true, NONE),
+        ("not_retained", false, true, &[P6]),
+        ("not_retained", false, false, NONE),
+        ("malformed_request", false, false, &[P6]),
+    ] {
+        let request = json!({ "operation": "statement", "account": "BP95-1", "from_height": 1 });
+        let problem = json!({ "code": code, "retryable": retryable, "disposition": "unknown" });
+        assert_violations(expected, |fixture| {
+            fixture.options.shards = if is_whole_chain { Vec::new() } else { vec![0] };
+            fixture.add_reply(request, "problem", problem);
+        });
+    }
+}

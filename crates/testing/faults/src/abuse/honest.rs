@@ -35,6 +35,8 @@ pub(super) struct Measurement {
     pub credit_p99: Duration,
     pub request_count: usize,
     pub errors: Vec<Error>,
+    /// The errors after which a request was repeated.
+    pub retried_errors: Vec<Error>,
 }
 
 /// Sends transfers with `nonce` and reads for `seconds`, and waits for all results.
@@ -71,23 +73,28 @@ pub(super) async fn measure_honest_client(
         transfers.join_all().await.into_iter().unzip();
     results.extend(reads.join_all().await);
     latencies.sort();
+    let (results, retried_errors): (Vec<_>, Vec<_>) = results.into_iter().unzip();
     Ok(Measurement {
         credit_p99: latencies[latencies.len() * 99 / 100],
         request_count: results.len(),
         errors: results.into_iter().filter_map(Result::err).collect(),
+        retried_errors: retried_errors.into_iter().flatten().collect(),
     })
 }
 
+/// Returns the last result, and the errors before it.
 async fn retry_request<F: Future<Output = Result<()>>>(
     deadline: Instant,
     send_request: impl Fn() -> F,
-) -> Result<()> {
+) -> (Result<()>, Vec<Error>) {
+    let mut retried_errors = Vec::new();
     loop {
         match send_request().await {
             Err(error) if is_retryable_error(&error) && Instant::now() < deadline => {
+                retried_errors.push(error);
                 sleep(RETRY_DELAY).await
             }
-            result => return result,
+            result => return (result, retried_errors),
         }
     }
 }

@@ -15,6 +15,8 @@ use target::Target;
 
 const MAX_RESIDENT_MB: u64 = 1000;
 const MAX_ADDED_LATENCY: Duration = Duration::from_secs(1);
+/// A starved machine can make a few requests of a light run time out.
+const MIN_REQUESTS_PER_RETRY: usize = 10;
 
 /// Start a local network for each case, abuse one validator's API, and measure its memory and an
 /// honest client from the same address
@@ -33,7 +35,7 @@ pub struct AbuseOptions {
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(2..=60))]
     seconds: u64,
     /// Check only what holds on any machine: the validator survives within its memory limit, and the
-    /// honest client succeeds with retries. It uses fewer accounts and transfers, but all connections
+    /// honest client succeeds with one retry per 10 requests. It uses fewer accounts and transfers, but all connections
     #[arg(long)]
     light: bool,
 }
@@ -62,11 +64,17 @@ pub async fn run_abuse(options: &AbuseOptions) -> Result<()> {
             peak_mb.map_or("exited".into(), |peak_mb| peak_mb.to_string()),
             baseline.credit_p99,
             result.credit_p99,
-            result.errors.len(),
+            result.errors.len() + result.retried_errors.len(),
             result.request_count
         );
-        result.errors.iter().take(3).for_each(|error| eprintln!("  {error:#}"));
+        result
+            .errors
+            .iter()
+            .chain(&result.retried_errors)
+            .take(3)
+            .for_each(|error| eprintln!("  {error:#}"));
         if result.errors.is_empty()
+            && result.retried_errors.len() <= result.request_count / MIN_REQUESTS_PER_RETRY
             && peak_mb.is_some_and(|peak_mb| peak_mb < MAX_RESIDENT_MB)
             && (options.light || result.credit_p99 <= baseline.credit_p99 + MAX_ADDED_LATENCY)
         {

@@ -1,7 +1,8 @@
 //! Checks that an error which is not retryable is true.
 //!
 //! The probe's requests are valid, so only two such errors can be: `account_not_found` below the
-//! account's opening, and `not_retained` for history that never returns.
+//! account's opening, and `not_retained` for history that never returns. The checker then tests
+//! whether that history exists.
 
 use std::collections::BTreeMap;
 

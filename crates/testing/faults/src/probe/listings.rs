@@ -50,10 +50,11 @@ pub(super) async fn read_stream_segment(
                 }
             }
         }
-        Ok(())
+        Ok::<_, NodeError>(())
     };
     match tokio::time::timeout(MAX_CONNECTION_TIME, read_items).await {
-        Ok(Err(error)) if segment.cursor.is_none() => Err(error),
+        // A final error must be checked even if events precede it.
+        Ok(Err(error)) if segment.cursor.is_none() || !error.is_retryable() => Err(error),
         _ => Ok(segment),
     }
 }
