@@ -12,9 +12,9 @@ use tokio::time::timeout;
 
 use super::missing_history::MissingHistoryQuery;
 use super::{
-    AccountQuery, Audience, BlockQuery, CheckpointSummariesQuery, ChunkQuery,
-    CreditDetailsPageQuery, CreditDetailsQuery, EventsQuery, ObserverListQuery, OutcomesQuery,
-    PastPaymentSetQuery, PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind,
+    AccountQuery, AnyPastPaymentSetQuery, Audience, BlockQuery, CheckpointSummariesQuery,
+    ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery, EventsQuery, ObserverListQuery,
+    OutcomesQuery, PastPaymentSetQuery, PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind,
     SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery, StatementQuery,
     SubmitQuery,
 };
@@ -119,6 +119,9 @@ impl Gateway {
             QueryKind::PaymentSet => self.answer_query::<PaymentSetQuery>(request, is_stored).await,
             QueryKind::PastPaymentSet => {
                 self.answer_query::<PastPaymentSetQuery>(request, is_stored).await
+            }
+            QueryKind::AnyPastPaymentSet => {
+                self.answer_query::<AnyPastPaymentSetQuery>(request, is_stored).await
             }
             QueryKind::SnapshotList => {
                 self.answer_query::<SnapshotListQuery>(request, is_stored).await

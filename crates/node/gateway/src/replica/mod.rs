@@ -39,7 +39,7 @@ pub(crate) use checkpoints::{CheckpointSummariesQuery, read_checkpoint_summaries
 pub(crate) use dispatch::{address_request, encode_ping, encode_query};
 pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
 pub(crate) use outcomes::{OutcomesQuery, OutcomesReply, PaymentOutcomesQuery, ProvedChunk};
-pub(crate) use past_payments::PastPaymentSetQuery;
+pub(crate) use past_payments::{AnyPastPaymentSetQuery, PastPaymentSetQuery};
 pub(crate) use payment_set::PaymentSetQuery;
 pub(crate) use relay::{ObserverEntry, ObserverListQuery};
 pub(crate) use statement::{Anchor, StatementQuery, StatementReply};
@@ -86,6 +86,7 @@ pub(crate) enum QueryKind {
     SnapshotRange,
     CheckpointSummaries,
     MissingHistory,
+    AnyPastPaymentSet,
 }
 
 /// The nodes that a query goes to.

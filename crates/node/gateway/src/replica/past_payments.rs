@@ -24,10 +24,9 @@ const REPLAY_WAIT: Duration = Duration::from_millis(1500);
 /// A replayed set holds its new records in memory, at about 65 bytes each.
 const CACHED_SET_COUNT: usize = 2;
 
-/// Asks for a set that has not pruned `payment_id`, from after the end of that id's window.
+/// The [`AnyPastPaymentSetQuery`] for one id, in the form that release 0.3.0 knows.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PastPaymentSetQuery {
-    /// The proof covers all of these, which may include ids that the set cannot decide.
     pub keys: Vec<PaymentKey>,
     pub payment_id: PaymentId,
 }
@@ -41,14 +40,37 @@ impl Query for PastPaymentSetQuery {
         gateway: &Gateway,
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
+        let query = AnyPastPaymentSetQuery { keys: self.keys, payment_ids: vec![self.payment_id] };
+        query.answer(gateway, replica).await
+    }
+}
+
+/// Asks for a set that decides any of `payment_ids`: one that has not pruned that id, from after the
+/// end of its window.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AnyPastPaymentSetQuery {
+    /// The proof covers all of these, which may include ids that the set cannot decide.
+    pub keys: Vec<PaymentKey>,
+    pub payment_ids: Vec<PaymentId>,
+}
+
+impl Query for AnyPastPaymentSetQuery {
+    const KIND: QueryKind = QueryKind::AnyPastPaymentSet;
+    type Reply = PaymentSetReply;
+
+    async fn answer(
+        self,
+        gateway: &Gateway,
+        replica: &Arc<Replica>,
+    ) -> Result<Self::Reply, Problem> {
         check_item_count("keys", self.keys.len(), MAX_STATUS_PAYMENTS)?;
+        check_item_count("payment_ids", self.payment_ids.len(), MAX_STATUS_PAYMENTS)?;
         let (cache, shard, replica) = (gateway.past_state.clone(), replica.shard, replica.clone());
         let build_reply = move || {
-            let past = cache.payments.replay_set(&replica, self.payment_id);
+            let past = cache.payments.find_decisive_set(&replica, self.payment_ids);
             let past = past.map_err(report_internal_error)?.ok_or_else(|| {
                 let detail = format!(
-                    "the history of shard {shard} in the window of payment_id {} is not retained",
-                    self.payment_id
+                    "the history of shard {shard} in the window of the payment id is not retained"
                 );
                 replica.build_missing_problem(detail)
             })?;
@@ -78,7 +100,29 @@ impl PastPaymentCache {
         self.0.lock().retain(|(_, used_at)| used_at.elapsed() < PAST_STATE_LIFETIME);
     }
 
-    /// Returns a set that decides `payment_id`, unless a snapshot or a chunk is missing.
+    /// Returns a set that decides one of `payment_ids`, the newest if possible.
+    fn find_decisive_set(
+        &self,
+        replica: &Replica,
+        mut payment_ids: Vec<PaymentId>,
+    ) -> Result<Option<PastSet>, StoreError> {
+        while let Some(&newest_id) = payment_ids.iter().max()
+            && let Some(past) = self.replay_set(replica, newest_id)?
+        {
+            let summary = past.set.summary();
+            if payment_ids.iter().any(|&id| {
+                !summary.is_pruned(id) && has_window_ended(&replica.spec, id, summary.timestamp_ms)
+            }) {
+                return Ok(Some(past));
+            }
+            // The replay has stopped at a gap, so only an earlier set can decide an id.
+            payment_ids.retain(|&id| id < newest_id && summary.is_pruned(id));
+        }
+        Ok(None)
+    }
+
+    /// Returns the set that decides `payment_id`, or the last one before a missing chunk. Returns
+    /// `None` if every snapshot has pruned that id.
     fn replay_set(
         &self,
         replica: &Replica,
@@ -101,7 +145,7 @@ impl PastPaymentCache {
             sets.remove(0);
         }
         sets.push((past.clone(), Instant::now()));
-        Ok(is_decisive(&past.set).then_some(past))
+        Ok(Some(past))
     }
 
     /// Takes the latest set that has not pruned `payment_id` from the cache or from a snapshot.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use basalt_api::{AbsenceProof, PaymentKey, Problem, TransactionState, has_window_ended};
 use basalt_types::{Height, PaymentId, ShardId};
 
-use crate::replica::{PastPaymentSetQuery, PaymentSetQuery};
+use crate::replica::{AnyPastPaymentSetQuery, PastPaymentSetQuery, PaymentSetQuery};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
 /// What one replica's current payment set proves.
@@ -53,17 +53,26 @@ impl Gateway {
         Err(route.build_problem())
     }
 
-    /// Returns the proof of all `keys` in a past set that decides `payment_id`, and those of
+    /// Returns the proof of all `keys` in a past set that decides one of `payment_ids`, and those of
     /// `keys` that it proves to have expired.
     pub(super) async fn fetch_past_absence(
         self: &Arc<Self>,
         shard: ShardId,
         keys: &[PaymentKey],
-        payment_id: PaymentId,
+        payment_ids: &[PaymentId],
     ) -> Result<(AbsenceProof, Vec<(PaymentKey, TransactionState)>), Problem> {
-        let query = PastPaymentSetQuery { keys: keys.to_vec(), payment_id };
         let mut route = Route::new(self, shard);
-        while let Some(reply) = route.fetch_next_reply(&query).await {
+        while let Some(reply) = match *payment_ids {
+            [payment_id] => {
+                route
+                    .fetch_next_reply(&PastPaymentSetQuery { keys: keys.to_vec(), payment_id })
+                    .await
+            }
+            _ => {
+                let (keys, payment_ids) = (keys.to_vec(), payment_ids.to_vec());
+                route.fetch_next_reply(&AnyPastPaymentSetQuery { keys, payment_ids }).await
+            }
+        } {
             let shard_proof = match self.load_view(reply.chunk_height).await {
                 Ok(view) => view.prove_shard(shard),
                 Err(problem) => {
@@ -73,7 +82,7 @@ impl Gateway {
             };
             let proof =
                 AbsenceProof { shard_id: shard, shard: shard_proof, records: reply.records };
-            if proof.is_decisive(&self.spec, payment_id)
+            if payment_ids.iter().any(|&payment_id| proof.is_decisive(&self.spec, payment_id))
                 && let Ok(expired) = proof.list_unused_payments(&self.spec, keys, Height(u64::MAX))
             {
                 return Ok((proof, expired));

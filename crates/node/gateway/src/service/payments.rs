@@ -3,7 +3,7 @@
 //! The shard's payment set proves that an id is unused; for a pruned id, a past set does. The
 //! transaction that used an id comes from the history index, which outlasts the set.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::{mem::take, sync::Arc};
 
 use basalt_api::{
@@ -222,8 +222,7 @@ impl Gateway {
     }
 
     /// Replaces the errors of those `open_keys` that a past set proves to have expired. An id that
-    /// such a set has keeps the error of the search for its transaction. The newest id is first,
-    /// because history is pruned from its start.
+    /// such a set has keeps the error of the search for its transaction.
     async fn add_past_absences(
         self: &Arc<Self>,
         findings: &mut PaymentFindings,
@@ -235,8 +234,17 @@ impl Gateway {
         let detail = format!("a request reads at most {MAX_PAST_SETS_PER_SHARD} past payment sets");
         let mut problem = Problem::new(ErrorCode::Overloaded, detail);
         for _ in 0..MAX_PAST_SETS_PER_SHARD {
-            let Some(newest_id) = open_keys.iter().map(|key| key.payment_id).max() else { return };
-            match self.fetch_past_absence(shard, keys, newest_id).await {
+            let ids =
+                Vec::from_iter(BTreeSet::from_iter(open_keys.iter().map(|key| key.payment_id)));
+            let Some(&newest_id) = ids.last() else { return };
+            // Release 0.3.0 knows only the query for one id.
+            let mut result = self.fetch_past_absence(shard, keys, &[newest_id]).await;
+            if ids.len() > 1
+                && result.as_ref().is_err_and(|cause| cause.code != ErrorCode::Overloaded)
+            {
+                result = self.fetch_past_absence(shard, keys, &ids).await;
+            }
+            match result {
                 Ok((proof, expired)) => {
                     let expired = expired.into_iter().filter(|(key, _)| open_keys.contains(key));
                     findings.statuses.extend(expired.map(|(key, state)| (key, Ok(state.into()))));

@@ -130,7 +130,6 @@ async fn an_earlier_set_proves_neither_pending_nor_expiry_within_the_window() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn unused_id_in_a_gap_of_the_history_leaves_older_ids_of_its_request_decided() {
     let mut cluster = start_gateways();
     finalize_payments(&mut cluster, 230);
@@ -142,10 +141,13 @@ async fn unused_id_in_a_gap_of_the_history_leaves_older_ids_of_its_request_decid
     assert_eq!(get_state(&cluster, OBSERVER, older_key).await, Ok(Expired));
     assert_eq!(get_state(&cluster, OBSERVER, gap_key).await, Err(ErrorCode::NotRetained));
 
-    let request = PaymentStatusRequest { payments: vec![older_key, gap_key] };
+    // The gap has more ids than one request reads sets.
+    let mut payments = vec![older_key, create_key_at(10, 1), create_key_at(200, 1)];
+    payments.extend((110..130).map(|height| create_key_at(height, 1)));
+    let request = PaymentStatusRequest { payments };
     let url = cluster.format_url(OBSERVER, routes::PAYMENT_STATUS);
     let send = async || send_request(cluster.client.post(&url).json(&request)).await;
     let response: PaymentStatusResponse = retry_while_overloaded(send).await.unwrap();
     let states = Vec::from_iter(response.payments.iter().map(|payment| payment.status.state));
-    assert_eq!(states, [Expired, Unknown], "known issue");
+    assert_eq!(states, [&[Expired; 3][..], &[Unknown; 20]].concat());
 }
