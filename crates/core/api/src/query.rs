@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::limits::{DEFAULT_STATEMENT_ENTRIES, MAX_STATEMENT_ENTRIES};
 use crate::{Cursor, schema};
 
 /// Parameters of a request that has no other option than the height.
@@ -202,6 +203,18 @@ pub struct StatementQuery {
     /// Maximum number of entries, clamped to 1 through 1,000. The default is 100.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
+}
+
+impl StatementQuery {
+    /// Returns the maximum number of entries of a page.
+    pub fn get_limit(&self) -> u32 {
+        self.limit.unwrap_or(DEFAULT_STATEMENT_ENTRIES).clamp(1, MAX_STATEMENT_ENTRIES)
+    }
+
+    /// Returns whether `left` comes before `right` in the requested order.
+    pub fn precedes(&self, left: Cursor, right: Cursor) -> bool {
+        if self.order == Some(StatementOrder::Descending) { left > right } else { left < right }
+    }
 }
 
 /// Parameters of an event stream. Exactly one of `shard` and `account` is required.

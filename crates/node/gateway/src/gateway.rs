@@ -90,7 +90,7 @@ impl Gateway {
             history: Mutex::default(),
             chain_head: Mutex::default(),
             retirements: Mutex::default(),
-            limits: Limits::new(&metrics),
+            limits: Limits::new(&metrics, spec.shard_count()),
             metrics,
             shutdown: CancellationToken::new(),
             spec,

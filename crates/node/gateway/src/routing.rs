@@ -8,7 +8,7 @@ use basalt_types::{ShardId, encoding::decode};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::replica::{
     Audience, ObserverEntry, ObserverListQuery, Query, address_request, encode_query,
@@ -20,6 +20,9 @@ use crate::{Gateway, peer_ranking::Penalty};
 pub const MAX_PEER_MESSAGE_BYTES: usize = (8 << 20) + (64 << 10);
 /// Maximum number of other nodes that one route asks, not counting those that answer `NotRetained`.
 const MAX_PEER_ATTEMPTS: usize = 4;
+/// A peer that takes longer is asked last for a while. The SDKs cancel a request before the longest
+/// query times out, so without this a slow peer would get every retry.
+pub(crate) const SLOW_PEER_DURATION: Duration = Duration::from_secs(3);
 
 /// The sources that a route lists next. Each group is listed on first use, so that a local answer
 /// costs no peer selection.
@@ -162,10 +165,16 @@ impl<'a> Route<'a> {
         self.has_hidden_effect = true;
         let _permit = gateway.limits.outgoing_queries.acquire().await?;
         let reply = gateway.backend.query_peer(peer, address_request(source, request));
+        let penalize_if_slow = async {
+            sleep(SLOW_PEER_DURATION).await;
+            self.penalize_source();
+            std::future::pending().await
+        };
         let result = tokio::select! {
             biased;
             reply = timeout(duration, reply) => reply.ok().flatten().and_then(|bytes| decode(&bytes).ok()),
             () = gateway.wait_for_failed_probe(peer) => None,
+            () = penalize_if_slow => None,
         };
         let label = match result {
             Some(Ok(_)) => "answered",
@@ -218,6 +227,17 @@ impl<'a> Route<'a> {
         self.record_result::<()>(None);
     }
 
+    /// Returns the `result` of verifying the latest reply, or records that the reply is invalid
+    /// (`None`) or that its proof is unavailable.
+    pub fn record_verification<T>(&mut self, result: Result<Option<T>, Problem>) -> Option<T> {
+        match result {
+            Ok(Some(verified)) => return Some(verified),
+            Ok(None) => self.reject_reply(),
+            Err(problem) => self.record_problem(problem),
+        }
+        None
+    }
+
     /// Records that the latest reply had a `Congested` refusal. Returns whether to accept that as
     /// the answer: if it came from this node, or from a peer that was ranked among the congested
     /// ones. So a congested shard gets one further query per replica and penalty, not per request.
@@ -261,6 +281,11 @@ impl<'a> Route<'a> {
     fn record_failure(&mut self) {
         self.has_hidden_effect = true;
         self.problem = Some(build_unavailable_problem(self.shard));
+        self.penalize_source();
+    }
+
+    /// Makes later routes ask the node of the latest query after the others.
+    pub fn penalize_source(&self) {
         if let Source::Direct(peer) | Source::Stored(peer) = self.source {
             self.gateway.peer_penalties.penalize_peer(peer, Penalty::Failed);
         }

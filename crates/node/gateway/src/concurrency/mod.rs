@@ -8,6 +8,8 @@ mod requester;
 use std::time::Duration;
 
 use basalt_api::{Disposition, ErrorCode, Problem};
+use basalt_types::ShardId;
+use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use lease::{Lease, LeasePool, compute_class_id, get_size_class};
 pub(crate) use queue::Limit;
@@ -29,7 +31,9 @@ pub(crate) struct Limits {
     pub downloads: Limit,
     pub chunk_encodings: Limit,
     /// Chunks that are fetched from peers to verify their claims.
-    pub remote_chunks: Limit,
+    remote_chunks: Limit,
+    /// The share of `remote_chunks` for each shard, so that one slow replica cannot hold them all.
+    shard_remote_chunks: Vec<Limit>,
     /// Requests that collect a page of up to 500 KB: statements and block ranges. A request first
     /// waits for its body and its heights, because the client chooses how long those take.
     pub listings: Limit,
@@ -45,7 +49,7 @@ pub(crate) struct Limits {
 
 impl Limits {
     /// Must be called within the runtime that serves the API.
-    pub fn new(metrics: &Metrics) -> Self {
+    pub fn new(metrics: &Metrics, shard_count: u16) -> Self {
         let create_pool =
             |name, capacity| LeasePool::new(capacity, metrics.get_eviction_counter(name));
         let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
@@ -57,6 +61,9 @@ impl Limits {
             downloads: Limit::new("concurrent downloads", 8, DOWNLOAD_QUEUE_TIMEOUT),
             chunk_encodings: Limit::new("concurrent chunk encodings", 3, QUEUE_TIMEOUT),
             remote_chunks: Limit::new("chunks from peers", 32, DOWNLOAD_QUEUE_TIMEOUT),
+            shard_remote_chunks: (0..shard_count)
+                .map(|_| Limit::new("chunks of one shard from peers", 8, DOWNLOAD_QUEUE_TIMEOUT))
+                .collect(),
             listings: Limit::new("concurrent listings", 512, DOWNLOAD_QUEUE_TIMEOUT),
             disk_reads: Limit::new("concurrent disk reads", 8, QUEUE_TIMEOUT),
             state_replays: Limit::new("concurrent replay of a past state", 1, QUEUE_TIMEOUT),
@@ -65,6 +72,15 @@ impl Limits {
             incoming_queries: Limit::new("queries from peers", 2048, QUEUE_TIMEOUT),
             outgoing_queries: Limit::new("queries to peers", 1024, QUEUE_TIMEOUT),
         }
+    }
+
+    /// Takes the permits to fetch one chunk of `shard` from a peer.
+    pub async fn acquire_remote_chunk(
+        &self,
+        shard: ShardId,
+    ) -> Result<[OwnedSemaphorePermit; 2], Problem> {
+        let shard_permit = self.shard_remote_chunks[shard.as_index()].acquire().await?;
+        Ok([shard_permit, self.remote_chunks.acquire().await?])
     }
 }
 

@@ -8,8 +8,8 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_api::{Cursor, Problem};
 use basalt_types::{
-    AccountId, ChainSpec, CreditDetails, Effect, Height, Outcome, Posting, ReceiptBatch,
-    Transaction,
+    AccountId, ChainSpec, CreditDetails, CurrencyId, Effect, Height, Outcome, Posting,
+    ReceiptBatch, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -30,6 +30,15 @@ pub(crate) struct ChunkEvent {
     pub is_credit: bool,
     pub transaction: Transaction,
     pub outcome: Outcome,
+}
+
+impl ChunkEvent {
+    /// Returns the signed change of a balance of `account`, if this is a debit or a credit.
+    pub fn get_balance_change(&self) -> Option<(CurrencyId, i64)> {
+        let postings = self.transaction.list_postings(self.outcome);
+        let mut changes = postings.filter_map(|posting| posting.effect.get_balance_change());
+        changes.find(|&(_, change)| (change > 0) == self.is_credit)
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

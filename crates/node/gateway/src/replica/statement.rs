@@ -231,12 +231,7 @@ impl Replica {
             Some(query.account),
             &mut |cursor, build_event| {
                 let event = build_event();
-                let postings = event.transaction.list_postings(event.outcome);
-                let mut changes =
-                    postings.filter_map(|posting| posting.effect.get_balance_change());
-                if let Some((currency, change)) =
-                    changes.find(|&(_, change)| (change > 0) == event.is_credit)
-                {
+                if let Some((currency, change)) = event.get_balance_change() {
                     let balance =
                         self.change_balance(&mut balances, query.account, currency, change);
                     entries.extend(query.is_after_cursor(cursor).then_some((event, balance)));

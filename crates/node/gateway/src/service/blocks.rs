@@ -10,7 +10,9 @@ use basalt_types::{
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::{block_search::MissingRanges, remote_chunks::RemoteChunks};
+use super::{
+    block_search::MissingRanges, listing_proof::ProvedBalances, remote_chunks::RemoteChunks,
+};
 use crate::replica::{BlockReply, ChunkQuery, read_block};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
@@ -25,6 +27,7 @@ pub(crate) struct BlockCache {
     pub(super) proofs: ProofVerifier,
     pub(super) missing_ranges: MissingRanges,
     pub(super) remote_chunks: RemoteChunks,
+    pub(super) proved_balances: ProvedBalances,
 }
 
 impl BlockCache {
@@ -35,6 +38,7 @@ impl BlockCache {
             views: Mutex::new(LruCache::new(CACHED_VIEW_COUNT)),
             missing_ranges: MissingRanges::default(),
             remote_chunks: RemoteChunks::default(),
+            proved_balances: ProvedBalances::default(),
         }
     }
 }

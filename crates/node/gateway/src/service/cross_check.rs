@@ -1,9 +1,8 @@
 //! The comparison of a peer's listing with that of a second node.
 //!
-//! Chunks prove the listed entries, but neither the balances nor that no entry is omitted. Proving
-//! those would take a replay of a past state, or every chunk of the period, for each page. A second
-//! node's equal listing means that one faulty node cannot falsify them. A listing that no other
-//! available node has is accepted alone, so that one healthy replica or archive suffices.
+//! It covers what [proofs](super::listing_proof) leave open, so that one faulty node cannot falsify
+//! that either. A listing that no other available node has is accepted on its proofs alone, so that
+//! one healthy replica or archive suffices.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,5 +1,4 @@
-//! Event streams. Each event from another node is verified against its chunk. A second node
-//! [confirms](super::cross_check) that none is omitted.
+//! Event streams. A page from another node is [verified](super::listing_proof).
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -10,6 +9,7 @@ use basalt_types::{AccountId, ChainSpec, Effect, Height, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::cross_check::{Comparison, CrossCheck, build_conflict_problem};
+use super::listing_proof::{Listing, get_next_cursor};
 use crate::replica::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
 use crate::{
     Gateway,
@@ -141,12 +141,17 @@ impl EventSource {
                 route.reject_reply();
                 continue;
             }
-            let events = Vec::from_iter(&reply.events);
-            if let Some(count) = self.gateway.verify_events(&mut route, self.account, &events).await
-            {
-                if count < reply.events.len() {
-                    reply.events.truncate(count);
-                    reply.through = reply.events[count - 1].cursor;
+            let listing = Listing {
+                account: self.account,
+                cursors: get_next_cursor(after)..=reply.through,
+                statement_order: None,
+                items: reply.events.iter().map(|event| (event, None)).collect(),
+            };
+            if let Some(verified) = self.gateway.verify_listing(&mut route, listing).await {
+                reply.events.truncate(verified.item_count);
+                reply.through = verified.early_end.unwrap_or(reply.through);
+                if verified.is_complete {
+                    return Ok(reply);
                 }
                 let compare = |other: EventsReply| {
                     let through = reply.through.min(other.through);

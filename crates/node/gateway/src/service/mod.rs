@@ -6,6 +6,7 @@ mod block_search;
 mod blocks;
 mod cross_check;
 mod events;
+mod listing_proof;
 mod lookup;
 mod openings;
 mod payment_set;

@@ -13,13 +13,11 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::replica::{
-    CachedChunk, ChunkEvent, CreditDetailsPageQuery, CreditDetailsQuery, ProvedChunk,
-};
+use crate::replica::{CachedChunk, CreditDetailsPageQuery, CreditDetailsQuery, ProvedChunk};
 use crate::{Gateway, routing::Route};
 
 /// Number of chunks that one request downloads and examines at once.
-const MAX_CONCURRENT_CHUNKS_PER_REQUEST: usize = 8;
+pub(super) const MAX_CONCURRENT_CHUNKS_PER_REQUEST: usize = 8;
 /// The streams of one shard read the same chunks at about the same time.
 const CACHED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// Holds about 75 default validity windows at 400 transactions per chunk.
@@ -135,7 +133,7 @@ impl Gateway {
         if known.is_some_and(|known| !known.iter().any(|entry| fingerprints.contains(entry))) {
             return Ok(None);
         }
-        let _permit = self.limits.remote_chunks.acquire().await?;
+        let _permit = self.limits.acquire_remote_chunk(shard).await?;
         let cached = match self.load_chunk(shard, height).await {
             Err(problem) if problem.code == ErrorCode::ChunkOmitted => {
                 cache.fingerprints.lock().insert_chunk((shard, height), Arc::default());
@@ -153,60 +151,15 @@ impl Gateway {
         Ok((!indexes.is_empty()).then(|| cached.prove_outcomes(chain_id, &indexes)))
     }
 
-    /// Checks that `events`, the latest reply of `route`, are events of `filter` in finalized chunks,
-    /// which the replica that listed them must supply. Returns the number that precede the first
-    /// height whose block or chunk is unavailable. If that leaves none, or if an event is false, it
-    /// records the failure instead.
-    pub(super) async fn verify_events(
-        self: &Arc<Self>,
-        route: &mut Route<'_>,
-        filter: Option<AccountId>,
-        events: &[&ChunkEvent],
-    ) -> Option<usize> {
-        if route.is_local() {
-            return Some(events.len());
-        }
-        let source_route = &route.repeat_source();
-        let groups = events.chunk_by(|left, right| left.cursor.height == right.cursor.height);
-        let checks = Vec::from_iter(groups.map(|group| async move {
-            let cached =
-                self.fetch_event_chunk(source_route, group[0].cursor.height, filter).await?;
-            let mut sorted = group.to_vec();
-            sorted.sort_by_key(|event| event.cursor);
-            let mut unmatched = sorted.into_iter().peekable();
-            cached.visit_events(&self.spec, filter, &mut |cursor, build_event| {
-                unmatched.next_if(|event| event.cursor == cursor && **event == build_event());
-            });
-            Ok::<_, Problem>(unmatched.peek().is_none().then_some(group.len()))
-        }));
-        let (mut results, mut verified_count) =
-            (stream::iter(checks).buffered(MAX_CONCURRENT_CHUNKS_PER_REQUEST), 0);
-        while let Some(result) = results.next().await {
-            match result {
-                Ok(Some(event_count)) => verified_count += event_count,
-                Ok(None) | Err(Problem { code: ErrorCode::ChunkOmitted, .. }) => {
-                    route.reject_reply();
-                    return None;
-                }
-                Err(problem) if verified_count == 0 => {
-                    route.record_problem(problem);
-                    return None;
-                }
-                Err(_) => break,
-            }
-        }
-        Some(verified_count)
-    }
-
     /// Downloads a chunk and its credit details from the latest source of `route`.
-    async fn fetch_event_chunk(
+    pub(super) async fn fetch_event_chunk(
         self: &Arc<Self>,
         route: &Route<'_>,
         height: Height,
         filter: Option<AccountId>,
     ) -> Result<Arc<CachedChunk>, Problem> {
         let (cache, key) = (&self.block_cache.remote_chunks, (route.shard, height));
-        let _permit = self.limits.remote_chunks.acquire().await?;
+        let _permit = self.limits.acquire_remote_chunk(route.shard).await?;
         let known = cache.chunks.lock().get(&key).cloned();
         let cached = match known {
             Some(cached) => cached,

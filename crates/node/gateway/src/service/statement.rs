@@ -1,11 +1,10 @@
 //! Statements. A page comes from whichever replica or archive has its heights.
 //!
-//! Each entry from another node is verified against its chunk. A second node
-//! [confirms](super::cross_check) the balances, and that no entry is omitted.
+//! A page from another node is [verified](super::listing_proof).
 
 use std::sync::Arc;
 
-use basalt_api::limits::{DEFAULT_STATEMENT_ENTRIES, MAX_STATEMENT_ENTRIES};
+use basalt_api::limits::MAX_STATEMENT_ENTRIES;
 use basalt_api::{
     Cursor, Direction, ErrorCode, Problem, StatementEntry, StatementOrder, StatementResponse,
     describe_balances, get_currency_code,
@@ -13,6 +12,7 @@ use basalt_api::{
 use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation, Outcome};
 
 use super::cross_check::{Comparison, CrossCheck, build_conflict_problem};
+use super::listing_proof::{Listing, get_next_cursor, get_previous_cursor};
 use super::{events::describe_gap, period::is_period_unfinished};
 use crate::replica::{Anchor, ChunkEvent, StatementQuery, StatementReply};
 use crate::{Gateway, routing::Route};
@@ -43,7 +43,7 @@ impl Gateway {
             from_height,
             cursor: parameters.cursor,
             order: parameters.order.unwrap_or_default(),
-            limit: parameters.limit.unwrap_or(DEFAULT_STATEMENT_ENTRIES).max(1),
+            limit: parameters.get_limit(),
             anchor: None,
         };
         if let (StatementOrder::Descending, Some(to_height)) = (query.order, to_height) {
@@ -144,13 +144,8 @@ impl Gateway {
                 route.reject_reply();
                 continue;
             }
-            let events = Vec::from_iter(reply.entries.iter().map(|(event, _)| event));
-            if let Some(count) = self.verify_events(&mut route, Some(query.account), &events).await
+            if Box::pin(self.verify_statement_reply(&mut route, query, &mut reply)).await.is_some()
             {
-                if count < reply.entries.len() {
-                    reply.entries.truncate(count);
-                    reply.next_cursor = Some(reply.entries[count - 1].0.cursor);
-                }
                 let other_query = build_comparable_query(query, &reply);
                 let compare = |other| compare_pages(&self.spec, &other_query, &mut reply, &other);
                 if Box::pin(cross_check.confirm_reply(self, &route, &other_query, compare)).await {
@@ -160,6 +155,53 @@ impl Gateway {
             }
         }
         Err(route.build_problem())
+    }
+
+    /// Verifies `reply`, the latest one of `route`, and cuts it before an unavailable chunk. Returns
+    /// `None` after recording a failure.
+    async fn verify_statement_reply(
+        self: &Arc<Self>,
+        route: &mut Route<'_>,
+        query: &StatementQuery,
+        reply: &mut StatementReply,
+    ) -> Option<()> {
+        if route.is_local() {
+            return Some(());
+        }
+        let (account, first_height) = (query.account, query.get_first_height());
+        let mut first = Cursor::from_height_start(first_height);
+        let mut last = Cursor::from_height_end(reply.last_height);
+        if let Some(anchor) = &reply.lower_anchor {
+            self.verify_balances(route, account, anchor.height, &anchor.balances).await?;
+            if query.order == StatementOrder::Ascending {
+                return Some(());
+            }
+            first = Cursor::from_height_start(anchor.height.next());
+        } else if query.limit == 0 {
+            let height = first_height.saturating_sub(1).min(reply.last_height);
+            return self.verify_balances(route, account, height, &reply.opening_balances).await;
+        }
+        let end = reply.next_cursor.filter(|_| reply.lower_anchor.is_none());
+        match query.order {
+            StatementOrder::Ascending => {
+                first = query.cursor.map_or(first, get_next_cursor).max(first);
+                last = end.unwrap_or(last);
+            }
+            StatementOrder::Descending => {
+                last = query.cursor.map_or(last, get_previous_cursor).min(last);
+                first = end.unwrap_or(first);
+            }
+        }
+        let listing = Listing {
+            account: Some(account),
+            cursors: first..=last,
+            statement_order: Some(query.order),
+            items: reply.entries.iter().map(|(event, balance)| (event, Some(*balance))).collect(),
+        };
+        let verified = self.verify_listing(route, listing).await?;
+        reply.entries.truncate(verified.item_count);
+        reply.next_cursor = verified.early_end.or(reply.next_cursor);
+        Some(())
     }
 
     /// Returns the proved balances just below the gap that `problem` names, if the page starts
@@ -200,10 +242,10 @@ fn is_well_formed(query: &StatementQuery, reply: &StatementReply) -> bool {
     has_expected_height
         && reply.entries.len() <= MAX_STATEMENT_ENTRIES as usize
         && reply.entries.iter().all(|(event, _)| event.outcome == Outcome::Applied)
-        && reply
-            .lower_anchor
-            .as_ref()
-            .is_none_or(|anchor| (*heights.start()..*heights.end()).contains(&anchor.height))
+        && reply.lower_anchor.as_ref().is_none_or(|anchor| {
+            reply.entries.is_empty() && (*heights.start()..*heights.end()).contains(&anchor.height)
+        })
+        && (query.limit > 0 || reply.entries.is_empty())
         && cursors.is_sorted_by(|left, right| left < right)
         && cursors
             .iter()

@@ -14,7 +14,10 @@ use basalt_types::{
     SignedTransaction, ValidatorId,
 };
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
 
@@ -39,6 +42,8 @@ pub struct Network {
     pub disconnected_nodes: BTreeSet<usize>,
     pub isolated_nodes: BTreeSet<usize>,
     pub reply_faults: BTreeMap<usize, ReplyFault>,
+    /// The time that single nodes take for each reply.
+    pub reply_delays: BTreeMap<usize, std::time::Duration>,
     /// Peers answer no query while this is locked for writing.
     pub reply_lock: Arc<tokio::sync::RwLock<()>>,
     pub queried_nodes: Vec<usize>,
@@ -103,8 +108,10 @@ impl Backend for TestBackend {
         );
         let gateway = gateway.filter(|_| !network.disconnected_nodes.contains(&peer.as_index()));
         let (reply_lock, sender) = (network.reply_lock.clone(), PeerId(self.node as u16));
+        let delay = network.reply_delays.get(&peer.as_index()).copied();
         Box::pin(async move {
             drop(reply_lock.read().await);
+            OptionFuture::from(delay.map(tokio::time::sleep)).await;
             let reply = gateway?.answer_peer_query(sender, request).await;
             fault.map_or(Some(reply.clone()), |fault| fault(reply.to_vec()).map(Bytes::from))
         })

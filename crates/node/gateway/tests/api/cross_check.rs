@@ -1,16 +1,16 @@
-//! Routed listings with one replica that omits entries or falsifies balances.
+//! Routed listings with replicas that omit entries or falsify balances.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::{Cursor, ErrorCode, Problem};
-use basalt_runtime::testing::OPENING_BALANCE;
+use basalt_runtime::{Balances, testing::OPENING_BALANCE};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{AccountId, Amount, Outcome, ShardId, Transaction};
+use basalt_types::{AccountId, Amount, Height, Outcome, ShardId, Transaction};
 
 use crate::cluster::ReplyFault;
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::retention::{finalize_debits, prune_replicas};
-use crate::{OBSERVER, get_error_code, start_gateways};
+use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
 
 /// The encoding of an event in a reply.
 type Event = (Cursor, AccountId, bool, Transaction, Outcome);
@@ -29,36 +29,89 @@ fn raise_balances() -> ReplyFault {
     })
 }
 
-#[tokio::test]
-async fn one_replica_cannot_falsify_the_balances_of_a_statement() {
-    let mut cluster = start_gateways();
-    finalize_debits(&mut cluster, 2..=12);
-    let queries =
-        ["limit=3", "limit=3&order=descending", "balances=true&from_height=4&to_height=6"];
-    for faulty_node in [0, 2] {
-        cluster.network.lock().reply_faults = [(faulty_node, raise_balances())].into();
-        for query in queries {
-            let expected = get_statement(&cluster, 4, query).await;
-            assert_eq!(get_statement(&cluster, OBSERVER, query).await, expected, "query={query}");
+/// Removes the entries and events at `heights`, and adds `balance_change` to the later balances.
+fn omit_heights(heights: RangeInclusive<u64>, balance_change: u64) -> ReplyFault {
+    type Page =
+        (Height, Vec<(Event, Amount)>, Option<Cursor>, Option<(Height, Balances)>, Balances);
+    Arc::new(move |reply| {
+        let is_kept = |event: &Event| !heights.contains(&event.0.height.0);
+        if let Ok(Ok((mut events, through))) =
+            decode::<Result<(Vec<Event>, Cursor), Problem>>(&reply)
+        {
+            events.retain(is_kept);
+            return Some(encode(&Ok::<_, Problem>((events, through))));
         }
-        // Two replicas that differ give no answer.
-        cluster.network.lock().disconnected_nodes = [4].into();
-        let result = get_statement(&cluster, OBSERVER, "").await;
-        assert_eq!(get_error_code(result), ErrorCode::HistoryUnavailable);
-        cluster.network.lock().disconnected_nodes.clear();
+        let Ok(Ok(mut page)) = decode::<Result<Page, Problem>>(&reply) else { return Some(reply) };
+        page.1.retain(|(event, _)| is_kept(event));
+        for (event, balance) in &mut page.1 {
+            balance.0 += balance_change * u64::from(event.0.height.0 > *heights.end());
+        }
+        Some(encode(&Ok::<_, Problem>(page)))
+    })
+}
+
+/// Makes the first `faulty_count` replicas of shard 0 faulty, and disconnects the others or not.
+fn set_faults(cluster: &Cluster, fault: &ReplyFault, faulty_count: usize, has_honest: bool) {
+    let (network, nodes) = (&mut *cluster.network.lock(), [0, 2, 4]);
+    let (faulty, honest) = nodes.split_at(faulty_count);
+    network.reply_faults = faulty.iter().map(|&node| (node, fault.clone())).collect();
+    network.disconnected_nodes = honest.iter().copied().filter(|_| !has_honest).collect();
+}
+
+/// Finalizes a debit at height 2 and an equal credit at height 3.
+fn finalize_canceling_transfers(cluster: &mut Cluster) {
+    for (from, to) in [(ACCOUNT, AccountId(4)), (AccountId(4), ACCOUNT)] {
+        cluster.finalize_block(&[cluster.ledger.sign_transfer(from, to, 5, 0)], &[]);
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn two_replicas_cannot_falsify_the_balances_of_a_statement() {
+async fn replicas_cannot_falsify_a_balance_or_omit_an_entry() {
+    for fault in [raise_balances(), omit_heights(3..=3, 0), omit_heights(3..=3, 3)] {
+        let mut cluster = start_gateways();
+        finalize_debits(&mut cluster, 2..=12);
+        for query in ["limit=3", "order=descending", "balances=true&from_height=2&to_height=6"] {
+            let expected = get_statement(&cluster, 4, query).await;
+            for faulty_count in [1, 2] {
+                set_faults(&cluster, &fault, faulty_count, false);
+                let result = get_statement(&cluster, OBSERVER, query).await;
+                assert_eq!(get_error_code(result), ErrorCode::ShardUnavailable, "query={query}");
+            }
+            set_faults(&cluster, &fault, 1, true);
+            assert_eq!(get_statement(&cluster, OBSERVER, query).await, expected, "query={query}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_healthy_replica_serves_a_statement() {
     let mut cluster = start_gateways();
     finalize_debits(&mut cluster, 2..=12);
-    let expected = get_statement(&cluster, 4, "limit=3").await.unwrap();
-    cluster.network.lock().reply_faults = [0, 2].map(|node| (node, raise_balances())).into();
+    cluster.network.lock().reply_faults = [0, 2].map(|node| (node, Arc::new(|_| None) as _)).into();
+    let expected = get_statement(&cluster, 4, "balances=true").await.unwrap();
+    assert_eq!(get_statement(&cluster, OBSERVER, "balances=true").await, Ok(expected));
+}
+
+#[tokio::test]
+async fn one_replica_cannot_omit_entries_that_cancel() {
+    let mut cluster = start_gateways();
+    finalize_canceling_transfers(&mut cluster);
+    set_faults(&cluster, &omit_heights(2..=3, 0), 1, true);
+    assert_eq!(list_entries(&cluster, OBSERVER, "").await.len(), 2);
+    // Two replicas that differ give no answer.
     cluster.network.lock().disconnected_nodes = [4].into();
-    let actual = get_statement(&cluster, OBSERVER, "limit=3").await.ok();
-    assert!(actual.is_none_or(|page| page == expected), "known issue: the balances are false");
+    let result = get_statement(&cluster, OBSERVER, "").await;
+    assert_eq!(get_error_code(result), ErrorCode::HistoryUnavailable);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn two_replicas_cannot_omit_entries_that_cancel() {
+    let mut cluster = start_gateways();
+    finalize_canceling_transfers(&mut cluster);
+    set_faults(&cluster, &omit_heights(2..=3, 0), 2, false);
+    let page = get_statement(&cluster, OBSERVER, "").await.ok();
+    assert!(page.is_none_or(|page| page.entries.len() == 2), "known issue");
 }
 
 #[tokio::test]
@@ -76,19 +129,36 @@ async fn one_replica_cannot_falsify_the_anchor_from_which_an_archive_continues()
 }
 
 #[tokio::test]
-async fn one_replica_cannot_omit_an_event() {
+async fn replicas_cannot_omit_an_event() {
+    let account = format!("account={ACCOUNT}");
+    // A long page of an account is proved by balances, which show only an omission that does not cancel.
+    for (filter, last_height, omitted_heights, expected_count) in [
+        ("shard=0", 3, 2..=3, 4),
+        ("shard=0", 300, 2..=3, 4),
+        (&account, 3, 2..=3, 2),
+        (&account, 300, 2..=2, 2),
+    ] {
+        let mut cluster = start_gateways();
+        finalize_canceling_transfers(&mut cluster);
+        cluster.finalize_blocks(last_height as usize - 3);
+        set_faults(&cluster, &omit_heights(omitted_heights, 0), 2, false);
+        let request = request_events(&cluster, OBSERVER, &format!("{filter}&from_height=1"));
+        let stream = tokio::spawn(read_events(request, last_height));
+        // Only a rejected page leads to this many queries without ending the stream.
+        while !stream.is_finished() && cluster.network.lock().queried_nodes.len() < 30 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        cluster.network.lock().reply_faults.clear();
+        assert_eq!(stream.await.unwrap().unwrap().len(), expected_count, "filter={filter}");
+    }
+}
+
+#[tokio::test]
+async fn one_replica_cannot_omit_events_that_cancel_from_a_long_page() {
     let mut cluster = start_gateways();
-    finalize_debits(&mut cluster, 2..=4);
-    let omit_event: ReplyFault = Arc::new(|reply| {
-        let Ok(Ok((mut events, through))) = decode::<Result<(Vec<Event>, Cursor), Problem>>(&reply)
-        else {
-            return Some(reply);
-        };
-        events.remove(1);
-        Some(encode(&Ok::<_, Problem>((events, through))))
-    });
-    cluster.network.lock().reply_faults = [(0, omit_event)].into();
+    finalize_canceling_transfers(&mut cluster);
+    cluster.finalize_blocks(297);
+    set_faults(&cluster, &omit_heights(2..=3, 0), 1, true);
     let request = request_events(&cluster, OBSERVER, &format!("account={ACCOUNT}&from_height=1"));
-    let events = read_events(request, 4).await.unwrap();
-    assert!(events.iter().map(|event| event.height.0).eq(2..=4));
+    assert_eq!(read_events(request, 300).await.unwrap().len(), 2);
 }

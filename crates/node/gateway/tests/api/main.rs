@@ -21,6 +21,7 @@ mod retired_keys;
 mod rotations;
 mod routing;
 mod same_block;
+mod slow_peers;
 mod sources;
 mod transactions;
 

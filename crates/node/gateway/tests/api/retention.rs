@@ -42,6 +42,11 @@ async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
     cluster.network.lock().allowed_observers = vec![OBSERVER, archive];
     finalize_debits(&mut cluster, 2..=6);
     cluster.nodes[archive].is_paused = true;
+    // A replica keeps the snapshot at the start of its retention window.
+    for node in [0, 2, 4] {
+        let snapshots = cluster.nodes[node].store.get_shard(ShardId(0)).unwrap().snapshots();
+        snapshots.write(&cluster.ledger.states[0].freeze()).unwrap();
+    }
     finalize_debits(&mut cluster, 7..=10);
     let synced_node = cluster.add_node(None, &[ShardId(0)]);
     finalize_debits(&mut cluster, 11..=12);
