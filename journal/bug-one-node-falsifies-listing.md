@@ -1,12 +1,21 @@
-# The SDKs accepted the statements and events of one lying node
+# The SDKs accepted the statements and events of lying nodes
 
 Found by a model that tested the clients (known-11).
 
 - **Symptom.** An omitted, invented or falsified credit, or a false closing balance, was returned without an error.
 - **Cause.** The SDKs checked only the heights and the order of one node's answer.
-- **Fix.** Each statement page, and each block of Python's events, is compared with a second node's. A third decides a
-  difference, and otherwise the call fails.
-- **Not done.** Proved balances at both ends would miss errors that cancel and false references, and need past states. A
-  listing still rests on one node if no other answers, so that one healthy node or one archive can serve it.
-- **Test.** `test_one_node_cannot_falsify_a_listing` and `keeps_only_what_both_pages_list`.
-- **Cost.** Twice the statement requests and event streams. If all other nodes are silent, each page takes 3 s longer.
+- **First fix.** Each statement page, and each block of Python's events, is compared with a second node's. Two lying nodes
+  still passed, and so did one among silent nodes.
+- **Fix.** A page is completed to whole heights, and its entries must connect the account's proved balances at both ends.
+  A period's heights are checked against proved timestamps. A proof is waived only if every asked node calls it `not_retained`.
+- **Open.** Errors whose amounts cancel, false counterparties, references and ids, an end without a retained state, and
+  Python's events still rest on the comparison, so its code stays. No header commits to the history of one account: two
+  periods with equal balances at both ends differ only in the chunks between. A proof of completeness is therefore every
+  chunk of the period, which is what a replica stores. A client that reads one node among silent ones cannot tell it from a lying one.
+- **Rejected.** Proving each entry by a payment look-up would exclude false terms but no omission. It costs a block and a commit
+  check for each entry, and fails wherever blocks are pruned before chunks. Python's events could be proved by every chunk and its
+  credit details, which needs a chunk decoder there and a route for the details. That was not built.
+- **Tests.** `refuses_a_false_page_on_which_two_nodes_agree`, `refuses_a_page_whose_proof_is_withheld` and `test_statements.py`,
+  where `test_two_nodes_cannot_falsify_a_reference` is expected to fail.
+- **Cost.** Twice the statement requests and event streams, and 3 s for each if all other nodes are silent. A node replays up
+  to two past states for each page, one at a time. Heights below the retention window need an answer from every asked node.

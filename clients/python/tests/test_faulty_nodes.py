@@ -9,7 +9,7 @@ import threading
 import time
 from contextlib import nullcontext, suppress
 from dataclasses import asdict
-from itertools import count, islice, permutations, takewhile
+from itertools import accumulate, count, islice, permutations, takewhile
 from urllib.parse import parse_qsl
 from uuid import UUID
 
@@ -38,6 +38,23 @@ EMPTY_LOOKUP = {"proof": {"chunks": [], "credits": [], "absences": []}}
 
 def build_problem(code, detail="mock"):
     return {"status": 410, "code": code, "detail": detail, "retryable": False}
+
+
+def start_statement_node(start_mock_node, get_page, routes=None):
+    """Start a node without past states, whose statement only a comparison can check."""
+    pruned_states = {f"accounts/{SENDER}?": build_problem("not_retained")}
+    return start_mock_node({STATEMENT_PATH: get_page} | pruned_states | (routes or {}))
+
+
+def build_credits(amounts):
+    """Return one entry for each height in `amounts`, newest first."""
+    return [
+        {"height": height, "cursor": f"{height}-1", "amount": amount, "balance": balance}
+        | {"direction": "credit", "currency": "USD"}
+        for (height, amount), balance in zip(
+            amounts.items(), accumulate(amounts.values()), strict=True
+        )
+    ][::-1]
 
 
 @pytest.fixture
@@ -148,10 +165,10 @@ def test_signs_with_the_chain_time_and_without_barrier_or_account(
 
 
 def test_statement_is_complete_or_names_the_missing_heights(start_mock_node, create_client):
-    page = {"height": 4, "from_height": 1, "entries": [{"height": 1}]}
+    page = {"height": 4, "from_height": 1, "to_height": 4, "entries": build_credits({1: 5})}
     problem = build_problem("not_retained", "no replica retains heights 1 through 2")
     replies = [problem, page | {"from_height": 3, "entries": []}, page]
-    nodes = [start_mock_node({STATEMENT_PATH: reply}) for reply in replies]
+    nodes = [start_statement_node(start_mock_node, reply) for reply in replies]
     for node in nodes[:2]:
         with pytest.raises(UnavailableError, match="heights 1 through 2"):
             list(create_client(node).iter_statement(SENDER, 1))
@@ -250,6 +267,19 @@ def look_up_states(vectors, late_head, start_mock_node, create_client):
         return [status.state for status in statuses]
 
     return look_up
+
+
+def test_splits_a_look_up_that_a_node_leaves_unanswered(late_head, start_mock_node, create_client):
+    sizes = []
+
+    def answer_small_look_up(handler):
+        sizes.append(len(json.loads(handler.body)["payments"]))
+        return EMPTY_LOOKUP if sizes[-1] <= 3 else None
+
+    node = start_mock_node({"head": late_head, "payments/status": answer_small_look_up})
+    payment_ids = [create_payment_id(created_ms) for created_ms in range(40)]
+    assert len(create_client(node).get_payments(SENDER, payment_ids)) == 40
+    assert sizes == [40, *[3] * 13, 1]
 
 
 def test_used_id_without_its_outcome_spoils_no_other_id(vectors, genesis):
@@ -390,10 +420,7 @@ FALSE_AMOUNTS = [{1: 5}, {1: 5, 2: 900}, {1: 5, 2: 7, 3: 900}]
 
 def start_listing_node(start_mock_node, amounts):
     """Start a node whose statement and events have one item for each height in `amounts`."""
-    items = [
-        {"height": height, "cursor": f"{height}-1", "amount": amount}
-        for height, amount in amounts.items()
-    ]
+    items = build_credits(amounts)[::-1]
 
     def encode_stream(handler):
         from_height = int(handler.path.split("from_height=")[1])
@@ -404,7 +431,7 @@ def start_listing_node(start_mock_node, amounts):
         ).encode()
 
     page = {"height": 4, "from_height": 1, "to_height": 4, "entries": items[::-1]}
-    return start_mock_node({STATEMENT_PATH: page, "events": encode_stream})
+    return start_statement_node(start_mock_node, page, {"events": encode_stream})
 
 
 def read_statement_amounts(client):
@@ -437,10 +464,10 @@ def start_paging_node(start_mock_node, edit_page=lambda _query: {}):
         query = dict(parse_qsl(handler.path.partition("?")[2]))
         page = {"height": 4, "from_height": 1, "to_height": min(4, int(query.get("to_height", 4)))}
         page |= edit_page(query)
-        heights = [height for height in (3, 1) if height <= page["to_height"]]
-        return {"entries": [{"cursor": f"{height}-1"} for height in heights]} | page
+        entries = build_credits({1: 5, 3: 5})
+        return {"entries": [item for item in entries if item["height"] <= page["to_height"]]} | page
 
-    return start_mock_node({STATEMENT_PATH: get_page})
+    return start_statement_node(start_mock_node, get_page)
 
 
 def list_cursors(client, **bounds):

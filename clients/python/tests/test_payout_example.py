@@ -271,7 +271,7 @@ def test_replica_with_endless_pages_only_delays_a_run(
             localnet.api_urls[0] + re.sub("&cursor=[^&]*", "", handler.path)
         ).json()
         if "/statement" in handler.path:
-            response |= {"entries": [], "next_cursor": f"1-{next(indexes)}"}
+            response |= {"entries": [], "next_cursor": f"{response['to_height']}-{next(indexes)}"}
         return response
 
     mock = start_mock_node({"payments/": b"", "transactions/": b"", "": forward_request})

@@ -32,6 +32,7 @@ from .proofs import Account, ProofVerifier
 from .receipts import PaymentStatus, Period, Receipt
 from .sender import check_sender_key, find_rule_violation
 from .session import Session
+from .statements import StatementReader
 from .submission import Submission
 from .transactions import (
     Attempt,
@@ -215,21 +216,14 @@ class Client:
     ) -> Iterator[Json]:
         """Yield the API's statement entries, newest first.
 
-        They have no proof, so two nodes must agree on them unless only one answers.
+        They connect proved balances, and two nodes must agree on them unless only one answers.
         `to_height` is inclusive and `until_time_ms` is exclusive.
         Raises `UnavailableError`, which names the heights, at a range that no node retains.
         """
-        parse_account_id(account_id)
         bounds = {"from_height": from_height, "to_height": to_height}
         bounds |= {"from_time_ms": from_time_ms, "until_time_ms": until_time_ms}
-        cursor = None
-        while True:
-            page = self._read_at_head(
-                partial(self._session.fetch_statement_page, account_id, bounds, cursor)
-            )
-            yield from page["entries"]
-            if (cursor := page.get("next_cursor")) is None:
-                return
+        reader = StatementReader(self._session, self._read_at_head, account_id, bounds)
+        yield from reader.iter_entries()
 
     def get_period(
         self,
@@ -240,20 +234,10 @@ class Client:
         from_time_ms: int | None = None,
         until_time_ms: int | None = None,
     ) -> Period:
-        """Return the heights and balances of a period of `iter_statement`. They have no proof."""
-        parse_account_id(account_id)
-        bounds = {"from_height": from_height, "to_height": to_height, "balances": True}
-        bounds |= {"from_time_ms": from_time_ms, "until_time_ms": until_time_ms, "limit": 1}
-        page = self._read_at_head(
-            partial(self._session.fetch_statement_page, account_id, bounds, None)
-        )
-        opening, closing = (
-            {code: int(amount) for code, amount in page[name].items()}
-            for name in ("opening_balances", "closing_balances")
-        )
-        return Period(
-            page["from_height"], page["to_height"], page["is_unfinished"], opening, closing
-        )
+        """Return the proved heights and balances of a period of `iter_statement`."""
+        bounds = {"from_height": from_height, "to_height": to_height}
+        bounds |= {"from_time_ms": from_time_ms, "until_time_ms": until_time_ms}
+        return StatementReader(self._session, self._read_at_head, account_id, bounds).get_period()
 
     def list_replicas(self, shard: int) -> list[int]:
         """Return the ids of the validators that a majority of up to 12 nodes lists for `shard`.

@@ -1,4 +1,4 @@
-"""The comparison of listings between two nodes, because statements and events have no proof."""
+"""The comparison of listings between two nodes, for what has no proof."""
 
 from .encoding import Json
 

@@ -51,6 +51,7 @@ class Genesis:
         self.chain_id = compute_hash(Domain.GENESIS, _encode_genesis(document))
         self.shard_count = len(document["shards"])
         self._account_counts: list[int] = [shard["account_count"] for shard in document["shards"]]
+        self.state_roots = [bytes.fromhex(shard["state_root"]) for shard in document["shards"]]
         self.block_interval_ms: int = document["parameters"]["block_interval_ms"]
         self.max_expiry_blocks: int = document["parameters"]["max_expiry_blocks"]
         self.payment_id_window_ms: int = (

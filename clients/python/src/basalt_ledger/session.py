@@ -36,6 +36,9 @@ MAX_STALENESS_SECONDS = 1.0
 HEAD_CONFIRMATION_COUNT = 2
 CREDIT_CONFIRMATION_COUNT = 3
 MAX_CONCURRENT_LINKS = 16
+# A node's time for a look-up grows with the number of blocks that it proves, and a request that
+# times out keeps nothing. Later requests to that node are this many times smaller.
+REQUEST_SIZE_DIVISOR = 16
 HEAD_WAIT_BLOCKS = 3
 BARRIER_BLOCKS = 2
 MAX_CREDIT_DELAY_BLOCKS = 10
@@ -174,6 +177,8 @@ class Session:
         statuses = [PaymentStatus("unknown")] * len(keys)
         # The most headers that were verified in one response since a status was last decided.
         verified_header_count = 0
+        # The size of a request to each node that has left one unanswered.
+        max_key_counts: dict[Node, int] = {}
 
         def list_unknown_indexes() -> list[int]:
             return [index for index, status in enumerate(statuses) if status.state == "unknown"]
@@ -187,11 +192,20 @@ class Session:
 
         async def fetch_from_node(node: Node) -> None:
             nonlocal verified_header_count
-            indexes = list_unknown_indexes()
-            proved = await self._fetch_statuses(node, [keys[i] for i in indexes], record_progress)
-            for index, status in zip(indexes, proved, strict=True):
-                if status.state != "unknown" and statuses[index].state == "unknown":
-                    statuses[index], verified_header_count = status, 0
+            indexes, max_key_count = list_unknown_indexes(), max_key_counts.get(node, len(keys))
+            for start in range(0, len(indexes), max_key_count):
+                group = indexes[start : start + max_key_count]
+                try:
+                    proved = await self._fetch_statuses(
+                        node, [keys[index] for index in group], record_progress
+                    )
+                except NodeError as error:
+                    if error.is_temporary and error.code is None:
+                        max_key_counts[node] = math.ceil(len(group) / REQUEST_SIZE_DIVISOR)
+                    raise
+                for index, status in zip(group, proved, strict=True):
+                    if status.state != "unknown" and statuses[index].state == "unknown":
+                        statuses[index], verified_header_count = status, 0
             if list_unknown_indexes():
                 raise NodeError.from_problem({"code": "not_retained", "detail": "unknown payment"})
 

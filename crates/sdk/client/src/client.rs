@@ -7,8 +7,7 @@ use std::{
 };
 
 use basalt_api::{
-    AccountQuery, AccountResponse, ErrorCode, ReadQuery, ShardListResponse, StatementQuery,
-    StatementResponse,
+    AccountQuery, AccountResponse, ErrorCode, ProofError, ReadQuery, ShardListResponse,
 };
 use basalt_types::{
     AccountId, Block, ChainSpec, Chunk, ChunkHeader, Hash, Height, ShardId, ValidatorId,
@@ -17,7 +16,6 @@ use rand::seq::SliceRandom;
 
 use crate::{
     CallOptions, ClientError, Endpoint, EpochTracker, NodeClient, NodeError, NodePool,
-    comparison::confirm_page,
     deadline::{apply_deadline, compute_deadline},
     head::HeadCache,
     verification::{Verifier, check_min_height},
@@ -129,7 +127,7 @@ impl Client {
         account: AccountId,
     ) -> Result<Option<AccountResponse>, ClientError> {
         self.read_at_head(Some(self.spec.get_shard(account)), |node, _| {
-            self.fetch_account(node, account)
+            self.fetch_account(node, account, None)
         })
         .await
     }
@@ -139,8 +137,10 @@ impl Client {
         &self,
         account: AccountId,
     ) -> Result<Option<AccountResponse>, ClientError> {
-        self.call_any(Some(self.spec.get_shard(account)), |node| self.fetch_account(node, account))
-            .await
+        self.call_any(Some(self.spec.get_shard(account)), |node| {
+            self.fetch_account(node, account, None)
+        })
+        .await
     }
 
     /// Returns the proved number of accounts in `shard`. An account exists exactly if its leaf
@@ -154,11 +154,16 @@ impl Client {
 
     /// Returns the verified block at `height`, which must be finalized and retained.
     pub async fn get_block(&self, height: Height) -> Result<Arc<Block>, ClientError> {
-        self.call_any(None, |node| async move {
-            let finalized = node.get_block(height).await?;
-            self.verify_response(node, || self.verifier.verify_block(&finalized, height)).await
-        })
-        .await
+        self.call_any(None, |node| self.fetch_block(node, height)).await
+    }
+
+    pub(crate) async fn fetch_block(
+        &self,
+        node: &NodeClient,
+        height: Height,
+    ) -> Result<Arc<Block>, NodeError> {
+        let finalized = node.get_block(height).await?;
+        self.verify_response(node, || self.verifier.verify_block(&finalized, height)).await
     }
 
     /// Returns the verified chunk of `header`, which must come from a verified block.
@@ -169,37 +174,6 @@ impl Client {
                 return Err(NodeError::from_invalid_response("the chunk does not match its block"));
             }
             Ok(chunk)
-        })
-        .await
-    }
-
-    /// Returns one page of a statement. Statements have no proof, so a second node must list the same,
-    /// unless no other answers.
-    pub async fn get_statement(
-        &self,
-        account: AccountId,
-        query: StatementQuery,
-    ) -> Result<StatementResponse, ClientError> {
-        self.fetch_statement(&self.pool, account, query).await
-    }
-
-    pub(crate) async fn fetch_statement(
-        &self,
-        pool: &NodePool,
-        account: AccountId,
-        query: StatementQuery,
-    ) -> Result<StatementResponse, ClientError> {
-        let (shard, timeout) = (self.spec.get_shard(account), self.options.read_timeout);
-        apply_deadline(timeout, async {
-            let min_height = query.min_height.max(Some(self.get_head_height().await?));
-            let query = StatementQuery { min_height, ..query };
-            let options = build_call_options(Some(shard), timeout, HEDGE_DELAY);
-            let page = pool.call_any(options, |node| async move {
-                let page = node.get_statement(account, query).await?;
-                self.confirm_height(node, page.height, min_height).await?;
-                confirm_page(pool, node, (shard, account), query, page).await
-            });
-            Ok(page.await?)
         })
         .await
     }
@@ -242,7 +216,7 @@ impl Client {
     }
 
     /// Checks that `height`, which `node` reported without a proof, is finalized and not stale.
-    async fn confirm_height(
+    pub(crate) async fn confirm_height(
         &self,
         node: &NodeClient,
         height: Height,
@@ -254,23 +228,31 @@ impl Client {
         check_min_height(height, min_height)
     }
 
-    async fn fetch_account(
+    /// Returns the proved `account` at `height`, or else at the verified height or above.
+    pub(crate) async fn fetch_account(
         &self,
         node: &NodeClient,
         account: AccountId,
+        height: Option<Height>,
     ) -> Result<Option<AccountResponse>, NodeError> {
-        let min_height = Some(self.verifier.get_min_height());
-        let query = AccountQuery { min_height, height: None, proof: Some(true) };
+        let min_height = height.is_none().then(|| self.verifier.get_min_height());
+        let query = AccountQuery { min_height, height, proof: Some(true) };
+        let check_height = |proved_height| match height {
+            Some(height) if height != proved_height => {
+                Err(ProofError::Mismatch { field: "height" }.into())
+            }
+            _ => check_min_height(proved_height, min_height),
+        };
         match node.get_account(account, query).await {
             Ok(response) => {
                 self.verify_response(node, || self.verifier.verify_account(&response, account))
                     .await?;
-                check_min_height(response.height, min_height).map(|()| Some(response))
+                check_height(response.height).map(|()| Some(response))
             }
             Err(NodeError::Problem(problem)) if problem.code == ErrorCode::AccountNotFound => {
                 let verify = || self.verifier.verify_unopened_account(&problem, account);
                 self.verify_response(node, verify).await?;
-                check_min_height(problem.height.unwrap_or_default(), min_height).map(|()| None)
+                check_height(problem.height.unwrap_or_default()).map(|()| None)
             }
             Err(error) => Err(error),
         }

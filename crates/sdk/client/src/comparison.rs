@@ -1,4 +1,5 @@
-//! The comparison of a statement page with a second node's, because statements have no proof.
+//! The comparison of a statement page with a second node's, for what [proofs](crate::statement) leave
+//! open.
 
 use std::time::Duration;
 
@@ -58,6 +59,10 @@ pub(crate) async fn confirm_page(
     }
 }
 
+pub(crate) fn is_height_boundary(cursor: Cursor) -> bool {
+    matches!(cursor.index, 0 | u32::MAX)
+}
+
 /// Returns the query that makes another node state what `page` claims in answer to `query`.
 fn build_comparable_query(query: StatementQuery, page: &StatementResponse) -> StatementQuery {
     // The other node may be ahead, so a period that continues after the head must end at the same
@@ -77,12 +82,13 @@ fn find_common_part(
     query: &StatementQuery,
 ) -> Option<StatementResponse> {
     let is_descending = query.order == Some(StatementOrder::Descending);
-    let precedes = |left: Cursor, right| if is_descending { left > right } else { left < right };
     let ends = page.next_cursor.into_iter().chain(other.next_cursor);
     let end = if is_descending { ends.max() } else { ends.min() };
     let list_entries = |page: &StatementResponse| {
         let entries = page.entries.iter().cloned();
-        Vec::from_iter(entries.filter(|entry| end.is_none_or(|end| !precedes(end, entry.cursor))))
+        Vec::from_iter(
+            entries.filter(|entry| end.is_none_or(|end| !query.precedes(end, entry.cursor))),
+        )
     };
     // A period without blocks has bounds that depend on the node's height.
     let get_period = |page: &StatementResponse| {
@@ -93,15 +99,12 @@ fn find_common_part(
         let timestamp_ms = left.timestamp_ms.and(right.timestamp_ms.or(left.timestamp_ms));
         *left == StatementEntry { timestamp_ms, ..right.clone() }
     };
-    // A correct page ends at an entry or between two heights.
-    let is_height_boundary = |end: Cursor| {
-        [Cursor::from_height_start(end.height), Cursor::from_height_end(end.height)].contains(&end)
-    };
     let is_equal = get_period(page) == get_period(other)
         && (page.is_unfinished || !other.is_unfinished)
         && page.opening_balances == other.opening_balances
         && page.closing_balances == other.closing_balances
-        && query.cursor.zip(end).is_none_or(|(start, end)| precedes(start, end))
+        && query.cursor.zip(end).is_none_or(|(start, end)| query.precedes(start, end))
+        // A correct page ends at an entry or between two heights.
         && (!entries.is_empty() || end.is_none_or(is_height_boundary))
         && entries.len() == other_entries.len()
         && entries.iter().zip(&other_entries).all(is_equal_entry);

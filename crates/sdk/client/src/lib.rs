@@ -45,6 +45,7 @@ mod outcomes;
 mod past_accounts;
 mod receipt;
 mod sender;
+mod statement;
 mod submission;
 mod tracker;
 mod transport;

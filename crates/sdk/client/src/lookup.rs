@@ -1,5 +1,7 @@
 //! Verified look-ups of transactions and payments.
 
+use std::collections::HashMap;
+
 use basalt_api::{
     ErrorCode, PaymentKey, Problem, ProofError, ShardProof, TransactionQuery, TransactionResponse,
     TransactionState, WaitStage, derive_successor_id, limits::MAX_STATUS_PAYMENTS,
@@ -18,6 +20,9 @@ use crate::{
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 const MAX_CONCURRENT_LINKS: usize = 16;
+/// A node's time for a look-up grows with the number of blocks that it proves, and a request that
+/// times out keeps nothing. Later requests to that node are this many times smaller.
+const REQUEST_SIZE_DIVISOR: usize = 16;
 /// Number of nodes that are asked for the credit of a debited payment.
 const CREDIT_CONFIRMATION_COUNT: usize = 3;
 /// Six weeks of the default id window.
@@ -213,7 +218,11 @@ impl Client {
         keys: &[PaymentKey],
     ) -> Result<Vec<PaymentStatus>, ClientError> {
         let statuses = vec![PaymentStatus::Unknown; keys.len()];
-        let lookup = Mutex::new(Lookup { statuses, verified_header_count: 0 });
+        let lookup = Mutex::new(Lookup {
+            statuses,
+            verified_header_count: 0,
+            max_key_counts: HashMap::new(),
+        });
         let shard = keys.first().map(|key| self.spec.get_shard(key.from));
         loop {
             let progress = lookup.lock().measure_progress();
@@ -238,22 +247,29 @@ impl Client {
         lookup: &Mutex<Lookup>,
     ) -> Result<(), NodeError> {
         let indexes = list_unknown_indexes(&lookup.lock().statuses);
-        let keys = Vec::from_iter(indexes.iter().map(|&index| keys[index]));
         let record_progress = |header_count: usize| {
             let lookup = &mut *lookup.lock();
             lookup.verified_header_count = lookup.verified_header_count.max(header_count);
         };
-        let proved = self.fetch_statuses(node, &keys, record_progress).await?;
-        let lookup = &mut *lookup.lock();
-        for (index, status) in indexes.into_iter().zip(proved) {
-            if status != PaymentStatus::Unknown {
-                if lookup.statuses[index] == PaymentStatus::Unknown {
-                    lookup.verified_header_count = 0;
+        let max_key_count = lookup.lock().max_key_counts.get(node.api_url()).copied();
+        for indexes in indexes.chunks(max_key_count.unwrap_or(MAX_STATUS_PAYMENTS)) {
+            let keys = Vec::from_iter(indexes.iter().map(|&index| keys[index]));
+            let result = self.fetch_statuses(node, &keys, &record_progress).await;
+            let lookup = &mut *lookup.lock();
+            if let Err(NodeError::Transport(_)) = result {
+                let key_count = keys.len().div_ceil(REQUEST_SIZE_DIVISOR);
+                lookup.max_key_counts.insert(node.api_url().to_owned(), key_count);
+            }
+            for (&index, status) in indexes.iter().zip(result?) {
+                if status != PaymentStatus::Unknown {
+                    if lookup.statuses[index] == PaymentStatus::Unknown {
+                        lookup.verified_header_count = 0;
+                    }
+                    lookup.statuses[index] = status;
                 }
-                lookup.statuses[index] = status;
             }
         }
-        if lookup.statuses.contains(&PaymentStatus::Unknown) {
+        if lookup.lock().statuses.contains(&PaymentStatus::Unknown) {
             let problem = Problem::new(ErrorCode::NotRetained, "a payment is unknown");
             return Err(NodeError::Problem(problem));
         }
@@ -302,6 +318,8 @@ struct Lookup {
     statuses: Vec<PaymentStatus>,
     /// The most headers that were verified in one response since a status was last decided.
     verified_header_count: usize,
+    /// The size of a request to each node that has left one unanswered, by URL.
+    max_key_counts: HashMap<String, usize>,
 }
 
 impl Lookup {

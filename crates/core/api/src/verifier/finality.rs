@@ -36,6 +36,8 @@ pub(super) struct VerifiedHeaders {
 impl ProofVerifier {
     /// Checks that `header` is finalized.
     pub fn verify_header(&self, header: &BlockHeader, commit: &Commit) -> Result<(), ProofError> {
+        #[cfg(feature = "testing")]
+        crate::testing::HEADER_CHECK_COUNT.with(|count| count.update(|count| count + 1));
         let latest_epoch = self.spec.get_latest_validators().epoch();
         let cache_key = (latest_epoch, header.height, header.compute_hash());
         if self.headers.lock().final_headers.contains(&cache_key) {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use basalt_api::testing::{derive_later_keys, sign_commit};
+use basalt_api::testing::{HEADER_CHECK_COUNT, derive_later_keys, sign_commit};
 use basalt_api::{Encoded, ProofVerifier, TransactionResponse, TransactionState, limits};
 use basalt_client::{Client, ClientOptions, SavedReceipt, verify_receipt};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer};
@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::mock_chain::{FinalizedHeight, MockChain};
 use crate::mock_node::{
-    Behavior::{Honest, LacksBlock, ListsEpochsSlowly},
+    Behavior::{HangsOnLargeLookups, Honest, LacksBlock, ListsEpochsSlowly},
     MockNetwork, RECIPIENT, SENDER, create_sender,
 };
 
@@ -446,10 +446,10 @@ async fn a_deadline_does_not_shorten_the_wait_for_later_epochs() {
     assert_eq!(get_received_amount(&client).await, 0);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn looks_up_payments_in_many_blocks_of_an_ended_epoch() {
-    let (network, mut payment_ids) = (MockNetwork::new(), Vec::new());
-    for seed in 0..1200u16 {
+/// Finalizes one block for each of the returned payments.
+fn pay_in_each_block(network: &MockNetwork, payment_count: u16) -> Vec<PaymentId> {
+    let mut payment_ids = Vec::new();
+    for seed in 0..payment_count {
         let mut attempt = network.build_nonce_attempt(1, 0);
         let created_ms = network.chain.lock().get_head().timestamp_ms;
         let mut random_bytes = [0; 10];
@@ -459,10 +459,48 @@ async fn looks_up_payments_in_many_blocks_of_an_ended_epoch() {
         network.queue_attempt(&attempt);
         network.chain.lock().finalize_blocks(1);
     }
+    payment_ids
+}
+
+#[tokio::test]
+async fn looks_up_payments_in_many_blocks_of_an_ended_epoch() {
+    let network = MockNetwork::new();
+    let payment_ids = pay_in_each_block(&network, 1200);
     start_epoch(&mut network.chain.lock(), move_validator());
-    let read_timeout = Duration::from_secs(120);
-    let options = ClientOptions { read_timeout, ..Default::default() };
+    // No timeout may repeat a request, so that the counts are the same on any machine.
+    let timeout = Duration::from_secs(3600);
+    let options =
+        ClientOptions { read_timeout: timeout, request_timeout: timeout, ..Default::default() };
     let client = network.create_client_with(&[Honest], options).await;
+    let block_count = network.chain.lock().heights.len();
+    let lookup = client.fetch_payments(SENDER, &payment_ids);
+    let statuses = run_with_work_limit(lookup, 5 * block_count).await.unwrap();
+    assert!(statuses.iter().all(|status| status.get_state() == TransactionState::Credited));
+    assert_eq!(*network.lookup_sizes.lock(), [payment_ids.len()]);
+    let request_count = network.block_heights.lock().len();
+    assert!(request_count <= block_count, "request_count={request_count}");
+}
+
+/// Panics once `call` has checked more than `max_header_count` headers.
+async fn run_with_work_limit<T>(call: impl Future<Output = T>, max_header_count: usize) -> T {
+    let mut call = std::pin::pin!(call);
+    HEADER_CHECK_COUNT.set(0);
+    let poll_call = |context: &mut std::task::Context| {
+        let (poll, header_count) = (call.as_mut().poll(context), HEADER_CHECK_COUNT.get());
+        assert!(header_count <= max_header_count, "header_count={header_count}");
+        poll
+    };
+    std::future::poll_fn(poll_call).await
+}
+
+#[tokio::test]
+async fn splits_a_look_up_that_a_node_cannot_answer_within_the_request_timeout() {
+    let network = MockNetwork::new();
+    let payment_ids = pay_in_each_block(&network, 40);
+    network.chain.lock().finalize_blocks(1);
+    let (request_timeout, read_timeout) = (Duration::from_secs(1), Duration::from_secs(60));
+    let options = ClientOptions { request_timeout, read_timeout, ..Default::default() };
+    let client = network.create_client_with(&[HangsOnLargeLookups(3)], options).await;
     let statuses = client.fetch_payments(SENDER, &payment_ids).await.unwrap();
     assert!(statuses.iter().all(|status| status.get_state() == TransactionState::Credited));
 }

@@ -7,6 +7,7 @@ mod mock_node;
 mod openings;
 mod reads;
 mod same_block;
+mod statements;
 mod stored_attempts;
 mod submissions;
 mod transport;

@@ -202,7 +202,10 @@ impl MockChain {
 
     pub fn get_transaction(&self, id: TransactionId) -> TransactionResponse {
         let height = Some(self.height());
-        let Some(proof) = self.heights.iter().find_map(|at| self.prove_transaction(at, id)) else {
+        let max_expiry_blocks = self.ledger.spec().parameters().max_expiry_blocks;
+        let first_height = id.expiry_height.saturating_sub(max_expiry_blocks.into());
+        let mut heights = self.heights.iter().skip(first_height.saturating_sub(1).0 as usize);
+        let Some(proof) = heights.find_map(|at| self.prove_transaction(at, id)) else {
             let is_expired = id.expiry_height <= self.height();
             let state =
                 if is_expired { TransactionState::Expired } else { TransactionState::Pending };
@@ -298,7 +301,8 @@ impl MockChain {
         let credit = destination.filter(|_| outcome == Outcome::Applied).and_then(|destination| {
             let (batch, key) =
                 (header.get_batch_id(destination), transaction.operation.get_credit()?.get_key());
-            let mut proofs = self.heights.iter().map(|at| at.prove_chunk(destination));
+            let later_heights = self.heights.iter().skip(header.height.0 as usize - 1);
+            let mut proofs = later_heights.map(|at| at.prove_chunk(destination));
             proofs.find(|proof| proof.chunk_header.0.covers_credit(batch, key))
         });
         Some(TransactionProof {

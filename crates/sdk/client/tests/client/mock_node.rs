@@ -78,6 +78,8 @@ pub enum Behavior {
     LacksPayments,
     /// Reports every executed payment as debited.
     WithholdsCredits,
+    /// Never responds to a look-up of more than this many payments.
+    HangsOnLargeLookups(usize),
 }
 
 pub struct MockNetwork {
@@ -85,12 +87,22 @@ pub struct MockNetwork {
     pub submissions: Mutex<Vec<(Instant, SignedTransaction)>>,
     /// The `min_height` of every account read.
     pub min_heights: Mutex<Vec<Option<Height>>>,
+    /// The height of every block read.
+    pub block_heights: Mutex<Vec<usize>>,
+    /// The number of payments of every look-up.
+    pub lookup_sizes: Mutex<Vec<usize>>,
 }
 
 impl MockNetwork {
     pub fn new() -> Arc<Self> {
-        let (submissions, min_heights) = Default::default();
-        Arc::new(Self { chain: Mutex::new(MockChain::new()), submissions, min_heights })
+        let (submissions, min_heights, block_heights, lookup_sizes) = Default::default();
+        Arc::new(Self {
+            chain: Mutex::new(MockChain::new()),
+            submissions,
+            min_heights,
+            block_heights,
+            lookup_sizes,
+        })
     }
 
     /// Starts one node for each of `behaviors`, and returns a client that prefers the first.
@@ -247,6 +259,7 @@ async fn get_account(
 }
 
 async fn get_block(State((network, behavior)): Node, Path(height): Path<usize>) -> Reply<Vec<u8>> {
+    network.block_heights.lock().push(height);
     if (behavior == Behavior::Pruned && height < 20) || behavior == Behavior::LacksBlock(height) {
         return Err(MockError(ErrorCode::NotRetained));
     }
@@ -340,6 +353,10 @@ async fn submit_batch(State((network, behavior)): Node, body: Bytes) -> Vec<u8> 
 
 async fn get_payment_statuses(State((network, behavior)): Node, body: Bytes) -> Vec<u8> {
     let keys: Vec<PaymentKey> = decode(&body).unwrap();
+    network.lookup_sizes.lock().push(keys.len());
+    if matches!(behavior, Behavior::HangsOnLargeLookups(max_count) if keys.len() > max_count) {
+        return std::future::pending().await;
+    }
     let chain = network.chain.lock();
     encode(&match behavior {
         Behavior::Stale => MockChain::new().get_payments(&keys),

@@ -1,0 +1,286 @@
+//! The verification of statement pages against proved balances and timestamps.
+//!
+//! A page is completed to whole heights, and its entries must lead from the account's proved
+//! balances at one end to those at the other. Only every chunk of its heights could also exclude
+//! false entries that cancel, and false counterparties or references, so those are left to the
+//! [comparison](crate::comparison). So is an end whose state no node retains.
+
+use std::collections::BTreeMap;
+
+use basalt_api::{
+    Cursor, Direction, ErrorCode, ProofError, StatementEntry, StatementOrder, StatementQuery,
+    StatementResponse, describe_balances, limits::MAX_STATEMENT_ENTRIES,
+};
+use basalt_runtime::Balances;
+use basalt_types::{AccountId, Amount, Height, ShardId};
+
+use crate::client::{HEDGE_DELAY, build_call_options};
+use crate::comparison::{confirm_page, is_height_boundary};
+use crate::deadline::apply_deadline;
+use crate::{Client, ClientError, NodeClient, NodeError, NodePool};
+
+type BalancesByCode = BTreeMap<String, Amount>;
+
+/// Returns the highest height whose entries precede `boundary`, a position between two heights.
+fn get_height_below(boundary: Cursor) -> Height {
+    boundary.height.saturating_sub((boundary.index == 0).into())
+}
+
+/// Returns whether the ascending `entries` lead from `opening` to `closing`, as far as those are known.
+fn connects_balances<'a>(
+    opening: Option<BalancesByCode>,
+    entries: impl Iterator<Item = &'a StatementEntry>,
+    closing: Option<BalancesByCode>,
+) -> bool {
+    let mut balances = opening.unwrap_or_default();
+    for entry in entries {
+        let previous = match entry.direction {
+            Direction::Debit => entry.balance.0.checked_add(entry.amount.0),
+            Direction::Credit => entry.balance.0.checked_sub(entry.amount.0),
+        };
+        let known = balances.insert(entry.currency.clone(), entry.balance);
+        if previous.is_none_or(|previous| known.is_some_and(|known| known.0 != previous))
+            || entry.amount == Amount(0)
+        {
+            return false;
+        }
+    }
+    closing.is_none_or(|closing| {
+        balances.iter().all(|(code, amount)| closing.get(code) == Some(amount))
+    })
+}
+
+impl Client {
+    /// Returns one page of a statement, whose entries connect the proved balances at its ends. A
+    /// second node must list the same, unless no other answers. To end with a whole height, a page
+    /// can exceed 1,000 entries.
+    pub async fn get_statement(
+        &self,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<StatementResponse, ClientError> {
+        self.fetch_statement(&self.pool, account, query).await
+    }
+
+    pub(crate) async fn fetch_statement(
+        &self,
+        pool: &NodePool,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<StatementResponse, ClientError> {
+        let is_descending = query.order == Some(StatementOrder::Descending);
+        // The positions before and after the entries of a height, in the order of the listing.
+        let get_bounds = |height| {
+            let (start, end) = (Cursor::from_height_start(height), Cursor::from_height_end(height));
+            if is_descending { (end, start) } else { (start, end) }
+        };
+        let start = query.cursor.map(|cursor| match is_height_boundary(cursor) {
+            true => cursor,
+            false => get_bounds(cursor.height).0,
+        });
+        let whole_query = StatementQuery { cursor: start, ..query };
+        let (node, mut page) = self.fetch_compared_page(pool, account, whole_query).await?;
+        if let Some(Cursor { height, .. }) =
+            page.next_cursor.filter(|end| !is_height_boundary(*end))
+        {
+            while let cursor @ Some(_) = page.next_cursor {
+                let rest_query = StatementQuery {
+                    from_height: Some(height),
+                    to_height: Some(height),
+                    cursor,
+                    order: query.order,
+                    limit: Some(MAX_STATEMENT_ENTRIES),
+                    ..StatementQuery::default()
+                };
+                let (_, rest) = self.fetch_compared_page(pool, account, rest_query).await?;
+                page.entries.extend(rest.entries);
+                page.next_cursor = rest
+                    .next_cursor
+                    .filter(|end| end.height == height && !is_height_boundary(*end));
+            }
+            let last_height = if is_descending { page.from_height } else { page.to_height };
+            page.next_cursor = (height != last_height).then_some(get_bounds(height).1);
+        }
+        if let Some(field) = self.find_false_field(account, &whole_query, &page).await? {
+            pool.demote_node(node);
+            let last_error = Box::new(ProofError::Mismatch { field }.into());
+            return Err(ClientError::Unavailable { api_url: node.api_url().into(), last_error });
+        }
+        page.entries
+            .retain(|entry| query.cursor.is_none_or(|cursor| query.precedes(cursor, entry.cursor)));
+        // The next page reads the rest of the height again, which is cheap unless the height is large.
+        let limit = query.get_limit() as usize;
+        if (limit + 1..=MAX_STATEMENT_ENTRIES as usize).contains(&page.entries.len()) {
+            page.entries.truncate(limit);
+            page.next_cursor = page.entries.last().map(|entry| entry.cursor);
+        }
+        Ok(page)
+    }
+
+    async fn fetch_compared_page<'a>(
+        &self,
+        pool: &'a NodePool,
+        account: AccountId,
+        query: StatementQuery,
+    ) -> Result<(&'a NodeClient, StatementResponse), ClientError> {
+        let (shard, timeout) = (self.spec.get_shard(account), self.options.read_timeout);
+        apply_deadline(timeout, async {
+            let min_height = query.min_height.max(Some(self.get_head_height().await?));
+            let query = StatementQuery { min_height, ..query };
+            let options = build_call_options(Some(shard), timeout, HEDGE_DELAY);
+            let page = pool.call_any(options, |node| async move {
+                let page = node.get_statement(account, query).await?;
+                self.confirm_height(node, page.height, min_height).await?;
+                if query
+                    .cursor
+                    .zip(page.next_cursor)
+                    .is_some_and(|(start, end)| !query.precedes(start, end))
+                {
+                    return Err(NodeError::from_invalid_response("next_cursor does not advance"));
+                }
+                Ok((node, confirm_page(pool, node, (shard, account), query, page).await?))
+            });
+            Ok(page.await?)
+        })
+        .await
+    }
+
+    /// Returns the name of a part of `page` that a proof contradicts. The page and `query` must start
+    /// and end between two heights.
+    async fn find_false_field(
+        &self,
+        account: AccountId,
+        query: &StatementQuery,
+        page: &StatementResponse,
+    ) -> Result<Option<&'static str>, ClientError> {
+        if page.account != account || !self.check_period(query, page).await? {
+            return Ok(Some("the statement's period"));
+        }
+        let (mut ends, mut entries) =
+            ([query.cursor, page.next_cursor], Vec::from_iter(&page.entries));
+        if query.order == Some(StatementOrder::Descending) {
+            ends.reverse();
+            entries.reverse();
+        }
+        let [low_end, high_end] = ends.map(|end| end.map(get_height_below));
+        let opening_height = page.from_height.saturating_sub(1).min(page.to_height);
+        let low = low_end.unwrap_or_default().max(opening_height);
+        let high = high_end.unwrap_or(page.to_height).min(page.to_height);
+        let is_within_page = |entry: &&StatementEntry| {
+            entry.height == entry.cursor.height && low < entry.height && entry.height <= high
+        };
+        if !entries.iter().all(is_within_page)
+            || !entries.is_sorted_by(|left, right| left.cursor < right.cursor)
+        {
+            return Ok(Some("the position of a statement entry"));
+        }
+        let mut heights = Vec::from_iter([low, high].into_iter().filter(|_| low < high));
+        let has_balances = query.balances == Some(true);
+        heights.extend([opening_height, page.to_height].into_iter().filter(|_| has_balances));
+        // A node replays a state forward from the one that it has cached.
+        let mut proved = BTreeMap::from_iter(heights.into_iter().map(|height| (height, None)));
+        for (&height, balances) in &mut proved {
+            let stored = self.find_proved_balances(account, height).await?;
+            *balances = stored
+                .map(|stored| describe_balances(&self.spec, account, page.to_height, &stored));
+        }
+        let find_balances = |height| proved.get(&height).cloned().flatten();
+        if low < high
+            && !connects_balances(find_balances(low), entries.into_iter(), find_balances(high))
+        {
+            return Ok(Some("the sum of the statement's entries"));
+        }
+        let stated =
+            [(opening_height, &page.opening_balances), (page.to_height, &page.closing_balances)];
+        let is_false = stated.into_iter().any(|(height, stated)| {
+            stated.is_some() != has_balances
+                || (has_balances
+                    && find_balances(height).is_some_and(|proved| Some(proved) != *stated))
+        });
+        Ok(is_false.then_some("an opening or closing balance"))
+    }
+
+    /// Returns whether `page` has the period that `query` selects at the height of `page`.
+    async fn check_period(
+        &self,
+        query: &StatementQuery,
+        page: &StatementResponse,
+    ) -> Result<bool, ClientError> {
+        let (from_height, to_height) = (page.from_height, page.to_height);
+        let min_height = query.from_height.unwrap_or_default().max(Height(1));
+        let max_height = query.to_height.unwrap_or(page.height).min(page.height);
+        let is_past_head = query.from_height.max(query.to_height) > Some(page.height);
+        let last_time_ms = query.from_time_ms.max(query.until_time_ms);
+        if from_height < min_height
+            || from_height > min_height.max(page.height.next())
+            || to_height > max_height
+            || (query.from_time_ms.is_none() && from_height != min_height)
+            || (query.until_time_ms.is_none() && to_height != max_height)
+            || (is_past_head && !page.is_unfinished)
+        {
+            return Ok(false);
+        }
+        // Each claim is whether the block at a height precedes a time.
+        let claims = [
+            (from_height > min_height, from_height.saturating_sub(1), query.from_time_ms, true),
+            (from_height <= page.height, from_height, query.from_time_ms, false),
+            (to_height > Height(0), to_height, query.until_time_ms, true),
+            (to_height < max_height, to_height.next(), query.until_time_ms, false),
+            (!page.is_unfinished, page.height, last_time_ms, false),
+        ];
+        for (is_claimed, height, time_ms, is_earlier) in claims {
+            let Some(time_ms) = time_ms.filter(|_| is_claimed) else { continue };
+            let block = self.read_retained(None, |node| self.fetch_block(node, height)).await?;
+            if block.is_some_and(|block| (block.header.timestamp_ms < time_ms) != is_earlier) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the balances of `account` after `height`, unless no node retains their proof.
+    async fn find_proved_balances(
+        &self,
+        account: AccountId,
+        height: Height,
+    ) -> Result<Option<Balances>, ClientError> {
+        let shard = self.spec.get_shard(account);
+        let genesis = &self.spec.genesis().shards[shard.as_index()];
+        let is_genesis = height == Height(0);
+        if is_genesis
+            && account.get_leaf_index(self.spec.shard_count()) >= genesis.account_count.into()
+        {
+            return Ok(Some(Balances::default()));
+        }
+        // The genesis has no header, but the first block normally leaves its state unchanged.
+        let request = |node| self.fetch_account(node, account, Some(height.max(Height(1))));
+        Ok(match self.read_retained(Some(shard), request).await? {
+            None => None,
+            Some(None) => Some(Balances::default()),
+            Some(Some(response)) => (response.proof)
+                .filter(|proof| {
+                    !is_genesis || proof.shard.summary.0.state_root == genesis.state_root
+                })
+                .map(|proof| proof.account.0.balances),
+        })
+    }
+
+    /// Returns `None` if the data is not retained, and no node is left that might yet have it.
+    async fn read_retained<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        shard: Option<ShardId>,
+        request: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<Option<T>, ClientError> {
+        let options = build_call_options(shard, self.options.read_timeout, HEDGE_DELAY);
+        let failures = match self.pool.call_any(options, request).await {
+            Ok(value) => return Ok(Some(value)),
+            Err(failures) => failures,
+        };
+        let cause = format!("no node gave a proof for the statement: {failures}");
+        let is_temporary = failures.is_temporary();
+        if !is_temporary && ClientError::from(failures).get_code() == Some(ErrorCode::NotRetained) {
+            return Ok(None);
+        }
+        Err(ClientError::from_several_nodes(NodeError::Transport(cause)))
+    }
+}

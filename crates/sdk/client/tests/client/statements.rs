@@ -1,0 +1,211 @@
+//! Statements from nodes that agree on false pages.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::extract::{Path, Query, State};
+use axum::{Json, Router, http::StatusCode, routing::get};
+use basalt_api::*;
+use basalt_client::{Client, ClientError, ClientOptions};
+use basalt_runtime::testing::OPENING_BALANCE;
+use basalt_types::{Amount, Height, encoding::encode};
+
+use crate::mock_chain::MockChain;
+use crate::mock_node::{MockNetwork, RECIPIENT, SENDER, start_server};
+
+/// The debits of [`SENDER`] at heights 2 to 4. The head is at height 5.
+const AMOUNTS: [&[u64]; 3] = [&[1], &[2, 3, 4], &[5]];
+
+/// The chain after each height, and the true statement.
+struct History {
+    chains: Vec<MockChain>,
+    entries: Vec<StatementEntry>,
+}
+
+#[derive(Clone, Copy)]
+struct NodeOptions {
+    edit_page: fn(&mut StatementResponse),
+    /// Replaces every past state.
+    state_error: Option<ErrorCode>,
+}
+
+const HONEST: NodeOptions = NodeOptions { edit_page: |_| {}, state_error: None };
+
+type Node = State<(Arc<History>, NodeOptions)>;
+
+fn build_history() -> Arc<History> {
+    let (network, mut entries, mut balance) = (MockNetwork::new(), Vec::new(), OPENING_BALANCE);
+    let mut chains = vec![network.chain.lock().clone()];
+    for (height, amounts) in (2..).map(Height).zip(AMOUNTS.into_iter().chain([&[][..]])) {
+        for (index, &amount) in (1..).zip(amounts) {
+            let attempt = network.build_nonce_attempt(amount, amount);
+            network.queue_attempt(&attempt);
+            balance.0 -= amount;
+            entries.push(StatementEntry {
+                cursor: Cursor { height, index },
+                height,
+                timestamp_ms: None,
+                id: attempt.transaction.compute_id(chains[0].ledger.spec().chain_id()),
+                payment_id: None,
+                direction: Direction::Debit,
+                counterparty: RECIPIENT,
+                currency: "USD".into(),
+                amount: Amount(amount),
+                reference: String::new(),
+                balance,
+            });
+        }
+        network.chain.lock().finalize_blocks(1);
+        chains.push(network.chain.lock().clone());
+    }
+    Arc::new(History { chains, entries })
+}
+
+async fn get_account(
+    State((history, options)): Node,
+    Query(query): Query<AccountQuery>,
+) -> Result<Json<AccountResponse>, (StatusCode, Json<Problem>)> {
+    if let Some(code) = options.state_error {
+        return Err((StatusCode::GONE, Json(Problem::new(code, "mock"))));
+    }
+    Ok(Json(history.chains[query.height.unwrap().0 as usize - 1].get_account(SENDER).unwrap()))
+}
+
+async fn get_block(State((history, _)): Node, Path(height): Path<usize>) -> Vec<u8> {
+    encode(&history.chains[4].heights[height - 1].block)
+}
+
+async fn get_statement(
+    State((history, options)): Node,
+    Query(query): Query<StatementQuery>,
+) -> Json<StatementResponse> {
+    // The block at height `h` has the time `1000 * h`.
+    let to_height = query.until_time_ms.map(|time_ms| Height((time_ms - 1) / 1000));
+    let to_height = query.to_height.into_iter().chain(to_height).fold(Height(5), Ord::min);
+    let from_height = query.from_height.unwrap_or(Height(1));
+    let mut entries = history.entries.clone();
+    entries.retain(|entry| (from_height..=to_height).contains(&entry.height));
+    let get_balances = |height: Height| -> Option<BTreeMap<_, _>> {
+        let account = history.chains[height.0.max(1) as usize - 1].get_account(SENDER);
+        query.balances.and(account).map(|account| account.balances)
+    };
+    let mut page = StatementResponse {
+        account: SENDER,
+        height: Height(5),
+        from_height,
+        to_height,
+        is_unfinished: false,
+        opening_balances: get_balances(from_height.saturating_sub(1)),
+        closing_balances: get_balances(to_height),
+        entries,
+        next_cursor: None,
+    };
+    (options.edit_page)(&mut page);
+    if query.order == Some(StatementOrder::Descending) {
+        page.entries.reverse();
+    }
+    page.entries
+        .retain(|entry| query.cursor.is_none_or(|start| query.precedes(start, entry.cursor)));
+    if page.entries.len() > query.get_limit() as usize {
+        page.entries.truncate(query.get_limit() as usize);
+        page.next_cursor = page.entries.last().map(|entry| entry.cursor);
+    }
+    Json(page)
+}
+
+async fn create_client(history: &Arc<History>, nodes: &[NodeOptions]) -> Client {
+    let mut api_urls = Vec::new();
+    for &options in nodes {
+        let head = Json(history.chains[4].get_head());
+        let router = Router::new()
+            .route(routes::HEAD, get(move || std::future::ready(head.clone())))
+            .route(routes::ACCOUNT, get(get_account))
+            .route(routes::BLOCK, get(get_block))
+            .route(routes::STATEMENT, get(get_statement));
+        api_urls.push(start_server(router.with_state((history.clone(), options))).await);
+    }
+    let spec = history.chains[0].ledger.spec().clone_without_epochs();
+    let options = ClientOptions { shuffle_endpoints: false, ..ClientOptions::default() };
+    Client::new(spec.into(), api_urls.iter().map(String::as_str), options).unwrap()
+}
+
+async fn list_entries(
+    client: &Client,
+    mut query: StatementQuery,
+) -> Result<Vec<StatementEntry>, ClientError> {
+    let mut entries = Vec::new();
+    loop {
+        let page = client.get_statement(SENDER, query).await?;
+        assert!(page.entries.len() <= query.get_limit() as usize);
+        entries.extend(page.entries);
+        query.cursor = page.next_cursor;
+        if query.cursor.is_none() {
+            entries.sort_by_key(|entry| entry.cursor);
+            return Ok(entries);
+        }
+    }
+}
+
+fn iter_queries() -> impl Iterator<Item = StatementQuery> {
+    [StatementOrder::Ascending, StatementOrder::Descending].into_iter().flat_map(|order| {
+        [1, 2, 100].map(|limit| StatementQuery {
+            order: Some(order),
+            limit: Some(limit),
+            balances: Some(true),
+            until_time_ms: Some(4500),
+            ..StatementQuery::default()
+        })
+    })
+}
+
+#[tokio::test]
+async fn lists_each_entry_once_with_any_limit() {
+    let history = build_history();
+    let pruned = NodeOptions { state_error: Some(ErrorCode::NotRetained), ..HONEST };
+    for nodes in [&[HONEST][..], &[pruned, HONEST], &[pruned]] {
+        let client = create_client(&history, nodes).await;
+        for query in iter_queries() {
+            assert_eq!(list_entries(&client, query).await.unwrap(), history.entries, "{query:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_false_page_on_which_two_nodes_agree() {
+    let history = build_history();
+    let edits: [fn(&mut StatementResponse); 6] = [
+        |page| page.entries.retain(|entry| entry.amount.0 != 1),
+        |page| page.entries.retain(|entry| entry.amount.0 != 3),
+        |page| page.entries.retain(|entry| entry.amount.0 != 5),
+        |page| page.entries.iter_mut().for_each(|entry| entry.balance.0 += 1),
+        |page| page.closing_balances.iter_mut().for_each(BTreeMap::clear),
+        |page| {
+            page.to_height = page.to_height.min(Height(3));
+            page.entries.retain(|entry| entry.height <= Height(3));
+            page.closing_balances.iter_mut().flatten().for_each(|(code, amount)| {
+                amount.0 = OPENING_BALANCE.0 - if code == "USD" { 10 } else { 0 }
+            });
+        },
+    ];
+    for (index, edit_page) in edits.into_iter().enumerate() {
+        let liar = NodeOptions { edit_page, ..HONEST };
+        for nodes in [&[liar][..], &[liar, liar]] {
+            let client = create_client(&history, nodes).await;
+            for query in iter_queries() {
+                let error = list_entries(&client, query).await.unwrap_err().to_string();
+                assert!(error.contains("differs from the proved value"), "index={index}: {error}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_page_whose_proof_is_withheld() {
+    let history = build_history();
+    let edit_page = |page: &mut StatementResponse| page.entries.clear();
+    let liar = NodeOptions { edit_page, state_error: Some(ErrorCode::NotRetained) };
+    let unavailable = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..liar };
+    let client = create_client(&history, &[liar, unavailable]).await;
+    let read = client.get_statement(SENDER, StatementQuery::default());
+    let error = basalt_client::apply_deadline(std::time::Duration::from_secs(2), read).await;
+    assert_eq!(error.unwrap_err().get_code(), None);
+}
