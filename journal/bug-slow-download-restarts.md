@@ -10,6 +10,12 @@ snapshot and began again. Four failing seeds had not finished after 90 s.
 
 **Fix.** A valid part resets its source's count. A source that is only slow can still be replaced by another offer, once.
 
-**Test.** That one, unchanged. It now fails on 2 of the 30 seeds (23 and 24), which were not traced.
+Seeds 23 and 24 still failed. A request that timed out was repeated at once, so the sources' queues filled with duplicates of the same few parts.
+And the offers of the replicas with the busiest links arrived after the download had started, which left one or two sources. A request is now repeated only
+after those of all other parts, its late answer counts, and a late offer adds a source.
+
+**Failed attempt.** Extending the timeout of the requests that wait behind an answered one. The first timeouts precede any answer, and 7 of 40 seeds failed.
+
+**Test.** That one, unchanged, which passes on seeds 1 to 60.
 
 **Cost.** A faulty source that sends a part every few seconds keeps a download until another replica offers a snapshot.

@@ -48,6 +48,9 @@ struct PartRequest {
     sent_at: Duration,
     /// Whether the part has arrived, and a job is writing it.
     is_answered: bool,
+    /// Whether the request has timed out. It is repeated only after those of all other parts, and a
+    /// late answer counts. On slow links, earlier repeats would only queue duplicates.
+    is_overdue: bool,
 }
 
 struct Download {
@@ -137,7 +140,15 @@ impl Snapshots {
     }
 
     pub fn handle_offer(&mut self, from: PeerId, summary: ShardSummary) {
-        self.offers.insert(from, summary);
+        let is_new = self.offers.insert(from, summary) != Some(summary);
+        // The offer of a replica with a busy link can arrive after the download has started.
+        if let Some(download) = self.download.as_mut().filter(|one| one.summary == summary)
+            && is_new
+            && !download.is_from_holders
+        {
+            download.timeout_counts.entry(from).or_default();
+            download.sources = PartSources::new(download.timeout_counts.keys().copied().collect());
+        }
     }
 
     pub fn handle_part(
@@ -157,6 +168,7 @@ impl Snapshots {
         if request.is_none_or(|request| std::mem::replace(&mut request.is_answered, true)) {
             return;
         }
+        download.missing_indexes.get_or_insert_default().retain(|&missing| missing != index);
         let (shard, download_id, summary) = (self.shard, download.id, download.summary);
         let work = move |store: &Store| {
             let result = verify_snapshot_part(&summary, index, &bytes)
@@ -472,19 +484,21 @@ impl Download {
         mut holders: Option<&mut HolderSources>,
     ) -> bool {
         let Some(missing_indexes) = &mut self.missing_indexes else { return false };
-        let expired = self.in_flight.extract_if(.., |_, request| {
+        let expired = self.in_flight.iter_mut().filter(|(_, request)| {
             !request.is_answered
+                && !request.is_overdue
                 && context.timers.poll_delay(request.sent_at, PART_TIMEOUT_MS).is_ready()
         });
-        for (index, PartRequest { source, .. }) in expired {
+        for (&index, &mut PartRequest { source, ref mut is_overdue, .. }) in expired {
+            *is_overdue = true;
             self.timeout_counts.entry(source).and_modify(|count| *count += 1);
             let holders = holders.as_mut().map(|holders| holders.get_sources(index));
             holders.unwrap_or(&mut self.sources).record_failure(source);
-            missing_indexes.push(index);
+            missing_indexes.insert(0, index);
         }
         self.timeout_counts.retain(|&source, _| !context.peers.is_banned(&context.timers, source));
         let max_in_flight = if self.is_backfill { 1 } else { MAX_PARTS_IN_FLIGHT };
-        while self.in_flight.len() < max_in_flight
+        while self.in_flight.values().filter(|request| !request.is_overdue).count() < max_in_flight
             && let Some(&index) = missing_indexes.last()
             && let Some(source) = holders
                 .as_mut()
@@ -492,7 +506,12 @@ impl Download {
                 .choose_source(context)
         {
             missing_indexes.pop();
-            let request = PartRequest { source, sent_at: context.timers.now(), is_answered: false };
+            let request = PartRequest {
+                source,
+                sent_at: context.timers.now(),
+                is_answered: false,
+                is_overdue: false,
+            };
             self.in_flight.insert(index, request);
             context.timers.arm_timer(context.timers.compute_deadline(PART_TIMEOUT_MS));
             let height = self.summary.last_chunk.height;
