@@ -26,4 +26,4 @@ the next chunk exactly if the announced header has an opened recipient. It also 
 
 **Cost.** Protocol version 4, and 4 bytes in each chunk header. A chain of version 3 has the bug until a change activates
 version 4. A late chunk with such a decline is lost. A sender can cause that on purpose while accounts are being opened, so the chunk after an
-omission leaves those transfers to the next one: at most every second late chunk is lost, and such a decline can take a block longer.
+omission [with an opening](bug-decline-deferred-without-end.md) leaves those transfers to the next one: at most every second late chunk is lost, and such a decline can take a block longer.

@@ -22,6 +22,8 @@ use crate::{BlockError, ChainState, Duties, Topology};
 pub struct ChainHead {
     hash: Hash,
     timestamp_ms: u64,
+    /// See [`ChunkContext::last_opening_height`]. After a checkpoint it is at least that height.
+    last_opening_height: Height,
     state: ChainState,
     duties: [Arc<Duties>; 2],
     /// The duties of each of the state's `open_heights`.
@@ -89,7 +91,7 @@ impl ChainHead {
             draw_duties_at(&topology, &state, state.height().saturating_sub(age), &open.draw_input)
         };
         let open_duties = (0..).zip(&state.open_heights).map(draw_open_duties).collect();
-        Self { hash, timestamp_ms, state, duties, open_duties }
+        Self { hash, timestamp_ms, last_opening_height: state.height(), state, duties, open_duties }
     }
 
     /// The chain's description.
@@ -208,6 +210,7 @@ impl ChainHead {
             spec: self.spec().clone(),
             parent_hash: self.hash,
             ledger: self.ledger().clone(),
+            last_opening_height: self.last_opening_height,
         }
     }
 
@@ -258,7 +261,9 @@ impl ChainHead {
         let following =
             build_topology(self.spec(), &state, following_height, Some(next_duties.topology()));
         let open_duties = self.iter_includable_heights().map(|(_, duties)| duties.clone());
+        let has_opening = state.ledger().count_accounts() > self.ledger().count_accounts();
         Ok(Self {
+            last_opening_height: if has_opening { header.height } else { self.last_opening_height },
             open_duties: open_duties.take(state.open_heights.len()).collect(),
 
             hash: header.compute_hash(),

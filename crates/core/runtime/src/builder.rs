@@ -272,13 +272,13 @@ impl<'a> Selector<'a> {
         (has_funds && self.context.ledger.has_account(credit.account)).then_some(credit)
     }
 
-    /// Returns whether `transaction` has an unknown recipient on another shard, and the parent block
-    /// lacks this shard's chunk. Opening that recipient invalidates a late chunk, so without this
-    /// delay a sender could invalidate every chunk of a shard whose chunks are all late.
+    /// Returns whether `transaction` has an unknown recipient on another shard, and an account has
+    /// been opened since this shard's last chunk. That may have invalidated a late chunk, so without
+    /// this delay a sender could invalidate every chunk of a shard whose chunks are all late.
     fn is_decline_deferred(&self, transaction: &Transaction) -> bool {
-        let ChunkInput { spec, shard, height, version, before, .. } = self.input;
+        let ChunkInput { spec, shard, version, before, .. } = self.input;
         version >= ProtocolVersion::V4
-            && before.last_chunk.height.next() < height
+            && before.last_chunk.height < self.context.last_opening_height
             && transaction.operation.get_credit().is_some_and(|Credit { account, .. }| {
                 spec.get_shard(account) != shard && !self.context.ledger.has_account(account)
             })

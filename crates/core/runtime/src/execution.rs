@@ -36,6 +36,8 @@ pub struct ChunkContext {
     pub parent_timestamp_ms: u64,
     /// The ledger after the parent block.
     pub ledger: Arc<LedgerState>,
+    /// No block above this height has opened an account. It affects only a producer's selection.
+    pub last_opening_height: Height,
 }
 
 /// A chunk that violates a rule.

@@ -194,6 +194,11 @@ impl LedgerState {
         &self.shards
     }
 
+    /// Returns the number of accounts of all shards.
+    pub fn count_accounts(&self) -> u64 {
+        self.shards.iter().map(|summary| u64::from(summary.account_count)).sum()
+    }
+
     /// Returns whether `account` has been opened.
     pub fn has_account(&self, account: AccountId) -> bool {
         let shard_count = self.shards.len() as u16;

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_types::{
     AccountId, AggregateSignature, Amount, BatchId, Bitmap, BlockBody, BlsSecretKey, BlsSignature,
     ChainSpec, Chunk, CommitteeSize, Currency, CurrencyId, GENESIS_VERSION, Genesis, GenesisShard,
-    GenesisValidator, Hash, HashDomain, IncludedChunk, Nonce, Operation, Parameters, PaymentId,
-    Reference, SecretKey, ShardId, Transaction, ValidatorId,
+    GenesisValidator, Hash, HashDomain, Height, IncludedChunk, Nonce, Operation, Parameters,
+    PaymentId, Reference, SecretKey, ShardId, Transaction, ValidatorId,
 };
 
 use crate::{
@@ -183,8 +183,13 @@ impl TestLedger {
     pub fn from_genesis(genesis: Genesis, states: Vec<ShardState>) -> Self {
         let spec = Arc::new(ChainSpec::new(genesis).expect("the genesis must be valid"));
         let ledger = Arc::new(LedgerState::from_genesis(&spec));
-        let context =
-            ChunkContext { parent_hash: *spec.chain_id(), parent_timestamp_ms: 0, spec, ledger };
+        let context = ChunkContext {
+            parent_hash: *spec.chain_id(),
+            parent_timestamp_ms: 0,
+            spec,
+            ledger,
+            last_opening_height: Height(0),
+        };
         Self { context, states, batches: BTreeMap::new(), has_same_block_credits: false }
     }
 
@@ -361,6 +366,9 @@ impl TestLedger {
         let headers: Vec<_> = chunks.iter().map(|chunk| &chunk.header).collect();
         let ledger = self.ledger().apply_headers(&spec, &headers).expect("headers must be valid");
         self.context.parent_hash = Hash::from_value(HashDomain::ChainState, &ledger);
+        if ledger.count_accounts() > self.ledger().count_accounts() {
+            self.context.last_opening_height = ledger.height();
+        }
         self.context.ledger = Arc::new(ledger);
         self.context.parent_timestamp_ms += 1000;
         chunks

@@ -187,8 +187,21 @@ fn a_late_chunk_is_invalid_once_a_recipient_that_it_declined_is_opened() {
 }
 
 #[test]
-fn the_chunk_after_an_omission_leaves_an_unknown_recipient_to_the_next_one() {
+fn the_chunk_after_an_omission_declines_an_unknown_recipient_if_no_account_was_opened() {
     let mut fixture = TestLedger::default();
+    fixture.advance_without(&[SOURCE], &[]);
+    let transfers = [fixture.sign_transfer(SENDER, get_next_account(&fixture), 7, 0)];
+    let outcomes = fixture.build_chunk(SOURCE, &transfers, usize::MAX).chunk.body.outcomes;
+    assert_eq!(outcomes, [Outcome::Declined(DeclineReason::UnknownRecipient)]);
+}
+
+#[test]
+fn the_chunk_after_an_omission_with_an_opening_leaves_an_unknown_recipient_to_the_next_one() {
+    let mut fixture = TestLedger::default();
+    let registrar = fixture.spec().get_registrar_account(DESTINATION);
+    let public_key = derive_account_key(get_next_account(&fixture)).get_public_key();
+    let opening = fixture.sign_operation(registrar, 0, Operation::OpenAccount { public_key });
+    fixture.advance_without(&[SOURCE], &[opening]);
     fixture.advance_without(&[SOURCE], &[]);
     let transfers = [fixture.sign_transfer(SENDER, get_next_account(&fixture), 7, 0)];
     let built = fixture.build_chunk(SOURCE, &transfers, usize::MAX);
