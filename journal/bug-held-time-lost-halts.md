@@ -7,8 +7,8 @@
 **Cause.** A held block had its lowest valid timestamp, so each halt added to a lag that no block could reduce. The
 [rule against misdated payments](bug-payments-dated-at-a-halt.md) stops transactions at a lag of a minute.
 
-**Fix.** While the time is held, a proposer that has measured it dates its block at most 30 s before its monotonic reference, and voters
-accept 30 s after theirs. A new process accepts no lead, because its reference follows the chain.
+**Fix.** While the time is held, a proposer that has measured it dates its block at most 30 s before its [held time](bug-hold-restores-removed-lead.md), and voters
+accept 15 s before theirs.
 
 **Second fault.** A model that tested this fix (last-1) restarted half of the validators during a hold. Their references lacked their downtime,
 so they refused the others' blocks. A new process now also accepts a time that over a third of stake has measured.

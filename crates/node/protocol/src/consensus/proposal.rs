@@ -334,11 +334,15 @@ fn build_block(
     let max_lag_ms = compute_max_lag(context, &body.chunks).as_millis() as u64;
     let [lower_bound_ms, _] = context.estimate_time_bounds_ms();
     let accepted_ms = lower_bound_ms.saturating_sub(CLOCK_ERROR_MS.into());
-    let lagging_ms = context.estimate_trusted_time_ms().map_or_else(
-        || context.compute_held_time_ms(),
-        |time_ms| time_ms.saturating_sub(max_lag_ms).min(accepted_ms),
-    );
-    let timestamp_ms = context.chain.head.get_next_timestamp_ms().max(lagging_ms);
+    let lagging_ms = context
+        .estimate_trusted_time_ms()
+        .map_or(0, |time_ms| time_ms.saturating_sub(max_lag_ms).min(accepted_ms));
+    let timestamp_ms = context
+        .chain
+        .head
+        .get_next_timestamp_ms()
+        .max(lagging_ms)
+        .max(context.compute_held_time_ms());
     context
         .chain
         .head

@@ -3,7 +3,8 @@
 //! The monotonic clock shows how much time has really passed. While the network time is over
 //! [`MAX_STEP_MS`] ahead of that, the chain time is *held*: it follows the monotonic clock.
 //! A halt of any length is no step, because both clocks advance during it. A step is measured from the
-//! time that the process first accepted, so smaller steps do not add up.
+//! time that the process first accepted, so smaller steps do not add up. A step backward looks like the
+//! correction of a chain that is ahead, so the chain follows it slowly, and still makes up for halts.
 //!
 //! A new process cannot tell downtime from a wrong clock. It *claims* a bounded downtime after the
 //! head's time, or after a confirmed time. Its operator can confirm a time at once, and its wall clock
@@ -23,9 +24,10 @@ const MAX_STEP_MS: u64 = 60_000;
 const VOTER_MARGIN_MS: u64 = 10_000;
 /// Only a confirmation or a restart moves the chain time this far beyond the time of a running process.
 const MIN_CONFIRMED_STEP_MS: u64 = MAX_STEP_MS + 2 * VOTER_MARGIN_MS;
-/// A held chain time may lag the monotonic clock by this much before a proposer makes up for lost
-/// time. Voters accept the same lead, because their references differ by up to [`MAX_STEP_MS`].
+/// The chain time may lag the held time by this much before a proposer makes up for lost time.
 const HELD_MARGIN_MS: u64 = MAX_STEP_MS / 2;
+/// The held time approaches an earlier network time as fast as the height schedule removes a lead.
+const SLEW_MS_PER_SECOND: u64 = 20;
 /// The downtime that a new process claims, unless half of the payment id window is shorter. After a
 /// wrong step of that size, ids with the true time are still in their window.
 const MAX_DOWNTIME_MS: u64 = 1_800_000;
@@ -37,8 +39,11 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 /// Each origin is the Unix time at which the monotonic clock was zero.
 #[derive(Default)]
 pub(crate) struct TimeGuard {
-    /// The highest accepted time. It never decreases, so that the correction of slow clocks is no step.
+    /// The time from which steps are measured. It never decreases, so that the correction of slow
+    /// clocks is no step.
     origin_ms: i128,
+    /// The time that the chain would have without its halts. It follows the accepted network time.
+    held_origin_ms: i128,
     /// The monotonic time of the latest head, in whole seconds.
     observed_seconds: u64,
     confirmed_origin_ms: i128,
@@ -54,6 +59,11 @@ pub(crate) struct TimeGuard {
 impl Context {
     fn compute_origin_ms(&self, time_ms: u64) -> i128 {
         i128::from(time_ms) - self.timers.now().as_millis() as i128
+    }
+
+    /// Returns the present time according to `origin_ms`.
+    fn compute_time_ms(&self, origin_ms: i128) -> u64 {
+        (origin_ms - self.compute_origin_ms(0)).clamp(0, u64::MAX.into()) as u64
     }
 
     /// Returns whether `time_ms` exceeds the time of `origin_ms` by at most [`MAX_STEP_MS`].
@@ -78,8 +88,7 @@ impl Context {
 
     /// Returns the claim that this validator sends to its peers.
     pub fn build_time_claim(&self) -> TimeClaim {
-        let max_unix_ms = self.compute_claimed_origin_ms() - self.compute_origin_ms(0);
-        let max_unix_ms = max_unix_ms.clamp(0, u64::MAX.into()) as u64;
+        let max_unix_ms = self.compute_time_ms(self.compute_claimed_origin_ms());
         TimeClaim { max_unix_ms, is_measured: self.time_guard.is_measured }
     }
 
@@ -88,16 +97,20 @@ impl Context {
         self.time_guard.claims.insert(from, (origin_ms, claim.is_measured));
     }
 
-    /// Returns whether the claims of over a third of stake satisfy `predicate`.
-    fn has_honest_claim(&self, predicate: impl Fn((i128, bool)) -> bool) -> bool {
+    /// Returns the stake whose claims satisfy `predicate`.
+    fn sum_claimed_stake(&self, predicate: impl Fn((i128, bool)) -> bool) -> u64 {
         let (guard, own_id) = (&self.time_guard, self.chain.validator_id());
         let own_claim =
             own_id.map(|id| (id, (self.compute_claimed_origin_ms(), guard.is_measured)));
         let claims = guard.claims.iter().map(|(&id, &claim)| (id, claim));
         let claims = claims.filter(|&(id, _)| Some(id) != own_id).chain(own_claim);
-        let validators = self.chain.head.validators();
         let claimants = claims.filter(|&(_, claim)| predicate(claim)).map(|(id, _)| id);
-        validators.sum_stake(claimants) > validators.total_stake() / 3
+        self.chain.head.validators().sum_stake(claimants)
+    }
+
+    /// Returns whether the claims of over a third of stake satisfy `predicate`.
+    fn has_honest_claim(&self, predicate: impl Fn((i128, bool)) -> bool) -> bool {
+        self.sum_claimed_stake(predicate) > self.chain.head.validators().total_stake() / 3
     }
 
     fn is_time_trusted(&self, time_ms: u64) -> bool {
@@ -110,16 +123,12 @@ impl Context {
         Some(self.estimate_network_time_ms()).filter(|&time_ms| self.is_time_trusted(time_ms))
     }
 
-    /// Returns the first accepted time, advanced by the monotonic clock.
-    fn compute_reference_time_ms(&self) -> u64 {
-        (self.time_guard.origin_ms - self.compute_origin_ms(0)).clamp(0, u64::MAX.into()) as u64
-    }
-
-    /// Returns the lowest timestamp that this validator proposes while the chain time is held.
+    /// Returns the lowest timestamp that this validator proposes. New processes have started at
+    /// different times, so they would refuse each other's.
     pub fn compute_held_time_ms(&self) -> u64 {
-        let reference_ms =
-            if self.time_guard.is_measured { self.compute_reference_time_ms() } else { 0 };
-        reference_ms.saturating_sub(HELD_MARGIN_MS)
+        let TimeGuard { held_origin_ms, is_measured, .. } = self.time_guard;
+        let held_ms = if is_measured { self.compute_time_ms(held_origin_ms) } else { 0 };
+        held_ms.saturating_sub(HELD_MARGIN_MS)
     }
 
     /// Returns the highest timestamp of a new block that this validator prevotes. The lowest valid
@@ -133,16 +142,18 @@ impl Context {
         let [_, upper_bound_ms] = self.estimate_time_bounds_ms();
         let trusted_ms =
             [upper_bound_ms, self.estimate_network_time_ms()].into_iter().find(is_trusted);
-        // The reference of a new process follows the chain, so a margin would add up.
-        let margin_ms = if self.time_guard.is_measured { HELD_MARGIN_MS } else { 0 };
-        let held_ms = self.compute_reference_time_ms().saturating_add(margin_ms);
-        self.chain.head.get_next_timestamp_ms().max(trusted_ms.unwrap_or(held_ms))
+        // The held time also follows the chain, so a bound at or above it would let leads add up.
+        let held_ms =
+            self.compute_time_ms(self.time_guard.held_origin_ms).saturating_sub(HELD_MARGIN_MS / 2);
+        self.chain.head.get_next_timestamp_ms().max(held_ms).max(trusted_ms.unwrap_or(0))
     }
 
     /// Returns whether this validator is new, and running validators have measured that `time_ms` has
-    /// passed. While the chain time is held, its own reference lacks its downtime.
+    /// passed. While the chain time is held, its own held time lacks its downtime.
     pub fn is_time_measured_by_peers(&self, time_ms: u64) -> bool {
-        let min_origin_ms = self.compute_origin_ms(time_ms);
+        // A held time is at most `MAX_STEP_MS` after a claim, and a proposal `HELD_MARGIN_MS` before it.
+        let min_origin_ms =
+            self.compute_origin_ms(time_ms) - i128::from(MAX_STEP_MS - HELD_MARGIN_MS);
         !self.time_guard.is_measured
             && self.has_honest_claim(|(origin_ms, is_measured)| {
                 is_measured && origin_ms >= min_origin_ms
@@ -167,10 +178,9 @@ impl Context {
         if !self.time_guard.is_measured {
             return self.is_awaiting_time_step();
         }
-        let [chain_origin_ms, network_origin_ms] =
-            [self.chain.head.get_next_timestamp_ms(), self.estimate_network_time_ms()]
-                .map(|time_ms| self.compute_origin_ms(time_ms));
-        chain_origin_ms + i128::from(MAX_STEP_MS) < self.time_guard.origin_ms.min(network_origin_ms)
+        let TimeGuard { origin_ms, held_origin_ms, .. } = self.time_guard;
+        let min_time_ms = self.compute_time_ms(origin_ms.min(held_origin_ms));
+        self.chain.head.get_next_timestamp_ms().saturating_add(MAX_STEP_MS) < min_time_ms
     }
 
     /// Returns the lowest timestamp of a new block that this validator prevotes. Every block but the
@@ -185,17 +195,24 @@ impl Context {
     /// Accepts the time of the stored head, and records the time that the operator has confirmed.
     pub fn start_time_guard(&mut self) {
         self.accept_time(self.chain.head.get_next_timestamp_ms());
+        self.time_guard.held_origin_ms = self.time_guard.origin_ms;
         let confirmed_seconds = self.chain.config.confirmed_unix_seconds.unwrap_or(0);
         self.time_guard.confirmed_origin_ms =
             self.compute_origin_ms(confirmed_seconds.saturating_mul(1000));
     }
 
     /// Confirms the wall clock at the end of [`STEADY_CLOCK_DURATION`]. That period starts again when
-    /// the clock steps or differs from `network_time_ms`, and while the node awaits no step.
+    /// the clock steps or differs from `network_time_ms`, while the node awaits no step, and while a
+    /// third of stake has not consented.
     fn confirm_steady_clock(&mut self, network_time_ms: u64) {
         let own_origin_ms = self.compute_origin_ms(self.timers.unix_ms());
         let origins_ms = [own_origin_ms, self.compute_origin_ms(network_time_ms)];
-        let is_awaiting = self.is_awaiting_time_step();
+        // A stopped validator may have measured that the clocks are wrong, like one that says so.
+        let consenting_stake = self.sum_claimed_stake(|(origin_ms, is_measured)| {
+            !is_measured || self.is_within_step(origin_ms, network_time_ms)
+        });
+        let is_awaiting = self.is_awaiting_time_step()
+            && consenting_stake >= self.chain.head.validators().quorum_stake();
         let guard = &mut self.time_guard;
         let (origin_ms, started_at) =
             *guard.steady_clock.get_or_insert((own_origin_ms, self.timers.now()));
@@ -218,17 +235,24 @@ impl Context {
         let time_ms = self.estimate_network_time_ms();
         let is_held = !self.is_within_step(self.time_guard.origin_ms, time_ms);
         self.time_guard.observed_seconds = self.timers.now().as_secs();
+        let [chain_origin_ms, network_origin_ms] =
+            [chain_time_ms, time_ms].map(|time_ms| self.compute_origin_ms(time_ms));
+        let guard = &mut self.time_guard;
         if !is_held {
+            let elapsed_seconds = i128::from(guard.observed_seconds - observed_seconds);
             // The two clocks may drift apart by a millisecond each second.
-            let drift_ms = self.time_guard.observed_seconds - observed_seconds;
-            let max_origin_ms = self.time_guard.origin_ms + i128::from(drift_ms);
-            self.accept_time(time_ms);
-            if is_measured {
-                self.time_guard.origin_ms = self.time_guard.origin_ms.min(max_origin_ms);
+            let max_origin_ms =
+                if is_measured { guard.origin_ms + elapsed_seconds } else { i128::MAX };
+            guard.origin_ms = network_origin_ms.clamp(guard.origin_ms, max_origin_ms);
+            let slew_ms = elapsed_seconds * i128::from(SLEW_MS_PER_SECOND);
+            guard.held_origin_ms = network_origin_ms.max(guard.held_origin_ms - slew_ms);
+            // Clocks that are far behind the chain say nothing about the downtime.
+            guard.is_measured |= chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
+            if guard.is_measured {
+                guard.claims.clear();
             }
-            self.time_guard.is_measured = true;
-            self.time_guard.claims.clear();
         }
+        guard.held_origin_ms = guard.held_origin_ms.max(chain_origin_ms);
         if !is_live {
             return;
         }

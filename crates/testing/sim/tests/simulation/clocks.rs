@@ -151,6 +151,64 @@ fn restarted_validators_follow_a_held_chain_time_across_their_downtime() -> Test
 }
 
 #[test]
+fn restarted_validators_follow_a_proposer_whose_reference_is_later() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: 50_000 }, 20 * SECOND);
+    finalize_blocks(&mut simulation, 3)?;
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(6)], SECOND);
+    simulation.run_for(16 * SECOND)?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: DAY_MS }, WHOLE_RUN);
+    finalize_blocks(&mut simulation, 10)?;
+    restart_validators(&mut simulation, 3, 100 * SECOND)?;
+    let blocks = finalize_blocks(&mut simulation, 40)?;
+    assert!(blocks.iter().all(|record| record.finalized.commit.round.0 == 0));
+    assert!(blocks.iter().any(|record| record.finalized.block.header.proposer == ValidatorId(6)));
+    Ok(())
+}
+
+#[test]
+fn correction_of_clocks_that_a_restart_had_reset_makes_up_for_the_downtime() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    let (halt, skew) = (1200 * SECOND, FaultKind::ClockSkew { offset_ms: -365 * DAY_MS });
+    inject_everywhere(&mut simulation, skew, halt + 30 * SECOND);
+    restart_validators(&mut simulation, 7, halt)?;
+    simulation.run_for(40 * SECOND)?;
+    assert_chain_time_is_true(&simulation);
+    Ok(())
+}
+
+#[test]
+fn chain_time_makes_up_for_a_halt_while_the_clocks_are_slow() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: -7_200_000 }, WHOLE_RUN);
+    finalize_blocks(&mut simulation, 5)?;
+    simulation.inject_fault(FaultKind::Pause, (0..3).map(PeerId), 100 * SECOND);
+    simulation.run_for(100 * SECOND)?;
+    let blocks = finalize_blocks(&mut simulation, 10)?;
+    assert!(blocks[2..].iter().all(|record| record.finalized.commit.round.0 == 0));
+    let lead_ms = get_chain_lead_ms(&simulation);
+    assert!((-40_000..=0).contains(&lead_ms), "lead_ms {lead_ms}");
+    Ok(())
+}
+
+#[test]
+fn held_chain_time_does_not_return_to_a_lead_that_was_removed() -> TestResult {
+    let mut scenario =
+        Scenario { time_confirmation_start: Duration::MAX, ..Scenario::new(get_seed(), 4, 2) };
+    scenario.workload.requests_per_second = 0;
+    let (kind, nodes) =
+        (FaultKind::ClockSkew { offset_ms: 45_000 }, scenario.iter_nodes().collect());
+    scenario.faults.push(Fault { start: Duration::ZERO, duration: 20 * SECOND, nodes, kind });
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(2400 * SECOND)?;
+    assert_chain_time_is_true(&simulation);
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: DAY_MS }, WHOLE_RUN);
+    finalize_blocks(&mut simulation, 10)?;
+    assert_chain_time_is_true(&simulation);
+    Ok(())
+}
+
+#[test]
 fn first_proposer_cannot_date_its_block_in_1970() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 7, 2);
     let head = Simulation::new(scenario.clone()).head().clone();
@@ -380,6 +438,17 @@ fn steady_clocks_confirm_nothing_that_a_third_of_stake_has_measured_to_be_wrong(
     inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: DAY_MS }, WHOLE_RUN);
     restart_validators(&mut simulation, 4, SECOND)?;
     check_hold(&mut simulation, 11, 0)
+}
+
+#[test]
+fn steady_clocks_confirm_nothing_while_a_third_of_stake_is_stopped_or_has_measured() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: DAY_MS }, WHOLE_RUN);
+    simulation.inject_fault(FaultKind::Pause, [PeerId(5), PeerId(6)], WHOLE_RUN);
+    restart_validators(&mut simulation, 3, SECOND)?;
+    simulation.run_for(700 * SECOND)?;
+    assert!(get_chain_lead_ms(&simulation) < 1000);
+    Ok(())
 }
 
 /// The runbook's way back from the largest step that briefly wrong clocks can cause.
