@@ -175,18 +175,19 @@ mod tests {
     #[test]
     fn sends_a_part_that_fits_a_message_whole_before_version_4() {
         use ProtocolVersion::{V3, V4};
-        // The message has a variant index, the key and the length.
-        let max_bytes = MAX_MESSAGE_BYTES - 19;
+        let (shard, height, index) = KEY;
+        let build_message = |bytes| Message::SnapshotPart { shard, height, index, bytes };
+        let max_bytes = MAX_MESSAGE_BYTES - count_encoded_bytes(&build_message(Vec::new()));
         for (version, part_bytes, expected) in [
             (V3, max_bytes, true),
             (V3, max_bytes + 1, false),
             (V4, RANGE_BYTES, true),
             (V4, RANGE_BYTES + 1, false),
         ] {
-            let (part, (shard, height, index)) = (vec![7; part_bytes], KEY);
+            let part = vec![7; part_bytes];
             let answer = read_part_answer(&store_slice_part(&part), KEY, version).unwrap().unwrap();
             assert!(count_encoded_bytes(&answer) <= MAX_MESSAGE_BYTES);
-            let is_whole = answer == Message::SnapshotPart { shard, height, index, bytes: part };
+            let is_whole = answer == build_message(part);
             assert_eq!(is_whole, expected, "{version:?} with {part_bytes} bytes");
         }
     }
