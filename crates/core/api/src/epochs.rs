@@ -117,10 +117,10 @@ pub struct ValidatorListResponse {
     pub snapshot_renewal_height: Option<Height>,
 }
 
-/// The currencies of the genesis and of all changes.
+/// The currencies at one height.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CurrencyListResponse {
-    /// A finalized height. The list has every currency that exists there.
+    /// A finalized height. The list has exactly the currencies that exist there.
     #[serde(default)]
     #[schema(value_type = u64, required = true)]
     pub height: Height,

@@ -37,7 +37,12 @@ pub(super) async fn list_currencies(
     Query(query): Query<ReadQuery>,
 ) -> ApiResult<Json<CurrencyListResponse>> {
     let height = gateway.select_head(query.min_height).await?.view.height();
-    let currencies = gateway.spec.iter_currencies().cloned().collect();
+    let currencies = gateway
+        .spec
+        .iter_currencies()
+        .take(gateway.spec.count_currencies(height))
+        .cloned()
+        .collect();
     Ok(Json(CurrencyListResponse { height, currencies }))
 }
 

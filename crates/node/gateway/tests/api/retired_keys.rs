@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use basalt_api::testing::{derive_later_keys, sign_commit};
-use basalt_api::{AccountResponse, BlockResponse, ErrorCode};
-use basalt_types::{AccountId, Change, Edit, EpochProof, Hash, Height, ValidatorId};
+use basalt_api::{AccountResponse, BlockResponse, CurrencyListResponse, ErrorCode};
+use basalt_types::{AccountId, Change, Currency, Edit, EpochProof, Hash, Height, ValidatorId};
 
 use crate::{Cluster, get_error_code, start_gateways};
 
 /// Teaches every node an epoch with a rotated key, which follows another block than their head.
 fn start_epoch(cluster: &Cluster) {
-    let (validator, state_hash) = (ValidatorId(0), Hash::default());
-    let edits = vec![Edit::RotateKeys { validator, keys: derive_later_keys(validator) }];
+    let validator = ValidatorId(0);
+    add_epoch(cluster, vec![Edit::RotateKeys { validator, keys: derive_later_keys(validator) }]);
+}
+
+fn add_epoch(cluster: &Cluster, edits: Vec<Edit>) {
+    let state_hash = Hash::default();
     let change = Change { epoch: 1, expiry_height: Height(900), edits };
     let mut last_header = cluster.history.last().unwrap().block.to_finalized_header();
     last_header.header.chain_state_hash = EpochProof::compute_commitment(&state_hash, &change);
@@ -49,4 +53,25 @@ async fn takes_a_pruned_block_of_an_ended_epoch_only_if_its_successor_names_it()
     assert_eq!(response.unwrap().height, Height(7));
     let response = cluster.get_json::<BlockResponse>(0, "/v1/blocks/5").await;
     assert_eq!(get_error_code(response), ErrorCode::HistoryUnavailable);
+}
+
+#[tokio::test]
+async fn lists_an_added_currency_only_from_the_first_height_of_its_epoch() {
+    let mut cluster = start_gateways();
+    let usd = cluster.spec().genesis().currencies[0].clone();
+    let currency = Currency { code: "GBP".into(), ..usd };
+    add_epoch(&cluster, vec![Edit::AddCurrency { currency }]);
+    // The node's head becomes the block that ends the epoch.
+    let proof = cluster.spec().list_epoch_proofs(0, 1).remove(0);
+    let mut last_block = cluster.history[0].block.clone();
+    Arc::make_mut(&mut last_block.block).header = proof.last_header.header.clone();
+    cluster.history[0].block = last_block;
+    let node = cluster.add_node(None, &[]);
+    for (height, expected) in [(1, false), (2, true)] {
+        let path = format!("/v1/currencies?min_height={height}");
+        let list: CurrencyListResponse = cluster.get_json(node, &path).await.unwrap();
+        assert_eq!(list.height, Height(height));
+        assert_eq!(list.currencies.iter().any(|currency| currency.code == "GBP"), expected);
+        cluster.finalize_blocks(1);
+    }
 }
