@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, hash_map};
 use std::hash::Hash;
 
-use basalt_types::{AccountId, CurrencyId, ShardId};
+use basalt_types::{AccountId, CurrencyId, Height, ShardId};
 use foldhash::HashMap;
 
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin};
@@ -106,6 +106,8 @@ pub(crate) struct Backlog {
     debits: HashMap<(AccountId, CurrencyId), u64>,
     transfer_counts: HashMap<CreditKey, u64>,
     destinations: Vec<DestinationBacklog>,
+    /// The number of entries with each expiry height.
+    expiry_counts: HashMap<Height, u64>,
 }
 
 /// Subtracts `amount` from the total of `key`. Removes the key and returns true if none remains.
@@ -123,6 +125,7 @@ impl Backlog {
 
     pub fn add_entry(&mut self, entry: &Entry) {
         self.transaction_count += 1;
+        *self.expiry_counts.entry(entry.expiry_height).or_default() += 1;
         let sender = self.senders.entry(entry.get_sender()).or_default();
         sender.transaction_count += 1;
         sender.sibling_count = sender.count_siblings(entry.created_ms) + 1;
@@ -151,6 +154,7 @@ impl Backlog {
 
     pub fn remove_entry(&mut self, entry: &Entry) {
         self.transaction_count -= 1;
+        subtract_total(&mut self.expiry_counts, entry.expiry_height, 1);
         self.bytes.remove_charge((entry.origin, entry.class, entry.byte_count));
         let from = entry.get_sender();
         let sender = self.senders.get_mut(&from).expect("the entry was added");
@@ -174,6 +178,11 @@ impl Backlog {
         } else if let Some(credit) = entry.credit {
             self.destinations[credit.destination.as_index()].decline_count -= 1;
         }
+    }
+
+    /// Returns whether an entry cannot execute after `height`.
+    pub fn has_expired_entry(&self, height: Height) -> bool {
+        self.expiry_counts.keys().any(|&expiry_height| expiry_height <= height)
     }
 
     pub fn get_sender(&self, from: AccountId) -> SenderBacklog {

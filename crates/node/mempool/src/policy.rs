@@ -166,6 +166,14 @@ impl Policy {
         }
     }
 
+    /// Returns the heights of work that compete with this replica's clients, for bytes or for the
+    /// grant of any destination.
+    pub fn count_backlog_heights(&self) -> usize {
+        (0..self.credit_cutoffs.len())
+            .map(|index| self.count_credit_heights(ShardId(index as u16), Origin::Client))
+            .fold(self.count_byte_heights(Origin::Client), usize::max)
+    }
+
     fn count_byte_heights(&self, origin: Origin) -> usize {
         self.backlog.bytes.usage.count_competing(origin)
             / self.backlog.estimate_bytes_per_height(&self.limits)

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use basalt_runtime::{LedgerState, MAX_NONCE_RANGES, NonceError, ShardState, VerifiedTransaction};
 use basalt_types::{AccountId, ChainSpec, Credit, Hash, ShardId, SignedTransaction, Transaction};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms};
 use crate::limits::{Limits, clamp_byte_budget};
@@ -27,6 +27,8 @@ pub struct Mempool {
     queues: HashMap<AccountId, VecDeque<Entry>>,
     /// The sender and key of each transaction.
     locations: HashMap<Hash, (AccountId, EntryKey)>,
+    /// The senders that are not light.
+    heavy_senders: HashSet<AccountId>,
 }
 
 impl Mempool {
@@ -39,6 +41,7 @@ impl Mempool {
             next_sequence_number: 0,
             queues: HashMap::default(),
             locations: HashMap::default(),
+            heavy_senders: HashSet::default(),
         }
     }
 
@@ -55,6 +58,12 @@ impl Mempool {
     /// Returns whether the pool has the transaction with `hash`.
     pub fn contains(&self, hash: &Hash) -> bool {
         self.locations.contains_key(hash)
+    }
+
+    /// Returns for how many chunks a client's transaction may wait although every producer has it.
+    /// The oldest transactions get half of each chunk.
+    pub fn estimate_max_wait_chunks(&self) -> usize {
+        2 * self.policy.count_backlog_heights()
     }
 
     /// Notes that the current height has lasted for `elapsed`, which orders the refusals of a halt.
@@ -112,6 +121,9 @@ impl Mempool {
         self.locations.insert(hash, (from, entry.key));
         let queue = self.queues.entry(from).or_insert_with(|| VecDeque::with_capacity(1));
         queue.insert(queue.partition_point(|other| other.key < entry.key), entry);
+        if queue.len() == LIGHT_SENDER_TRANSACTIONS {
+            self.heavy_senders.insert(from);
+        }
         Ok(())
     }
 
@@ -167,6 +179,9 @@ impl Mempool {
                 // Without this, the capacity left by past bursts would not be bounded by `len`.
                 queue.shrink_to(2 * other_count);
             }
+            if other_count + 1 == LIGHT_SENDER_TRANSACTIONS {
+                self.heavy_senders.remove(&from);
+            }
             self.policy.backlog.remove_entry(&entry);
         }
     }
@@ -187,9 +202,8 @@ impl Mempool {
     /// replaced, and those of a heavy sender whose nonces need too many gaps. It scans each queue at
     /// most once.
     pub fn remove_unusable(&mut self, executed: &[SignedTransaction], state: &ShardState) {
-        let heavy =
-            self.queues.iter().filter(|(_, queue)| queue.len() >= LIGHT_SENDER_TRANSACTIONS);
-        let mut has_rotation = HashMap::from_iter(heavy.map(|(&from, _)| (from, false)));
+        let mut has_rotation =
+            HashMap::from_iter(self.heavy_senders.iter().map(|&from| (from, false)));
         for SignedTransaction { transaction, .. } in executed {
             if transaction.operation.get_replacement_key().is_some()
                 && self.queues.contains_key(&transaction.from)
@@ -235,9 +249,11 @@ impl Mempool {
     /// Adopts the grants and stalls of the finalized `ledger` and the producer's `byte_budget`, and
     /// drops expired transactions.
     pub fn advance(&mut self, ledger: &LedgerState, byte_budget: usize) {
-        let entries = self.queues.values().flatten();
-        let expired = entries.filter(|entry| entry.expiry_height <= ledger.height());
-        self.remove(&expired.map(|entry| entry.transaction.hash).collect::<Vec<_>>());
+        if self.policy.backlog.has_expired_entry(ledger.height()) {
+            let entries = self.queues.values().flatten();
+            let expired = entries.filter(|entry| entry.expiry_height <= ledger.height());
+            self.remove(&expired.map(|entry| entry.transaction.hash).collect::<Vec<_>>());
+        }
         let limits = Limits::new(&self.spec, ledger, self.policy.limits.shard, byte_budget);
         self.policy.advance_cutoffs(limits);
     }

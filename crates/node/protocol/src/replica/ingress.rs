@@ -1,8 +1,9 @@
 //! Admission of transactions to a shard's mempool, and their forwarding to chunk producers.
 //!
 //! The replica that accepts a transaction sends it to the next two producers. If the first of
-//! those chunks lacks it, the replica sends it to all replicas once, and then to each further pair
-//! of producers until it is executed or expires.
+//! those chunks lacks it, the replica sends it to all replicas once. It sends it to the next pair of
+//! producers again only when it has waited for more chunks than the backlog explains, so a backlog
+//! that drains, or a shard without chunks, causes no further copies.
 //!
 //! A replica forwards each transaction with the key that verified it, and is banned if the
 //! signature is invalid under that key.
@@ -22,7 +23,8 @@ use crate::{Action, Message, MulticastContent, RequestId, context::Context};
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;
 const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
-const RESEND_INTERVAL_BLOCKS: u64 = 2;
+/// The resend timeout without a backlog.
+const MIN_RESEND_TIMEOUT_CHUNKS: usize = 2;
 /// Within this time before a chunk is built, batching would make transactions miss it.
 const URGENT_WINDOW_MS: u32 = 130;
 /// The least time between two batches within that window.
@@ -39,31 +41,33 @@ pub(crate) struct Ingress {
     unsent_since: Duration,
     forwarded_at: Duration,
     /// Transactions accepted here, by the height after which they are broadcast.
-    broadcasts: Schedule,
-    /// Broadcast transactions, by the height after which they go to the next producers again.
-    resends: Schedule,
+    broadcasts: Schedule<Height>,
+    /// Broadcast transactions, by the `applied_chunk_count` at which they were last sent.
+    resends: Schedule<usize>,
+    /// The highest key of `resends` whose timeout has passed.
+    due_resend_key: Option<usize>,
 }
 
-type Schedule = BTreeMap<Height, Vec<Arc<VerifiedTransaction>>>;
+type Schedule<K> = BTreeMap<K, Vec<Arc<VerifiedTransaction>>>;
 
-/// Removes the entries of `schedule` through `height`, and returns those that `mempool` still holds.
-fn take_due_transactions(
-    schedule: &mut Schedule,
-    height: Height,
+/// Removes the entries of `schedule` through `key`, and returns those that `mempool` still holds.
+fn take_due_transactions<K: Ord>(
+    schedule: &mut Schedule<K>,
+    key: K,
     mempool: &Mempool,
 ) -> Vec<Arc<VerifiedTransaction>> {
-    let due = schedule.extract_if(..=height, |_, _| true).flat_map(|(_, pending)| pending);
+    let due = schedule.extract_if(..=key, |_, _| true).flat_map(|(_, pending)| pending);
     due.filter(|verified| mempool.contains(&verified.hash)).collect()
 }
 
-/// Adds `pending` to `schedule` at `height`, and returns it in message-sized lists.
-fn schedule_transactions(
-    schedule: &mut Schedule,
-    height: Height,
+/// Adds `pending` to `schedule` at `key`, and returns it in message-sized lists.
+fn schedule_transactions<K: Ord + Copy>(
+    schedule: &mut Schedule<K>,
+    key: K,
     pending: &[Arc<VerifiedTransaction>],
 ) -> Vec<Vec<(SignedTransaction, PublicKey)>> {
     let schedule_batch = |batch: &[Arc<VerifiedTransaction>]| {
-        schedule.entry(height).or_default().extend_from_slice(batch);
+        schedule.entry(key).or_default().extend_from_slice(batch);
         batch.iter().map(|verified| (verified.signed.clone(), verified.public_key)).collect()
     };
     pending.chunks(MAX_MESSAGE_TRANSACTIONS).map(schedule_batch).collect()
@@ -82,6 +86,7 @@ impl Ingress {
             forwarded_at: Duration::ZERO,
             broadcasts: Schedule::new(),
             resends: Schedule::new(),
+            due_resend_key: None,
         }
     }
 
@@ -141,6 +146,8 @@ impl Ingress {
         self.recent_hashes.truncate(RECENT_CHUNK_COUNT - 1);
         self.recent_hashes.push_front(transaction_hashes);
         self.applied_chunk_count += 1;
+        let timeout_chunks = MIN_RESEND_TIMEOUT_CHUNKS + self.mempool.estimate_max_wait_chunks();
+        self.due_resend_key = self.applied_chunk_count.checked_sub(timeout_chunks);
     }
 
     pub(super) fn poll(&mut self, context: &mut Context, follower: &Follower, lead_time: Duration) {
@@ -158,13 +165,14 @@ impl Ingress {
             }
         }
         let Some(view_height) = follower.get_view_height() else { return };
-        let resend_height = view_height.saturating_add(RESEND_INTERVAL_BLOCKS);
+        let chunk_count = self.applied_chunk_count;
         let pending = take_due_transactions(&mut self.broadcasts, view_height, &self.mempool);
-        for transactions in schedule_transactions(&mut self.resends, resend_height, &pending) {
+        for transactions in schedule_transactions(&mut self.resends, chunk_count, &pending) {
             context.send_multicast(self.shard, MulticastContent::Transactions(transactions));
         }
-        let pending = take_due_transactions(&mut self.resends, view_height, &self.mempool);
-        for transactions in schedule_transactions(&mut self.resends, resend_height, &pending) {
+        let Some(due_key) = self.due_resend_key.take() else { return };
+        let pending = take_due_transactions(&mut self.resends, due_key, &self.mempool);
+        for transactions in schedule_transactions(&mut self.resends, chunk_count, &pending) {
             self.send_to_producers(context, open_height, transactions);
         }
     }

@@ -1,0 +1,109 @@
+//! The copies that replicas send of transactions that wait in a backlog.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use basalt_protocol::{Message, Multicast, MulticastContent};
+use basalt_sim::{Scenario, Simulation, Violation};
+use basalt_types::{AccountId, Hash, PeerId, ShardId};
+
+use crate::support::*;
+
+const SHARD: ShardId = ShardId(0);
+/// Holds about 40 transfers.
+const MAX_CHUNK_BYTES: usize = 16_000;
+
+/// Returns the bytes of transactions that replicas forward in 10 blocks, while `pending_count` wait.
+fn measure_forwarded_bytes(pending_count: u64) -> u64 {
+    let mut scenario = Scenario::new(get_seed(), 8, 2);
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario).unwrap();
+    simulation.set_interceptor(drop_witnesses(|manifest| manifest.shard == SHARD));
+    finalize_blocks(&mut simulation, 1).unwrap();
+    let replica = list_replicas(&simulation, SHARD)[0];
+    for nonce in 0..pending_count {
+        let transfer = build_transfer(&simulation, [AccountId(0), AccountId(2)], nonce, 1);
+        simulation.submit_transaction(replica, transfer);
+        simulation.run_for(SECOND / 1000).unwrap();
+    }
+    finalize_blocks(&mut simulation, 6).unwrap();
+    simulation.take_traffic();
+    finalize_blocks(&mut simulation, 10).unwrap();
+    let traffic = simulation.take_traffic().into_iter();
+    traffic.filter(|((kind, _), _)| *kind == "transactions").map(|(_, one)| one.byte_count).sum()
+}
+
+#[test]
+fn forwarding_does_not_grow_with_a_backlog() {
+    let [small_bytes, large_bytes] = [50, 500].map(measure_forwarded_bytes);
+    assert!(large_bytes <= 2 * small_bytes, "{small_bytes} and {large_bytes} bytes");
+}
+
+fn start_small_chunk_simulation() -> Result<Simulation, Violation> {
+    let mut scenario = Scenario { account_count: 20_000, ..Scenario::new(get_seed(), 8, 2) };
+    scenario.workload.requests_per_second = 0;
+    scenario.config.max_chunk_bytes = MAX_CHUNK_BYTES;
+    start_simulation(scenario)
+}
+
+/// Submits to `replica` one transfer of the sender with `sender_index` in [`SHARD`].
+fn submit_transfer(simulation: &mut Simulation, replica: PeerId, sender_index: u64) -> Hash {
+    let accounts = [AccountId(2 * (100 + sender_index)), AccountId(1)];
+    let hash = simulation.submit_transaction(replica, build_transfer(simulation, accounts, 0, 1));
+    simulation.run_for(SECOND / 200).unwrap();
+    hash
+}
+
+#[test]
+fn backlog_that_drains_is_rarely_resent() -> TestResult {
+    let mut simulation = start_small_chunk_simulation()?;
+    let copy_counts = Rc::new(RefCell::new(BTreeMap::<AccountId, usize>::new()));
+    let shared_counts = copy_counts.clone();
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        if let Message::Transactions { transactions, .. } = message {
+            for (signed, _) in transactions {
+                *shared_counts.borrow_mut().entry(signed.transaction.from).or_default() += 1;
+            }
+        }
+        Some(Duration::ZERO)
+    }));
+    let replicas = list_replicas(&simulation, SHARD);
+    let mut accepted_count = 0;
+    for (sender_index, &replica) in (0..4000).zip(replicas.iter().cycle()) {
+        let hash = submit_transfer(&mut simulation, replica, sender_index);
+        accepted_count += usize::from(simulation.is_accepted(&hash));
+    }
+    assert!((500..3000).contains(&accepted_count), "accepted_count {accepted_count}");
+    let resent_count = copy_counts.borrow().values().filter(|&&count| count > 2).count();
+    assert!(20 * resent_count < accepted_count, "{resent_count} of {accepted_count} were resent");
+    Ok(())
+}
+
+#[test]
+fn backlog_whose_copies_are_lost_is_resent() -> TestResult {
+    let mut simulation = start_small_chunk_simulation()?;
+    let replica = list_replicas(&simulation, SHARD)[0];
+    let build_interceptor = |drops_transactions: bool| {
+        build_filter(move |from, _, message| {
+            let is_dropped = match message {
+                Message::Transactions { .. }
+                | Message::Multicast {
+                    multicast: Multicast { content: MulticastContent::Transactions(_), .. },
+                    ..
+                } => drops_transactions,
+                // The replica's own chunks would execute the backlog without a resend.
+                _ => from == replica && message.find_part().is_some(),
+            };
+            (!is_dropped).then_some(Duration::ZERO)
+        })
+    };
+    simulation.set_interceptor(build_interceptor(true));
+    let mut hashes =
+        Vec::from_iter((0..300).map(|index| submit_transfer(&mut simulation, replica, index)));
+    finalize_blocks(&mut simulation, 4)?;
+    hashes.retain(|hash| simulation.is_accepted(hash) && simulation.find_outcome(hash).is_none());
+    assert!(hashes.len() > 100, "{} transfers wait", hashes.len());
+    simulation.set_interceptor(build_interceptor(false));
+    simulation.run_until(30 * SECOND, |state| {
+        hashes.iter().all(|hash| state.find_outcome(hash).is_some())
+    })
+}
