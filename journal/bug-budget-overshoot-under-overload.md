@@ -1,11 +1,30 @@
-# Chunk budgets overshoot under overload (open)
+# Chunk budgets overshot under overload
 
 - **Found by** CI: `load::overload_gives_steady_blocks` on seed 2, once genesis version 4 drew other committees.
-- **Symptom.** At 90,000 transfers/s, included chunks cover 139 of 144 heights. The test requires over 97%.
-- **Cause.** Each shard raises its budget by the time of its own last certificate, and all do so at once. On seed 2 the chunks grow for four cycles, until 11 of the
-  12 chunks of height 15 miss block 16. Four of them are discarded for the next producers' smaller ones. That costs work and latency, but no transfer.
-- **No regression.** Of seeds 1 to 16, 0.3.0 fails on 6 and 10 (139 and 133 heights), and a409e5d on 2 and 8 (139 each). Both average 67,200/s.
-- **Attempt.** With `CERTIFICATE_TARGET_MS` at 1,100 instead of 1,250, all 16 seeds cover over 97%, at 64,600/s. An unchanged failure rate would give that result
-  one time in eight. It was not adopted, because it changes every loaded simulation and no time remained to check those. [Earlier attempts](test-limits.md).
-- **Test.** `chunk_budgets_do_not_overshoot_together` runs seed 8, and is expected to fail. `overload_gives_steady_blocks` keeps its limits. Later fixes of
-  consensus changed the run of seed 2, which now passes by chance.
+- **Symptom.** At 90,000 transfers/s, included chunks covered 139 of 144 heights, where the test requires over 97%. The chunks of all shards grew together until most
+  missed their second block, and some were built again. Of seeds 1 to 16, 0.3.0 fails on 6 and 10, and a409e5d on 2 and 8.
+- **Cause.** A budget counts operations, but a chunk is built to a size in bytes. Each replica converted with the bytes of an operation in its own last chunk, which
+  was many turns old, or with the initial 300. An operation of a large chunk had 170 to 230, so a budget of about 100 operations gave a chunk of 163, in every shard at once.
+- **Fix.** The conversion uses the median of the replica's own value and those that blocks report for the shard's last two chunks. Nobody verifies those, but a
+  single false one only selects one of the true values, and two move the result by at most a factor of 2.
+- **Result.** Seeds 1 to 12 cover 142 to 144 heights at 65,400 to 75,500/s, and all 144 with slow links. No shard misses more than 2 blocks in a row.
+- **Tests.** `chunk_budgets_do_not_overshoot_together`, and the planner's two tests of reported sizes.
+- **Cost.** None was measured.
+
+| Other attempt, 4 to 6 seeds | Result |
+|---|---|
+| No increase after a certificate that is past its target | 141 to 144 heights and a gap of 3 blocks; no gain on top of the fix. [Earlier attempts](test-limits.md) |
+| Only the latest reported size | As good as the fix, but one faulty producer or proposer would set it |
+
+## Full and empty blocks still alternate
+
+An overloaded shard has a chunk in every second block, by [design](late-inclusion.md), and most shards enter that cycle together. The check of 0.2.0, a chunk of
+97% of shards in each block, therefore cannot hold at 90,000/s. Neither attempt to meet it was adopted:
+
+| Attempt, 4 to 6 seeds | Result |
+|---|---|
+| A target of 500 ms, so that chunks aim at their own block | 37,400 to 44,900/s, which is below the test's 50,000. One seed had 95% of chunks |
+| After a block of late chunks, half of the shards build one small chunk, to shift their cycle | 63,000 to 70,200/s and 2 s more latency. Five of six seeds still had an empty or nearly empty block |
+
+`load_below_the_capacity_of_one_block_gives_steady_full_blocks` has both checks of 0.2.0, at the rates that its test required the network to carry. Alternating
+blocks fail it. `overload_gives_steady_blocks` now allows a gap of 2 blocks instead of 3, and requires 45% of chunks instead of 40%.

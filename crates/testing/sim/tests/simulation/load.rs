@@ -1,6 +1,7 @@
 //! The scaled reference network, whose hosts are short of CPU time.
 
-use basalt_runtime::STALL_BLOCKS;
+use std::time::Duration;
+
 use basalt_sim::{BlockRecord, LoadCase, LoadGenerator, LoadReport, Scenario, Violation};
 use basalt_types::Height;
 
@@ -8,8 +9,13 @@ use crate::support::*;
 
 const HOST_COUNT: usize = 12;
 const MEASURED_SECONDS: u32 = 12;
-/// A seed on which chunk budgets overshoot under overload. A change of the protocol can require another.
+/// A seed on which chunk budgets overshoot if each producer uses only its own size of an operation.
 const BUDGET_OVERSHOOT_SEED: u64 = 8;
+/// A case with its offered rate, lowest rate and highest latency.
+type Overload = (LoadCase, f64, f64, Duration);
+const CPU_OVERLOAD: Overload = (LoadCase::Healthy, 90_000.0, 50_000.0, Duration::from_secs(14));
+const LINK_OVERLOAD: Overload =
+    (LoadCase::SlowHostLinks, 50_000.0, 40_000.0, Duration::from_secs(10));
 
 fn start_case(
     seed: u64,
@@ -80,43 +86,54 @@ fn collect_byte_shares(
     Ok(heights.map(|height| list_byte_shares(generator.simulation.blocks(), height)).collect())
 }
 
-/// Returns how many pairs of a shard and a height have a share, and how many pairs there are.
-fn count_covered_heights(generator: &LoadGenerator, shares: &[Vec<u32>]) -> (usize, usize) {
-    let shard_count = usize::from(generator.simulation.scenario().shard_count);
-    (shares.iter().map(Vec::len).sum(), shares.len() * shard_count)
+/// Returns the witness bytes of each block of `report`.
+fn list_block_sizes(report: &LoadReport) -> Vec<u32> {
+    let bodies = report.blocks.iter().map(|record| &record.finalized.block.body);
+    bodies.map(|body| body.chunks.iter().map(|chunk| chunk.witness_bytes).sum()).collect()
+}
+
+#[track_caller]
+fn check_sizes_are_steady(sizes: &[u32]) {
+    assert!(*sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap(), "{sizes:?}");
+}
+
+fn check_overload(seed: u64, (case, offered_rate, min_rate, max_latency): Overload) -> TestResult {
+    let mut generator = start_case(seed, case, offered_rate, None)?;
+    let report = generator.run_for(MEASURED_SECONDS)?;
+    println!("seed {seed}, {case:?}: {report}");
+    assert!(report.transfers_per_second > min_rate);
+    assert!(report.get_debit_latency(100) < max_latency);
+    assert!(find_longest_gap(&report.blocks) <= 2);
+
+    let shares = collect_byte_shares(&mut generator, &report)?;
+    let useful_count: usize = shares.iter().map(Vec::len).sum();
+    let total_count = shares.len() * usize::from(generator.simulation.scenario().shard_count);
+    assert!(100 * useful_count > 97 * total_count, "{useful_count} of {total_count}");
+    // An overloaded shard has a cycle of two blocks. One of three would cover all heights too.
+    assert!(report.compute_included_share() > 0.45);
+    let sizes = Vec::from_iter(shares.windows(2).map(|pair| pair.concat().iter().sum::<u32>()));
+    check_sizes_are_steady(&sizes);
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn chunk_budgets_do_not_overshoot_together() {
-    let mut generator =
-        start_case(BUDGET_OVERSHOOT_SEED, LoadCase::Healthy, 90_000.0, None).unwrap();
-    let report = generator.run_for(MEASURED_SECONDS).unwrap();
-    let shares = collect_byte_shares(&mut generator, &report).unwrap();
-    let (useful_count, total_count) = count_covered_heights(&generator, &shares);
-    assert!(100 * useful_count > 97 * total_count, "known issue: {useful_count} of {total_count}");
+fn chunk_budgets_do_not_overshoot_together() -> TestResult {
+    check_overload(BUDGET_OVERSHOOT_SEED, CPU_OVERLOAD)
 }
 
 #[test]
 fn overload_gives_steady_blocks() -> TestResult {
-    for (case, offered_rate, min_rate, max_latency) in [
-        (LoadCase::Healthy, 90_000.0, 50_000.0, 14 * SECOND),
-        (LoadCase::SlowHostLinks, 50_000.0, 40_000.0, 10 * SECOND),
-    ] {
-        let mut generator = start_case(get_seed(), case, offered_rate, None)?;
-        let report = generator.run_for(MEASURED_SECONDS)?;
-        println!("{case:?}: {report}");
-        assert!(report.transfers_per_second > min_rate);
-        assert!(report.get_debit_latency(100) < max_latency);
-        assert!(find_longest_gap(&report.blocks) < STALL_BLOCKS as usize);
+    [CPU_OVERLOAD, LINK_OVERLOAD].into_iter().try_for_each(|case| check_overload(get_seed(), case))
+}
 
-        let shares = collect_byte_shares(&mut generator, &report)?;
-        let (useful_count, total_count) = count_covered_heights(&generator, &shares);
-        assert!(100 * useful_count > 97 * total_count, "{useful_count} of {total_count}");
-        // An overloaded shard has a cycle of two blocks. One of three would cover all heights too.
-        assert!(report.compute_included_share() > 0.4);
-        let sizes = Vec::from_iter(shares.windows(2).map(|pair| pair.concat().iter().sum::<u32>()));
-        assert!(*sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap(), "{sizes:?}");
+/// Only a load that one block's cycle cannot carry may make full and empty blocks alternate.
+#[test]
+fn load_below_the_capacity_of_one_block_gives_steady_full_blocks() -> TestResult {
+    for (case, rate) in [(LoadCase::Healthy, 36_000.0), (LoadCase::SlowHostLinks, 16_000.0)] {
+        let report = measure_case(case, rate, None)?;
+        assert!(report.transfers_per_second > 0.95 * rate);
+        assert!(report.compute_included_share() > 0.97);
+        check_sizes_are_steady(&list_block_sizes(&report));
     }
     Ok(())
 }

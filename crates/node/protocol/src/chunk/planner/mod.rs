@@ -7,6 +7,11 @@
 //! Sizes are in *operations*, which are transactions and applied credits. A late chunk is still
 //! included, so the budget does not aim at a chunk's own block but at the start of the next one.
 //!
+//! A chunk is built to a size in bytes. The bytes of an operation are the median of three values: those
+//! of this node's latest chunk, and those that blocks report for the shard's latest two. The first alone
+//! is many turns old, so all shards would overshoot whenever operations become cheaper. Nobody verifies
+//! the reports, but one false report moves the median no further than to one of the true values.
+//!
 //! The budget aims at a certificate 1,250 ms into the height. A chunk's *ratio* is the time that
 //! this target allowed it, divided by the time that it took. The next budget is, by observation:
 //!
@@ -79,6 +84,8 @@ const MIN_BUDGET_DIVISOR: usize = 128;
 /// The witness bytes of an operation until this node has built a chunk of `MIN_SAMPLE_OPERATIONS`.
 const INITIAL_OPERATION_BYTES: f64 = 300.0;
 const MIN_SAMPLE_OPERATIONS: usize = 16;
+/// A reported size of an operation counts as within this factor of this node's own measurement.
+const MAX_REPORTED_BYTES_FACTOR: f64 = 2.0;
 const EMPTY_WITNESS_BYTES: usize = 512;
 
 /// The lead of a network without late chunks. It costs no latency if all shards have the same.
@@ -133,6 +140,8 @@ pub(super) struct CertificateTime {
 pub(super) struct Observation {
     /// The operations of the shard's chunk, if the block has one.
     operation_count: Option<usize>,
+    /// The size of its witness, according to its producer and the proposer.
+    reported_bytes: Option<u32>,
     mean_operation_count: usize,
     /// The number of blocks since the execution height of the shard's latest chunk.
     age_blocks: u64,
@@ -177,6 +186,7 @@ impl Observation {
             operation_count: own_chunk.map(|chunk| {
                 chunk.header.transaction_count as usize + count_applied_credits(heads, shard, body)
             }),
+            reported_bytes: own_chunk.map(|chunk| chunk.witness_bytes),
             // Nearly every transaction causes a credit.
             mean_operation_count: 2 * transaction_count / body.chunks.len().max(1),
             age_blocks: block.header.height.count_blocks_since(latest_height),
@@ -217,7 +227,9 @@ pub(crate) struct Planner {
     keeps_short_cycle: bool,
     /// The operations of the shard's latest chunks, newest first.
     recent_sizes: VecDeque<usize>,
-    operation_bytes: f64,
+    own_operation_bytes: f64,
+    /// The reported bytes of an operation in the shard's latest two chunks, newest first.
+    reported_operation_bytes: [Option<f64>; 2],
     /// The lead of all shards that are neither hot nor omitted. It should be the same on all nodes,
     /// because the exchange of batches makes every shard wait for the last one.
     common_lead_time: Duration,
@@ -237,7 +249,8 @@ impl Planner {
             backoff_limit: f64::INFINITY,
             keeps_short_cycle: false,
             recent_sizes: VecDeque::new(),
-            operation_bytes: INITIAL_OPERATION_BYTES,
+            own_operation_bytes: INITIAL_OPERATION_BYTES,
+            reported_operation_bytes: [None; 2],
             common_lead_time: Duration::ZERO,
             lead_limit: Duration::ZERO,
             recent_lead_times: VecDeque::new(),
@@ -257,8 +270,20 @@ impl Planner {
     /// Learns the size of an operation from a chunk that this node has built.
     pub(super) fn record_own_chunk(&mut self, operation_count: usize, witness_bytes: usize) {
         if operation_count >= MIN_SAMPLE_OPERATIONS {
-            self.operation_bytes = witness_bytes as f64 / operation_count as f64;
+            self.own_operation_bytes = witness_bytes as f64 / operation_count as f64;
         }
+    }
+
+    /// Returns the expected witness bytes of an operation in the next chunk.
+    fn update_operation_bytes(&mut self, observation: Observation) -> f64 {
+        if let Some(count @ MIN_SAMPLE_OPERATIONS..) = observation.operation_count {
+            let reported = observation.reported_bytes.map(|bytes| f64::from(bytes) / count as f64);
+            self.reported_operation_bytes = [reported, self.reported_operation_bytes[0]];
+        }
+        let own = self.own_operation_bytes;
+        let [first, second] = self.reported_operation_bytes.map(|bytes| bytes.unwrap_or(own));
+        let median = own.clamp(first.min(second), first.max(second));
+        median.clamp(own / MAX_REPORTED_BYTES_FACTOR, own * MAX_REPORTED_BYTES_FACTOR)
     }
 
     /// Plans the chunk that follows the head's block.
@@ -278,16 +303,17 @@ impl Planner {
     ) {
         self.recent_lead_times.truncate(MAX_INCLUSION_DELAY_BLOCKS.into());
         self.recent_lead_times.push_front(self.plan.lead_time);
+        let operation_bytes = self.update_operation_bytes(observation);
         let max_bytes = config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES);
-        let [min_budget, max_budget] = [max_bytes / MIN_BUDGET_DIVISOR, max_bytes]
-            .map(|bytes| bytes as f64 / self.operation_bytes);
+        let [min_budget, max_budget] =
+            [max_bytes / MIN_BUDGET_DIVISOR, max_bytes].map(|bytes| bytes as f64 / operation_bytes);
         self.update_budget(timers, observation, (min_budget, max_budget));
         let operation_budget =
             self.operation_budget.min(self.backoff_limit).clamp(min_budget, max_budget);
-        let byte_budget = (operation_budget * self.operation_bytes).round() as usize;
+        let byte_budget = (operation_budget * operation_bytes).round() as usize;
         let latest_size = self.recent_sizes.front().copied().unwrap_or(0);
-        let expected_bytes = byte_budget
-            .min(EMPTY_WITNESS_BYTES + (latest_size as f64 * self.operation_bytes) as usize);
+        let expected_bytes =
+            byte_budget.min(EMPTY_WITNESS_BYTES + (latest_size as f64 * operation_bytes) as usize);
         let build_time =
             timers.scale_ms(BUILD_MS_PER_MEGABYTE).mul_f64(expected_bytes as f64 / 1e6);
         let max_lead_time = timers.scale_ms(config.max_lead_ms.into());

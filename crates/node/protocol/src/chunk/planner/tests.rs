@@ -224,6 +224,38 @@ fn own_chunk_converts_the_budget_to_bytes() {
     assert_eq!(test.observe_block(build_block(1000, 2500)).byte_budget, 70_000);
 }
 
+/// Returns the bytes of an operation after chunks for which blocks report each of `operation_sizes`.
+fn measure_operation_bytes(operation_sizes: &[u32]) -> usize {
+    let mut test = TestPlanner::new();
+    for operation_bytes in operation_sizes {
+        let reported_bytes = Some(1000 * operation_bytes);
+        test.observe_block(Observation { reported_bytes, ..build_block(1000, 300) });
+    }
+    let plan = test.observe_block(Observation { age_blocks: 1, ..Observation::default() });
+    (plan.expected_bytes - EMPTY_WITNESS_BYTES) / 1000
+}
+
+#[test]
+fn two_reported_sizes_replace_the_own_one_within_a_bounded_factor() {
+    let cases: [(&[u32], usize); 6] = [
+        (&[200, 180], 200),
+        (&[400, 450], 400),
+        (&[200, 180, 170], 180),
+        (&[200, 400], 300),
+        (&[1, 1], 150),
+        (&[9000, 9000], 600),
+    ];
+    for (operation_sizes, expected) in cases {
+        assert_eq!(measure_operation_bytes(operation_sizes), expected, "{operation_sizes:?}");
+    }
+}
+
+#[test]
+fn one_false_reported_size_selects_one_of_the_true_ones() {
+    let cases: [&[u32]; 4] = [&[1], &[9000], &[250, 1], &[250, 9000]];
+    assert_eq!(cases.map(measure_operation_bytes), [300, 300, 250, 300]);
+}
+
 #[test]
 fn budget_returns_to_the_usual_size_at_once_when_chunks_are_early_again() {
     let mut steps = vec![(build_block(1000, 300), MAX_OPERATIONS); 8];
