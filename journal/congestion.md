@@ -145,4 +145,4 @@ Others get twice `rmem_max`: 425,984 bytes with the older default. That this inc
 | Incomplete messages | One byte at the end of a stream's window allocates 2 MiB. 16 peers could fill the budget at one instant, when their age was zero, and honest senders were evicted | Each age counts 1 s more |
 | Acknowledgements, ECN marks, flow control, requests, answers to dials, ICMP | Affect only that peer, or stay within a stated limit | None |
 
-Floods of valid packets or handshakes still cost CPU time in proportion to their rate, with no limit for each peer.
+Floods of valid packets or handshakes got [a limit for each peer](bug-unlimited-peer-handshakes.md) later.

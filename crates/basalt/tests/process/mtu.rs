@@ -8,7 +8,8 @@ use serde_json::Value;
 use crate::harness::{Network, NetworkOptions, has_programs, report_skipped_test};
 
 /// Twice the default, which also doubles the endorsement timeout. With 600 ms, a busy machine alone
-/// omits up to 10% of chunks.
+/// omits up to 10% of chunks. `heights_are_normal_one_second_after_the_interface_mtu_falls` checks
+/// the default in virtual time.
 const BLOCK_INTERVAL_MS: u64 = 2000;
 /// The blocks after the fall that may be irregular.
 const RECOVERY_BLOCK_COUNT: u64 = 2;

@@ -13,6 +13,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, ReadBuf},
     net::TcpStream,
+    time::{Sleep, sleep},
 };
 
 use crate::{
@@ -22,6 +23,7 @@ use crate::{
     outbound::Fragment,
     peer::Peer,
     quic::RecordError,
+    rate_limit::count_input_units,
     socket::estimate_route_mtu,
     tls::TlsStream,
 };
@@ -86,6 +88,8 @@ pub(crate) struct Connection<'a> {
     reassembly_bytes: usize,
     /// The MTU of the route, if the peer is in another region.
     cross_region_mtu: Option<u32>,
+    /// Exists while the peer is over its input limit.
+    read_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl<'a> Connection<'a> {
@@ -105,7 +109,16 @@ impl<'a> Connection<'a> {
         let decoder = FrameDecoder::new(mesh.max_message_bytes);
         let cross_region_mtu =
             socket.peer_addr().ok().filter(|_| peer.region.is_remote).map(estimate_route_mtu);
-        Self { mesh, peer, socket, session, decoder, reassembly_bytes: 0, cross_region_mtu }
+        Self {
+            mesh,
+            peer,
+            socket,
+            session,
+            decoder,
+            reassembly_bytes: 0,
+            cross_region_mtu,
+            read_timer: None,
+        }
     }
 
     /// Exchanges messages until the connection fails.
@@ -171,12 +184,29 @@ impl<'a> Connection<'a> {
     fn poll_read(&mut self, context: &mut Context<'_>) -> PollResult {
         ready!(self.socket.poll_read_ready(context))?;
         ready!(self.mesh.inbound.lock().poll_capacity(self.peer.id, context));
+        ready!(self.poll_input_limit(context));
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
             // Unlike `try_read`, this clears readiness after a short read and saves a system call.
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+            self.peer.input_limit.lock().charge_units(count_input_units(buffer.filled().len()));
             Poll::Ready(self.process_ciphertext(buffer.filled()))
         })
+    }
+
+    fn poll_input_limit(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        loop {
+            if let Some(timer) = &mut self.read_timer {
+                ready!(timer.as_mut().poll(context));
+                self.read_timer = None;
+            }
+            let delay = self.peer.input_limit.lock().compute_delay(Instant::now());
+            if delay.is_zero() {
+                return Poll::Ready(());
+            }
+            self.mesh.metrics.limited_inputs.inc();
+            self.read_timer = Some(Box::pin(sleep(delay)));
+        }
     }
 
     fn process_ciphertext(&mut self, mut ciphertext: &[u8]) -> Result<(), ConnectionError> {

@@ -25,6 +25,10 @@
 //!   sync data, which reconnects at once.
 //! - Stop reading: Above 96 MiB of one priority, the backlogs that are largest for their stake are
 //!   discarded.
+//! - Flood with packets or messages: Above 100,000 a second together, where each 2 KiB of a packet or
+//!   a read count as one more, its datagrams are dropped unread and its TCP socket is read later.
+//! - Flood with handshakes: Above 2 a second, after a burst of 20, they fail. Above 50 failures a
+//!   second, after a burst of 128 plus one per peer, its IP address is refused before any TLS work.
 //! - Flood with requests: Each peer has a reserved share of the request memory. Responses never
 //!   precede consensus messages or witnesses.
 
@@ -45,6 +49,7 @@ mod peer;
 mod peer_map;
 mod peer_table;
 mod quic;
+mod rate_limit;
 mod reassembly_budget;
 mod request;
 mod socket;

@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     net::{IpAddr, SocketAddr},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use tokio::{
@@ -12,7 +12,11 @@ use tokio::{
     task::{AbortHandle, JoinSet},
 };
 
-use crate::{network::Mesh, transport::Accepted};
+use crate::{
+    network::Mesh,
+    rate_limit::{Source, SourceFailures},
+    transport::Accepted,
+};
 
 /// Pending handshakes allowed in addition to one per peer. At the limit, a new connection aborts
 /// the oldest handshake of the IP address that has the most.
@@ -23,26 +27,42 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub(crate) async fn run_listener(mesh: Arc<Mesh>, listener: TcpListener) {
     let max_pending_count = mesh.peers.iter().count() + EXTRA_PENDING_HANDSHAKES;
     let mut tasks = JoinSet::new();
-    let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
+    let mut handshakes: Vec<(IpAddr, (AbortHandle, Source))> = Vec::new();
+    let mut failures = SourceFailures::new(max_pending_count as u32);
     loop {
         let accepted = tokio::select! {
             accepted = Accepted::accept(&mesh, &listener) => accepted,
-            Some(_) = tasks.join_next() => {
-                while tasks.try_join_next().is_some() {}
-                handshakes.retain(|(_, task)| !task.is_finished());
+            Some(result) = tasks.join_next() => {
+                for result in [result].into_iter().chain(std::iter::from_fn(|| tasks.try_join_next())) {
+                    if let Ok(Err(source)) = result {
+                        failures.record_failure(source, Instant::now());
+                    }
+                }
+                handshakes.retain(|(_, (task, _))| !task.is_finished());
                 continue;
             }
         };
         match accepted {
-            Ok((mut connection, source)) => {
-                if handshakes.len() >= max_pending_count {
+            Ok((mut connection, address)) => {
+                let (now, is_full) = (Instant::now(), handshakes.len() >= max_pending_count);
+                if failures.is_exhausted(Some(address.ip()), now) {
+                    mesh.metrics.limited_handshakes.inc();
+                    continue;
+                }
+                if is_full || failures.is_exhausted(None, now) {
                     let Some(validated) = connection.validate_address() else { continue };
                     connection = validated;
-                    handshakes.remove(select_handshake_to_abort(&handshakes)).1.abort();
+                }
+                if is_full {
+                    let (_, (task, source)) =
+                        handshakes.remove(select_handshake_to_abort(&handshakes));
+                    task.abort();
+                    failures.record_failure(source, now);
                     mesh.metrics.handshake_failures.inc();
                 }
-                let task = tasks.spawn(run_handshake(mesh.clone(), connection, source));
-                handshakes.push((source.ip(), task));
+                let source = connection.is_source_validated().then_some(address.ip());
+                let task = tasks.spawn(run_handshake(mesh.clone(), connection, address, source));
+                handshakes.push((address.ip(), (task, source)));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a peer connection");
@@ -52,13 +72,28 @@ pub(crate) async fn run_listener(mesh: Arc<Mesh>, listener: TcpListener) {
     }
 }
 
-async fn run_handshake(mesh: Arc<Mesh>, connection: Accepted, source: SocketAddr) {
+/// Fails with the source against which the failure counts.
+async fn run_handshake(
+    mesh: Arc<Mesh>,
+    connection: Accepted,
+    address: SocketAddr,
+    source: Source,
+) -> Result<(), Source> {
     let started_at = tokio::time::Instant::now();
     match connection.authenticate(&mesh).await {
-        Ok((peer, session)) => mesh.peers[peer].offer_session((session, started_at)),
+        Ok((peer, session)) => {
+            if !mesh.peers[peer].handshake_limit.lock().admit_units(1, Instant::now()) {
+                mesh.metrics.limited_handshakes.inc();
+                tracing::debug!(%peer, %address, "the peer exceeds its rate of handshakes");
+                return Err(Some(address.ip()));
+            }
+            mesh.peers[peer].offer_session((session, started_at));
+            Ok(())
+        }
         Err(error) => {
             mesh.metrics.handshake_failures.inc();
-            tracing::debug!(%source, %error, "inbound handshake failed");
+            tracing::debug!(source = %address, %error, "inbound handshake failed");
+            Err(source)
         }
     }
 }

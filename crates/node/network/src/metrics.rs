@@ -53,6 +53,8 @@ pub(crate) struct NetworkMetrics {
     pub cross_region_bytes: Counter,
     pub handshake_failures: Counter,
     pub disconnections: CounterFamily<1>,
+    pub limited_handshakes: Counter,
+    pub limited_inputs: Counter,
     dropped_messages: CounterFamily<2>,
 }
 
@@ -86,6 +88,16 @@ impl NetworkMetrics {
         for (name, help, counter) in [
             ("dials", "Outbound connection attempts", &self.dials),
             ("handshake_failures", "Failed TLS handshakes", &self.handshake_failures),
+            (
+                "limited_handshakes",
+                "Inbound handshakes refused by the rate limit of a peer or an address",
+                &self.limited_handshakes,
+            ),
+            (
+                "limited_inputs",
+                "Datagrams dropped and TCP reads delayed by the rate limit of a peer",
+                &self.limited_inputs,
+            ),
             (
                 "cross_region_bytes",
                 "IP bytes sent to other regions, without failed dials. Over TCP, headers are \

@@ -174,6 +174,7 @@ impl Mesh {
         mut input: &[u8],
     ) -> Result<(), FrameError> {
         while let Some((header, payload)) = decoder.decode_next(&mut input)? {
+            self.peers[from].input_limit.lock().charge_units(1);
             self.dispatch_frame(from, header, payload);
         }
         Ok(())

@@ -27,8 +27,14 @@ use tokio::{
 };
 
 use crate::{
-    connection::ConnectionError, dial::DialTarget, network::Mesh, outbound::OutboundQueue,
-    quic::PeerLossBudget, tls::is_rejection, transport::Session,
+    connection::ConnectionError,
+    dial::DialTarget,
+    network::Mesh,
+    outbound::OutboundQueue,
+    quic::PeerLossBudget,
+    rate_limit::{PEER_HANDSHAKES, PEER_INPUT, RateLimit},
+    tls::is_rejection,
+    transport::Session,
 };
 
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -64,6 +70,8 @@ pub(crate) struct Peer {
     pub weight: AtomicU64,
     pub outbound: Mutex<OutboundQueue>,
     pub loss_budget: Mutex<PeerLossBudget>,
+    pub input_limit: Mutex<RateLimit>,
+    pub handshake_limit: Mutex<RateLimit>,
     pub is_connected: AtomicBool,
     /// The number of connections so far.
     pub connection_count: AtomicU64,
@@ -87,6 +95,8 @@ impl Peer {
             weight: AtomicU64::new(1),
             outbound: Mutex::default(),
             loss_budget: Mutex::default(),
+            input_limit: RateLimit::new(PEER_INPUT).into(),
+            handshake_limit: RateLimit::new(PEER_HANDSHAKES).into(),
             is_connected: AtomicBool::new(false),
             connection_count: AtomicU64::new(0),
             eviction: Notify::new(),

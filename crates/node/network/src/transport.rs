@@ -115,6 +115,11 @@ impl Accepted {
         }
     }
 
+    /// Returns false if the source address could be forged.
+    pub fn is_source_validated(&self) -> bool {
+        !matches!(self, Self::Quic(incoming) if !incoming.is_source_validated)
+    }
+
     /// Returns `None` if the source address could be forged, and asks the dialer to prove it.
     pub fn validate_address(self) -> Option<Self> {
         match self {

@@ -67,7 +67,7 @@ impl Driver {
             let mut datagrams = BytesMut::from(&buffer[..source.len]);
             while !datagrams.is_empty() {
                 let datagram = datagrams.split_to(source.stride.min(datagrams.len()));
-                requests.extend(engine.handle_datagram(source, datagram, now));
+                requests.extend(engine.handle_datagram(mesh, source, datagram, now));
             }
         }
         engine.poll_connections(mesh, &mut self.socket, Instant::now());

@@ -225,16 +225,21 @@ impl Engine {
     /// Returns the request for a new connection, if `datagram` is one.
     pub fn handle_datagram(
         &mut self,
+        mesh: &Mesh,
         source: &RecvMeta,
         datagram: BytesMut,
         now: Instant,
     ) -> Option<Incoming> {
         let ecn = source.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8));
-        let mut packet = Vec::new();
+        let (byte_count, mut packet) = (datagram.len(), Vec::new());
         match self.endpoint.handle(now, source.addr, source.dst_ip, ecn, datagram, &mut packet)? {
             DatagramEvent::NewConnection(incoming) => return Some(incoming),
             DatagramEvent::Response(transmit) => self.responses.push((transmit, packet)),
             DatagramEvent::ConnectionEvent(handle, event) => {
+                if !self.entries.get_mut(&handle)?.link.admit_datagram(mesh, byte_count, now) {
+                    mesh.metrics.limited_inputs.inc();
+                    return None;
+                }
                 let link = &mut self.activate_entry(handle)?.link;
                 // A stateless reset would replace the reason for which the peer has closed.
                 if !link.connection.is_closed() {

@@ -22,6 +22,7 @@ use crate::{
     config::{PRIORITY_COUNT, Priority},
     connection::ConnectionError,
     network::Mesh,
+    rate_limit::{HANDSHAKE_INPUT, RateLimit, count_input_units},
 };
 
 /// Timers fire at multiples of this interval, so that many connections share one wake-up.
@@ -55,6 +56,9 @@ pub(super) struct Link {
     /// `None` after a failure.
     events: Option<mpsc::UnboundedSender<LinkEvent>>,
     attachment: Option<Attachment>,
+    /// Once it is known, the input limit of this peer applies instead of `handshake_limit`.
+    authenticated_peer: Option<PeerId>,
+    handshake_limit: RateLimit,
     unread_streams: Vec<StreamId>,
     /// Whether a packet has arrived since the last one was sent.
     pub owes_acknowledgement: bool,
@@ -79,6 +83,8 @@ impl Link {
             waker,
             events: Some(events),
             attachment: None,
+            authenticated_peer: None,
+            handshake_limit: RateLimit::new(HANDSHAKE_INPUT),
             unread_streams: Vec::new(),
             owes_acknowledgement: false,
             answered_frame_count: 0,
@@ -90,6 +96,15 @@ impl Link {
     /// Returns the peer whose messages the connection carries.
     pub fn get_peer(&self) -> Option<PeerId> {
         self.attachment.as_ref().map(|attachment| attachment.peer)
+    }
+
+    /// Returns whether a datagram of `byte_count` is within the sender's limit, and charges for it.
+    pub fn admit_datagram(&mut self, mesh: &Mesh, byte_count: usize, now: Instant) -> bool {
+        let unit_count = count_input_units(byte_count);
+        match self.authenticated_peer {
+            Some(peer) => mesh.peers[peer].input_limit.lock().admit_units(unit_count, now),
+            None => self.handshake_limit.admit_units(unit_count, now),
+        }
     }
 
     /// Ends stream 0. Its receiver never reads it, so its end admits no further stream.
@@ -272,6 +287,7 @@ impl Link {
     fn finish_handshake(&mut self, mesh: &Mesh) -> Result<(), ConnectionError> {
         let identity = self.connection.crypto_session().peer_identity();
         let peer = mesh.authenticator.identify_quic_peer(identity)?;
+        self.authenticated_peer = Some(peer);
         for index in 0..STREAM_COUNT as i32 {
             let id = self.connection.streams().open(Dir::Uni).ok_or(ConnectionError::Closed)?;
             let result = self.connection.send_stream(id).set_priority(-index);

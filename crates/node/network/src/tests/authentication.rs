@@ -188,15 +188,3 @@ async fn connects_only_if_the_version_ranges_overlap() {
         assert_eq!(result.is_ok(), expected, "versions {versions:?}");
     }
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn limits_the_valid_handshakes_of_one_peer() {
-    const DIAL_COUNT: usize = 100;
-    let (mesh, _node) = start_first_validator();
-    let (config, mut accepted_count) = (mesh.build_config(1), 0);
-    for _ in 0..DIAL_COUNT {
-        accepted_count += usize::from(run_with_timeout(dial_raw_stream(&config, 1)).await.is_ok());
-    }
-    assert!(accepted_count <= DIAL_COUNT / 2, "known issue: accepted_count {accepted_count}");
-}

@@ -6,6 +6,7 @@ mod membership;
 #[cfg(target_os = "linux")]
 pub(crate) mod namespaces;
 mod quic;
+mod rate_limits;
 mod requests;
 
 use std::{

@@ -3,7 +3,7 @@
 use rstest::rstest;
 
 use super::simulation::{PART_BYTES, Simulation};
-use crate::Priority;
+use crate::{Priority, rate_limit::PEER_INPUT};
 
 #[rstest]
 #[case::same_region(2, false)]
@@ -129,6 +129,46 @@ fn delivers_promptly_after_path_drops_full_packets(#[values(2, 160)] round_trip_
     assert_eq!(latencies_ms[2..], [round_trip_ms / 2; 18]);
 }
 
+/// Sends a witness part and then a vote to each receiver, with a vote in reply. Returns the time in
+/// which each message arrived, and requires all of them within a block interval of 1 s.
+fn measure_height_latencies(simulation: &mut Simulation) -> Vec<u64> {
+    simulation.clear_measurements();
+    let receivers = 1..simulation.nodes.len();
+    for receiver in receivers.clone() {
+        simulation.send_message(0, receiver, Priority::Witness, PART_BYTES);
+    }
+    simulation.advance_time(600);
+    for receiver in receivers.clone() {
+        simulation.send_message(0, receiver, Priority::Consensus, 2000);
+        simulation.send_message(receiver, 0, Priority::Consensus, 2000);
+    }
+    simulation.advance_time(400);
+    let latencies_ms = simulation.nodes.iter().flat_map(|node| node.latencies_ms.iter().copied());
+    let latencies_ms = Vec::from_iter(latencies_ms);
+    assert_eq!(latencies_ms.len(), 3 * receivers.len(), "{latencies_ms:?}");
+    latencies_ms
+}
+
+/// The process test of a falling MTU has 2 s blocks. This one needs no margin for a busy machine.
+#[rstest]
+fn heights_are_normal_one_second_after_the_interface_mtu_falls(
+    #[values(2, 70)] round_trip_ms: u64,
+) {
+    /// Smaller packets have more headers to pace.
+    const TOLERANCE_MS: u64 = 3;
+    let mut simulation = Simulation::new(1, 7, round_trip_ms).connect_nodes();
+    let measure_max_latency =
+        |simulation: &mut _| measure_height_latencies(simulation).into_iter().max().unwrap();
+    let normal_ms = (0..5).map(|_| measure_max_latency(&mut simulation)).max().unwrap();
+    simulation.interface_mtu = 1380;
+    let latencies_ms = Vec::from_iter((0..15).map(|_| measure_max_latency(&mut simulation)));
+    assert!(
+        latencies_ms[1..].iter().all(|&latency_ms| latency_ms <= normal_ms + TOLERANCE_MS),
+        "normal_ms {normal_ms}, latencies_ms {latencies_ms:?}"
+    );
+    assert!(latencies_ms[0] <= normal_ms + 2 * round_trip_ms + 10, "{latencies_ms:?}");
+}
+
 #[test]
 fn finds_smaller_mtu_after_failed_probes_and_recovers_the_full_one() {
     let mut simulation = Simulation::new(1, 1, 2);
@@ -175,4 +215,28 @@ fn disconnects_peer_that_reports_all_data_as_lost() {
         let sent_bytes: usize = simulation.nodes[0].packet_sizes.iter().sum();
         assert!(sent_bytes < 20 * PART_BYTES, "sent_bytes {sent_bytes}");
     }
+}
+
+/// Sends `message_count` messages in each of 3,000 ms, and returns the delivered ones and the dropped datagrams.
+fn send_steady_load(message_count: usize, byte_count: usize) -> (usize, u64) {
+    let mut simulation = Simulation::new(1, 1, 2).connect_nodes();
+    for _ in 0..3000 {
+        (0..message_count).for_each(|_| simulation.send_message(0, 1, Priority::Sync, byte_count));
+        simulation.advance_time(1);
+    }
+    (simulation.nodes[1].latencies_ms.len(), simulation.get_metrics(1).limited_inputs.get())
+}
+
+#[test]
+fn drops_the_datagrams_of_a_flooding_peer() {
+    let (delivered_count, dropped_count) = send_steady_load(200, 8);
+    let max_count = (PEER_INPUT.burst_count + 3 * PEER_INPUT.per_second) as usize;
+    assert!(delivered_count <= max_count && dropped_count > 0, "{delivered_count} messages");
+}
+
+/// A peer gets at most 32 MiB of sync data in a block interval.
+#[test]
+fn drops_no_datagram_at_twice_the_rate_of_sync_data() {
+    let (delivered_count, dropped_count) = send_steady_load(1, (64 << 20) / 1000);
+    assert!(delivered_count > 2900 && dropped_count == 0, "{delivered_count}, {dropped_count}");
 }

@@ -35,6 +35,7 @@ struct Sink {
     /// The datagrams that a node has sent in one step, with the indexes of their recipients.
     datagrams: Vec<(usize, BytesMut)>,
     host_drop_count: u64,
+    interface_mtu: usize,
 }
 
 impl PacketSink for Sink {
@@ -43,7 +44,11 @@ impl PacketSink for Sink {
         transmit: Transmit,
         contents: &[u8],
     ) -> Result<(), OversizedDatagram> {
-        let datagrams = contents.chunks(transmit.segment_size.unwrap_or(transmit.size));
+        let datagram_bytes = transmit.segment_size.unwrap_or(transmit.size);
+        if datagram_bytes + IPV4_AND_UDP_HEADER_BYTES as usize > self.interface_mtu {
+            return Err(OversizedDatagram { datagram_bytes });
+        }
+        let datagrams = contents.chunks(datagram_bytes);
         let recipient = usize::from(transmit.destination.port() - 1);
         self.datagrams.extend(datagrams.map(|datagram| (recipient, datagram.into())));
         Ok(())
@@ -91,6 +96,8 @@ pub struct Simulation {
     pub nodes: Vec<Node>,
     pub now: Instant,
     pub path_mtu: usize,
+    /// Every node's interface refuses larger packets.
+    pub interface_mtu: usize,
     pub bottleneck: Option<Bottleneck>,
     pub overflow_count: usize,
     host_drop_count: u64,
@@ -126,6 +133,7 @@ impl Simulation {
             nodes: (0..node_count).map(create_node).collect(),
             now,
             path_mtu: 1500,
+            interface_mtu: 1500,
             bottleneck: None,
             overflow_count: 0,
             host_drop_count: 0,
@@ -184,8 +192,9 @@ impl Simulation {
             while let Some(entry) = self.packets.first_entry().filter(|e| *e.key() <= self.now) {
                 for (from, to, datagram) in entry.remove() {
                     let source = RecvMeta { addr: get_address(from), ..RecvMeta::default() };
-                    let Node { engine, connections, .. } = &mut self.nodes[to];
-                    if let Some(request) = engine.handle_datagram(&source, datagram, self.now) {
+                    let Node { mesh, engine, connections, .. } = &mut self.nodes[to];
+                    if let Some(request) = engine.handle_datagram(mesh, &source, datagram, self.now)
+                    {
                         connections.push(engine.accept_incoming(request, 1500, self.now).unwrap());
                     }
                 }
@@ -199,7 +208,11 @@ impl Simulation {
 
     fn poll_node(&mut self, index: usize) {
         let elapsed_ms = self.get_elapsed_ms();
-        let mut sink = Sink { datagrams: Vec::new(), host_drop_count: self.host_drop_count };
+        let mut sink = Sink {
+            datagrams: Vec::new(),
+            host_drop_count: self.host_drop_count,
+            interface_mtu: self.interface_mtu,
+        };
         let Node { mesh, engine, connections, latencies_ms, .. } = &mut self.nodes[index];
         for (handle, events) in connections {
             match events.try_recv() {
