@@ -1,9 +1,15 @@
 //! One queue per sender, with insertion, removal and expiry.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::collections::{BTreeSet, VecDeque};
+use std::{sync::Arc, time::Duration};
 
-use basalt_runtime::{LedgerState, MAX_NONCE_RANGES, NonceError, ShardState, VerifiedTransaction};
-use basalt_types::{AccountId, ChainSpec, Credit, Hash, ShardId, SignedTransaction, Transaction};
+use basalt_runtime::{
+    LedgerState, MAX_NONCE_RANGES, NonceError, ShardState, TransactionError, VerifiedTransaction,
+    validate_payment_time,
+};
+use basalt_types::{
+    AccountId, ChainSpec, Credit, Hash, PaymentId, ShardId, SignedTransaction, Transaction,
+};
 use foldhash::{HashMap, HashSet};
 
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms};
@@ -17,6 +23,15 @@ const LIGHT_SENDER_TRANSACTIONS: usize = 16;
 /// Size of a recipient's leaf in a witness.
 const RECIPIENT_LEAF_BYTES: usize = 40;
 
+type PaymentKey = (PaymentId, AccountId, Hash);
+
+/// Returns the key of `entry` in [`Mempool::heavy_payments`], if it belongs there.
+fn find_payment_key(entry: &Entry) -> Option<PaymentKey> {
+    let VerifiedTransaction { signed, hash, .. } =
+        (!entry.has_light_sender).then_some(&*entry.transaction)?;
+    Some((signed.transaction.replay_key.get_payment_id()?, signed.transaction.from, *hash))
+}
+
 /// The pending transactions of one shard. No result depends on the order of a hash map.
 #[derive(Clone, Debug)]
 pub struct Mempool {
@@ -29,6 +44,9 @@ pub struct Mempool {
     locations: HashMap<Hash, (AccountId, EntryKey)>,
     /// The senders that are not light.
     heavy_senders: HashSet<AccountId>,
+    /// The payments that arrived while their sender was heavy, oldest id first. A light sender's
+    /// unusable ones delay nobody, and leave with the next chunk that this replica builds.
+    heavy_payments: BTreeSet<PaymentKey>,
 }
 
 impl Mempool {
@@ -42,6 +60,7 @@ impl Mempool {
             queues: HashMap::default(),
             locations: HashMap::default(),
             heavy_senders: HashSet::default(),
+            heavy_payments: BTreeSet::new(),
         }
     }
 
@@ -119,6 +138,7 @@ impl Mempool {
         self.next_sequence_number += 1;
         let from = entry.get_sender();
         self.locations.insert(hash, (from, entry.key));
+        self.heavy_payments.extend(find_payment_key(&entry));
         let queue = self.queues.entry(from).or_insert_with(|| VecDeque::with_capacity(1));
         queue.insert(queue.partition_point(|other| other.key < entry.key), entry);
         if queue.len() == LIGHT_SENDER_TRANSACTIONS {
@@ -182,25 +202,32 @@ impl Mempool {
             if other_count + 1 == LIGHT_SENDER_TRANSACTIONS {
                 self.heavy_senders.remove(&from);
             }
+            if let Some(key) = find_payment_key(&entry) {
+                self.heavy_payments.remove(&key);
+            }
             self.policy.backlog.remove_entry(&entry);
         }
     }
 
-    /// Removes the transactions with the same sender and nonce as `executed`.
+    /// Removes the transactions with the same sender and replay key as `executed`.
     pub fn remove_conflicting(&mut self, executed: &Transaction) {
         let Some(queue) = self.queues.get(&executed.from) else {
             return;
         };
-        // Repeats of a payment id are found by the next chunk that this replica builds.
+        if let Some(id) = executed.replay_key.get_payment_id() {
+            let [first, last] = [0, u8::MAX].map(|byte| (id, executed.from, Hash([byte; 32])));
+            let repeats = self.heavy_payments.range(first..=last).map(|&(.., hash)| hash);
+            return self.remove(&Vec::from_iter(repeats));
+        }
         let nonce = executed.replay_key.get_nonce();
         let later = queue.range(queue.partition_point(|entry| entry.key.0 < nonce)..);
-        let entries = later.take_while(|entry| nonce.is_some() && entry.key.0 == nonce);
+        let entries = later.take_while(|entry| entry.key.0 == nonce);
         self.remove(&Vec::from_iter(entries.map(|entry| entry.transaction.hash)));
     }
 
     /// Removes what cannot execute on `state`: the transactions of a key that one of `executed` has
-    /// replaced, and those of a heavy sender whose nonces need too many gaps. It scans each queue at
-    /// most once.
+    /// replaced, and those of a heavy sender whose nonces need too many gaps or whose ids have left
+    /// their window. It scans each queue at most once.
     pub fn remove_unusable(&mut self, executed: &[SignedTransaction], state: &ShardState) {
         let mut has_rotation =
             HashMap::from_iter(self.heavy_senders.iter().map(|&from| (from, false)));
@@ -213,7 +240,12 @@ impl Mempool {
         }
         let (height, max_expiry_blocks) =
             (state.summary().last_chunk.height.next(), self.spec.parameters().max_expiry_blocks);
-        let mut hashes = Vec::new();
+        let timestamp_ms = state.payments().summary().timestamp_ms;
+        let expired = self.heavy_payments.iter().take_while(|&&(id, ..)| {
+            let result = validate_payment_time(&self.spec, id, timestamp_ms);
+            matches!(result, Err(TransactionError::PaymentExpired { .. }))
+        });
+        let mut hashes = Vec::from_iter(expired.map(|&(.., hash)| hash));
         for (from, has_rotation) in has_rotation {
             let Some(account) = state.get_account(&self.spec, from) else { continue };
             // A sender with fewer gaps may yet receive the nonces that its queue lacks.

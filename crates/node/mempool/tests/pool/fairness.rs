@@ -51,6 +51,26 @@ fn burst_with_sparse_nonces_leaves_the_pool_once_its_sender_has_too_many_gaps() 
 }
 
 #[test]
+fn backlog_for_a_stalled_destination_does_not_delay_a_burst_for_another() {
+    const STALLED_SHARD: ShardId = ShardId(1);
+    let mut producer = Producer::new(4096, 2048, 200_000);
+    for step in 0..12 {
+        for index in 4000 * step..4000 * (step + 1) {
+            let transfer =
+                producer.sign_transfer(100 + index % 8, get_account(1, index % 4096), index / 8);
+            _ = producer.admit_transaction(transfer, FORWARDER);
+        }
+        producer.advance_without(&[STALLED_SHARD]);
+    }
+    assert!(producer.fixture.ledger().is_stalled(STALLED_SHARD));
+    assert!(producer.pool.len() > 1000, "{} transfers wait", producer.pool.len());
+    for nonce in 0..500 {
+        assert_eq!(producer.submit_transfer(1, get_account(2, nonce), nonce), Ok(()));
+    }
+    assert_eq!(producer.advance_without(&[STALLED_SHARD]).len(), 500);
+}
+
+#[test]
 fn lower_nonces_of_a_busy_sender_do_not_starve_its_older_transfer() {
     let mut producer = Producer::new(64, 2048, 10_000);
     let (old_nonce, mut nonces) = (1 << 20, 0..);

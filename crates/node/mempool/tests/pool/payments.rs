@@ -143,3 +143,39 @@ fn backlog_of_a_halt_executes_oldest_first_if_retries_are_scattered() {
     let mean_seconds = displacements.sum::<u64>() as f64 / (RATE * RATE * HALT_SECONDS) as f64;
     assert!(mean_seconds < 6.0, "the mean distance from FIFO order is {mean_seconds} s");
 }
+
+/// Admits 3,000 payments of one sender to distinct accounts, whose ids `build_id` gives for each index.
+fn admit_payment_burst(build_id: impl Fn(u64) -> PaymentId) -> Producer {
+    let mut producer = Producer::new(4096, 2048, usize::MAX);
+    producer.fixture.context.parent_timestamp_ms = NOW_MS;
+    for index in 0..3000 {
+        let transfer = build_transfer(get_account(1, index), 1);
+        let payment = producer.fixture.sign_payment(get_account(0, 1), build_id(index), transfer);
+        producer.admit_transaction(payment, Origin::Client).unwrap();
+    }
+    producer
+}
+
+#[test]
+fn repeats_of_an_id_leave_the_pool_when_another_producer_executes_it() {
+    let [id, other_id] = [0, 1].map(|byte| PaymentId::new(NOW_MS, [byte; 10]));
+    let mut producer = admit_payment_burst(|index| if index < 2900 { id } else { other_id });
+    let mut count_remaining = |sender| {
+        let transfer = build_transfer(get_account(0, 2), 1);
+        let executed = producer.fixture.sign_payment(get_account(0, sender), id, transfer);
+        producer.pool.remove_conflicting(&executed.signed.transaction);
+        producer.pool.len()
+    };
+    // The first 16 arrived while their sender was light.
+    assert_eq!([count_remaining(2), count_remaining(1)], [3000, 16 + 100]);
+}
+
+#[test]
+fn ids_leave_the_pool_when_they_leave_their_window() {
+    const WINDOW_MS: u64 = 3_600_000;
+    let mut producer = admit_payment_burst(|index| PaymentId::new(NOW_MS + index, [0; 10]));
+    producer.fixture.context.parent_timestamp_ms = NOW_MS + WINDOW_MS + 2000;
+    producer.fixture.advance(&[]);
+    producer.pool.remove_unusable(&[], &producer.fixture.states[0]);
+    assert_eq!(producer.pool.len(), 16 + 1000);
+}
