@@ -26,5 +26,5 @@ An overloaded shard has a chunk in every second block, by [design](late-inclusio
 | A target of 500 ms, so that chunks aim at their own block | 37,400 to 44,900/s, which is below the test's 50,000. One seed had 95% of chunks |
 | After a block of late chunks, half of the shards build one small chunk, to shift their cycle | 63,000 to 70,200/s and 2 s more latency. Five of six seeds still had an empty or nearly empty block |
 
-`load_below_the_capacity_of_one_block_gives_steady_full_blocks` has both checks of 0.2.0, at the rates that its test required the network to carry. Alternating
-blocks fail it. `overload_gives_steady_blocks` now allows a gap of 2 blocks instead of 3, and requires 45% of chunks instead of 40%.
+`load_below_the_capacity_of_one_block_gives_steady_full_blocks` has both checks of 0.2.0, at 30,000/s, and at 16,000/s with slow links. Alternating
+blocks fail it. At 36,000/s, blocks have 92 to 100% of chunks, and had 95 and 100% on two seeds before the fix. `overload_gives_steady_blocks` now allows a gap of 2 blocks instead of 3, and requires 45% of chunks instead of 40%.

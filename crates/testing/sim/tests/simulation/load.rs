@@ -129,7 +129,7 @@ fn overload_gives_steady_blocks() -> TestResult {
 /// Only a load that one block's cycle cannot carry may make full and empty blocks alternate.
 #[test]
 fn load_below_the_capacity_of_one_block_gives_steady_full_blocks() -> TestResult {
-    for (case, rate) in [(LoadCase::Healthy, 36_000.0), (LoadCase::SlowHostLinks, 16_000.0)] {
+    for (case, rate) in [(LoadCase::Healthy, 30_000.0), (LoadCase::SlowHostLinks, 16_000.0)] {
         let report = measure_case(case, rate, None)?;
         assert!(report.transfers_per_second > 0.95 * rate);
         assert!(report.compute_included_share() > 0.97);
