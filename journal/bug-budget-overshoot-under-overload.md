@@ -27,4 +27,4 @@ An overloaded shard has a chunk in every second block, by [design](late-inclusio
 | After a block of late chunks, half of the shards build one small chunk, to shift their cycle | 63,000 to 70,200/s and 2 s more latency. Five of six seeds still had an empty or nearly empty block |
 
 `load_below_the_capacity_of_one_block_gives_steady_full_blocks` has both checks of 0.2.0, at 30,000/s, and at 16,000/s with slow links. Alternating
-blocks fail it. At 36,000/s, blocks have 92 to 100% of chunks, and had 95 and 100% on two seeds before the fix. `overload_gives_steady_blocks` now allows a gap of 2 blocks instead of 3, and requires 45% of chunks instead of 40%.
+blocks fail it. 36,000/s is at the edge: 92 to 100% of chunks, and 95 and 100% on two seeds before the fix. `overload_gives_steady_blocks` now allows a gap of 2 blocks instead of 3, and requires 45% of chunks instead of 40%.

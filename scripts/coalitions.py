@@ -60,7 +60,9 @@ def print_commands(seed_count: int, core_count: int | None) -> None:
         for percent in STAKE_PERCENTS:
             for name, options in CASES.items():
                 command = f"{simulator} --seed {seed} --coalition {percent} {options}"
-                output = f"$({command} 2>&1 | grep -v ^before | head -1)"
+                # A panic starts with an empty line, and a killed process prints nothing.
+                lines = f"({command} || echo exit status $?) 2>&1 | grep -v -e ^before -e ^$"
+                output = f"$( {lines} | head -1)"
                 print(f'echo {name} {percent} {seed} "{output}"')
 
 
