@@ -10,7 +10,7 @@
 //! A retired validator that never answers may be gone, or may be offline with the only copy. It is not
 //! released, but *restricted*: it is sent nothing but requests, and only a node that lacks some history
 //! admits it. So is one on which the chain had ceased to depend before the node first stored its releases,
-//! because release 0.3.0 refuses it from then on.
+//! because release 0.3.0 refuses it from then on. A restriction ends once the validator supplies history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -40,6 +40,8 @@ pub struct HistoryReport {
     pub exhausted_sources: BTreeSet<ValidatorId>,
     /// Whether no peer has supplied anything of what it lacks for many requests.
     pub is_stalled: bool,
+    /// The retired validators that have supplied some of it since it last stalled or lacked nothing.
+    pub suppliers: BTreeSet<ValidatorId>,
 }
 
 /// A validator's answer to a [`Request::HistoryReports`].
@@ -102,6 +104,7 @@ impl Handover {
         answer.released.retain(is_retired);
         answer.reports.retain(|shard, report| {
             report.exhausted_sources.retain(is_retired);
+            report.suppliers.retain(is_retired);
             shard.is_none_or(|shard| shard.0 < head.spec().shard_count())
         });
         self.answers.insert(from, answer);
@@ -116,7 +119,7 @@ impl Handover {
             return;
         }
         self.next_update_at = context.timers.compute_deadline(UPDATE_INTERVAL_MS);
-        let restricted_count = self.restricted.len();
+        let was_restricted = self.restricted.clone();
         let list_dependencies = |(validator, unrenewed_shards): (ValidatorId, Vec<ShardId>)| {
             let mut dependencies = Dependencies { unrenewed_shards, ..Dependencies::default() };
             if dependencies.is_empty() && !context.retirements.is_released(validator) {
@@ -149,7 +152,7 @@ impl Handover {
             self.update_count += 1;
         }
         if !retirements.iter_released().eq(context.retirements.iter_released())
-            || self.restricted.len() != restricted_count
+            || self.restricted != was_restricted
         {
             let sets = [retirements.iter_released().collect(), self.restricted.clone()];
             context.outbox.spawn_job(
@@ -166,12 +169,15 @@ impl Handover {
         context.set_retirements(retirements);
     }
 
-    /// Restricts `retired` once its handover has long waited only for stalled backfills. Returns
-    /// whether it is restricted.
+    /// Restricts `retired` once its handover has long waited only for stalled backfills, and until
+    /// it supplies one. Returns whether it is restricted.
     fn update_restriction(&mut self, head: &ChainHead, retired: ValidatorId) -> bool {
         let wait_count = self.wait_counts.entry(retired).or_default();
         *wait_count = wait_count.saturating_add(1);
-        if *wait_count >= MIN_UPDATES_BEFORE_RESTRICTION
+        let mut reports = self.answers.values().flat_map(|answer| answer.reports.values());
+        if reports.any(|report| report.suppliers.contains(&retired)) {
+            self.restricted.remove(&retired);
+        } else if *wait_count >= MIN_UPDATES_BEFORE_RESTRICTION
             && self.list_unconfirmed_history(head, retired, |report| report.is_stalled).is_empty()
         {
             self.restricted.insert(retired);

@@ -348,7 +348,8 @@ fn get_access(simulation: &Simulation, node: PeerId, validator: ValidatorId) -> 
 }
 
 #[test]
-fn stopped_validator_with_the_only_copy_loses_its_access_and_can_still_supply_it() -> TestResult {
+fn stopped_validator_with_the_only_copy_loses_its_access_until_it_supplies_that_copy() -> TestResult
+{
     let (mut simulation, validator) = remove_replica(|replicas| replicas[1..].to_vec())?;
     let (retired, last_height) = (PeerId::from(validator), simulation.head().height());
     simulation.inject_fault(POWER_LOSS, [retired], 330 * SECOND);
@@ -364,12 +365,31 @@ fn stopped_validator_with_the_only_copy_loses_its_access_and_can_still_supply_it
     }
     assert_eq!(count_releases(&simulation, validator), 0);
 
-    simulation.inject_fault(POWER_LOSS, others, SECOND);
-    simulation.run_until(200 * SECOND, |state| count_releases(state, validator) == 7)?;
+    // The restriction outlasts a restart, and lasts while the validator supplies nothing.
+    simulation.inject_fault(POWER_LOSS, others.clone(), SECOND);
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        (!matches!(message, Message::History { .. })).then_some(Duration::ZERO)
+    }));
+    simulation.run_for(30 * SECOND)?;
+    assert!(simulation.get_status(retired).unwrap().height <= last_height);
+
+    // The withheld credit details keep the handover open.
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        let is_dropped = matches!(
+            message,
+            Message::History { records: HistoryRecords::CreditDetails(_), .. }
+                | Message::Request(Request::AppliedReceipts { .. } | Request::Receipts(_))
+        );
+        (!is_dropped).then_some(Duration::ZERO)
+    }));
+    simulation.run_until(120 * SECOND, |state| {
+        others.iter().all(|&node| get_access(state, node, validator) == Access::Full)
+    })?;
+    simulation.set_interceptor(None);
+    simulation.run_until(200 * SECOND, |state| count_releases(state, validator) >= 7)?;
     for node in replicas.into_iter().filter(|&node| node != retired) {
         assert!(has_state(&simulation, node, Height(2)), "node {node}");
     }
-    assert!(simulation.get_status(retired).unwrap().height <= last_height);
     Ok(())
 }
 

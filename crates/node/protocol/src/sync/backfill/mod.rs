@@ -85,6 +85,10 @@ struct Task {
     empty_answers: BTreeMap<ValidatorId, BTreeSet<usize>>,
     /// See [`HistoryReport::exhausted_sources`].
     exhausted_sources: BTreeSet<ValidatorId>,
+    /// Like `failure_count`, but the offer of a snapshot that is being downloaded also resets it.
+    stall_count: u32,
+    /// See [`HistoryReport::suppliers`].
+    suppliers: BTreeSet<ValidatorId>,
 }
 
 /// The tasks, by shard. `None` is the chain.
@@ -119,16 +123,13 @@ impl Backfill {
 
     pub fn list_reports(&self) -> BTreeMap<Option<ShardId>, HistoryReport> {
         let build_report = |(&shard, task): (_, &Task)| {
-            let exhausted_sources = task.exhausted_sources.clone();
-            let is_stalled = task.failure_count >= MIN_STALLED_ATTEMPTS;
-            (
-                shard,
-                HistoryReport {
-                    complete_height: task.complete_height,
-                    exhausted_sources,
-                    is_stalled,
-                },
-            )
+            let report = HistoryReport {
+                complete_height: task.complete_height,
+                exhausted_sources: task.exhausted_sources.clone(),
+                is_stalled: task.stall_count >= MIN_STALLED_ATTEMPTS,
+                suppliers: task.suppliers.clone(),
+            };
+            (shard, report)
         };
         self.0.iter().map(build_report).collect()
     }
@@ -172,6 +173,7 @@ impl Backfill {
         result: StepResult,
     ) {
         let task = self.0.get_mut(&shard).expect("the task has started the job");
+        task.record_supply(context, &result);
         let mut has_progressed = result.stored_count > 0;
         if let Some(replica) = shard.and_then(|shard| replicas.get_mut(&shard)) {
             replica.details.add_stored_chunks(&mut context.outbox, &result.incomplete_chunks);
@@ -239,6 +241,8 @@ impl Task {
             complete_height: Height(0),
             empty_answers: BTreeMap::new(),
             exhausted_sources: BTreeSet::new(),
+            stall_count: 0,
+            suppliers: BTreeSet::new(),
         }
     }
 
@@ -254,6 +258,21 @@ impl Task {
         if indexes.len() == self.requests.len() {
             self.exhausted_sources.insert(source);
         }
+    }
+
+    /// Takes note of whether the step with `result` has received anything that the node lacks.
+    fn record_supply(&mut self, context: &Context, result: &StepResult) {
+        let is_supplied = result.stored_count > 0 || result.snapshot.is_some();
+        self.stall_count = match result.recipient {
+            _ if is_supplied || self.requests.is_empty() => 0,
+            recipient => self.stall_count.saturating_add(recipient.is_some().into()),
+        };
+        if self.requests.is_empty() || self.stall_count >= MIN_STALLED_ATTEMPTS {
+            self.suppliers.clear();
+        }
+        let retired = &context.chain.head.validators().config().retired;
+        let supplier = result.recipient.filter(|_| is_supplied).map(|peer| ValidatorId(peer.0));
+        self.suppliers.extend(supplier.filter(|id| retired.contains(id)));
     }
 
     fn is_active(&self) -> bool {
