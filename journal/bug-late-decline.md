@@ -22,7 +22,9 @@ checks by execution, and a block that includes the chunk is invalid if one of th
 version-3 case shows the bug. The simulator's model checks every decline against the block before the including one.
 
 `next_producer_that_replaces_a_late_chunk_delays_no_later_one` expected a late chunk that this rule invalidates on 3 of 120 seeds. It now expects
-the next chunk exactly if the announced header has an opened recipient. It also fails on seed 108, which was not traced.
+the next chunk exactly if the announced header has an opened recipient. On seed 108 its first chunk was
+invalidated, as was that of `faulty_producer_holds_its_shard_at_most_one_block_longer_than_a_silent_one`: block 10 or 11 opened the declined account 41.
+Both tests now derive the one expected outcome from the announced headers.
 
 **Cost.** Protocol version 4, and 4 bytes in each chunk header. A chain of version 3 has the bug until a change activates
 version 4. A late chunk with such a decline is lost. A sender can cause that on purpose while accounts are being opened, so the chunk after an

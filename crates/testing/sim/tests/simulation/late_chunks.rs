@@ -9,7 +9,7 @@ use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{
     BlockRecord, FaultKind, Interceptor, LoadGenerator, Outage, Scenario, Simulation, Violation,
 };
-use basalt_types::{Hash, Height, PeerId, ShardId};
+use basalt_types::{AccountId, Hash, Height, PeerId, ShardId};
 
 use crate::support::*;
 
@@ -56,6 +56,32 @@ fn find_endorsed(message: &Message) -> Option<(Height, ShardId)> {
             Some((*height, *shard))
         }
         _ => None,
+    }
+}
+
+/// The recipients that the announced chunks of [`SHARD`] have declined as unknown, by execution height.
+#[derive(Clone, Default)]
+struct Declines(Rc<RefCell<BTreeMap<Height, Vec<AccountId>>>>);
+
+impl Declines {
+    /// Returns `interceptor`, which then also records the announcements.
+    fn wrap_interceptor(&self, interceptor: Option<Interceptor>) -> Option<Interceptor> {
+        let (declines, mut interceptor) = (self.clone(), interceptor?);
+        Some(Box::new(move |from, to, message| {
+            if let Message::AtHeight(_, HeightMessage::ChunkAnnouncement { header, .. }) = message
+                && header.shard == SHARD
+            {
+                declines.0.borrow_mut().insert(header.height, header.unknown_recipients.clone());
+            }
+            interceptor(from, to, message)
+        }))
+    }
+
+    /// Returns whether the chunk of `height` is invalid `delay_blocks` later, because the workload
+    /// has opened a recipient that it declined.
+    fn is_invalid(&self, simulation: &Simulation, height: Height, delay_blocks: usize) -> bool {
+        let ledger = simulation.blocks()[height.0 as usize + delay_blocks - 2].head.ledger();
+        self.0.borrow().get(&height).into_iter().flatten().any(|&id| ledger.has_account(id))
     }
 }
 
@@ -241,8 +267,12 @@ fn faulty_producer_holds_its_shard_at_most_one_block_longer_than_a_silent_one() 
         finalize_blocks(&mut simulation, 5)?;
         let duties = simulation.head().following_duties().clone();
         let (height, aggregators) = (duties.height(), duties.get_aggregators(SHARD));
-        simulation.set_interceptor(deceive(deception, duties));
+        let declines = Declines::default();
+        simulation.set_interceptor(declines.wrap_interceptor(deceive(deception, duties)));
         let offsets = list_execution_offsets(&mut simulation, height)?;
+        // No producer waits for an invalid chunk.
+        let is_invalid = declines.is_invalid(&simulation, height, 1);
+        let expected = if is_invalid { [None, Some(1), Some(2), Some(3)] } else { expected };
         // A faulty aggregator that is also a proposer includes the chunk.
         let is_proposer =
             |record: &BlockRecord| aggregators.contains(&record.finalized.block.header.proposer);
@@ -298,15 +328,9 @@ fn next_producer_that_replaces_a_late_chunk_delays_no_later_one() -> TestResult 
         finalize_blocks(&mut simulation, 5)?;
         let height = get_unbuilt_height(&simulation);
         let next_producer = simulation.head().predict_chunk_producer(SHARD, height.next()).into();
-        let unknown_recipients = Rc::new(RefCell::new(Vec::new()));
-        let recorded = unknown_recipients.clone();
-        simulation.set_interceptor(build_filter(move |_, to, message| {
-            if let Message::AtHeight(_, HeightMessage::ChunkAnnouncement { header, .. }) = message
-                && (header.height, header.shard) == (height.saturating_add(3), SHARD)
-            {
-                recorded.borrow_mut().clone_from(&header.unknown_recipients);
-            }
-            match (find_endorsed(message), message) {
+        let declines = Declines::default();
+        simulation.set_interceptor(declines.wrap_interceptor(build_filter(
+            move |_, to, message| match (find_endorsed(message), message) {
                 (Some(chunk), _) if chunk == (height, SHARD) => Some(2 * SECOND),
                 (Some(chunk), _) if chunk == (height.next(), SHARD) => {
                     (!is_silent).then_some(SECOND * 12 / 10)
@@ -318,19 +342,22 @@ fn next_producer_that_replaces_a_late_chunk_delays_no_later_one() -> TestResult 
                     None
                 }
                 _ => Some(Duration::ZERO),
-            }
-        }));
+            },
+        )));
         let chunks = list_chunks(finalize_blocks(&mut simulation, 7)?, SHARD);
         let heights = chunks.iter().map(|chunk| chunk.header.get_execution_height());
         let offsets =
             heights.filter(|&other| other >= height).map(|other| other.count_blocks_since(height));
         let offsets = Vec::from_iter(offsets);
-        // The chunk of offset 3 is invalid if its own block opens a recipient that it declined.
-        let ledger = simulation.blocks()[height.0 as usize + 2].head.ledger();
-        let is_invalid = unknown_recipients.borrow().iter().any(|&id| ledger.has_account(id));
-        let expected = 3 + u64::from(is_invalid);
+        let is_invalid = |offset, delay_blocks| {
+            declines.is_invalid(&simulation, height.saturating_add(offset), delay_blocks)
+        };
+        // The block of offset 2 includes an earlier chunk if one is valid. Every chunk is then late.
+        let lacks_valid_chunk = is_invalid(0, 2) && (is_silent || is_invalid(1, 1));
+        let (first_offsets, next_offset) = if lacks_valid_chunk { (2..=2, 4) } else { (0..=1, 3) };
+        let expected = next_offset + u64::from(is_invalid(next_offset, 1));
         assert!(
-            offsets[0] <= 1 && offsets[1] == expected,
+            first_offsets.contains(&offsets[0]) && offsets[1] == expected,
             "is_silent {is_silent}: offsets {offsets:?}"
         );
     }
