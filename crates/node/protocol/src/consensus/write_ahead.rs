@@ -149,6 +149,7 @@ struct RunningBatch {
     started_at: Duration,
     voter: Option<(Height, Voter)>,
     has_writes: bool,
+    last_block_height: Option<Height>,
 }
 
 pub(crate) struct WriteAhead {
@@ -259,6 +260,7 @@ impl WriteAhead {
             started_at: context.timers.now(),
             voter: self.pending.record.as_ref().map(|record| (record.height, record.voter)),
             has_writes: self.pending.has_writes(),
+            last_block_height: self.pending.blocks.last().map(|last| last.block.header.height),
         });
         self.pending.epoch_proofs =
             context.chain.spec.list_epoch_proofs(self.stored_epoch, usize::MAX);
@@ -273,6 +275,7 @@ impl WriteAhead {
     pub fn finish_write(&mut self, context: &mut Context, messages: DeferredMessages) {
         let batch = self.running.take().expect("a write is running");
         self.synced_voter = batch.voter.or(self.synced_voter);
+        context.synced_height = batch.last_block_height.unwrap_or(context.synced_height);
         // A batch of only messages says nothing about the disk.
         if batch.has_writes {
             self.written_at = context.timers.now();

@@ -1,4 +1,7 @@
 //! Applies a shard's finalized chunks to its state and its chunk log.
+//!
+//! A chunk waits until its block is on disk. A disaster recovery replaces the blocks that no disk has,
+//! and a stored chunk of such a block would stay in the history.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -190,11 +193,13 @@ impl Follower {
             return;
         }
         let links = &self.headers.links;
-        let ready: Vec<_> = links.keys().map_while(|height| self.chunks.remove(height)).collect();
-        let first_missing = links.keys().nth(ready.len()).copied();
-        let view_height =
-            first_missing.map_or(context.chain.head.height(), |height| height.saturating_sub(1));
+        let first_missing = links.keys().find(|height| !self.chunks.contains_key(height)).copied();
+        let view_height = first_missing
+            .map_or(context.synced_height, |height| height.saturating_sub(1))
+            .min(context.synced_height);
         if view_height > position.view_height {
+            let heights = links.range(..=view_height).map(|(height, _)| height);
+            let ready = heights.map_while(|height| self.chunks.remove(height)).collect();
             return self.start_applying(context, ready, view_height);
         }
         if let Some(first_missing) = first_missing

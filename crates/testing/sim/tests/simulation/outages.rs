@@ -69,3 +69,22 @@ fn only_a_network_with_early_certificates_makes_up_for_a_slow_commit() -> TestRe
     }
     Ok(())
 }
+
+/// A recovery replaces the blocks that are on no disk, and a chunk of such a block would outlast it.
+#[test]
+fn replica_stores_no_chunk_before_its_block() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
+    let (shard, latency) = (basalt_types::ShardId(0), SECOND / 2);
+    let replica = list_replicas(&simulation, shard)[0];
+    simulation.inject_fault(FaultKind::SlowDisk { latency }, [replica], 60 * SECOND);
+    let mut chunk_heights = std::collections::BTreeSet::new();
+    for _ in 0..200 {
+        simulation.run_for(SECOND / 10)?;
+        let store = simulation.copy_store(replica);
+        let chunk_height = store.open_shard(shard).unwrap().chunks().get_last_key();
+        assert!(chunk_height <= store.blocks().get_last_key(), "chunk_height {chunk_height:?}");
+        chunk_heights.insert(chunk_height);
+    }
+    assert!(chunk_heights.len() >= 5, "{chunk_heights:?}");
+    Ok(())
+}
