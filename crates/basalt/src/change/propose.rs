@@ -23,6 +23,9 @@ pub struct ProposeArguments {
     /// Number of blocks after which no block may include the change
     #[arg(long, value_name = "N", default_value_t = 604_800)]
     expiry_blocks: u64,
+    /// Rotate keys although that validator may have the only copy of some history
+    #[arg(long)]
+    abandon_history: bool,
     #[command(flatten)]
     edits: EditArguments,
 }
@@ -129,7 +132,7 @@ impl EditArguments {
 }
 
 pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
-    let ProposeArguments { network, output, expiry_blocks, edits } = arguments;
+    let ProposeArguments { network, output, expiry_blocks, abandon_history, edits } = arguments;
     ensure!(!output.exists(), "{} exists, and may hold approvals", output.display());
     let Session { client, .. } = Session::open(&network).await?;
     let (validators, height) =
@@ -141,7 +144,10 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
     };
     let next = validators.config().apply_change(&change, height).context("refused")?;
     // The limits of one step depend on the chain state, which nodes have.
-    client.submit_change(&change, None).await?.map_err(super::submit::describe_refusal)?;
+    client
+        .send_change(&change, None, abandon_history)
+        .await?
+        .map_err(super::submit::describe_refusal)?;
 
     let file = ChangeFile::new(*client.spec().chain_id(), change);
     basalt_files::check_output_file(&output, &["chain_id", "change", "edits"])?;

@@ -24,6 +24,9 @@ pub struct SubmitArguments {
     /// Stop waiting after this many seconds. Repeating the command is safe
     #[arg(long, value_name = "SECONDS", default_value_t = 1800)]
     timeout: u32,
+    /// Rotate keys although that validator may have the only copy of some history
+    #[arg(long)]
+    abandon_history: bool,
 }
 
 pub fn describe_refusal(problem: Problem) -> anyhow::Error {
@@ -89,13 +92,14 @@ async fn wait_for_epoch(
     session: &Session,
     change: &Change,
     approvals: &AggregateSignature,
+    abandon_history: bool,
 ) -> Result<Height> {
     let (client, spec, mut last_message) = (&session.client, session.client.spec(), String::new());
     let mut epoch_poll = std::pin::pin!(poll_epochs(session, change.epoch));
     loop {
         // The call verifies a head, and with it any new epoch.
         let result = tokio::select! {
-            result = client.submit_change(change, Some(approvals)) => Some(result),
+            result = client.send_change(change, Some(approvals), abandon_history) => Some(result),
             () = &mut epoch_poll => None,
         };
         if let Some(first_height) = find_first_height(spec, change)? {
@@ -146,7 +150,8 @@ pub async fn submit_change(arguments: SubmitArguments) -> Result<()> {
         }
         None => {
             let approvals = file.aggregate_approvals(&spec.get_latest_validators())?;
-            let activation = wait_for_epoch(&session, &file.change, &approvals);
+            let activation =
+                wait_for_epoch(&session, &file.change, &approvals, arguments.abandon_history);
             let seconds = arguments.timeout;
             timeout(Duration::from_secs(seconds.into()), activation).await.ok().with_context(
                 || {

@@ -55,8 +55,9 @@ pub use proof::{
     TransactionProof,
 };
 pub use query::{
-    AccountQuery, ArchiveListQuery, BlockRangeQuery, EventsQuery, HeadQuery, HeaderRangeQuery,
-    PaymentStatusQuery, ReadQuery, StatementOrder, StatementQuery, TransactionQuery, WaitStage,
+    AccountQuery, ArchiveListQuery, BlockRangeQuery, ChangeQuery, EventsQuery, HeadQuery,
+    HeaderRangeQuery, PaymentStatusQuery, ReadQuery, StatementOrder, StatementQuery,
+    TransactionQuery, WaitStage,
 };
 pub use status::{
     BatchItem, BatchResponse, StatusRequest, StatusResponse, TransactionResponse, TransactionState,

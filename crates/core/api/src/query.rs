@@ -19,6 +19,26 @@ pub struct ReadQuery {
     pub min_height: Option<Height>,
 }
 
+/// Parameters of a submitted change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChangeQuery {
+    /// Answer at this height or later. Without it, the node uses a read barrier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
+    /// Accept a rotation of keys although the validator may have the only copy of some history.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub abandon_history: bool,
+}
+
+impl From<ReadQuery> for ChangeQuery {
+    fn from(ReadQuery { min_height }: ReadQuery) -> Self {
+        Self { min_height, abandon_history: false }
+    }
+}
+
 /// The stage of a transaction that a request waits for. Every final state ends the wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -38,5 +38,5 @@ pub use seed::{MAX_SEED_BIAS_LEVEL, SEED_TREE_WEIGHT};
 pub use sizing::FaultThreshold;
 pub use snapshot_cycles::{BLOCKS_PER_PART, MIN_CYCLE_BLOCKS, SnapshotCycle, SnapshotCycles};
 pub use state::{ChainState, MAX_UNREPLICATED_BLOCKS};
-pub use step_limits::READY_REPLICA_COUNT;
+pub use step_limits::{ONLINE_WINDOW_BLOCKS, READY_REPLICA_COUNT};
 pub use topology::Topology;

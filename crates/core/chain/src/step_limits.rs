@@ -11,7 +11,7 @@ use crate::{ChainState, repair::RepairInput};
 
 /// A validator is online if the chain holds its acknowledgement of one of this many latest blocks.
 /// Its recorded presence would not do, because two faulty proposers in a row can make it absent.
-pub(crate) const ONLINE_WINDOW_BLOCKS: u64 = 32;
+pub const ONLINE_WINDOW_BLOCKS: u64 = 32;
 /// One step moves at most one part in this many of the stake.
 const STEP_DIVISOR: u64 = 10;
 /// A new protocol version needs the approval of this many replicas of each shard that has as many.

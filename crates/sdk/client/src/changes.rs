@@ -1,7 +1,8 @@
 //! The calls with which operators change the validator set.
 
 use basalt_api::{
-    ChangeRequest, ChangeResponse, Encoded, ErrorCode, Problem, ReadQuery, ValidatorListResponse,
+    ChangeQuery, ChangeRequest, ChangeResponse, Encoded, ErrorCode, Problem, ReadQuery,
+    ValidatorListResponse,
 };
 use basalt_types::{AddressRecord, AggregateSignature, Change};
 
@@ -37,7 +38,18 @@ impl Client {
         change: &Change,
         approvals: Option<&AggregateSignature>,
     ) -> Result<Result<ChangeResponse, Problem>, ClientError> {
-        let query = ReadQuery { min_height: Some(self.get_head_height().await?) };
+        self.send_change(change, approvals, false).await
+    }
+
+    /// Like [`Self::submit_change`], with [`ChangeQuery::abandon_history`].
+    pub async fn send_change(
+        &self,
+        change: &Change,
+        approvals: Option<&AggregateSignature>,
+        abandon_history: bool,
+    ) -> Result<Result<ChangeResponse, Problem>, ClientError> {
+        let query =
+            ChangeQuery { min_height: Some(self.get_head_height().await?), abandon_history };
         let body = &ChangeRequest {
             chain_id: *self.spec.chain_id(),
             change: change.clone(),

@@ -4,11 +4,12 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
     AccountQuery, AccountResponse, ArchiveListQuery, BatchResponse, BlockRangeQuery,
-    BlockRangeResponse, ChangeRequest, ChangeResponse, CheckpointListResponse, EpochListResponse,
-    EpochQuery, EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery, HeaderRangeResponse,
-    NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery, PaymentStatusResponse,
-    ReadQuery, ShardListResponse, SnapshotListResponse, StatementQuery, StatementResponse,
-    StatusResponse, SubmitRequest, TransactionQuery, TransactionResponse, ValidatorListResponse,
+    BlockRangeResponse, ChangeQuery, ChangeRequest, ChangeResponse, CheckpointListResponse,
+    EpochListResponse, EpochQuery, EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery,
+    HeaderRangeResponse, NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery,
+    PaymentStatusResponse, ReadQuery, ShardListResponse, SnapshotListResponse, StatementQuery,
+    StatementResponse, StatusResponse, SubmitRequest, TransactionQuery, TransactionResponse,
+    ValidatorListResponse,
     limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
     routes::{self, BINARY_MEDIA_TYPE},
 };
@@ -276,9 +277,9 @@ impl NodeClient {
     pub async fn submit_change(
         &self,
         body: &ChangeRequest,
-        query: ReadQuery,
+        query: impl Into<ChangeQuery>,
     ) -> Result<ChangeResponse, NodeError> {
-        self.post_binary(routes::CHANGES, query, body).await
+        self.post_binary(routes::CHANGES, query.into(), body).await
     }
 
     /// Reads the genesis.

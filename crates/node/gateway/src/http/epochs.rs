@@ -5,11 +5,11 @@ use std::sync::Arc;
 use axum::{Json, extract::State, response::Response};
 use basalt_api::limits::MAX_LISTED_EPOCHS;
 use basalt_api::{
-    AddressListResponse, ChangeRequest, ChangeResponse, ChangeState, CurrencyListResponse,
-    EpochListResponse, EpochQuery, ErrorCode, PendingChangeJson, Problem, ReadQuery, ValidatorJson,
-    ValidatorListResponse, routes, schema,
+    AddressListResponse, ChangeQuery, ChangeRequest, ChangeResponse, ChangeState,
+    CurrencyListResponse, EpochListResponse, EpochQuery, ErrorCode, PendingChangeJson, Problem,
+    ReadQuery, ValidatorJson, ValidatorListResponse, routes, schema,
 };
-use basalt_chain::ChainHead;
+use basalt_chain::{ChainHead, ONLINE_WINDOW_BLOCKS};
 use basalt_types::{ChangeError, ShardId, SignedChange, ValidatorId};
 
 use super::GatewayState;
@@ -110,14 +110,14 @@ pub(super) async fn list_validators(
 }
 
 /// Submit a change of the validators or currencies, or check one that has no approvals
-#[utoipa::path(post, path = routes::CHANGES, tag = "chain", params(ReadQuery),
+#[utoipa::path(post, path = routes::CHANGES, tag = "chain", params(ChangeQuery),
     request_body(content((ChangeRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
     responses((status = 200, description = "The progress of the change",
         content((ChangeResponse = "application/json"), (schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn submit_change(
     State(gateway): GatewayState,
-    Query(query): Query<ReadQuery>,
+    Query(ChangeQuery { min_height, abandon_history }): Query<ChangeQuery>,
     format: Format,
     body: Body<ChangeRequest, ChangeRequest>,
 ) -> ApiResult<Response> {
@@ -126,18 +126,40 @@ pub(super) async fn submit_change(
     if chain_id != expected {
         return Err(basalt_api::Problem::from_expected_chain(expected).into());
     }
-    let head = select_chain_head(&gateway, query).await?;
+    let head = select_chain_head(&gateway, ReadQuery { min_height }).await?;
     let (change, checked_head) = (request.change.clone(), head.clone());
     let handle_request = move || {
         handle_change(&checked_head, request)
-            .map_err(|error| Problem::new(ErrorCode::InvalidChange, error))
+            .map_err(|error| describe_change_error(&checked_head, error))
     };
     let (response, signed) = gateway.limits.change_checks.run_blocking(handle_request).await?;
-    if response.state < ChangeState::Pending {
+    if response.state < ChangeState::Pending && !abandon_history {
         gateway.check_rekeyed_history(&head, &change).await?;
     }
     signed.into_iter().for_each(|signed| gateway.backend.submit_change(signed));
     Ok(format.build_response(response, |response| response))
+}
+
+/// A validator without an acknowledgement is known to be stopped only once the chain has a whole window
+/// of blocks. Until then, a refusal for that reason is retryable.
+fn describe_change_error(head: &ChainHead, error: ChangeError) -> Problem {
+    use ChangeError::{LastReplica, OfflineValidator, OnlineStake, RotationQuorum};
+    let height = head.height();
+    match error {
+        LastReplica { .. }
+        | OfflineValidator { .. }
+        | OnlineStake { .. }
+        | RotationQuorum { .. }
+            if height.0 <= ONLINE_WINDOW_BLOCKS
+                && !head.validators().iter_validators().all(|id| head.state().is_online(id)) =>
+        {
+            let detail = format!(
+                "the chain has only {height} blocks, which do not show yet which validators are online; repeat the request after block {ONLINE_WINDOW_BLOCKS}"
+            );
+            Problem::new(ErrorCode::NodeBehind, detail)
+        }
+        error => Problem::new(ErrorCode::InvalidChange, error),
+    }
 }
 
 /// Returns the progress of the change, and the change itself if it is new, valid and approved.

@@ -40,6 +40,12 @@ impl ObserverListQuery {
     }
 }
 
+impl MissingHistoryQuery {
+    pub fn encode(self) -> Bytes {
+        encode(&(QUERY_VERSION, QueryKind::MissingHistory, self)).into()
+    }
+}
+
 /// Returns the form of the encoded query `request` that `source` needs.
 pub(crate) fn address_request(source: Source, request: Bytes) -> Bytes {
     let prefix = match source {
@@ -143,7 +149,9 @@ impl Gateway {
                 self.answer_query::<CheckpointSummariesQuery>(request, is_stored).await
             }
             QueryKind::MissingHistory => {
-                self.answer_query::<MissingHistoryQuery>(request, is_stored).await
+                let query: MissingHistoryQuery =
+                    decode(request).map_err(build_malformed_problem)?;
+                Ok(encode(&query.build_reply(self).await))
             }
             QueryKind::ObserverList if self.validator.is_some() => {
                 let query = decode(request).map_err(build_malformed_problem)?;

@@ -1,158 +1,247 @@
-//! Keeps a rotation of keys from cutting off the only copy of a shard's history.
+//! Keeps a rotation of keys from cutting off the only copy of some history.
 //!
-//! New keys may be those of an empty machine. The chain ensures that each shard keeps another online
-//! replica, but not that this one has finished its backfill, so the node asks the replicas.
+//! New keys may be those of an empty machine. The chain does not know who has which blocks or chunks,
+//! so the node compares what the rekeyed validators store with what the staying ones store. A rekeyed
+//! validator that does not answer may have everything that the staying ones retain.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use basalt_api::{ErrorCode, HeightRange, Problem, StoredHistory};
+use basalt_api::{ErrorCode, HeightRange, Problem};
 use basalt_chain::ChainHead;
-use basalt_store::subtract_ranges;
+use basalt_store::{ShardStore, Store, StoreError, subtract_ranges};
 use basalt_types::{Change, Edit, Height, ShardId, ValidatorId, encoding::decode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::{Query, QueryKind, Replica, encode_query};
-use crate::Gateway;
+use super::DEFAULT_QUERY_TIMEOUT;
+use crate::{Gateway, concurrency::report_internal_error};
 
-const KINDS: [&str; 3] = ["blocks", "chunks", "credit_details"];
-/// Reports trail the head, and records their blocks. A gap that starts within this many latest
-/// heights is filled before any rotation activates.
+type Heights = RangeInclusive<Height>;
+
+const KINDS: [&str; 4] = ["blocks", "chunks", "credit details", "states"];
+/// The heads of nodes differ. This many latest heights are not compared, and retention windows that
+/// start this close together count as equal.
 const RECENT_BLOCK_COUNT: u64 = 64;
 /// A reply with more gaps of one kind counts as no reply.
 const MAX_GAP_COUNT: usize = 1024;
-const ALL_HEIGHTS: RangeInclusive<Height> = Height(1)..=Height(u64::MAX);
+/// Number of staying validators that are asked for the blocks, or for one shard.
+const MAX_STAYING_COUNT: usize = 32;
+const ALL_HEIGHTS: Heights = Height(1)..=Height(u64::MAX);
 
-/// The ascending ranges that a replica lacks, for each of [`KINDS`].
-type MissingHistory = [Vec<HeightRange>; KINDS.len()];
+/// Asks a validator what it lacks of a shard, or of the blocks. The reply is `None` while it does not know.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MissingHistoryQuery(Option<ShardId>);
 
-/// Asks a replica what it lacks. The reply is `None` while it does not know.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct MissingHistoryQuery;
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct MissingHistory {
+    /// The validator keeps no history below this height.
+    retention_start: Height,
+    /// The ascending ranges that it lacks from there on, for each of [`KINDS`].
+    gaps: [Vec<HeightRange>; KINDS.len()],
+}
 
-impl Query for MissingHistoryQuery {
-    const KIND: QueryKind = QueryKind::MissingHistory;
-    type Reply = Option<MissingHistory>;
+impl MissingHistory {
+    fn is_valid(&self) -> bool {
+        self.gaps.iter().all(|gaps| {
+            gaps.len() <= MAX_GAP_COUNT
+                && gaps.iter().flat_map(|gap| [gap.first, gap.last]).is_sorted()
+        })
+    }
 
-    async fn answer(
-        self,
-        gateway: &Gateway,
-        replica: &Arc<Replica>,
-    ) -> Result<Self::Reply, Problem> {
-        Ok(gateway.find_missing_history(replica.shard))
+    fn list_held_ranges(&self, kind_index: usize, heights: Heights) -> Vec<Heights> {
+        let gaps = self.gaps[kind_index].iter().map(|gap| gap.first..=gap.last);
+        subtract_ranges(self.retention_start.max(*heights.start())..=*heights.end(), gaps)
     }
 }
 
-/// Returns `None` if `report` is too old to tell, as after a start.
-fn list_gaps(report: &StoredHistory, head_height: Height) -> Option<Vec<HeightRange>> {
-    let is_recent = |height| head_height.count_blocks_since(height) < RECENT_BLOCK_COUNT;
-    let gaps = report.missing.iter().filter(|gap| !is_recent(gap.first));
-    is_recent(report.to_height).then(|| gaps.cloned().collect())
+/// Returns the gaps of the chunks, credit details and states from `first_height` on, or `None` if
+/// they are not known yet. Reads files.
+fn list_shard_gaps(
+    stored: &ShardStore,
+    first_height: Height,
+) -> Result<Option<[Vec<Heights>; 3]>, StoreError> {
+    let find_snapshot =
+        |height| stored.snapshots().find_latest(height).map(|summary| summary.last_chunk.height);
+    let base_height = find_snapshot(first_height).unwrap_or(first_height).max(Height(1));
+    let last_height =
+        stored.chunks().get_last_key().max(find_snapshot(*ALL_HEIGHTS.end())).unwrap_or_default();
+    let Some(mut chunk_gaps) = stored.find_chunk_gaps(base_height..=last_height)? else {
+        return Ok(None);
+    };
+    chunk_gaps.push(last_height.next()..=*ALL_HEIGHTS.end());
+    // A height without its chunk is no gap of credit details to the store.
+    let mut detail_gaps = stored.list_credit_detail_gaps(first_height..=last_height);
+    detail_gaps.extend(chunk_gaps.iter().cloned());
+    detail_gaps.sort_by_key(|gap| *gap.start());
+    let state_gaps = stored.list_state_gaps(first_height..=*ALL_HEIGHTS.end(), &chunk_gaps);
+    Ok(Some([chunk_gaps, detail_gaps, state_gaps]))
 }
 
-fn is_valid_gap_list(gaps: &[HeightRange]) -> bool {
-    gaps.len() <= MAX_GAP_COUNT && gaps.iter().flat_map(|gap| [gap.first, gap.last]).is_sorted()
-}
-
-/// Returns a kind and a range that all `staying` replicas lack and one of the `rekeyed` ones does not.
-fn find_stranded_range(
-    staying: &[MissingHistory],
-    rekeyed: &[MissingHistory],
-) -> Option<(&'static str, RangeInclusive<Height>)> {
-    KINDS.into_iter().enumerate().find_map(|(index, kind)| {
-        let iter_gaps = |missing: &MissingHistory| {
-            missing[index].clone().into_iter().map(|gap| gap.first..=gap.last)
-        };
-        let list_held = |missing| subtract_ranges(ALL_HEIGHTS, iter_gaps(missing));
-        let mut stranded = Vec::from_iter(rekeyed.iter().flat_map(list_held));
-        for held in staying.iter().map(list_held) {
-            let subtract_held = |range| subtract_ranges(range, held.iter().cloned());
-            stranded = stranded.into_iter().flat_map(subtract_held).collect();
+impl MissingHistoryQuery {
+    /// Uses the store and not the backfill's reports, which omit the shards that the node has left.
+    fn read_reply(
+        self,
+        store: &Store,
+        retention_start: Height,
+    ) -> Result<Option<MissingHistory>, StoreError> {
+        let heights = retention_start..=*ALL_HEIGHTS.end();
+        let mut gaps = KINDS.map(|_| vec![heights.clone()]);
+        match self.0.map(|shard| store.get_shard(shard)) {
+            None if store.blocks().has_unreadable_records(heights.clone()) => return Ok(None),
+            None => gaps[0] = store.blocks().list_gaps(heights),
+            Some(Some(stored)) if stored.has_unreadable_records(heights) => return Ok(None),
+            Some(Some(stored)) => match list_shard_gaps(stored, retention_start)? {
+                Some(shard_gaps) => gaps[1..].clone_from_slice(&shard_gaps),
+                None => return Ok(None),
+            },
+            Some(None) => {}
         }
-        Some((kind, stranded.into_iter().next()?))
-    })
+        let convert_gap = |gap: Heights| HeightRange { first: *gap.start(), last: *gap.end() };
+        let gaps = gaps.map(|gaps| gaps.into_iter().map(convert_gap).collect());
+        Ok(Some(MissingHistory { retention_start, gaps }))
+    }
+
+    pub async fn build_reply(self, gateway: &Gateway) -> Result<Option<MissingHistory>, Problem> {
+        let report = gateway.history.lock().get(&(None, "blocks".to_owned())).cloned();
+        let Some(report) = report else { return Ok(None) };
+        // A window that has left the genesis has moved with the head since the report.
+        let age_blocks = gateway.chain.get_head_height().count_blocks_since(report.to_height);
+        let shift_blocks =
+            age_blocks.min(RECENT_BLOCK_COUNT).min(report.from_height.0.saturating_sub(1));
+        let (store, start) =
+            (gateway.store.clone(), report.from_height.saturating_add(shift_blocks));
+        let read_reply = move || self.read_reply(&store, start).map_err(report_internal_error);
+        gateway.limits.disk_reads.run_blocking(read_reply).await
+    }
+
+    /// Returns a kind and a range through `last_height` that all `staying` validators lack, and that
+    /// `rekeyed` has or, without a reply, may have.
+    fn find_stranded_range(
+        self,
+        staying: &[MissingHistory],
+        rekeyed: Option<&MissingHistory>,
+        last_height: Height,
+    ) -> Option<(&'static str, Heights)> {
+        let staying_start = staying.iter().map(|one| one.retention_start).min().unwrap_or_default();
+        let first_height = rekeyed
+            .map(|one| one.retention_start)
+            .filter(|&start| staying_start.count_blocks_since(start) > RECENT_BLOCK_COUNT)
+            .unwrap_or(staying_start);
+        let heights = first_height.max(Height(1))..=last_height;
+        let (complete, mut kind_indexes) =
+            (MissingHistory::default(), self.0.map_or(0..1, |_| 1..KINDS.len()));
+        kind_indexes.find_map(|index| {
+            let mut stranded =
+                rekeyed.unwrap_or(&complete).list_held_ranges(index, heights.clone());
+            for held in staying.iter().map(|one| one.list_held_ranges(index, heights.clone())) {
+                let subtract_held = |range| subtract_ranges(range, held.iter().cloned());
+                stranded = stranded.into_iter().flat_map(subtract_held).collect();
+            }
+            Some((KINDS[index], stranded.into_iter().next()?))
+        })
+    }
 }
 
 impl Gateway {
-    fn find_missing_history(&self, shard: ShardId) -> Option<MissingHistory> {
-        let (head_height, reports) = (self.chain.get_head_height(), self.history.lock());
-        let [blocks, chunks, details] = KINDS.map(|kind| {
-            list_gaps(
-                reports.get(&((kind != "blocks").then_some(shard), kind.to_owned()))?,
-                head_height,
-            )
-        });
-        Some([blocks?, chunks?, details?])
-    }
-
-    /// Returns `None` if `replica` does not answer or does not know.
+    /// Fails if `validator` does not answer or does not know.
     async fn fetch_missing_history(
         &self,
-        shard: ShardId,
-        replica: ValidatorId,
-    ) -> Option<MissingHistory> {
-        if Some(replica) == self.validator {
-            return self.find_missing_history(shard);
-        }
-        let _permit = self.limits.outgoing_queries.acquire().await.ok()?;
-        let reply =
-            self.backend.query_peer(replica.into(), encode_query(shard, &MissingHistoryQuery));
-        let reply = timeout(MissingHistoryQuery.get_timeout(), reply).await.ok()??;
-        match decode::<Result<Option<MissingHistory>, Problem>>(&reply).ok()? {
-            Ok(missing) => {
-                missing.filter(|missing| missing.iter().all(|gaps| is_valid_gap_list(gaps)))
-            }
-            // Release 0.3.0 lacks the query, and must not block rotations during an upgrade.
-            Err(problem) => {
-                (problem.code == ErrorCode::MalformedRequest).then(MissingHistory::default)
-            }
-        }
+        validator: ValidatorId,
+        query: MissingHistoryQuery,
+    ) -> Result<MissingHistory, Option<Problem>> {
+        let reply = if Some(validator) == self.validator {
+            query.build_reply(self).await?
+        } else {
+            let _permit = self.limits.outgoing_queries.acquire().await?;
+            let reply = self.backend.query_peer(validator.into(), query.encode());
+            let reply = timeout(DEFAULT_QUERY_TIMEOUT, reply).await.ok().flatten().ok_or(None)?;
+            decode::<Result<Option<MissingHistory>, Problem>>(&reply).map_err(|_| None)??
+        };
+        reply.filter(MissingHistory::is_valid).ok_or(None)
     }
 
-    /// Checks that no online replica that `change` rekeys has history that the staying ones all lack.
+    /// Checks that `staying` have all that `rekeyed` have of `shard`, or of the blocks.
+    async fn compare_histories(
+        &self,
+        shard: Option<ShardId>,
+        rekeyed: Vec<ValidatorId>,
+        mut staying: Vec<ValidatorId>,
+    ) -> Result<(), Problem> {
+        let Some(head) = self.chain.get_head().filter(|_| !rekeyed.is_empty()) else {
+            return Ok(());
+        };
+        let last_height = shard
+            .map_or(head.view.height(), |shard| head.view.get_chunk_height(shard))
+            .min(head.view.height().saturating_sub(RECENT_BLOCK_COUNT));
+        staying.truncate(MAX_STAYING_COUNT);
+        let query = MissingHistoryQuery(shard);
+        let fetch_replies = |ids: &[ValidatorId]| {
+            join_all(Vec::from_iter(ids.iter().map(|&id| self.fetch_missing_history(id, query))))
+        };
+        let (staying_replies, replies) =
+            tokio::join!(fetch_replies(&staying), fetch_replies(&rekeyed));
+        let known = Vec::from_iter(staying_replies.into_iter().filter_map(|reply| match reply {
+            // Release 0.3.0 lacks the query, and must not block rotations during an upgrade.
+            Err(Some(problem)) if problem.code == ErrorCode::MalformedRequest => {
+                Some(MissingHistory::default())
+            }
+            reply => reply.ok(),
+        }));
+        let subject = shard.map_or("the chain".to_owned(), |shard| format!("shard {shard}"));
+        for (validator, reply) in rekeyed.into_iter().zip(replies) {
+            let Some((kind, heights)) =
+                query.find_stranded_range(&known, reply.as_ref().ok(), last_height)
+            else {
+                continue;
+            };
+            if known.len() < staying.len() {
+                let detail = format!("a validator has not reported its history of {subject}");
+                return Err(Problem::new(ErrorCode::NodeBehind, detail));
+            }
+            let (first, last) = heights.into_inner();
+            let predicate = if reply.is_ok() { "has" } else { "reports no history, but may have" };
+            let detail = format!(
+                "the rekeyed validator {validator} {predicate} the only copy of the {kind} of {subject} at heights {first} through {last}; \
+                 keep it running until another validator retains them and lists nothing as missing in /v1/status, or give them up with --abandon-history"
+            );
+            return Err(Problem::new(ErrorCode::InvalidChange, detail));
+        }
+        Ok(())
+    }
+
+    /// Checks that no validator that `change` rekeys has history that the staying ones all lack: blocks,
+    /// or a shard of which it is a replica, a learner or a former replica.
     pub(crate) async fn check_rekeyed_history(
         &self,
         head: &ChainHead,
         change: &Change,
     ) -> Result<(), Problem> {
-        let (mut rekeyed_ids, mut removed_ids) = (Vec::new(), Vec::new());
+        let mut staying = BTreeSet::from_iter(head.validators().iter_validators());
+        staying.retain(|&id| head.state().is_online(id));
+        let mut rekeyed = Vec::new();
         for edit in &change.edits {
-            match *edit {
-                Edit::RotateKeys { validator, .. } => rekeyed_ids.push(validator),
-                Edit::RemoveValidator { validator } => removed_ids.push(validator),
-                _ => {}
+            if let Edit::RotateKeys { validator, .. } | Edit::RemoveValidator { validator } = *edit
+            {
+                staying.remove(&validator);
+                rekeyed.extend(matches!(edit, Edit::RotateKeys { .. }).then_some(validator));
             }
         }
-        for shard in self.spec.iter_shards() {
-            let replicas = head.placement().get_replicas(shard).iter().copied();
-            let (rekeyed, mut staying): (Vec<_>, Vec<_>) = replicas
-                .filter(|&id| head.state().is_online(id))
-                .partition(|id| rekeyed_ids.contains(id));
-            if rekeyed.is_empty() {
-                continue;
-            }
-            staying.retain(|id| !removed_ids.contains(id));
-            let fetch_replies = |ids: Vec<_>| {
-                join_all(ids.into_iter().map(|id| self.fetch_missing_history(shard, id)))
-            };
-            let (staying, rekeyed) = tokio::join!(fetch_replies(staying), fetch_replies(rekeyed));
-            // A silent replica may have everything if it is rekeyed, and nothing if it stays.
-            let rekeyed = Vec::from_iter(rekeyed.into_iter().map(Option::unwrap_or_default));
-            let known = Vec::from_iter(staying.iter().flatten().cloned());
-            let Some((kind, heights)) = find_stranded_range(&known, &rekeyed) else { continue };
-            if known.len() < staying.len() {
-                let detail = format!("a replica of shard {shard} has not reported its history");
-                return Err(Problem::new(ErrorCode::NodeBehind, detail));
-            }
-            let detail = format!(
-                "only a rekeyed replica of shard {shard} has the {kind} of heights {} through {}; wait until another lists nothing as missing in /v1/status",
-                heights.start(),
-                heights.end()
-            );
-            return Err(Problem::new(ErrorCode::InvalidChange, detail));
-        }
-        Ok(())
+        let (placement, departures) =
+            (self.replicas.get_placement(), self.departures.lock().clone());
+        let compare_shard = |shard| {
+            let replicas = placement.get_replicas(shard);
+            let former_replicas = departures.former_replicas.get(&shard).map_or(&[][..], |ids| ids);
+            let holders = [replicas, placement.get_learners(shard), former_replicas].concat();
+            self.compare_histories(
+                Some(shard),
+                rekeyed.iter().copied().filter(|id| holders.contains(id)).collect(),
+                replicas.iter().copied().filter(|id| staying.contains(id)).collect(),
+            )
+        };
+        let mut comparisons = Vec::from_iter(self.spec.iter_shards().map(compare_shard));
+        comparisons.push(self.compare_histories(None, rekeyed, staying.into_iter().collect()));
+        join_all(comparisons).await.into_iter().collect()
     }
 }
 
@@ -160,30 +249,48 @@ impl Gateway {
 mod tests {
     use super::*;
 
-    fn build_report(kind: &str, gaps: &[(u64, u64)]) -> StoredHistory {
-        let gaps = gaps.iter().map(|&(first, last)| Height(first)..=Height(last)).collect();
-        StoredHistory::new(kind, None, Height(1)..=Height(1000), gaps)
+    const QUERY: MissingHistoryQuery = MissingHistoryQuery(Some(ShardId(0)));
+    const LAST_HEIGHT: Height = Height(1000);
+
+    fn build_reply(retention_start: u64, chunk_gaps: &[(u64, u64)]) -> MissingHistory {
+        let build_gap = |&(first, last)| HeightRange { first: Height(first), last: Height(last) };
+        let gaps = [vec![], chunk_gaps.iter().map(build_gap).collect(), vec![], vec![]];
+        MissingHistory { retention_start: Height(retention_start), gaps }
     }
 
-    fn build_reply(chunk_gaps: &[(u64, u64)]) -> MissingHistory {
-        [Vec::new(), build_report("chunks", chunk_gaps).missing, Vec::new()]
+    fn find_range(
+        staying: &[MissingHistory],
+        rekeyed: Option<MissingHistory>,
+    ) -> Option<(u64, u64)> {
+        let (kind, heights) = QUERY.find_stranded_range(staying, rekeyed.as_ref(), LAST_HEIGHT)?;
+        assert_eq!(kind, "chunks");
+        Some((heights.start().0, heights.end().0))
     }
 
     #[test]
     fn finds_only_heights_that_a_rekeyed_replica_has_and_no_staying_one() {
-        let staying = [build_reply(&[(1, 50)]), build_reply(&[(1, 10), (40, 90)])];
-        let find_range = |rekeyed_gaps| find_stranded_range(&staying, &[build_reply(rekeyed_gaps)]);
-        assert_eq!(find_range(&[]), Some(("chunks", Height(1)..=Height(10))));
-        assert_eq!(find_range(&[(1, 49)]), Some(("chunks", Height(50)..=Height(50))));
-        assert_eq!(find_range(&[(1, 10), (40, 50)]), None);
-        let disjoint = [build_reply(&[(1, 50)]), build_reply(&[(51, 90)])];
-        assert_eq!(find_stranded_range(&disjoint, &[build_reply(&[])]), None);
+        let staying = [build_reply(1, &[(1, 50)]), build_reply(1, &[(1, 10), (40, 90)])];
+        assert_eq!(find_range(&staying, Some(build_reply(1, &[]))), Some((1, 10)));
+        assert_eq!(find_range(&staying, Some(build_reply(1, &[(1, 49)]))), Some((50, 50)));
+        assert_eq!(find_range(&staying, Some(build_reply(1, &[(1, 10), (40, 50)]))), None);
+        let disjoint = [build_reply(1, &[(1, 50)]), build_reply(1, &[(51, 90)])];
+        assert_eq!(find_range(&disjoint, Some(build_reply(1, &[]))), None);
     }
 
     #[test]
-    fn ignores_recent_gaps_and_outdated_reports() {
-        let report = build_report("chunks", &[(1, 5), (990, 1000)]);
-        assert_eq!(list_gaps(&report, Height(1005)), Some(report.missing[..1].to_vec()));
-        assert_eq!(list_gaps(&report, Height(1000 + RECENT_BLOCK_COUNT)), None);
+    fn ignores_gaps_above_the_last_compared_height() {
+        assert_eq!(find_range(&[build_reply(1, &[(1001, 1005)])], None), None);
+        assert_eq!(find_range(&[build_reply(1, &[(1000, 1005)])], None), Some((1000, 1000)));
+    }
+
+    #[test]
+    fn counts_no_height_below_a_retention_window_as_held() {
+        let staying = [build_reply(500, &[]), build_reply(600, &[])];
+        assert_eq!(find_range(&staying, Some(build_reply(435, &[]))), Some((435, 499)));
+        assert_eq!(find_range(&staying, Some(build_reply(436, &[]))), None);
+        assert_eq!(find_range(&staying, None), None);
+        let staying = [build_reply(1, &[(1, 50)]), build_reply(600, &[])];
+        assert_eq!(find_range(&staying, None), Some((1, 50)));
+        assert_eq!(find_range(&staying, Some(build_reply(51, &[]))), None);
     }
 }

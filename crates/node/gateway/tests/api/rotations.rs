@@ -1,15 +1,20 @@
-//! The check of the replicas' history before a rotation of keys.
+//! The check of the validators' history before a rotation of keys.
 
 use std::sync::Arc;
 
 use basalt_api::testing::derive_later_keys;
 use basalt_api::{ChangeRequest, ChangeResponse, ErrorCode, Problem, StoredHistory, routes};
 use basalt_chain::ChainHead;
+use basalt_gateway::Departures;
 use basalt_types::*;
 
 use crate::{Cluster, OBSERVER, get_error_code, send_request, start_gateways};
 
-const HEAD_HEIGHT: Height = Height(70);
+/// The heights through 16 are compared.
+const HEAD_HEIGHT: Height = Height(80);
+const SHARD: ShardId = ShardId(0);
+/// The nodes that receive the change. Validator 0 is rekeyed, and validators 2 and 4 share its shard.
+const NODES: [usize; 3] = [0, 2, OBSERVER];
 
 /// Returns a head at which all validators are online. Its signatures are never verified.
 fn build_online_head(spec: &Arc<ChainSpec>) -> ChainHead {
@@ -28,51 +33,131 @@ fn build_online_head(spec: &Arc<ChainSpec>) -> ChainHead {
     head
 }
 
-/// Reports that `node` lacks nothing, or only the first chunks of shard 0.
-fn report_history(cluster: &Cluster, node: usize, is_complete: bool) {
-    let shard = Some(ShardId(0));
-    for (kind, shard) in [("blocks", None), ("chunks", shard), ("credit_details", shard)] {
-        let gaps =
-            Vec::from_iter((kind == "chunks" && !is_complete).then_some(Height(1)..=Height(5)));
-        cluster.nodes[node].gateway.report_history(StoredHistory::new(
-            kind,
-            shard,
-            Height(1)..=HEAD_HEIGHT,
-            gaps,
-        ));
+/// Reports that the retention window of `node` starts at `first_height`.
+fn report_window(cluster: &Cluster, node: usize, first_height: u64) {
+    let report = StoredHistory::new("blocks", None, Height(first_height)..=HEAD_HEIGHT, Vec::new());
+    cluster.nodes[node].gateway.report_history(report);
+}
+
+/// Starts validators that are online and have all history. The `unscanned` ones report no window.
+fn start_online_gateways(unscanned: &[usize]) -> Cluster {
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(HEAD_HEIGHT.0 as usize - 1);
+    let head = Arc::new(build_online_head(cluster.spec()));
+    NODES.iter().for_each(|&node| cluster.nodes[node].gateway.report_chain_head(head.clone()));
+    (0..OBSERVER)
+        .filter(|node| !unscanned.contains(node))
+        .for_each(|node| report_window(&cluster, node, 1));
+    cluster
+}
+
+/// Deletes the chunks of heights 1 through 4 on `nodes`.
+fn delete_first_chunks(cluster: &Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        let stored = cluster.nodes[node].store.get_shard(SHARD).unwrap();
+        stored.chunks().prune(|&height| height > Height(4)).unwrap();
     }
 }
 
-async fn check_rotation(cluster: &Cluster, node: usize) -> Result<ChangeResponse, Problem> {
+async fn check_rotation(
+    cluster: &Cluster,
+    node: usize,
+    query: &str,
+) -> Result<ChangeResponse, Problem> {
     let validator = ValidatorId(0);
     let edits = vec![Edit::RotateKeys { validator, keys: derive_later_keys(validator) }];
     let change = Change { epoch: 1, expiry_height: Height(900), edits };
     let request = ChangeRequest { chain_id: *cluster.spec().chain_id(), change, approvals: None };
-    send_request(cluster.client.post(cluster.format_url(node, routes::CHANGES)).json(&request))
-        .await
+    let url = cluster.format_url(node, &format!("{}?{query}", routes::CHANGES));
+    send_request(cluster.client.post(url).json(&request)).await
 }
+
+async fn assert_acceptance(cluster: &Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        check_rotation(cluster, node, "").await.unwrap();
+    }
+}
+
+async fn assert_refusal(cluster: &Cluster, nodes: &[usize], expected_detail: &str) {
+    for &node in nodes {
+        let problem = check_rotation(cluster, node, "").await.unwrap_err();
+        assert_eq!(problem.code, ErrorCode::InvalidChange, "{problem:?}");
+        assert!(problem.detail.contains(expected_detail), "{problem:?}");
+    }
+}
+
+const ONLY_CHUNKS: &str =
+    "validator 0 has the only copy of the chunks of shard 0 at heights 1 through 4";
 
 #[tokio::test]
 async fn refuses_to_rekey_the_only_replica_with_history() {
-    let mut cluster = start_gateways();
-    cluster.finalize_blocks(HEAD_HEIGHT.0 as usize - 1);
-    let (head, nodes) = (Arc::new(build_online_head(cluster.spec())), [2, OBSERVER]);
-    nodes.iter().for_each(|&node| cluster.nodes[node].gateway.report_chain_head(head.clone()));
-    report_history(&cluster, 0, true);
-    report_history(&cluster, 2, false);
-    assert_eq!(get_error_code(check_rotation(&cluster, OBSERVER).await), ErrorCode::NodeBehind);
+    let cluster = start_online_gateways(&[4]);
+    delete_first_chunks(&cluster, &[2]);
+    assert_eq!(get_error_code(check_rotation(&cluster, OBSERVER, "").await), ErrorCode::NodeBehind);
+    report_window(&cluster, 4, 1);
+    assert_acceptance(&cluster, &NODES).await;
+    delete_first_chunks(&cluster, &[4]);
+    assert_refusal(&cluster, &NODES, ONLY_CHUNKS).await;
+    delete_first_chunks(&cluster, &[0]);
+    assert_acceptance(&cluster, &NODES).await;
+}
 
-    report_history(&cluster, 4, false);
-    for node in nodes {
-        let problem = check_rotation(&cluster, node).await.unwrap_err();
-        assert_eq!(problem.code, ErrorCode::InvalidChange);
-        assert!(
-            problem.detail.contains("shard 0 has the chunks of heights 1 through 5"),
-            "{problem:?}"
-        );
+#[tokio::test]
+async fn refuses_to_rekey_a_former_replica_with_the_only_history() {
+    let cluster = start_online_gateways(&[]);
+    let mut validators = cluster.spec().genesis().validators.clone();
+    validators[0].shards.clear();
+    let mut departures = Departures::default();
+    departures.former_replicas.insert(SHARD, vec![ValidatorId(0)]);
+    for node in &cluster.nodes {
+        node.gateway.report_departures(departures.clone());
+        node.gateway.report_placement(Arc::new(Placement::from_genesis(&validators, 2)));
     }
-    report_history(&cluster, 4, true);
-    for node in nodes {
-        check_rotation(&cluster, node).await.unwrap();
-    }
+    assert_acceptance(&cluster, &NODES).await;
+    delete_first_chunks(&cluster, &[2, 4]);
+    assert_refusal(&cluster, &NODES, ONLY_CHUNKS).await;
+}
+
+#[tokio::test]
+async fn refuses_to_rekey_the_only_validator_with_blocks() {
+    let cluster = start_online_gateways(&[]);
+    let delete_first_blocks = |node: usize| {
+        cluster.nodes[node].store.blocks().prune(|&height| height > Height(4)).unwrap();
+    };
+    (1..5).for_each(delete_first_blocks);
+    assert_acceptance(&cluster, &NODES).await;
+    delete_first_blocks(5);
+    assert_refusal(&cluster, &NODES, "the blocks of the chain at heights 1 through 4").await;
+}
+
+#[tokio::test]
+async fn refuses_to_rekey_the_replica_with_the_longest_retention() {
+    let cluster = start_online_gateways(&[]);
+    report_window(&cluster, 2, 70);
+    assert_acceptance(&cluster, &NODES).await;
+    report_window(&cluster, 4, 70);
+    assert_refusal(&cluster, &NODES, "the chunks of shard 0 at heights 1 through 16").await;
+}
+
+#[tokio::test]
+async fn rekeys_an_unreachable_validator_unless_history_is_missing_and_not_abandoned() {
+    let (cluster, nodes) = (start_online_gateways(&[]), &NODES[1..]);
+    cluster.network.lock().disconnected_nodes.insert(0);
+    assert_acceptance(&cluster, nodes).await;
+    delete_first_chunks(&cluster, &[2, 4]);
+    assert_refusal(&cluster, nodes, "may have the only copy of the chunks of shard 0").await;
+    check_rotation(&cluster, OBSERVER, "abandon_history=true").await.unwrap();
+}
+
+#[tokio::test]
+async fn calls_no_validator_stopped_before_the_first_acknowledgements() {
+    let cluster = start_gateways();
+    let head = ChainHead::from_genesis(cluster.spec().clone());
+    let signature = BlsSignature([0; 48]);
+    let body = BlockBody { seed_reveal: Some(signature), ..BlockBody::default() };
+    let block =
+        head.build_block(head.duties().get_base_proposer(), head.get_next_timestamp_ms(), body);
+    cluster.nodes[0].gateway.report_chain_head(head.apply_block(&block.unwrap()).unwrap().into());
+    let problem = check_rotation(&cluster, 0, "").await.unwrap_err();
+    assert_eq!((problem.code, problem.retryable), (ErrorCode::NodeBehind, true), "{problem:?}");
 }
