@@ -22,6 +22,7 @@ use crate::metrics::Metrics;
 use crate::peer_ranking::PeerPenalties;
 use crate::replica::{PastStateCache, ReplicaTable};
 use crate::service::BlockCache;
+use crate::silent_peers::SilentPeers;
 use crate::sources::{Departures, ObserverListCache};
 use crate::validator_probe::ValidatorProbe;
 
@@ -56,6 +57,7 @@ pub struct Gateway {
     pub(crate) block_cache: BlockCache,
     pub(crate) past_state: Arc<PastStateCache>,
     pub(crate) peer_penalties: PeerPenalties,
+    pub(crate) silent_peers: SilentPeers,
     pub(crate) departures: Mutex<Arc<Departures>>,
     pub(crate) observer_lists: ObserverListCache,
     pub(crate) validator_probe: Mutex<ValidatorProbe>,
@@ -84,6 +86,7 @@ impl Gateway {
             block_cache: BlockCache::new(spec.clone()),
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
+            silent_peers: SilentPeers::default(),
             departures: Mutex::default(),
             observer_lists: ObserverListCache::default(),
             validator_probe: Mutex::default(),

@@ -21,6 +21,7 @@ mod peer_ranking;
 mod replica;
 mod routing;
 mod service;
+mod silent_peers;
 mod sources;
 mod validator_probe;
 

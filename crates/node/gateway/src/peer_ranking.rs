@@ -55,7 +55,8 @@ impl Gateway {
             let has_penalty = |penalty| is_active(penalties.get(&(peer, penalty)));
             let is_congested = audience == Audience::Mempools && has_penalty(Penalty::Congested);
             // Congested peers stay in random order, so that no region's replicas get every retry.
-            (has_penalty(Penalty::Failed), if is_congested { u8::MAX } else { distance })
+            let has_failed = has_penalty(Penalty::Failed) || self.silent_peers.contains_peer(peer);
+            (has_failed, if is_congested { u8::MAX } else { distance })
         });
         peers.into_iter().map(|(peer, _)| peer).collect()
     }

@@ -23,6 +23,9 @@ const MAX_PEER_ATTEMPTS: usize = 4;
 /// A peer that takes longer is asked last for a while. The SDKs cancel a request before the longest
 /// query times out, so without this a slow peer would get every retry.
 pub(crate) const SLOW_PEER_DURATION: Duration = Duration::from_secs(3);
+/// Time without a reply after which a route pings its [sources](crate::silent_peers).
+const PING_DELAY: Duration = Duration::from_millis(500);
+const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The sources that a route lists next. Each group is listed on first use, so that a local answer
 /// costs no peer selection.
@@ -45,6 +48,8 @@ pub(crate) struct Route<'a> {
     pub shard: ShardId,
     stage: Stage,
     queue: VecDeque<Source>,
+    /// The sources that were silent at their turn. They follow the last stage.
+    deferred: VecDeque<Source>,
     source: Source,
     /// Whether `source` has answered `NotRetained`.
     is_source_confirmed: bool,
@@ -65,6 +70,7 @@ impl<'a> Route<'a> {
             shard,
             stage: Stage::Local,
             queue: VecDeque::new(),
+            deferred: VecDeque::new(),
             source: Source::Local,
             is_source_confirmed: true,
             unconfirmed_count: 0,
@@ -99,7 +105,25 @@ impl<'a> Route<'a> {
                 timeout(query.get_timeout(), query.clone().answer(gateway, replica)).await.ok()
             } else {
                 let request = request.get_or_insert_with(|| encode_query(shard, query));
-                match self.send_request(source, request.clone(), query.get_timeout()).await {
+                // A submission has a short timeout, and is not sent to one replica twice.
+                let may_defer =
+                    query.get_audience() != Audience::Mempools && self.has_further_sources();
+                let wait_for_silence = async {
+                    sleep(PING_DELAY).await;
+                    while !gateway.silent_peers.contains_source(source) {
+                        sleep(SILENCE_POLL_INTERVAL).await;
+                    }
+                };
+                let result = tokio::select! {
+                    biased;
+                    result = self.send_request(source, request.clone(), query.get_timeout()) => result,
+                    () = wait_for_silence, if may_defer => {
+                        self.attempt_count -= 1;
+                        self.deferred.push_back(source);
+                        continue;
+                    }
+                };
+                match result {
                     Ok(result) => result,
                     Err(problem) => {
                         self.record_problem(problem);
@@ -124,8 +148,22 @@ impl<'a> Route<'a> {
         self.record_result(result)
     }
 
+    fn has_further_sources(&self) -> bool {
+        !self.queue.is_empty() || !matches!(self.stage, Stage::Complete | Stage::Incomplete)
+    }
+
     /// Takes the next node to ask.
     pub async fn select_next_source(&mut self, audience: Audience) -> Option<Source> {
+        while let Some(source) = self.take_listed_source(audience).await {
+            if !self.gateway.silent_peers.contains_source(source) {
+                return Some(source);
+            }
+            self.deferred.push_back(source);
+        }
+        self.deferred.pop_front()
+    }
+
+    async fn take_listed_source(&mut self, audience: Audience) -> Option<Source> {
         let (gateway, shard) = (self.gateway, self.shard);
         while self.queue.is_empty() {
             let (sources, next_stage) = match self.stage {
@@ -165,8 +203,11 @@ impl<'a> Route<'a> {
         self.has_hidden_effect = true;
         let _permit = gateway.limits.outgoing_queries.acquire().await?;
         let reply = gateway.backend.query_peer(peer, address_request(source, request));
-        let penalize_if_slow = async {
-            sleep(SLOW_PEER_DURATION).await;
+        let watch_delay = async {
+            sleep(PING_DELAY).await;
+            let queued_peers = self.queue.iter().filter_map(|source| source.get_peer());
+            queued_peers.chain([peer]).for_each(|peer| gateway.start_pings(peer));
+            sleep(SLOW_PEER_DURATION - PING_DELAY).await;
             self.penalize_source();
             std::future::pending().await
         };
@@ -174,7 +215,7 @@ impl<'a> Route<'a> {
             biased;
             reply = timeout(duration, reply) => reply.ok().flatten().and_then(|bytes| decode(&bytes).ok()),
             () = gateway.wait_for_failed_probe(peer) => None,
-            () = penalize_if_slow => None,
+            () = watch_delay => None,
         };
         let label = match result {
             Some(Ok(_)) => "answered",

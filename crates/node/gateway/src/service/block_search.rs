@@ -107,13 +107,15 @@ impl Gateway {
         let gap = find_missing_blocks(self, height);
         let unavailable_count = has_unreadable_blocks(self, &gap).into();
         let mut search = Search { height, gap, unavailable_count };
-        if let Some(block) =
-            self.ask_sources(&mut search, self.list_block_sources(), is_final).await?
-        {
+        let mut validators = self.list_block_sources();
+        let is_silent = |source: &mut Source| self.silent_peers.contains_source(*source);
+        let silent = Vec::from_iter(validators.reachable.extract_if(.., is_silent));
+        if let Some(block) = self.ask_sources(&mut search, validators, is_final).await? {
             return Ok(block);
         }
-        let observers = self.list_observer_sources(None).await;
-        let block = self.ask_sources(&mut search, observers, is_final).await?;
+        let mut others = self.list_observer_sources(None).await;
+        others.reachable.extend(silent);
+        let block = self.ask_sources(&mut search, others, is_final).await?;
         block.ok_or_else(|| search.build_problem())
     }
 

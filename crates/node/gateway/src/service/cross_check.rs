@@ -56,6 +56,9 @@ impl CrossCheck {
                 if source.is_some_and(|source| source.get_peer() == route.get_source().get_peer()) {
                     continue;
                 }
+                if source.is_some_and(|source| gateway.silent_peers.contains_source(source)) {
+                    continue;
+                }
                 replies.extend(source.map(|source| async move {
                     Route::new_to_source(gateway, route.shard, source).fetch_next_reply(query).await
                 }));

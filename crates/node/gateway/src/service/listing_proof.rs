@@ -296,9 +296,14 @@ impl Gateway {
         height: Height,
     ) -> Result<Balances, Problem> {
         let (shard, shard_count) = (self.spec.get_shard(id), self.spec.shard_count());
-        let summary = match height {
-            Height(0) => ShardSummary::from_genesis(&self.spec.genesis().shards[shard.as_index()]),
-            height => self.load_view(height).await?.summaries[shard.as_index()],
+        let latest = self.chain.get_head().map(|head| head.view.summaries[shard.as_index()]);
+        let summary = match (height, latest) {
+            // The block of a stalled shard's last chunk may be pruned.
+            (_, Some(latest)) if latest.last_chunk.height == height => latest,
+            (Height(0), _) => {
+                ShardSummary::from_genesis(&self.spec.genesis().shards[shard.as_index()])
+            }
+            _ => self.load_view(height).await?.summaries[shard.as_index()],
         };
         if id.get_leaf_index(shard_count) >= summary.account_count.into() {
             return Ok(Balances::default());

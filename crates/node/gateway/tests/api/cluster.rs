@@ -42,7 +42,9 @@ pub struct Network {
     pub disconnected_nodes: BTreeSet<usize>,
     pub isolated_nodes: BTreeSet<usize>,
     pub reply_faults: BTreeMap<usize, ReplyFault>,
-    /// The time that single nodes take for each reply.
+    /// These keep their connections, and answer nothing.
+    pub suspended_nodes: BTreeSet<usize>,
+    /// The time that single nodes take for each reply but that to a ping.
     pub reply_delays: BTreeMap<usize, std::time::Duration>,
     /// Peers answer no query while this is locked for writing.
     pub reply_lock: Arc<tokio::sync::RwLock<()>>,
@@ -98,9 +100,14 @@ impl Backend for TestBackend {
 
     fn query_peer(&self, peer: PeerId, request: Bytes) -> BoxFuture<'_, Option<Bytes>> {
         let mut network = self.network.lock();
-        network.queried_nodes.push(peer.as_index());
-        if let Some(query_log) = &mut network.query_log {
+        // Any late reply causes pings, so their number depends on the machine's load.
+        let is_ping = request.len() == 2;
+        network.queried_nodes.extend((!is_ping).then_some(peer.as_index()));
+        if let Some(query_log) = network.query_log.as_mut().filter(|_| !is_ping) {
             query_log.push(request.clone());
+        }
+        if network.suspended_nodes.contains(&peer.as_index()) {
+            return std::future::pending().boxed();
         }
         let (gateway, fault) = (
             network.gateways[&peer.as_index()].upgrade(),
@@ -108,7 +115,7 @@ impl Backend for TestBackend {
         );
         let gateway = gateway.filter(|_| !network.disconnected_nodes.contains(&peer.as_index()));
         let (reply_lock, sender) = (network.reply_lock.clone(), PeerId(self.node as u16));
-        let delay = network.reply_delays.get(&peer.as_index()).copied();
+        let delay = network.reply_delays.get(&peer.as_index()).copied().filter(|_| !is_ping);
         Box::pin(async move {
             drop(reply_lock.read().await);
             OptionFuture::from(delay.map(tokio::time::sleep)).await;

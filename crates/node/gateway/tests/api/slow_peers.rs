@@ -1,14 +1,14 @@
-//! Routed listings with a replica that answers correctly, but slowly. The observer asks it first.
+//! Routed listings with slow or suspended replicas. The observer asks node 0 first.
 
 use std::time::Duration;
 
 use basalt_api::{StatementResponse, routes};
-use basalt_types::AccountId;
+use basalt_types::{AccountId, ShardId};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::history::{get_statement, list_entries};
-use crate::retention::finalize_debits;
+use crate::retention::{finalize_debits, prune_replicas};
 use crate::{OBSERVER, start_gateways};
 
 #[tokio::test]
@@ -61,5 +61,45 @@ async fn slow_replica_delays_no_listing_of_another_shard() {
     tokio::select! {
         _ = slow_reads => panic!("the slow reads ended first"),
         query_count = read_other_shard => assert_eq!(query_count, 5 + 8),
+    }
+}
+
+#[tokio::test]
+async fn waits_only_once_for_suspended_replicas() {
+    for (suspended_nodes, has_archive) in [(&[0, 2][..], false), (&[0], true)] {
+        let mut cluster = start_gateways();
+        let archive = cluster.add_node(None, &[ShardId(0)]);
+        finalize_debits(&mut cluster, 2..=12);
+        let query = "balances=true&from_height=2&to_height=4";
+        let expected = get_statement(&cluster, 4, query).await.unwrap();
+        if has_archive {
+            cluster.network.lock().allowed_observers = vec![archive];
+            prune_replicas(&cluster, 6);
+        }
+        cluster.network.lock().suspended_nodes.extend(suspended_nodes);
+        assert_eq!(
+            get_statement(&cluster, OBSERVER, query).await.unwrap().entries,
+            expected.entries
+        );
+        cluster.network.lock().queried_nodes.clear();
+        assert_eq!(
+            get_statement(&cluster, OBSERVER, query).await.unwrap().entries,
+            expected.entries
+        );
+        let queried_nodes = cluster.network.lock().queried_nodes.clone();
+        assert!(
+            !queried_nodes.iter().any(|node| suspended_nodes.contains(node)),
+            "{queried_nodes:?}"
+        );
+
+        // A resumed replica is asked first again, once its penalty has ended.
+        cluster.network.lock().suspended_nodes.clear();
+        let wait_for_query = async {
+            while !cluster.network.lock().queried_nodes.contains(&0) {
+                get_statement(&cluster, OBSERVER, query).await.unwrap();
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), wait_for_query).await.unwrap();
     }
 }
