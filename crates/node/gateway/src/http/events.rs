@@ -7,6 +7,7 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use basalt_api::{Cursor, EventsQuery, HeightEvent, routes, schema};
+use basalt_types::Height;
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
@@ -66,19 +67,26 @@ pub(super) async fn stream_events(
             }
         };
         let spec = source.gateway.spec.clone();
-        let events = events.into_iter().map(move |(event, timestamp_ms)| {
-            build_event("transaction", &event.to_ledger_event(&spec, timestamp_ms))
-                .id(event.cursor.to_string())
+        // A reader that stays behind has no page that ends with a height.
+        let mut previous_height = None;
+        let events = events.into_iter().flat_map(move |(event, timestamp_ms)| {
+            let height = event.cursor.height;
+            let completed_height = previous_height.replace(height).filter(|&other| other < height);
+            let event = build_event("transaction", &event.to_ledger_event(&spec, timestamp_ms))
+                .id(event.cursor.to_string());
+            completed_height.map(build_height_event).into_iter().chain([event])
         });
-        let progress = source.get_completed_height().map(|height| {
-            build_event("height", &HeightEvent { height }).id(source.cursor.to_string())
-        });
+        let progress = source.get_completed_height().map(build_height_event);
         Some((stream::iter(events.chain(progress)).boxed(), Some((source, lease))))
     });
     let events = start.chain(pages.flatten()).take_until(shutdown).map(Ok::<_, Infallible>);
     // nginx otherwise withholds events until they fill a buffer.
     let headers = [("x-accel-buffering", "no")];
     Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())).into_response())
+}
+
+fn build_height_event(height: Height) -> Event {
+    build_event("height", &HeightEvent { height }).id(Cursor::from_height_end(height).to_string())
 }
 
 fn build_event(name: &str, data: &impl Serialize) -> Event {

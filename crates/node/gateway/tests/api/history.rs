@@ -304,6 +304,14 @@ async fn streams_a_chunk_that_exceeds_one_page_without_gaps() {
 }
 
 #[tokio::test]
+async fn stream_that_is_behind_reports_each_completed_height() {
+    let mut cluster = start_gateways();
+    crate::retention::finalize_debits(&mut cluster, 2..=4);
+    let events = read_events(request_events(&cluster, 0, "shard=0&from_height=2"), 2).await;
+    assert!(events.unwrap().iter().map(|event| event.height.0).eq([2, 2]));
+}
+
+#[tokio::test]
 async fn stream_ignores_an_empty_last_event_id_and_escapes_line_separators() {
     let mut cluster = start_gateways();
     let (currency, reference) = (basalt_types::CurrencyId(0), "a\u{2028}b\u{85}".parse().unwrap());
