@@ -186,11 +186,12 @@ impl Simulation {
         let history_limit = retention_blocks * 3 / 2
             + 3 * config.snapshot_interval_blocks.get()
             + PRUNING_SLACK_BLOCKS;
-        // The recovery of a shard needs the blocks and endorsed chunks after its snapshot.
+        // The recovery of a shard needs the blocks and endorsed chunks after its certified snapshot.
+        // Without one it needs all, so a chain that has outgrown the limits must have one.
         let (head, cycles) = (self.head(), self.head().state().snapshot_cycles());
         let ages = head.spec().iter_shards().map(|shard| {
-            let start_height = cycles.find_certified(shard).map(|cycle| cycle.start_height);
-            head.height().count_blocks_since(start_height.unwrap_or_default())
+            let cycle = cycles.find_certified(shard);
+            cycle.map_or(0, |cycle| head.height().count_blocks_since(cycle.start_height))
         });
         let block_limit = history_limit.max(ages.clone().max().unwrap_or(0) + PRUNING_SLACK_BLOCKS);
         let endorsed_limit =
