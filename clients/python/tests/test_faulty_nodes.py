@@ -282,6 +282,28 @@ def test_splits_a_look_up_that_a_node_leaves_unanswered(late_head, start_mock_no
     assert sizes == [40, *[3] * 13, 1]
 
 
+def test_unavailable_id_spoils_no_other_attempt_of_a_batch(
+    vectors, late_head, sign_vector, start_mock_node, create_client
+):
+    credited = sign_vector(vectors["payments"][0])
+    response = vectors["payment_lookup"]["response"]
+    proof = response["proof"] | {"absences": []}
+
+    def look_up(handler):
+        if len(json.loads(handler.body)["payments"]) == 1:
+            return build_problem("history_unavailable") | {"retryable": True}
+        return response | {"proof": proof}
+
+    unavailable = sign_vector(vectors["payments"][0], payment_id=create_payment_id(5))
+    results = {"results": [{"state": "refused"}] * 2}
+    routes = {"head": late_head, "payments/status": look_up, "transactions/batch": results}
+    client = create_client(
+        start_mock_node(routes), read_timeout_seconds=2, transaction_timeout_seconds=12
+    )
+    receipt, error = client.submit_attempts([credited, unavailable])
+    assert (receipt.state, type(error)) == ("credited", OutcomeUnknownError)
+
+
 def test_used_id_without_its_outcome_spoils_no_other_id(vectors, genesis):
     lookup = vectors["payment_lookup"]
     keys = [(SENDER, UUID(key["payment_id"])) for key in lookup["payments"]]

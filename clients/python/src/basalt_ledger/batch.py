@@ -119,8 +119,12 @@ class _Group:
         keys = {
             item: (item.sender, item.payment_id) for item in self._list_open() if item.payment_id
         }
-        statuses = await self._session.fetch_payments(list(keys.values())) if keys else []
+        statuses = (
+            await self._session.fetch_payments([*keys.values()], accepts_part=True) if keys else []
+        )
         for submission, status in zip(keys, statuses, strict=True):
+            if status.state == "pending" and status.height == 0:
+                continue
             if result := await submission.interpret_status(status):
                 self.results[submission] = result
             elif status.state == "debited":

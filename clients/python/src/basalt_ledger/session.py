@@ -168,11 +168,14 @@ class Session:
 
         return await self.call_any(fetch_from_node, self.genesis.get_shard(account_id))
 
-    async def fetch_payments(self, keys: Sequence[PaymentKey]) -> list[PaymentStatus]:
+    async def fetch_payments(
+        self, keys: Sequence[PaymentKey], *, accepts_part: bool = False
+    ) -> list[PaymentStatus]:
         """Look up at most 4,096 `keys`. `unknown` has no proof, so further nodes are asked.
 
         The read is repeated while it makes progress. One request reads only a few past payment
-        sets, and may prove more blocks than one read timeout can verify.
+        sets, and may prove more blocks than one read timeout can verify. With `accepts_part`, it
+        fails only if no status is proved, and the unavailable ones are `pending` through height 0.
         """
         statuses = [PaymentStatus("unknown")] * len(keys)
         # The most headers that were verified in one response since a status was last decided.
@@ -216,9 +219,12 @@ class Session:
             except UnavailableError as error:
                 if measure_progress() > progress:
                     continue
-                if error.code != "not_retained":
+                if error.code == "not_retained":
+                    break
+                if not accepts_part or len(list_unknown_indexes()) == len(keys):
                     raise
-                break
+                for index in list_unknown_indexes():
+                    statuses[index] = PaymentStatus("pending", height=0)
         return statuses
 
     async def fetch_confirmed_payments(self, keys: Sequence[PaymentKey]) -> list[PaymentStatus]:

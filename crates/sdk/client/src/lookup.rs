@@ -202,20 +202,39 @@ impl Client {
         from: AccountId,
         payment_ids: &[PaymentId],
     ) -> Result<Vec<PaymentStatus>, ClientError> {
+        self.fetch_payment_groups(from, payment_ids, false).await
+    }
+
+    /// With `accepts_part`, a group fails only if no status is proved. Its unavailable ones are then
+    /// `Pending` through height 0, which claims nothing.
+    pub(crate) async fn fetch_payment_groups(
+        &self,
+        from: AccountId,
+        payment_ids: &[PaymentId],
+        accepts_part: bool,
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
         let keys =
             Vec::from_iter(payment_ids.iter().map(|&payment_id| PaymentKey { from, payment_id }));
         let lookups = Vec::from_iter(
-            keys.chunks(MAX_STATUS_PAYMENTS).map(|keys| self.fetch_payment_group(keys)),
+            keys.chunks(MAX_STATUS_PAYMENTS).map(|keys| self.look_up_group(keys, accepts_part)),
         );
         stream::iter(lookups).buffered(MAX_CONCURRENT_LOOKUPS).try_concat().await
+    }
+
+    pub(crate) async fn fetch_payment_group(
+        &self,
+        keys: &[PaymentKey],
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
+        self.look_up_group(keys, false).await
     }
 
     /// Repeats the look-up of the `Unknown` ones among `keys` for as long as that makes progress.
     /// One request reads only a few past payment sets, and may prove more blocks than one
     /// `read_timeout` can link.
-    pub(crate) async fn fetch_payment_group(
+    async fn look_up_group(
         &self,
         keys: &[PaymentKey],
+        accepts_part: bool,
     ) -> Result<Vec<PaymentStatus>, ClientError> {
         let statuses = vec![PaymentStatus::Unknown; keys.len()];
         let lookup = Mutex::new(Lookup {
@@ -232,7 +251,15 @@ impl Client {
             match self.pool.call_any(options, request).await.map_err(ClientError::from) {
                 Err(_) if lookup.lock().measure_progress() > progress => {}
                 Err(error) if error.get_code() != Some(ErrorCode::NotRetained) => {
-                    return Err(error);
+                    let mut statuses = lookup.into_inner().statuses;
+                    let indexes = list_unknown_indexes(&statuses);
+                    if !accepts_part || indexes.len() == keys.len() {
+                        return Err(error);
+                    }
+                    for index in indexes {
+                        statuses[index] = PaymentStatus::Pending { height: Height(0) };
+                    }
+                    return Ok(statuses);
                 }
                 _ => return Ok(lookup.into_inner().statuses),
             }

@@ -68,7 +68,8 @@ impl OpenAttempts {
         let payment_ids = Vec::from_iter(
             self.attempts.values().filter_map(|(_, attempt)| get_payment_id(attempt)),
         );
-        let mut payments = client.fetch_payments(self.sender, &payment_ids).await?.into_iter();
+        let mut payments =
+            client.fetch_payment_groups(self.sender, &payment_ids, true).await?.into_iter();
         let nonce_statuses = self.poll_nonce_statuses(client).await?;
         let mut receipts = Vec::new();
         self.lacks_evidence = false;

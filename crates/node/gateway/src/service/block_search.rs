@@ -62,7 +62,10 @@ impl Search {
             return Problem::new(ErrorCode::HistoryUnavailable, detail);
         }
         let gap = HeightRange { first: gap.start, last: gap.end.saturating_sub(1) };
-        let detail = format!("no node retains the block at height {height}");
+        let detail = format!(
+            "no node retains the block at height {height}, or any of heights {} through {}",
+            gap.first, gap.last
+        );
         Problem {
             missing_heights: Some(Box::new(gap)),
             ..Problem::new(ErrorCode::NotRetained, detail)

@@ -4,7 +4,7 @@ use basalt_api::{ErrorCode, StatementResponse, routes};
 use basalt_runtime::testing::OPENING_BALANCE;
 
 use crate::history::{ACCOUNT, get_statement, list_entries};
-use crate::retention::{finalize_debits, prune_replicas};
+use crate::retention::{finalize_debits, get_gap, prune_replicas};
 use crate::{Cluster, OBSERVER, get_error_code, send_request, start_gateways};
 
 /// Heights 2 to 8 each debit their number. Their times are 2, 3, 4, 65, 66, 67 and 68 seconds.
@@ -66,8 +66,8 @@ async fn refuses_a_period_that_starts_in_pruned_history() {
     }
     assert_period(&cluster, "from_time_ms=67000&until_time_ms=70000", [7, 9]).await;
     for period in ["from_time_ms=66000", "from_height=6&balances=true&order=descending"] {
-        let result = get_statement(&cluster, 0, period).await;
-        assert_eq!(get_error_code(result), ErrorCode::NotRetained, "{period}");
+        let (code, gap) = get_gap(get_statement(&cluster, 0, period).await.unwrap_err());
+        assert_eq!((code, *gap.end()), (ErrorCode::NotRetained, 6), "{period}");
     }
 }
 

@@ -208,3 +208,30 @@ async fn timeout_names_the_missing_history_of_a_payment() {
     let error = client.execute_batch(&create_sender(), &entries, &mut journal).await.unwrap_err();
     assert!(error.to_string().contains("no node retains the proof of a payment"), "{error}");
 }
+
+#[tokio::test]
+async fn records_the_other_receipts_if_the_history_of_one_id_is_unavailable() {
+    struct ReceiptIndexes(Vec<usize>);
+
+    impl BatchJournal for ReceiptIndexes {
+        fn record_attempts(&mut self, _: &[(usize, Attempt)]) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn record_receipts(&mut self, receipts: &[(usize, Receipt)]) -> io::Result<()> {
+            self.0.extend(receipts.iter().map(|(index, _)| index));
+            Ok(())
+        }
+    }
+
+    let network = MockNetwork::new();
+    let entries = simulate_crashed_run(&network, false).await;
+    network.chain.lock().finalize_blocks(2);
+    let BatchEntry::Attempted(attempt) = &entries[1] else { unreachable!() };
+    let behavior = LacksHistoryOf(attempt.transaction.replay_key.get_payment_id().unwrap());
+    let options = ClientOptions { read_timeout: Duration::from_secs(5), ..Default::default() };
+    let client = network.create_client_with(&[behavior], options).await;
+    let mut journal = ReceiptIndexes(Vec::new());
+    client.execute_batch(&create_sender(), &entries, &mut journal).await.unwrap_err();
+    assert_eq!(journal.0, [0]);
+}

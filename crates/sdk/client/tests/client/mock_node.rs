@@ -80,6 +80,8 @@ pub enum Behavior {
     WithholdsCredits,
     /// Never responds to a look-up of more than this many payments.
     HangsOnLargeLookups(usize),
+    /// Cannot decide this payment id, because a node that may have its history is unavailable.
+    LacksHistoryOf(PaymentId),
 }
 
 pub struct MockNetwork {
@@ -351,14 +353,25 @@ async fn submit_batch(State((network, behavior)): Node, body: Bytes) -> Vec<u8> 
     encode(&BatchResponse { height: None, results: results.collect() })
 }
 
-async fn get_payment_statuses(State((network, behavior)): Node, body: Bytes) -> Vec<u8> {
+async fn get_payment_statuses(State((network, behavior)): Node, body: Bytes) -> Reply<Vec<u8>> {
     let keys: Vec<PaymentKey> = decode(&body).unwrap();
     network.lookup_sizes.lock().push(keys.len());
     if matches!(behavior, Behavior::HangsOnLargeLookups(max_count) if keys.len() > max_count) {
         return std::future::pending().await;
     }
     let chain = network.chain.lock();
-    encode(&match behavior {
+    Ok(encode(&match behavior {
+        Behavior::LacksHistoryOf(id) if keys.iter().all(|key| key.payment_id == id) => {
+            return Err(MockError(ErrorCode::HistoryUnavailable));
+        }
+        Behavior::LacksHistoryOf(id) => {
+            let mut response = chain.get_payments(&keys);
+            let payments = keys.iter().zip(&mut response.payments);
+            for (_, payment) in payments.filter(|(key, _)| key.payment_id == id) {
+                *payment = TransactionState::Unknown.into();
+            }
+            response
+        }
         Behavior::Stale => MockChain::new().get_payments(&keys),
         Behavior::HidesTransactions => {
             PaymentStatusResponse { height: chain.height(), ..MockChain::new().get_payments(&keys) }
@@ -376,5 +389,5 @@ async fn get_payment_statuses(State((network, behavior)): Node, body: Bytes) -> 
             response
         }
         _ => chain.get_payments(&keys),
-    })
+    }))
 }
