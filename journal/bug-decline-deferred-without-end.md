@@ -1,6 +1,6 @@
 # A transfer to an unknown account was never declined
 
-**Found by** the simulator's seeds 4529 and 5140. It is a regression of [the fix for late declines](bug-late-decline.md).
+**Found by** the simulator's seeds 4529, 5140 and 7199. It is a regression of [the fix for late declines](bug-late-decline.md).
 
 **Symptom.** An accepted transfer to an account that did not exist stayed pending, while honest producers built empty chunks.
 

@@ -31,7 +31,7 @@ Both are in `CreditLimits::new`, which assumed that there are only two versions.
 
 Left as they are:
 
-- The bound on a mandatory witness counts no segment proofs, of at most 518 bytes for each source. Changing it would change the limits of
+- The bound on a mandatory witness counts no segment proofs ([fixed later](bug-mandatory-witness-segment-proofs.md)), of at most 518 bytes for each source. Changing it would change the limits of
   upgraded version-1 chains. Divisible batches make fewer than `M + 64` credits mandatory, where the bound assumes `M + B/2`.
 - Sources that hold grants in different phases can leave another source a small grant for its next chunk. That costs time only, and was not measured.
 

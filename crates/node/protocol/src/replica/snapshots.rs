@@ -140,13 +140,13 @@ impl Snapshots {
     }
 
     pub fn handle_offer(&mut self, from: PeerId, summary: ShardSummary) {
-        let is_new = self.offers.insert(from, summary) != Some(summary);
+        self.offers.insert(from, summary);
         // The offer of a replica with a busy link can arrive after the download has started.
         if let Some(download) = self.download.as_mut().filter(|one| one.summary == summary)
-            && is_new
             && !download.is_from_holders
+            && !download.timeout_counts.contains_key(&from)
         {
-            download.timeout_counts.entry(from).or_default();
+            download.timeout_counts.insert(from, 0);
             download.sources = PartSources::new(download.timeout_counts.keys().copied().collect());
         }
     }
