@@ -3,7 +3,7 @@
 import pytest
 
 from basalt_ledger import Client, Genesis, OpenAccount, RotateKey, SigningKey
-from basalt_ledger.keys import format_public_key, has_prime_order, parse_public_key
+from basalt_ledger.keys import format_public_key, has_prime_order, parse_public_key, read_key_file
 
 
 def test_generates_a_private_file_once(tmp_path):
@@ -12,6 +12,14 @@ def test_generates_a_private_file_once(tmp_path):
     with pytest.raises(FileExistsError):
         SigningKey.generate_file(path)
     assert RotateKey(SigningKey.from_file(path).public_key).public_key == key.public_key
+
+
+def test_generates_no_secret_key_that_passes_for_a_public_key(tmp_path, monkeypatch):
+    seeds = [SigningKey(bytes(32)).public_key, bytes([2]) * 32]
+    assert list(map(has_prime_order, seeds)) == [True, False]
+    monkeypatch.setattr("secrets.token_bytes", lambda _count: seeds.pop(0))
+    SigningKey.generate_file(path := tmp_path / "account.key")
+    assert read_key_file(path)[0] == bytes([2]) * 32
 
 
 def test_opens_unmarked_files_but_never_takes_a_public_key_as_a_new_secret(tmp_path):

@@ -2,6 +2,7 @@
 
 import os
 import re
+import secrets
 from pathlib import Path
 from time import monotonic
 
@@ -63,6 +64,13 @@ def has_prime_order(public_key: bytes) -> bool:
         return _NEGATING_SCALAR.exchange(X25519PublicKey.from_public_bytes(u)) == u
     except ValueError:  # The point has small order.
         return False
+
+
+def generate_seed() -> bytes:
+    """Return a random secret key that nodes and SDKs refuse in place of a public key."""
+    while has_prime_order(seed := secrets.token_bytes(32)):
+        pass
+    return seed
 
 
 def format_public_key(public_key: bytes) -> str:

@@ -2,7 +2,6 @@
 
 import json
 import re
-import secrets
 import struct
 import zlib
 from dataclasses import asdict, dataclass
@@ -13,7 +12,14 @@ from uuid import UUID
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .encoding import Domain, Json, Reader, compute_hash, encode_varint
-from .keys import SECRET_KEY_PREFIX, AmbiguousPublicKey, create_key_file, quote_input, read_key_file
+from .keys import (
+    SECRET_KEY_PREFIX,
+    AmbiguousPublicKey,
+    create_key_file,
+    generate_seed,
+    quote_input,
+    read_key_file,
+)
 
 MAX_REFERENCE_BYTES = 64
 PUBLIC_KEY_BYTES = 32
@@ -73,7 +79,7 @@ class SigningKey:
     @classmethod
     def generate_file(cls, path: str | Path) -> Self:
         """Create a random key and its file, which must not exist."""
-        create_key_file(path, seed := secrets.token_bytes(32))
+        create_key_file(path, seed := generate_seed())
         return cls(seed)
 
     @classmethod

@@ -143,9 +143,15 @@ fn parse_seed(text: &[u8]) -> Option<([u8; 32], bool)> {
 pub struct KeySeed(pub [u8; 32]);
 
 impl KeySeed {
-    /// Draws a seed from a cryptographically secure generator.
+    /// Draws a seed from a cryptographically secure generator. It is no valid public key, so that
+    /// nodes and SDKs refuse it in place of one. That excludes one value in 16.
     pub fn generate() -> Self {
-        Self(rand::random())
+        loop {
+            let seed = rand::random();
+            if !PublicKey(seed).has_prime_order() {
+                return Self(seed);
+            }
+        }
     }
 
     /// Expands the seed into an Ed25519 key.
@@ -234,6 +240,11 @@ mod tests {
                 assert!(matches!(error.kind, FileErrorKind::KeyExists), "{error}");
             }
         }
+    }
+
+    #[test]
+    fn generates_no_secret_key_that_passes_for_a_public_key() {
+        assert!((0..1000).all(|_| !PublicKey(KeySeed::generate().0).has_prime_order()));
     }
 
     #[test]
