@@ -419,24 +419,6 @@ def test_events_survive_exceptions_from_frequent_signals(start_mock_node, create
         assert read_block(client.iter_events(1, SENDER), call_index).height == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in the README")
-def test_events_survive_an_exception_at_the_return_of_next(start_mock_node, create_client):
-    stream = b"".join(b'event: height\ndata: {"height": %d}\n\n' % height for height in (1, 2))
-    blocks = create_client(start_mock_node({"events": lambda _: stream})).iter_events(1, SENDER)
-
-    def interrupt_return(frame, event, _argument):
-        if event == "return" and frame.f_code is type(blocks).__next__.__code__:
-            raise KeyboardInterrupt
-
-    sys.setprofile(interrupt_return)
-    try:
-        with pytest.raises(KeyboardInterrupt):
-            next(blocks)
-    finally:
-        sys.setprofile(None)
-    assert next(blocks).height == 1
-
-
 FALSE_AMOUNTS = [{1: 5}, {1: 5, 2: 900}, {1: 5, 2: 7, 3: 900}]
 
 

@@ -3,11 +3,13 @@
 import asyncio
 import json
 import math
+import weakref
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from time import monotonic
+from typing import Any
 
 from .comparison import COMPARISON_TIMEOUT_SECONDS, are_equal_items, parse_cursor
 from .encoding import Json
@@ -31,6 +33,25 @@ class BlockEvents:
 
     height: int
     events: list[Json]
+
+    def __getattribute__(self, name: str) -> Any:
+        for reference in weakref.getweakrefs(self):
+            if isinstance(reference, _Delivery):
+                reference.is_read = True
+        return super().__getattribute__(name)
+
+
+class _Delivery(weakref.ref[BlockEvents]):
+    """Shows whether the caller of `next` has received a block.
+
+    A signal handler can raise after `next` has returned and before the caller stores the result.
+    The interpreter then frees the block, and nothing has read it.
+    """
+
+    is_read = False
+
+    def is_received(self) -> bool:
+        return self() is not None or self.is_read
 
 
 _Connection = tuple[Node, AsyncGenerator[BlockEvents | int, None]]
@@ -193,7 +214,7 @@ def _find_common_block(block: BlockEvents, other: BlockEvents) -> BlockEvents | 
 
 
 class EventIterator(Iterator[BlockEvents]):
-    """The merged blocks of `streams`. A call that raises any exception keeps the position."""
+    """The merged blocks of `streams`. The position advances once the caller has a block."""
 
     def __init__(
         self, streams: list[ComparedStream], from_height: int, timeout_seconds: float
@@ -201,13 +222,17 @@ class EventIterator(Iterator[BlockEvents]):
         self._streams, self._timeout_seconds = streams, timeout_seconds
         self._from_height = from_height
         self._read: PendingResult[BlockEvents] | None = None
+        self._delivery: _Delivery | None = None
 
     def __next__(self) -> BlockEvents:
+        if self._read and self._delivery and self._delivery.is_received():
+            self._from_height, self._read = self._read.wait_for_result().height + 1, None
         # A read outlives an interruption, so that frequent signals cannot prevent its progress.
         if not self._read or self._read.has_failed():
+            self._delivery = None
             self._read = PendingResult(self._read_block(self._from_height))
-        block = self._read.wait_for_result()
-        self._from_height, self._read = block.height + 1, None
+        block = replace(self._read.wait_for_result())
+        self._delivery = _Delivery(block)
         return block
 
     async def _read_block(self, from_height: int) -> BlockEvents:
