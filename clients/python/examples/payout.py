@@ -37,7 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--accept-earlier-run",
         action="store_true",
-        help="state that release 0.3.0 has continued this journal, and no other with equal rows",
+        help="state that release 0.3.0 has run this file with these ids, and has continued no "
+        "other journal with equal rows",
     )
     parser.add_argument(
         "--new-payments",
@@ -115,6 +116,7 @@ def main() -> int:
         rows,
         new_payments=arguments.new_payments,
         accept_changed_references=arguments.accept_changed_references,
+        accept_earlier_run=arguments.accept_earlier_run,
         trust_statement=arguments.trust_statement,
     ) as payout:
         receipts += payout.pay_rows(key) if rows else []

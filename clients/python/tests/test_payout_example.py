@@ -1,5 +1,6 @@
 """Runs the example program against real nodes."""
 
+import itertools
 import json
 import os
 import re
@@ -108,19 +109,39 @@ def test_agrees_with_the_shared_vectors(vector):
     }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
-def test_payment_of_release_0_3_0_matches_no_row_with_another_id():
-    genesis = SimpleNamespace(currency_codes=["USD"], payment_id_window_ms=3_600_000)
-    genesis.shard_count, genesis.get_shard = 1, lambda _sender: 0
-    transfer = Transfer("BP92-2", "USD", 100, "x")
-    # These two ids have the same 16-bit hash, and that release had only sorted positions.
-    original, replaced = (
-        PayoutIds(genesis, "BP66-140", "jan", [Row(transfer, row_id)])
-        for row_id in ("ORD-205", "ORD-441")
-    )
-    payout_round = Round(original.compute_window_start_ms(1_799_427_331_263), 0)
-    payment_id = original.assign_ids(payout_round, "sorted", [])[0]
-    assert replaced.match_payments([(transfer, payment_id)]) == [None]
+def test_payment_of_release_0_3_0_matches_no_row_with_another_id(
+    localnet, client, check_run, wallet_command, get_received_amount, monkeypatch
+):
+    transfer, seen_ids = Transfer(recipient := format_account_id(755), "USD", 2), {}
+    # That release had only sorted positions, so some two ids give the same transactions.
+    for replaced in map(str, itertools.count()):
+        ids = PayoutIds(client.genesis, SENDER, "ids", [Row(transfer, replaced)])
+        if (original := seen_ids.setdefault(ids.compute_lock("sorted"), replaced)) != replaced:
+            break
+
+    def run_release_0_3_0(is_killed_after_lock):
+        with monkeypatch.context() as patch:
+            patch.setattr(PayoutIds, "select_positions", lambda *_arguments: "sorted")
+            if is_killed_after_lock:
+                patch.setattr(Payout, "_send_round", lambda *_arguments: True)
+            with Payout(localnet.network_file, SENDER, "ids", [Row(transfer, original)]) as payout:
+                payout.pay_rows(KEY)
+
+    def write_ids(*row_ids):
+        rows = "".join(f"{recipient},0.02,USD,{row_id}\n" for row_id in row_ids)
+        Path("rows.csv").write_text("to,amount,currency,id\n" + rows)
+
+    wallet_command += ["rows.csv", "--payout-id=ids"]
+    write_ids(replaced)
+    for is_killed_after_lock in (True, False):
+        run_release_0_3_0(is_killed_after_lock)
+        check_run(1, "do not prove the file's ids", "--payout-id=ids")
+        result = subprocess.run(wallet_command, capture_output=True, text=True)
+        assert (result.returncode, "do not prove the file's ids" in result.stdout) == (1, True)
+    write_ids(original, "added")
+    subprocess.check_call([*wallet_command, "--accept-earlier-run"])
+    check_run(0, "0 paid during this run, 2 already", "--payout-id=ids", "--accept-earlier-run")
+    assert get_received_amount(recipient) == 4
 
 
 def test_folds_the_names_of_the_shared_vectors():

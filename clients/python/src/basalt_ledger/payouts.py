@@ -62,6 +62,7 @@ class Payout:
         *,
         new_payments: bool = False,
         accept_changed_references: bool = False,
+        accept_earlier_run: bool = False,
         trust_statement: bool = False,
     ) -> None:
         self._stack = ExitStack()
@@ -70,6 +71,7 @@ class Payout:
         client.get_head_height()  # Learns the currencies that were added after the genesis.
         self._sender, self._payout_id, self._rows = sender.upper(), payout_id, rows
         self._are_payments_new, self._accepts_references = new_payments, accept_changed_references
+        self._accepts_earlier_run = accept_earlier_run
         self.ids = PayoutIds(client.genesis, sender, payout_id, rows)
         self._reader = DebitReader(client, network_file, self._sender, self._stack)
         self._checked_height = self._max_upgrade_height = 1
@@ -131,6 +133,7 @@ class Payout:
         height = client.wait_for_height(lock_height)
         self._adopt_debits(height)
         rows = zip(self._rows, self._match_rows(), strict=True)
+        self._check_positions(self.ids.select_positions(self._list_paid()))
         if not (unpaid := [row.transfer for row, index in rows if index is None]):
             return None
         # The look-alike of a paid name would pay again.
@@ -158,7 +161,17 @@ class Payout:
                 f"({lock.row_count} in all) or another spelling of the name is unfinished. "
                 f"Finish it with its own command, or run this one {retry}"
             )
+        self._check_positions(positions)
         return payout_round, positions
+
+    def _check_positions(self, positions: Positions | None) -> None:
+        """Refuse the `positions` of release 0.3.0, with which an id can pass for a paid one."""
+        if not self._accepts_earlier_run and positions != self.ids.select_positions([]):
+            raise ValueError(
+                f"release 0.3.0 began payout {quote_input(self._payout_id)}, so its payments do "
+                "not prove the file's ids. If no id has changed since then, pass "
+                "--accept-earlier-run"
+            )
 
     def _match_rows(self) -> list[int | None]:
         """Return the index of each row's payment. Raises `ValueError` if a payment has no row.

@@ -39,6 +39,10 @@ pub struct RunOptions {
     /// State that this is the file that the payout has paid, although references have changed
     #[arg(long)]
     pub accept_changed_references: bool,
+    /// State that no id has changed since release 0.3.0 ran this file. Its payments have too few
+    /// bits of an id to prove that
+    #[arg(long)]
+    pub accept_earlier_run: bool,
     /// State that one of the sender's replicas is honest, so that their statements replace the
     /// proof for each past id window. If all of them omit a debit, its row is paid again
     #[arg(long)]
@@ -167,6 +171,7 @@ impl PayoutRun<'_> {
         let lock_height = last_lock.as_ref().map(|lock| lock.height).unwrap_or_default();
         let height = client.wait_for_height(lock_height).await?;
         self.adopt_payments(height).await?;
+        self.check_positions(self.matcher.select_positions(&self.state.paid))?;
         let name = &self.state.payout_id;
         ensure!(
             has_ascii_folding(name) || last_lock.is_some() || !self.state.paid.is_empty(),
@@ -202,7 +207,19 @@ impl PayoutRun<'_> {
                 lock.row_count
             )
         })?;
+        self.check_positions(positions)?;
         Ok(Step::Rows(round, positions))
+    }
+
+    /// Fails if release 0.3.0 has chosen `positions`, with which another id can pass for a paid one.
+    fn check_positions(&self, positions: Positions) -> anyhow::Result<()> {
+        ensure!(
+            self.options.accept_earlier_run || positions == self.matcher.select_positions(&[]),
+            "release 0.3.0 began payout {:?}, so its payments do not prove the file's ids. If no id \
+             has changed since then, pass --accept-earlier-run",
+            self.state.payout_id
+        );
+        Ok(())
     }
 
     /// Continues from `step` until all rows are paid or the ledger declines one. Returns why the run
