@@ -1,7 +1,9 @@
 """Submission of many attempts. Those of one chunk share one proof."""
 
 import asyncio
+import itertools
 import math
+from collections import defaultdict
 from dataclasses import replace
 from time import monotonic
 
@@ -15,8 +17,9 @@ from .submission import RESUBMISSION_BLOCKS, Result, Submission
 from .transactions import Attempt
 
 MAX_GROUP_SIZE = 4096
-# Together they stay below the mempool's limit of pending transactions for one sender.
-MAX_CONCURRENT_GROUPS = 6
+# For each shard. It is below the mempool's limit of pending transactions for one sender.
+MAX_QUEUED_ATTEMPTS = 6 * MAX_GROUP_SIZE
+CAPACITY_POLLS_PER_BLOCK = 10
 MAX_CONCURRENT_NONCE_ATTEMPTS = 16
 
 
@@ -25,22 +28,16 @@ async def submit_batch(
 ) -> list[Result]:
     """Return the result of each of `attempts`. Those of one shard are sent in groups."""
     submissions = [Submission(session, attempt) for attempt in attempts]
-    groups: list[_Group] = []
-    last_groups: dict[int, _Group] = {}
+    groups_by_shard: dict[int, list[_Group]] = defaultdict(list)
     for submission in submissions:
-        shard = session.genesis.get_shard(submission.sender)
-        if shard not in last_groups or len(last_groups[shard].submissions) == MAX_GROUP_SIZE:
-            last_groups[shard] = _Group(session, shard)
-            groups.append(last_groups[shard])
-        last_groups[shard].submissions.append(submission)
-    semaphore = asyncio.Semaphore(MAX_CONCURRENT_GROUPS)
-
-    async def submit_group(group: _Group) -> None:
-        async with semaphore:
-            await group.submit_until_final(deadline)
-
+        groups = groups_by_shard[shard := session.genesis.get_shard(submission.sender)]
+        if not groups or len(groups[-1].submissions) == MAX_GROUP_SIZE:
+            groups.append(_Group(session, shard, groups.copy()))
+        groups[-1].submissions.append(submission)
+        groups[-1].queued_count += 1
+    groups = list(itertools.chain(*groups_by_shard.values()))
     with apply_deadline(timeout_seconds) as deadline:
-        await asyncio.gather(*map(submit_group, groups))
+        await asyncio.gather(*(group.submit_until_final(deadline) for group in groups))
     results = {item: result for group in groups for item, result in group.results.items()}
     # Equal attempts are one transaction, so the ledger cannot tell which of them is the repeat.
     seen_ids: set[str] = set()
@@ -54,8 +51,10 @@ async def submit_batch(
 class _Group:
     """Attempts of one shard that fit in one request."""
 
-    def __init__(self, session: Session, shard: int) -> None:
-        self._session, self._shard = session, shard
+    def __init__(self, session: Session, shard: int, earlier_groups: list["_Group"]) -> None:
+        self._session, self._shard, self._earlier_groups = session, shard, earlier_groups
+        self.queued_count = 0
+        """The attempts that are unsent or in a mempool, and so neither refused nor executed."""
         self.submissions: list[Submission] = []
         self.results: dict[Submission, Result] = {}
         # The height at which to resend each attempt, and the node that received it last.
@@ -63,6 +62,7 @@ class _Group:
 
     async def submit_until_final(self, deadline: float) -> None:
         session = self._session
+        await self._wait_for_capacity()
         while self._list_open():
             try:
                 height = await session.refresh_head(requires_barrier=False)
@@ -77,6 +77,17 @@ class _Group:
                         self.results[item] = item.build_unknown(item.last_error or error)
                 else:
                     await asyncio.sleep(session.block_interval_seconds)
+            self.queued_count = sum(map(self._is_queued, self._list_open()))
+
+    async def _wait_for_capacity(self) -> None:
+        """An attempt that waits for a stalled shard outside the mempool delays no other."""
+        groups = [*self._earlier_groups, self]
+        while sum(group.queued_count for group in groups) > MAX_QUEUED_ATTEMPTS:
+            await asyncio.sleep(self._session.block_interval_seconds / CAPACITY_POLLS_PER_BLOCK)
+
+    def _is_queued(self, submission: Submission) -> bool:
+        is_debited = self._resubmissions.get(submission) == (math.inf, None)
+        return not (is_debited or submission.last_error)
 
     def _list_open(self) -> list[Submission]:
         return [submission for submission in self.submissions if submission not in self.results]
