@@ -23,6 +23,8 @@ from basalt_ledger import (
     create_payment_id,
     format_account_id,
 )
+from basalt_ledger.node import Node
+from basalt_ledger.session import Session
 
 EXCESSIVE_AMOUNT = 2_000_000_000
 
@@ -177,6 +179,53 @@ def test_opening_that_another_registrar_sent_before_the_upgrade_is_not_repeated(
         object.__setattr__(genesis, "version", 2)
         retry = client.prepare_opening(key, key.public_key, payment_id=payment_id)
         assert client.submit_attempt(retry).opened_account == expected
+
+
+@pytest.mark.parametrize(
+    ("genesis_version", "block_version", "shard_count"), [(4, 4, 1), (2, 3, 1), (2, 2, 2)]
+)
+def test_only_an_id_that_may_precede_the_upgrade_needs_the_other_shards(
+    localnet, monkeypatch, genesis_version, block_version, shard_count
+):
+    key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
+    fetch_payments, senders = Session.fetch_payments, set()
+
+    def record_senders(session, keys):
+        senders.update(sender for sender, _ in keys)
+        return fetch_payments(session, keys)
+
+    monkeypatch.setattr(Session, "fetch_payments", record_senders)
+    monkeypatch.setattr(Client, "get_block_version", lambda *_arguments: block_version)
+    with Client.from_network_file(localnet.network_file) as client:
+        client.wait_for_height(3)
+        genesis, payment_id = client.genesis, client.generate_payment_id()
+        # With these parameters, the id was signed at most one block ago.
+        genesis.version, genesis.max_expiry_blocks = genesis_version, 0
+        genesis.block_interval_ms = 10**6
+        registrar = genesis.select_registrar(payment_id)
+        assert client.resolve_payment_id(registrar, payment_id) == payment_id
+        client.prepare_attempt(registrar, key, OpenAccount(key.public_key), payment_id=payment_id)
+    assert len(senders - {registrar}) == shard_count - 1
+
+
+def test_attempts_that_wait_for_a_stalled_shard_delay_no_others(client, derive_sender, monkeypatch):
+    """Each attempt is a group, and the node refuses all but the last until that is sent."""
+    transfer = Transfer(format_account_id(903), "USD", 1)
+    attempts = [client.prepare_attempt(*derive_sender(902), transfer) for _ in range(8)]
+    fetch_json, sent_bodies = Node.fetch_json, []
+
+    async def refuse_stalled_transfers(node, path, body=None, *arguments, **query):
+        if path == "transactions/batch":
+            sent_bodies.append(body.hex())
+            if not any(attempts[-1].signature_hex in item for item in sent_bodies):
+                error = {"code": "congested", "detail": "mock", "retryable": True}
+                return {"results": [{"state": "refused", "error": error}]}
+        return await fetch_json(node, path, body, *arguments, **query)
+
+    monkeypatch.setattr(Node, "fetch_json", refuse_stalled_transfers)
+    monkeypatch.setattr("basalt_ledger.batch.MAX_GROUP_SIZE", 1)
+    monkeypatch.setattr("basalt_ledger.batch.MAX_QUEUED_ATTEMPTS", 6)
+    assert list(map(type, client.submit_attempts(attempts))) == [Receipt] * len(attempts)
 
 
 def test_proves_unopened_account_and_decline(client, derive_sender):

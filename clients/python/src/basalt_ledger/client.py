@@ -184,8 +184,12 @@ class Client:
         candidate = parse_payment_id(payment_id, sender)
         parse_account_id(sender)
         registrars = [*map(self.genesis.get_registrar_account, range(self.genesis.shard_count))]
-        # An earlier attempt at an opening may have come from any registrar account.
-        senders = registrars if sender.upper() in registrars else [sender.upper()]
+        senders = [sender.upper()]
+        # An earlier attempt at an opening may have come from another registrar account.
+        if senders[0] in registrars:
+            if not self._may_precede_upgrade(candidate):
+                registrars = [self.genesis.select_registrar(candidate)]
+            senders = list(dict.fromkeys(senders + registrars))
         for _ in range(MAX_SUCCESSOR_COUNT):
             keys = [(account, candidate) for account in senders]
             statuses = self._read_at_head(partial(self._session.fetch_payments, keys))
@@ -306,10 +310,7 @@ class Client:
         That spreads accounts over the shards, and all attempts with one id open one account.
         """
         bare_id = parse_payment_id(str(payment_id).partition(".")[0])
-        sender, opening = self.genesis.select_registrar(bare_id), OpenAccount(public_key)
-        if self.genesis.version < 3:
-            # The SDK of release 0.2.0 may have used the id with another registrar account.
-            sender = self._find_registrar(bare_id)
+        sender, opening = self._find_registrar(bare_id), OpenAccount(public_key)
         supplied_id = parse_payment_id(payment_id, sender)
         return self._sign_operation(
             sender, registrar_key, opening, DEFAULT_EXPIRY_BLOCKS, supplied_id
@@ -400,15 +401,35 @@ class Client:
         transaction = Transaction(sender, 0, expiry_height, operation, payment_id)
         return transaction.sign(self.genesis.chain_id, self.genesis.currency_codes, key, height)
 
+    def _may_precede_upgrade(self, payment_id: UUID) -> bool:
+        """Return whether release 0.2.0 may have used `payment_id`.
+
+        Only that release sent an opening from a registrar account that its id does not select, so
+        a later id needs only one shard.
+        """
+        if (genesis := self.genesis).version >= 3:
+            return False
+        self.get_head_height()
+        head = self._verifier.latest_header
+        age_ms = max(0, head.timestamp_ms - get_created_ms(payment_id) + MAX_PAYMENT_ID_LEAD_MS)
+        # Timestamps are at least one block interval apart.
+        max_age_blocks = age_ms // genesis.block_interval_ms + genesis.max_expiry_blocks + 1
+        with suppress(UnavailableError):
+            return head.height <= max_age_blocks or (
+                self.get_block_version(head.height - max_age_blocks) < 3
+            )
+        return True
+
     def _find_registrar(self, payment_id: UUID) -> str:
         """Return the registrar account that has used `payment_id`, or else the one it selects."""
         sender = self.genesis.select_registrar(payment_id)
+        if not self._may_precede_upgrade(payment_id):
+            return sender
         registrars = map(self.genesis.get_registrar_account, range(self.genesis.shard_count))
         keys = [(account, payment_id) for account in dict.fromkeys([sender, *registrars])]
         statuses = self._read_at_head(partial(self._session.fetch_payments, keys))
         receipt = next(filter(None, (status.receipt for status in statuses)), None)
-        # Only the SDK of release 0.2.0 used an id with a registrar account that it does not select.
-        if not receipt and self.genesis.version < 3:
+        if not receipt:
             _check_decided(statuses, payment_id)
         return receipt.sender if receipt else sender
 

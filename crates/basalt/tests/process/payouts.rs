@@ -278,6 +278,8 @@ pub enum Fault {
     DelaysBatches(&'static Semaphore),
     /// The node answers every single submission with a temporary error.
     DropsSubmissions,
+    /// The node answers every look-up of payments with a temporary error.
+    FailsLookups,
 }
 
 /// Returns the URL of a proxy for `node_url` that has `fault`.
@@ -320,7 +322,9 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
         if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
             _ = gate.acquire().await.map(SemaphorePermit::forget);
         }
-        if let (Fault::DropsSubmissions, routes::TRANSACTIONS) = (fault, path) {
+        if let (Fault::DropsSubmissions, routes::TRANSACTIONS)
+        | (Fault::FailsLookups, routes::PAYMENT_STATUS) = (fault, path)
+        {
             let problem = Problem::new(ErrorCode::Internal, "mock");
             return (StatusCode::INTERNAL_SERVER_ERROR, Json(problem)).into_response();
         }

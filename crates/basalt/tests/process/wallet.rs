@@ -35,6 +35,23 @@ pub fn assert_unknown(workspace: &Workspace, arguments: &str, expected: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn opening_needs_no_answer_from_the_other_shards() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    let url = start_faulty_node(network.ledger.nodes[0].api_url(), Fault::FailsLookups).await;
+    let public_key = workspace.run_command("key generate new.key");
+    let opening = format!("account open --public-key {public_key} --node");
+    let receipt = run_json(workspace, &format!("{opening} {url}"));
+    let repeat =
+        format!("{opening} {url} --payment-id {}", receipt["payment_id"].as_str().unwrap());
+    assert_eq!(run_json(workspace, &repeat)["opened_account"], receipt["opened_account"]);
+
+    // The command has sent nothing, and no earlier one can have used its id.
+    let stopped = format!("{opening} http://127.0.0.1:{} --timeout 1", network.get_spare_port());
+    assert_failure(workspace, &stopped, "no node");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn opens_funds_and_rotates_an_account() {
     let mut network = Network::start(NetworkOptions::default()).await;
     let workspace = &network.workspace;

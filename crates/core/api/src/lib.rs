@@ -47,7 +47,8 @@ pub use payment::{
     PaymentKey, PaymentResponse, PaymentStatus, PaymentStatusRequest, PaymentStatusResponse,
 };
 pub use payment_id::{
-    PaymentIdError, PaymentIdText, derive_successor_id, has_window_ended, select_registrar,
+    PaymentIdError, PaymentIdText, compute_min_signing_height, derive_successor_id,
+    has_window_ended, select_registrar,
 };
 pub use problem::{Disposition, ErrorCode, HeightRange, Problem};
 pub use proof::{

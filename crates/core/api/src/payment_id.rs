@@ -2,8 +2,8 @@
 
 use std::{fmt, str::FromStr};
 
-use basalt_runtime::{TransactionError, validate_payment_time};
-use basalt_types::{AccountId, ChainSpec, ParseError, PaymentId, ShardId};
+use basalt_runtime::{MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_payment_time};
+use basalt_types::{AccountId, ChainSpec, Height, ParseError, PaymentId, ShardId};
 use serde::Deserialize;
 
 use crate::PaymentKey;
@@ -118,6 +118,22 @@ pub fn derive_successor_id(spec: &ChainSpec, payment_id: PaymentId) -> PaymentId
 pub fn select_registrar(spec: &ChainSpec, payment_id: PaymentId) -> AccountId {
     let selector = u16::from_be_bytes([payment_id.0[14], payment_id.0[15]]);
     spec.get_registrar_account(ShardId(selector % spec.shard_count()))
+}
+
+/// Returns a height at or below that at which any transaction that has used `payment_id` was signed.
+/// The block at `height` has `timestamp_ms`.
+pub fn compute_min_signing_height(
+    spec: &ChainSpec,
+    payment_id: PaymentId,
+    height: Height,
+    timestamp_ms: u64,
+) -> Height {
+    let parameters = spec.parameters();
+    let first_use_ms = payment_id.get_created_ms().saturating_sub(MAX_PAYMENT_ID_LEAD_MS);
+    // Timestamps are at least one block interval apart.
+    let max_age_blocks =
+        timestamp_ms.saturating_sub(first_use_ms) / u64::from(parameters.block_interval_ms);
+    height.saturating_sub(max_age_blocks + u64::from(parameters.max_expiry_blocks) + 1)
 }
 
 #[cfg(test)]

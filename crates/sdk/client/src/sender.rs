@@ -1,13 +1,14 @@
 //! Senders, and the preparation of their transactions with payment ids.
 
-use std::time::UNIX_EPOCH;
+use std::{sync::Arc, time::UNIX_EPOCH};
 
 use basalt_api::{
-    AccountResponse, PaymentKey, TransactionState, has_window_ended, select_registrar,
+    AccountResponse, PaymentKey, TransactionState, compute_min_signing_height, has_window_ended,
+    select_registrar,
 };
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProtocolVersion, ReplayKey,
+    AccountId, Block, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProtocolVersion, ReplayKey,
     SecretKey, ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -146,21 +147,38 @@ impl Client {
         .await
     }
 
+    /// Returns whether release 0.2.0 may have used `payment_id`. Only that release sent an opening
+    /// from a registrar account that its id does not select, so a later id needs only one shard.
+    pub(crate) async fn may_precede_upgrade(
+        &self,
+        payment_id: PaymentId,
+    ) -> Result<bool, ClientError> {
+        if self.spec.genesis().version >= ProtocolVersion::V3 {
+            return Ok(false);
+        }
+        let head = &self.get_block(self.get_head_height().await?).await?.header;
+        let height =
+            compute_min_signing_height(&self.spec, payment_id, head.height, head.timestamp_ms);
+        let is_upgraded = |block: Arc<Block>| block.header.version >= ProtocolVersion::V3;
+        Ok(height == Height(0) || !self.get_block(height).await.is_ok_and(is_upgraded))
+    }
+
     /// Returns the registrar account that has used `payment_id`, preferring `from`.
     async fn find_used_registrar(
         &self,
         from: AccountId,
         payment_id: PaymentId,
     ) -> Result<Option<AccountId>, ClientError> {
-        self.get_head_height().await?;
+        if !self.may_precede_upgrade(payment_id).await? {
+            return Ok(None);
+        }
         let registrars =
             self.spec.iter_shards().map(|shard| self.spec.get_registrar_account(shard));
         let mut keys = Vec::from_iter(registrars.map(|from| PaymentKey { from, payment_id }));
         keys.sort_by_key(|key| key.from != from);
         let statuses = self.fetch_payment_group(&keys).await?;
         let index = find_executed(&statuses);
-        // Only the SDK of release 0.2.0 used an id with a registrar account that it does not select.
-        if index.is_none() && self.spec.genesis().version < ProtocolVersion::V3 {
+        if index.is_none() {
             check_decided(&statuses, payment_id)?;
         }
         Ok(index.map(|index| keys[index].from))
@@ -179,10 +197,10 @@ impl Client {
                 return reject(format!("an opening with id {id} must come from {expected}"));
             }
         }
-        if payment_ids.is_empty() {
-            return Ok(());
+        match payment_ids.iter().min() {
+            Some(&oldest_id) if self.may_precede_upgrade(oldest_id).await? => {}
+            _ => return Ok(()),
         }
-        self.get_head_height().await?;
         for shard in self.spec.iter_shards().filter(|&shard| shard != self.spec.get_shard(from)) {
             let registrar = self.spec.get_registrar_account(shard);
             let statuses = self.fetch_payments(registrar, payment_ids).await?;
@@ -193,10 +211,8 @@ impl Client {
                      outcome"
                 ));
             }
-            if self.spec.genesis().version < ProtocolVersion::V3 {
-                let mut pairs = statuses.chunks(1).zip(payment_ids);
-                pairs.try_for_each(|(status, &id)| check_decided(status, id))?;
-            }
+            let mut pairs = statuses.chunks(1).zip(payment_ids);
+            pairs.try_for_each(|(status, &id)| check_decided(status, id))?;
         }
         Ok(())
     }

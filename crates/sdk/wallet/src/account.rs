@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use basalt_api::{AccountResponse, PaymentIdText, PaymentKey, select_registrar};
+use basalt_api::{AccountResponse, select_registrar};
 use basalt_files::{KeySeed, format_public_key, parse_public_key};
 use basalt_types::{Operation, ShardId};
 use clap::{Args, Subcommand};
@@ -80,23 +80,23 @@ pub async fn run_account_command(arguments: AccountArguments) -> anyhow::Result<
 async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let public_key = parse_public_key(&arguments.public_key).context("--public-key")?;
-    let (spec, mut payment) = (wallet.spec(), arguments.payment);
+    let (spec, payment) = (wallet.spec(), arguments.payment);
     let shard_count = spec.shard_count();
     if let Some(shard) = arguments.shard {
         ensure!(shard.0 < shard_count, "--shard is {shard}, expected less than {shard_count}");
     }
-    let payment_id = match (&payment.payment_id, arguments.shard) {
-        (Some(text), _) => text.get_unverified_id(),
-        (None, Some(shard)) => wallet.client.create_opening_id(shard).await?,
-        (None, None) => wallet.client.create_payment_id().await?,
+    let from = match &payment.payment_id {
+        Some(text) => select_registrar(spec, text.get_unverified_id()),
+        None => {
+            let draw_shard = || ShardId(rand::random_range(0..shard_count));
+            spec.get_registrar_account(arguments.shard.unwrap_or_else(draw_shard))
+        }
     };
-    let from = select_registrar(spec, payment_id);
     let selected_shard = spec.get_shard(from);
     ensure!(
         arguments.shard.is_none_or(|shard| shard == selected_shard),
         "--payment-id selects shard {selected_shard}, so that it opens only one account; omit --shard"
     );
-    payment.payment_id.get_or_insert(PaymentIdText::from_key(PaymentKey { from, payment_id }));
     let registrar = wallet.load_sender(from, arguments.key.as_deref())?;
     let operation = Operation::OpenAccount { public_key };
     let receipt = wallet.execute_operation(&registrar, &payment, operation).await?;

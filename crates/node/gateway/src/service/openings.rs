@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use basalt_api::{
-    ErrorCode, PaymentKey, Problem, TransactionState, TransactionStatus, select_registrar,
+    ErrorCode, PaymentKey, Problem, TransactionState, TransactionStatus,
+    compute_min_signing_height, select_registrar,
 };
-use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{ChainPosition, ChainSpec, Operation, PaymentId, ProtocolVersion, Transaction};
 
 use crate::{Gateway, chain_view::BlockView};
@@ -88,14 +88,8 @@ fn may_precede_upgrade(
     position: ChainPosition,
     timestamp_ms: u64,
 ) -> bool {
-    let parameters = spec.parameters();
-    let first_use_ms = payment_id.get_created_ms().saturating_sub(MAX_PAYMENT_ID_LEAD_MS);
-    // Timestamps are at least one block interval apart.
-    let max_age_blocks =
-        timestamp_ms.saturating_sub(first_use_ms) / u64::from(parameters.block_interval_ms);
-    let min_signing_height = position
-        .height
-        .saturating_sub(max_age_blocks + u64::from(parameters.max_expiry_blocks) + 1);
+    let min_signing_height =
+        compute_min_signing_height(spec, payment_id, position.height, timestamp_ms);
     position.get_protocol_rules(min_signing_height).version < ProtocolVersion::V3
 }
 
@@ -126,7 +120,10 @@ fn validate_registrar(
 
 #[cfg(test)]
 mod tests {
-    use basalt_runtime::testing::{TestConfig, TestLedger};
+    use basalt_runtime::{
+        MAX_PAYMENT_ID_LEAD_MS,
+        testing::{TestConfig, TestLedger},
+    };
     use basalt_types::{Height, PaymentId, SecretKey, ShardId};
 
     use super::*;

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use basalt_client::{BatchEntry, ClientError, Rejection, Sender};
-use basalt_runtime::testing::derive_account_key;
-use basalt_types::{AccountId, Operation, PaymentId, Transaction};
+use basalt_runtime::testing::{TestConfig, TestLedger, derive_account_key};
+use basalt_types::{AccountId, Operation, PaymentId, ProtocolVersion, Transaction};
 
 use crate::{
     batches::MockJournal,
-    mock_node::{Behavior::Honest, MockNetwork, SENDER},
+    mock_node::{
+        Behavior::{Honest, LacksPayments},
+        MockNetwork, SENDER,
+    },
 };
 
 /// Returns the registrar account of `shard`. All registrar accounts have one key.
@@ -20,10 +23,16 @@ fn build_opening() -> Operation {
     Operation::OpenAccount { public_key: derive_account_key(SENDER).get_public_key() }
 }
 
-/// Creates a network whose registrar accounts share a key, as those of every genesis file do.
+/// Creates a network of release 0.2.0 whose registrar accounts share a key, as in every genesis file.
 fn create_network() -> Arc<MockNetwork> {
     let network = MockNetwork::new();
     let mut chain = network.chain.lock();
+    let parameters = chain.ledger.spec().parameters().clone();
+    let config =
+        TestConfig { shard_count: 2, accounts_per_shard: 11, parameters, ..Default::default() };
+    chain.ledger = TestLedger::from_version(&config, ProtocolVersion::V2);
+    chain.heights.clear();
+    chain.finalize_blocks(1);
     let public_key = derive_account_key(AccountId(0)).get_public_key();
     let rotation =
         chain.ledger.sign_operation(AccountId(1), 0, Operation::RotateKey { public_key });
@@ -93,4 +102,19 @@ async fn batch_refuses_an_opening_of_another_registrar() {
     assert!(network.submissions.lock().is_empty());
     let receipts = execute_batch(&[new_id]).await.unwrap();
     assert_eq!(receipts[0].status.opened_account, Some(AccountId(23)));
+}
+
+#[tokio::test]
+async fn only_an_id_that_may_precede_the_upgrade_needs_the_other_shards() {
+    let network = create_network();
+    let (client, registrar) = (network.create_client(&[LacksPayments]).await, create_registrar(1));
+    // An id can execute 300 blocks before its creation time, and a signature lasts 16.
+    for (block_count, needs_other_shards) in [(315, true), (1, false)] {
+        network.chain.lock().finalize_blocks(block_count);
+        let created_ms = network.chain.lock().get_head().timestamp_ms;
+        let payment_id = PaymentId::new(created_ms, [1; 10]);
+        let result = client.prepare_payment(&registrar, payment_id, build_opening()).await;
+        assert_eq!(matches!(result, Err(ClientError::Unavailable { .. })), needs_other_shards);
+        assert_eq!(result.is_ok(), !needs_other_shards, "{result:?}");
+    }
 }
