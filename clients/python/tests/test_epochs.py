@@ -200,6 +200,18 @@ def test_follows_ranges_of_version_2_headers_from_the_nearest_trusted_hash(
             assert node.paths[-1] == f"headers?from_height=3&to_height={expected - 1}"
 
 
+def test_a_deadline_does_not_let_two_forgers_outrun_one_honest_node(
+    epochs, start_mock_node, create_client
+):
+    routes = build_routes(epochs)
+    slow_routes = routes | {"epochs": lambda handler: time.sleep(1) or routes["epochs"](handler)}
+    forgers = [start_mock_node({"head": epochs["head"] | epochs["headers"][3]}) for _ in range(2)]
+    client = create_client(*forgers, start_mock_node(slow_routes))
+    with apply_deadline(0.4), pytest.raises(UnavailableError):
+        client.wait_for_height(1)
+    assert client.verified_height == 0
+
+
 def test_a_deadline_does_not_shorten_the_wait_for_later_epochs(
     epochs, start_mock_node, create_client
 ):

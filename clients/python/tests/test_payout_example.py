@@ -304,6 +304,14 @@ def test_replica_with_endless_pages_only_delays_a_run(
     assert any("cursor=" in path for path in mock.paths)
 
 
+def test_refuses_an_id_window_that_is_too_short_for_a_round(localnet):
+    rows = [Row(Transfer(format_account_id(757), "USD", 2))]
+    with Payout(localnet.network_file, SENDER, "short", rows) as payout:
+        payout._client.genesis.block_interval_ms = 600_001
+        with pytest.raises(ValueError, match="window_ms is 3600000, expected at least 3600006"):
+            payout.pay_rows(KEY)
+
+
 def test_refuses_a_row_to_the_sender(check_run):
     write_rows(700, ["loop"])
     check_run(1, "is the sender", "--payout-id=loop")

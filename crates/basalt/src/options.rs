@@ -2,10 +2,11 @@
 
 use std::str::FromStr;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use basalt_config::{ConfigOverride, ObserverConfig};
 use basalt_genesis::{CommitteePolicy, DEFAULT_FAULT_THRESHOLD, GenesisPlan, PlanError};
 use basalt_types::{GENESIS_VERSION, Genesis, Parameters, ParseError, ShardId};
+use basalt_wallet::MIN_PAYOUT_WINDOW_BLOCKS;
 use clap::Args;
 
 #[derive(Args)]
@@ -48,10 +49,15 @@ impl ChainOptions {
                 interval_ms * defaults.endorsement_timeout_ms / defaults.block_interval_ms;
         }
         // Repeating the implied window of a version-1 genesis must not change its version.
-        if self
-            .payment_id_window_ms
-            .is_some_and(|window_ms| window_ms != plan.parameters.get_payment_id_window_ms())
+        if let Some(window_ms) = self.payment_id_window_ms
+            && window_ms != plan.parameters.get_payment_id_window_ms()
         {
+            let min_ms = MIN_PAYOUT_WINDOW_BLOCKS * u64::from(plan.parameters.block_interval_ms);
+            ensure!(
+                window_ms >= min_ms,
+                "--payment-id-window-ms is {window_ms}, expected at least {min_ms}: a payout needs \
+                 {MIN_PAYOUT_WINDOW_BLOCKS} block intervals"
+            );
             plan.parameters.payment_id_window_ms = self.payment_id_window_ms;
         }
         if self

@@ -30,6 +30,8 @@ from .transactions import SigningKey, Transfer
 BATCH_SIZE = 24_576
 # A run stops after this many consecutive locks and batches that pay no row.
 MAX_IDLE_STEPS = 12
+# The shortest id window, in block intervals, in which a lock and then its rows can execute.
+MIN_WINDOW_BLOCKS = 6
 OTHER_SPELLING_CAUSE = (
     "that run's name was spelled differently, or the row had another id. Restore that name or id"
 )
@@ -148,7 +150,13 @@ class Payout:
                 raise ValueError(f"the recipient of {transfer} is the sender")
         self._check_earlier_payments(unpaid, range(self._compared_height + 1, height + 1))
         self._compared_height = height
-        end_ms = window_start_ms + client.genesis.payment_id_window_ms
+        window_ms = client.genesis.payment_id_window_ms
+        if window_ms < (min_window_ms := MIN_WINDOW_BLOCKS * client.genesis.block_interval_ms):
+            raise ValueError(
+                f"the chain's payment_id_window_ms is {window_ms}, expected at least "
+                f"{min_window_ms} for a payout"
+            )
+        end_ms = window_start_ms + window_ms
         retry = f"again in {max(0, end_ms - client.verified_timestamp_ms) // 1000 + 1} s"
         if len(self._paid) >= lock.row_count:
             if (number := payout_round.number + 1) == ROUND_COUNT:

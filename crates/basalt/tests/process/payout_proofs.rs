@@ -240,3 +240,13 @@ async fn only_the_run_that_has_locked_a_round_calls_its_rows_paid_now() {
     let counts: [&Value; 2] = [&report["paid_now"], &report["paid_concurrently"]];
     assert_eq!(counts, [&json!(0), &json!(1)]);
 }
+
+#[test]
+fn new_chain_needs_an_id_window_in_which_a_round_can_finish() {
+    let workspace = Workspace::new();
+    workspace.write_file("hosts.csv", "host,region\n127.0.0.1,local\n");
+    let init = "testnet init --dir net --hosts hosts.csv --host 127.0.0.1 --seed 1 --validators 4 \
+                --shards 2 --accounts 100 --payment-id-window-ms";
+    workspace.assert_failure(&format!("{init} 5999"), "is 5999, expected at least 6000");
+    workspace.run_command(&format!("{init} 6000"));
+}

@@ -11,6 +11,8 @@ mod status;
 mod transfer;
 mod wallet;
 
+pub use payout::MIN_PAYOUT_WINDOW_BLOCKS;
+
 use std::process::ExitCode;
 
 use clap::{Args, Subcommand};

@@ -34,6 +34,9 @@ use crate::{
     wallet::{NetworkArguments, Wallet},
 };
 
+/// The shortest id window, in block intervals, in which a lock and then its rows can execute. The
+/// second half of such a window is reserved for late chunks.
+pub const MIN_PAYOUT_WINDOW_BLOCKS: u64 = 6;
 const JOURNAL_EXTENSION: &str = "payout-journal";
 
 #[derive(Debug, Args)]

@@ -16,6 +16,7 @@ use basalt_types::{Height, TransactionId};
 use clap::Args;
 
 use super::{
+    MIN_PAYOUT_WINDOW_BLOCKS,
     history::{DebitListing, HistoryBounds, fetch_credits, list_debits},
     ids::{Lock, Positions, Round, has_ascii_folding},
     input::Payment,
@@ -181,12 +182,19 @@ impl PayoutRun<'_> {
         );
         check_earlier_payments(self, [self.compared_height.next(), height]).await?;
         self.compared_height = height;
+        let parameters = self.wallet.spec().parameters();
+        let window_ms = parameters.get_payment_id_window_ms();
+        let min_window_ms = MIN_PAYOUT_WINDOW_BLOCKS * u64::from(parameters.block_interval_ms);
+        ensure!(
+            self.is_paid() || window_ms >= min_window_ms,
+            "the chain's payment_id_window_ms is {window_ms}, expected at least {min_window_ms} for \
+             a payout; nothing was sent"
+        );
         let UsedLock { round, lock, .. } = match last_lock {
             _ if self.is_paid() => return Ok(Step::Done),
             None => return Ok(Step::Lock(round)),
             Some(last_lock) => last_lock,
         };
-        let window_ms = self.wallet.spec().parameters().get_payment_id_window_ms();
         let (name, end_ms) = (&self.state.payout_id, round.window_start_ms + window_ms);
         let seconds = end_ms.saturating_sub(client.get_verified_timestamp_ms()) / 1000 + 1;
         if self.state.paid.len() >= lock.row_count {
