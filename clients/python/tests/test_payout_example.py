@@ -32,6 +32,7 @@ from basalt_ledger import (
 from basalt_ledger.keys import redact_secret_keys
 from basalt_ledger.payout_files import check_split_amount, read_rows
 from basalt_ledger.payout_ids import PayoutIds, Round, Row, fold_name
+from basalt_ledger.payout_journals import settle_journal
 from basalt_ledger.payouts import Payout
 from basalt_ledger.transactions import parse_transaction_id
 
@@ -505,6 +506,22 @@ def test_continues_a_journal_with_payment_ids(client, check_run, get_received_am
     write_rows(733, ["paid", "unconfirmed", "other"])
     check_run(1, "as paid, but no node proves that", "--journal=journal")
     assert get_received_amount(recipient) == 8
+
+
+def test_unfinished_month_with_recurring_references_names_its_paid_rows(client, tmp_path):
+    """Release 0.2.0 was killed after the first row of a month, so the second has the last one's."""
+    rows = [Row(Transfer(format_account_id(759), "USD", 2, text)) for text in ("rent", "salary")]
+    terms = f"2 USD from {SENDER} to {rows[0].transfer.to} on chain {client.genesis.chain_id.hex()}"
+    with closing(sqlite3.connect(path := tmp_path / "journal")) as journal, journal:
+        journal.execute("CREATE TABLE payments (reference TEXT PRIMARY KEY, terms, attempt, state)")
+        journal.execute("CREATE TABLE payment_ids (reference PRIMARY KEY, payment_id, is_repeat)")
+        for reference, created_ms in [("rent", 2000), ("salary", 1999)]:
+            record = [reference, terms]
+            journal.execute("INSERT INTO payments VALUES (?, ?, NULL, 'credited')", record)
+            record = [reference, str(create_payment_id(created_ms))]
+            journal.execute("INSERT INTO payment_ids VALUES (?, ?, 0)", record)
+    with pytest.raises(ValueError, match=r"^'salary' was paid before .* the date: \['rent'\]$"):
+        settle_journal(client, path, SENDER, rows, 2000)
 
 
 def write_journal(client, name, transfer, state, attempt=None):

@@ -78,17 +78,29 @@ def settle_journal(
     paid = {
         row.transfer: records[text] for row in rows if (text := row.transfer.reference) in records
     }
-    for transfer, (_, _, payment_id) in paid.items():
-        if (get_created_ms(payment_id) if payment_id else 0) < from_time_ms:
-            advice = "a new payment needs a new payout and a reference of its own"
-            raise ValueError(
-                f"{quote_input(transfer.reference)} was paid before the date; {advice}"
-            )
+    _check_date(paid, from_time_ms)
     _prove_credits(client, sender, paid)
     name = DERIVED_NAME_PREFIX + blake3(repr(terms).encode()).hexdigest(16)
     if not accept_earlier_run:
         name += JOURNAL_SEPARATOR + blake3(identity.encode()).hexdigest(16)
     return name, [row for row in rows if row.transfer not in paid]
+
+
+def _check_date(paid: dict[Transfer, _Record], from_time_ms: int) -> None:
+    """Raise `ValueError` if a payment precedes `from_time_ms`, and name those that do not.
+
+    Release 0.2.0 replaced the records of recurring references only as it sent their rows.
+    """
+    earlier: list[str] = []
+    later: list[str] = []
+    for transfer, (_, _, payment_id) in paid.items():
+        is_earlier = (get_created_ms(payment_id) if payment_id else 0) < from_time_ms
+        (earlier if is_earlier else later).append(transfer.reference)
+    if earlier:
+        advice = "a new payment needs a new payout and a reference of its own"
+        if later:
+            advice += f". Omit the rows that were paid since the date: {quote_input(later)}"
+        raise ValueError(f"{quote_input(earlier[0])} was paid before the date; {advice}")
 
 
 def _prove_credits(client: Client, sender: str, paid: dict[Transfer, _Record]) -> None:

@@ -130,6 +130,24 @@ async fn finishes_the_journals_of_earlier_releases() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn copies_of_a_migrated_journal_pay_an_added_row_once() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, file) = (&network.workspace, "version-2-finished.csv");
+    let payout = install_journal(&network, "version-2-finished", false).await;
+    let (rows, copy) =
+        (workspace.read_file(file), format!("{payout} --journal version-2-finished.copy"));
+    assert_eq!(run_payout(workspace, &payout), [0, 2]);
+    workspace.write_file(file, format!("{rows}same,30,1.00,added\n"));
+    assert_eq!(run_payout(workspace, &payout), [1, 2]);
+    workspace.write_file(file, format!("{rows}same,30,2.00,added\n"));
+    assert_failure(workspace, &copy, "the file has no such row");
+    workspace.write_file(file, format!("{rows}same,30,1.00,added\nsame,31,1.00,added\n"));
+    assert_eq!(run_payout(workspace, &copy), [1, 3]);
+    assert_eq!(run_payout(workspace, &payout), [0, 4]);
+    assert_eq!(network.ledger.get_balance_changes([30, 31]).await, [100, 100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refuses_an_unnamed_payout_whose_row_another_run_may_have_paid() {
     let network = Network::start(NetworkOptions::default()).await;
     let payout = install_journal(&network, "version-2-interrupted", false).await;
