@@ -92,6 +92,15 @@ def test_edited_receipt_has_the_proved_terms(vectors, genesis):
     ]:
         with pytest.raises(ProofError, match=message):
             verifier.verify_receipt(json.dumps(document))
+    text = json.dumps(vectors["payments"][1]["response"])
+    for original, replacement, message in [
+        ("{", '{"from": "BP95-1", "from": null, ', "repeats the field 'from'"),
+        ('"operation": {', '"operation": {"amount": "7500", ', "repeats the field 'amount'"),
+        ('"shard": {', '"shard": {"amount": "7500", ', "does not support the field 'amount'"),
+        ('"state": "declined"', '"state": null', "state is missing"),
+    ]:
+        with pytest.raises(ProofError, match=message):
+            verifier.verify_receipt(text.replace(original, replacement, 1))
 
 
 def test_verifies_presence_and_absence_of_payments(vectors, genesis):

@@ -4,6 +4,7 @@ import json
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from typing import Any
 
 from .commits import split_finalized_header
 from .encoding import Domain, Json, Reader, compute_hash, compute_padded_hash, verify_path
@@ -25,6 +26,15 @@ from .transactions import (
 MAX_ABSENCES_PER_SHARD = 5
 # The fields of a saved receipt besides those of `Receipt`.
 RECEIPT_FIELDS = ("from", "height", "proof", "epoch_proofs", "descendants")
+# The fields of each object within a receipt's proof.
+PROOF_FIELDS = {
+    "proof": {"debit", "credit", "transaction", "outcome", "index", "path"},
+    "debit": {"shard", "chunk_header"},
+    "credit": {"shard", "chunk_header"},
+    "shard": {"header", "commit", "summary", "path"},
+}
+# A receipt must state each of these that its outcome has.
+OUTCOME_FIELDS = ("state", "decline_reason", "opened_account")
 NONCE_MODULUS = 1 << 32
 DECLINE_REASONS = ("insufficient_funds", "unknown_recipient", "shard_full")
 
@@ -56,6 +66,18 @@ class Account:
 
 def _get_position(header: ChunkHeader) -> tuple[int, int]:
     return header.shard, header.height
+
+
+def _build_receipt_object(pairs: list[tuple[str, Any]]) -> Json:
+    """Refuse a repeated key, whose value depends on the parser, and additions to a proof."""
+    fields: Json = {}
+    for name, value in pairs:
+        if name in fields:
+            raise ProofError(f"the receipt repeats the field {name!r}")
+        if name in PROOF_FIELDS and value and (names := value.keys() - PROOF_FIELDS[name]):
+            raise ProofError(f"the proof does not support the field {min(names)!r}")
+        fields[name] = value
+    return fields
 
 
 class ProofVerifier(HeaderVerifier):
@@ -103,7 +125,7 @@ class ProofVerifier(HeaderVerifier):
     def verify_receipt(self, text: str | bytes) -> Receipt:
         """Return the proved terms and outcome of a saved receipt, which must state no others."""
         try:
-            document = json.loads(text)
+            document = json.loads(text, object_pairs_hook=_build_receipt_object)
             verifier = self
             if "epoch_proofs" in document or self.epoch_proofs:
                 # A receipt must not teach this verifier an epoch or a link.
@@ -118,6 +140,9 @@ class ProofVerifier(HeaderVerifier):
             receipt = verifier.verify_status(document)
             if names := document.keys() - ({*vars(receipt), *RECEIPT_FIELDS} - {"is_repeat"}):
                 raise ProofError(f"the proof does not support the field {min(names)!r}")
+            for name in OUTCOME_FIELDS:
+                if (proved := getattr(receipt, name)) != document.get(name):
+                    raise ProofError(f"{name} is missing, but the proof has {proved!r}")
             return receipt
         except SHAPE_ERRORS as error:
             raise ProofError(f"the receipt is malformed or has no proof: {error}") from error

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use basalt_api::{
     ErrorCode, PaymentKey, Problem, ProofError, ShardProof, TransactionQuery, TransactionResponse,
     TransactionState, WaitStage, derive_successor_id, limits::MAX_STATUS_PAYMENTS,
+    select_registrar,
 };
 use basalt_runtime::MAX_CREDIT_DELAY_BLOCKS;
 use basalt_types::{AccountId, Height, PaymentId, TransactionId};
@@ -93,8 +94,13 @@ impl Client {
         let registrars = Vec::from_iter(
             self.spec.iter_shards().map(|shard| self.spec.get_registrar_account(shard)),
         );
-        // An earlier attempt at an opening may have come from any registrar account.
-        let senders = if registrars.contains(&from) { registrars } else { vec![from] };
+        // An earlier attempt at an opening may have come from another registrar account.
+        let mut senders = match registrars.contains(&from) {
+            true if self.may_precede_upgrade(payment_id).await? => registrars,
+            true => vec![from, select_registrar(&self.spec, payment_id)],
+            false => vec![from],
+        };
+        senders.dedup();
         let mut candidate = payment_id;
         for _ in 0..MAX_SUCCESSOR_COUNT {
             let build_key = |&from| PaymentKey { from, payment_id: candidate };

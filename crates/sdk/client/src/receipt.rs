@@ -1,6 +1,6 @@
 //! Proved outcomes with their terms.
 
-use std::sync::Arc;
+use std::{collections::HashSet, fmt, sync::Arc};
 
 use basalt_api::{
     Encoded, ProofError, ProofVerifier, TransactionResponse, TransactionState, TransactionStatus,
@@ -11,8 +11,11 @@ use basalt_types::{
 };
 use futures::TryFutureExt;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, json};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{MapAccess, Visitor},
+};
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::{Attempt, Client, ClientError, head::HEAD_WAIT_BLOCKS};
@@ -126,15 +129,61 @@ impl Client {
 
 /// Fails if `text` states more than `receipt`, its decoded form, and its true sender.
 fn check_added_fields(receipt: &SavedReceipt, text: &str) -> Result<(), ReceiptError> {
-    let stated: Map<String, Value> = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
-    let decoded = json!(receipt);
-    let is_supported = |(name, value): &(String, Value)| {
-        decoded.get(name).is_some()
-            || [Value::Null, json!([])].contains(value)
-            || (name == "from" && *value == json!(receipt.response.id.from))
+    let stated: Fields = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
+    let (mut decoded, from) = (json!(receipt), json!(receipt.response.id.from));
+    let is_sender = |(name, value): &(String, Field)| {
+        name == "from" && matches!(value, Field::Other(value) if *value == from)
     };
-    let added_field = stated.into_iter().find(|field| !is_supported(field));
-    added_field.map_or(Ok(()), |(name, _)| Err(ReceiptError::AddedField { name }))
+    if stated.0.iter().any(is_sender) {
+        decoded["from"] = from;
+    }
+    let name = stated.find_added_field(&decoded);
+    name.map_or(Ok(()), |name| Err(ReceiptError::AddedField { name: name.to_owned() }))
+}
+
+/// A JSON object with every value of a repeated key. Parsers differ in which one they keep.
+struct Fields(Vec<(String, Field)>);
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Field {
+    Object(Fields),
+    Other(Value),
+}
+
+impl Fields {
+    /// Returns a name, at any depth, that is repeated, or that has a value although `decoded` lacks it.
+    fn find_added_field(&self, decoded: &Value) -> Option<&str> {
+        let mut names = HashSet::new();
+        self.0.iter().find_map(|(name, field)| match (field, decoded.get(name)) {
+            _ if !names.insert(name) => Some(name.as_str()),
+            (Field::Object(fields), Some(decoded)) => fields.find_added_field(decoded),
+            (Field::Other(_), Some(_)) => None,
+            (Field::Other(value), None) if [Value::Null, json!([])].contains(value) => None,
+            (_, None) => Some(name.as_str()),
+        })
+    }
+}
+
+impl<'de> Deserialize<'de> for Fields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(entry) = map.next_entry()? {
+            self.0.push(entry);
+        }
+        Ok(self)
+    }
 }
 
 /// Verifies a saved receipt without a network, and returns its proved terms and outcome. `text` is

@@ -432,6 +432,20 @@ fn assert_error<T>(result: Result<T, impl ToString>, expected: Option<&str>) {
 }
 
 #[tokio::test]
+async fn a_deadline_does_not_let_two_forgers_outrun_one_honest_node() {
+    let (honest, forged) = (MockNetwork::new(), MockNetwork::new());
+    start_epoch(&mut honest.chain.lock(), rotate_keys(&[0, 1, 2, 3]));
+    let mut api_urls = forged.start_nodes(&[Honest; 2]).await;
+    api_urls.extend(honest.start_nodes(&[ListsEpochsSlowly]).await);
+    let options = ClientOptions { shuffle_endpoints: false, ..Default::default() };
+    let spec = copy_spec(&honest, 0).into();
+    let client = Client::new(spec, api_urls.iter().map(String::as_str), options).unwrap();
+    let read = client.get_recent_account(RECIPIENT);
+    basalt_client::apply_deadline(Duration::from_millis(400), read).await.unwrap_err();
+    assert_eq!(client.get_verified_height(), Height(0));
+}
+
+#[tokio::test]
 async fn a_deadline_does_not_shorten_the_wait_for_later_epochs() {
     let (honest, forged) = (MockNetwork::new(), MockNetwork::new());
     start_epoch(&mut honest.chain.lock(), rotate_keys(&[0, 1, 2, 3]));

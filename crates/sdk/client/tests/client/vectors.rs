@@ -145,4 +145,14 @@ fn verifies_a_saved_receipt_and_refuses_each_edit() {
         edited[name] = json!(value);
         assert_eq!(verify_receipt(spec.clone(), &edited.to_string()).is_ok(), is_valid, "{name}");
     }
+    let text = saved.to_string();
+    for (original, replacement, name) in [
+        ("{", r#"{"from":"BP95-1","from":null,"#, "from"),
+        ("{", r#"{"from":"BP95-1","from":"BP98-0","#, "from"),
+        ("{", r#"{"note":"paid","note":null,"#, "note"),
+        (r#""shard":{"#, r#""shard":{"amount":"7500","#, "amount"),
+    ] {
+        let error = verify_receipt(spec.clone(), &text.replacen(original, replacement, 1));
+        assert!(error.unwrap_err().to_string().ends_with(&format!("its field {name:?}")));
+    }
 }
