@@ -23,6 +23,7 @@ journal's height, the sender's opening or the upgrade, and ends at the first rou
 **Test.** `rerun_pays_nothing_although_every_node_omits_the_debit` in both programs, and the fault model, in which all replicas lie.
 
 **Cost.** A run without a journal makes a replica replay one past payment set for each id window of the sender's age. That is up to
-[2.5 s for each hour](old-payment-ids.md) at the reference load, so hours for a year (computed). `--trust-statement` therefore keeps the first
+[2.5 s for each hour](old-payment-ids.md) at the reference load, so hours for a year (computed). On an idle `localnet`, a dry run
+over 7 windows of 3,600 blocks took 0.6 s instead of 0.2 s (dev profile, busy machine). `--trust-statement` therefore keeps the first
 fix for those who trust a replica. An edited file after an interrupted run reads up to one window of chunks. The comparison with the
 payments of 0.1.0 and 0.2.0 still needs one honest replica, because those have no locks and only every chunk of their time would prove it.
