@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use basalt_files::{FileError, FileErrorKind, WithPath, read_json, write_json};
-use basalt_store::ShardStore;
+use basalt_store::{ShardStore, Store};
 use basalt_types::{ChainSpec, Height, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -122,8 +122,16 @@ impl Manifest {
         let oldest_base = snapshot_heights.iter().copied().max().unwrap_or_default();
         // A checkpoint is written after its snapshots, and stays when they are deleted.
         let mut base_heights = store.checkpoints().list_keys(..);
+        // A checkpoint above a later chunk is not that of the oldest snapshots, which is then lost.
+        let next_base = base_heights.iter().copied().find(|&height| height >= oldest_base);
+        let has_later_chunk = |stored: &ShardStore| {
+            let heights = oldest_base.next()..=next_base.unwrap_or_default();
+            stored.chunks().iter_keys(heights).next().is_some()
+        };
         // Blocks follow only a complete base, whose checkpoint the repair can write again.
-        if (base_heights.is_empty() || oldest_base == Height(0))
+        if (base_heights.is_empty()
+            || oldest_base == Height(0)
+            || store.iter_shards().any(has_later_chunk))
             && snapshot_heights.len() == shards.len()
             && store.blocks().contains(&oldest_base.next())
         {
@@ -135,10 +143,25 @@ impl Manifest {
             shards,
             first_height: base_heights.into_iter().find(|&height| height >= oldest_base),
             base_height,
-            last_height: store.blocks().get_last_key().unwrap_or_default().max(base_height),
+            last_height: find_last_linked_height(&store, base_height)?,
             network_path: None,
         }))
     }
+}
+
+/// Returns the height of the last block from `base_height` on, or of the last before one that has
+/// another parent. A killed export may have left blocks of a branch that the network has replaced.
+fn find_last_linked_height(store: &Store, base_height: Height) -> Result<Height> {
+    let (mut last_height, mut last_hash) = (base_height, None);
+    for height in store.blocks().iter_keys(base_height..=Height(u64::MAX)) {
+        let header = store.blocks().get(&height)?.map(|finalized| finalized.block.header.clone());
+        let parent_hash = last_hash.filter(|_| height == last_height.next());
+        if header.as_ref().zip(parent_hash).is_some_and(|(one, hash)| one.parent_hash != hash) {
+            break;
+        }
+        (last_height, last_hash) = (height, header.map(|header| header.compute_hash()));
+    }
+    Ok(last_height)
 }
 
 fn is_permission_error(error: &FileError) -> bool {

@@ -46,6 +46,46 @@ async fn keeps_the_history_of_a_backup_without_its_manifest_and_checkpoints() {
 }
 
 #[tokio::test]
+async fn keeps_the_history_of_a_backup_without_its_manifest_and_first_checkpoint() {
+    let mut setup = Setup::new().await;
+    setup.options.base_interval_blocks = 4;
+    setup.export_backup(Some(3)).await.unwrap();
+    setup.export_backup(Some(8)).await.unwrap();
+    setup.export_backup(Some(10)).await.unwrap();
+    let store = setup.open_writable_store();
+    let newest_checkpoint = store.checkpoints().get(&Height(8)).unwrap().unwrap();
+    store.checkpoints().clear().unwrap();
+    store.checkpoints().put(Height(8), &newest_checkpoint).unwrap();
+    store.checkpoints().sync().unwrap();
+    drop(store);
+    std::fs::remove_file(setup.directory.path().join("manifest.json")).unwrap();
+    setup.export_and_repair().await.unwrap();
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (3, 12));
+}
+
+#[tokio::test]
+async fn a_rebuilt_manifest_omits_the_uncommitted_blocks_of_a_replaced_branch() {
+    let setup = Setup::new().await;
+    setup.export_backup(None).await.unwrap();
+    let path = setup.directory.path().join("manifest.json");
+    let committed_manifest = std::fs::read(&path).unwrap();
+    setup.add_blocks(5);
+    setup.export_backup(None).await.unwrap();
+    // The export is killed before it commits, and the network replaces the blocks above 12.
+    std::fs::write(&path, committed_manifest).unwrap();
+    let setup = Setup { directory: setup.directory, ..Setup::new().await };
+    setup.chain.write().unwrap().add_blocks(2, &[ShardId(0)]);
+    setup.export_backup(None).await.unwrap();
+
+    std::fs::remove_file(&path).unwrap();
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (12, 14));
+    setup.add_blocks(4);
+    setup.export_and_repair().await.unwrap();
+    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (12, 18));
+    setup.assert_restores_head_state(ShardId(0)).await;
+}
+
+#[tokio::test]
 async fn no_flipped_bit_of_the_manifest_changes_the_shards_or_heights() {
     let setup = Setup::with_long_backup().await;
     let (path, expected) =
