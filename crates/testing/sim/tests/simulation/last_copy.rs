@@ -1,5 +1,7 @@
 //! No honest node deletes or strands the last copy of some history.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use basalt_chain::Access;
@@ -341,6 +343,42 @@ fn history_that_no_node_has_does_not_prevent_a_release() -> TestResult {
     let replicas = list_replicas(&simulation, SHARD);
     assert!(!replicas.into_iter().any(|node| has_chunk(&simulation, node, 2)));
     Ok(())
+}
+
+#[test]
+fn retired_validator_is_asked_again_for_a_new_gap() -> TestResult {
+    let (mut simulation, validator) = remove_replica(<[_]>::to_vec)?;
+    // The replicas whose latest report says that the retired validator has nothing that they lack.
+    let confirming = Arc::new(Mutex::new(BTreeSet::new()));
+    let build_recorder = |drops_history: bool| {
+        let confirming = confirming.clone();
+        build_filter(move |from, _, message| match message {
+            Message::HistoryReports(answer) => {
+                let mut confirming = confirming.lock().unwrap();
+                let report = answer.reports.get(&Some(SHARD));
+                confirming.remove(&from);
+                if report.is_some_and(|report| report.exhausted_sources.contains(&validator)) {
+                    confirming.insert(from);
+                }
+                None
+            }
+            Message::History { .. } if drops_history => None,
+            _ => Some(Duration::ZERO),
+        })
+    };
+    let node = list_replicas(&simulation, SHARD).into_iter().find(|node| node.0 != validator.0);
+    let (node, has_confirmed) = (node.unwrap(), |node| confirming.lock().unwrap().contains(&node));
+    simulation.set_interceptor(build_recorder(false));
+    simulation.run_until(160 * SECOND, |_| has_confirmed(node))?;
+    simulation.set_interceptor(build_recorder(true));
+    simulation.run_for(20 * SECOND)?;
+    assert!(has_confirmed(node));
+
+    let disk = simulation.get_disk(node).clone();
+    let mut paths = Vec::from_iter(disk.list_files().into_iter().map(|(path, _)| path));
+    paths.retain(|path| path.starts_with("shards/0/chunks/"));
+    paths.iter().for_each(|path| disk.fail_reads(path, 0..usize::MAX).unwrap());
+    simulation.run_until(120 * SECOND, |_| !has_confirmed(node))
 }
 
 fn get_access(simulation: &Simulation, node: PeerId, validator: ValidatorId) -> Access {

@@ -80,6 +80,8 @@ struct Task {
     is_caught_up: bool,
     /// The height through which the last scan found nothing missing.
     complete_height: Height,
+    /// The results of the last scan.
+    statuses: Vec<HistoryStatus>,
     /// The indexes of the `requests` for which each retired validator has had no record, since the
     /// last progress.
     empty_answers: BTreeMap<ValidatorId, BTreeSet<usize>>,
@@ -203,6 +205,15 @@ impl Backfill {
             if scan.requests.len() != task.requests.len() || scan.is_replay_failing {
                 task.empty_answers.clear();
             }
+            let new_gaps = scan.statuses.iter().filter_map(|one| one.find_new_gap(&task.statuses));
+            if let Some(gap_height) = new_gaps.min() {
+                // A retired validator may have a record that the node has lost since it answered.
+                let is_before_gap =
+                    |id: &ValidatorId| context.chain.head.find_retirement_height(*id) < gap_height;
+                task.exhausted_sources.retain(is_before_gap);
+                task.empty_answers.retain(|id, _| is_before_gap(id));
+            }
+            task.statuses.clone_from(&scan.statuses);
             let heights = scan.statuses.iter().map(HistoryStatus::get_complete_height);
             task.complete_height = heights.min().unwrap_or_default();
             task.requests = scan.requests;
@@ -239,6 +250,7 @@ impl Task {
             reported_height: None,
             is_caught_up: false,
             complete_height: Height(0),
+            statuses: Vec::new(),
             empty_answers: BTreeMap::new(),
             exhausted_sources: BTreeSet::new(),
             stall_count: 0,

@@ -32,6 +32,13 @@ impl HistoryStatus {
         self.gaps.first().map_or(*self.heights.end(), |gap| gap.start().saturating_sub(1))
     }
 
+    /// Returns the lowest missing height that the `previous` status of this kind did not list.
+    pub(super) fn find_new_gap(&self, previous: &[Self]) -> Option<Height> {
+        let known = previous.iter().filter(|one| one.kind == self.kind).flat_map(|one| &one.gaps);
+        let list_new = |gap: &Heights| subtract_ranges(gap.clone(), known.clone().cloned());
+        self.gaps.iter().flat_map(list_new).next().map(|gap| *gap.start())
+    }
+
     /// Lists the next height as missing. A node that has not caught up does not know how many
     /// heights it lacks, and an empty disk must not appear complete.
     pub(super) fn add_unknown_height(mut self) -> Self {
