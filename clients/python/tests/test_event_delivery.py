@@ -1,5 +1,6 @@
 """`iter_events` yields each block to its caller once, wherever an exception interrupts it."""
 
+import gc
 import pickle
 import sys
 from itertools import islice
@@ -39,3 +40,22 @@ def test_block_that_was_kept_or_copied_is_not_repeated(blocks):
     unread = list(islice(blocks, 2))
     copy = pickle.loads(pickle.dumps(next(blocks)))
     assert [*unread, copy, next(blocks)] == [BlockEvents(height, []) for height in range(1, 5)]
+
+
+def test_collected_iterator_logs_no_error(start_mock_node, create_client, caplog):
+    """The garbage collector finalizes all generators of a reference cycle at once."""
+    node = start_mock_node({"events": b'event: height\ndata: {"height": 1}\n\n'})
+    blocks = (client := create_client(node)).iter_events(1, "BP98-0")
+    assert next(blocks).height == 1
+
+    def collect_errors():
+        caplog.clear()
+        for _ in range(3):
+            gc.collect()
+            client.get_account("BP98-0")
+        return [message for message in caplog.messages if "aclose" in message]
+
+    collect_errors()  # Those of earlier tests.
+    blocks.cycle = blocks
+    del blocks
+    assert collect_errors() == []

@@ -5,7 +5,7 @@ import json
 import math
 import weakref
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import aclosing, suppress
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from time import monotonic
@@ -25,6 +25,9 @@ MAX_BLOCK_BYTES = 4 << 30
 # A stream that delivers this much of one block restarts its timeout, and delays other connections.
 PROGRESS_BYTES = 1 << 20
 PROGRESS_SECONDS = 2.0
+
+# Otherwise the garbage collector would close one of these while its consumer closes it too.
+_open_generators: set[AsyncGenerator[tuple[bytes, bytes], None]] = set()
 
 
 @dataclass(frozen=True)
@@ -258,7 +261,11 @@ async def _iter_blocks(
     """
     events: list[Json] = []
     position, byte_count = (from_height, 0), 0
-    async with aclosing(_iter_messages(node, {**query, "from_height": from_height})) as messages:
+    messages = _iter_messages(node, {**query, "from_height": from_height})
+    _open_generators.add(messages)
+    async with AsyncExitStack() as stack:
+        stack.callback(_open_generators.discard, messages)
+        stack.push_async_callback(messages.aclose)
         async for name, data in messages:
             if name == b"problem":
                 raise NodeError.from_problem(json.loads(data))
