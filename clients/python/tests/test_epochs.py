@@ -145,6 +145,25 @@ def test_refuses_a_block_of_an_ended_epoch_although_all_nodes_serve_it(
         client.get_receipt(response["id"])
 
 
+def test_links_again_if_a_range_request_outlives_its_links(vectors, start_mock_node, create_client):
+    chain = vectors["epochs"]["upgrade"]
+    blocks = dict(enumerate(chain["blocks"], 1))
+    range_requests = []
+
+    def list_headers(handler):
+        if not range_requests:
+            # As after a new epoch.
+            client._verifier._linked_hashes.clear()
+        range_requests.append(query := dict(parse_qsl(handler.path.partition("?")[2])))
+        heights = range(int(query["to_height"]), int(query["from_height"]) - 1, -1)
+        return {"headers": [blocks[height]["header"] for height in heights]}
+
+    routes = {"headers": list_headers} | build_routes(chain) | {"head": chain["head"] | blocks[2]}
+    client = create_client(start_mock_node(routes))
+    assert client.get_head_height() == 2
+    assert len(range_requests) == 2
+
+
 @pytest.mark.parametrize("index", [1, 2, 3])
 def test_exports_a_receipt_with_its_epochs_and_descendants(
     vectors, epochs, start_mock_node, create_client, index

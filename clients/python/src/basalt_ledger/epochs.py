@@ -10,6 +10,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -107,8 +108,10 @@ class EpochFollower:
         ]
         if [header.height for header in headers] != list(heights):
             raise ProofError(f"expected the headers of heights {heights[0]} to {heights[-1]}")
-        for header in headers:
-            verifier.follow_link(header)
+        # A new epoch may have invalidated the links, in which case the caller starts again.
+        with suppress(RetiredKeysError):
+            for header in headers:
+                verifier.follow_link(header)
 
     async def _fetch_descendant(
         self, verifier: CommitVerifier, height: int, node: Node

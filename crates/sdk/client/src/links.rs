@@ -86,7 +86,11 @@ impl Client {
             if !headers.iter().map(|header| header.0.height).eq(query.iter_heights()) {
                 return Err(NodeError::from(ProofError::Mismatch { field: "height" }));
             }
-            Ok(headers.iter().try_for_each(|header| proofs.follow_link(&header.0))?)
+            match headers.iter().try_for_each(|header| proofs.follow_link(&header.0)) {
+                // A new epoch has invalidated the links, so the caller starts again.
+                Err(ProofError::RetiredKeys { .. }) => Ok(()),
+                result => Ok(result?),
+            }
         };
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
         Ok(self.pool.poll_nodes(1, options, request).await.map(drop)?)

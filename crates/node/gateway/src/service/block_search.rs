@@ -79,13 +79,20 @@ impl Gateway {
         height: Height,
     ) -> Result<FinalizedBlock, Problem> {
         let proofs = &self.block_cache.proofs;
-        if height < self.spec.get_latest_validators().first_height() {
-            proofs.link_height(height, |height| self.load_descendant(height)).await?;
+        let is_epoch_ended = || height < self.spec.get_latest_validators().first_height();
+        let has_commit =
+            |one: &FinalizedBlock| self.spec.verify_commit(&one.block.header, &one.commit).is_ok();
+        // An epoch can end during a search and invalidate the links, which no peer is to blame for.
+        // So the checks of replies do not depend on the latest epoch.
+        if !is_epoch_ended() {
+            let block = self.search_peers(height, has_commit).await?;
+            if !is_epoch_ended() {
+                return Ok(block);
+            }
         }
-        self.search_peers(height, |one| {
-            proofs.verify_header(&one.block.header, &one.commit).is_ok()
-        })
-        .await
+        let hash = proofs.link_height(height, |height| self.load_descendant(height)).await?;
+        self.search_peers(height, |one| one.block.header.compute_hash() == hash && has_commit(one))
+            .await
     }
 
     /// Links the ancestors of the block at `height`, unless that block needs a link itself.

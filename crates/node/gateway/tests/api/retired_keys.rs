@@ -6,7 +6,7 @@ use basalt_api::testing::{derive_later_keys, sign_commit};
 use basalt_api::{AccountResponse, BlockResponse, CurrencyListResponse, ErrorCode};
 use basalt_types::{AccountId, Change, Currency, Edit, EpochProof, Hash, Height, ValidatorId};
 
-use crate::{Cluster, get_error_code, start_gateways};
+use crate::{Cluster, cluster::ReplyFault, get_error_code, start_gateways};
 
 /// Teaches every node an epoch with a rotated key, which follows another block than their head.
 fn start_epoch(cluster: &Cluster) {
@@ -15,12 +15,16 @@ fn start_epoch(cluster: &Cluster) {
 }
 
 fn add_epoch(cluster: &Cluster, edits: Vec<Edit>) {
+    cluster.spec().add_epoch(build_epoch_proof(cluster, edits)).unwrap();
+}
+
+fn build_epoch_proof(cluster: &Cluster, edits: Vec<Edit>) -> EpochProof {
     let state_hash = Hash::default();
     let change = Change { epoch: 1, expiry_height: Height(900), edits };
     let mut last_header = cluster.history.last().unwrap().block.to_finalized_header();
     last_header.header.chain_state_hash = EpochProof::compute_commitment(&state_hash, &change);
     last_header.commit = sign_commit(cluster.spec(), &last_header.header, usize::MAX);
-    cluster.spec().add_epoch(EpochProof { last_header, state_hash, change }).unwrap();
+    EpochProof { last_header, state_hash, change }
 }
 
 #[tokio::test]
@@ -74,4 +78,25 @@ async fn lists_an_added_currency_only_from_the_first_height_of_its_epoch() {
         assert_eq!(list.currencies.iter().any(|currency| currency.code == "GBP"), expected);
         cluster.finalize_blocks(1);
     }
+}
+
+#[tokio::test]
+async fn finds_a_block_whose_epoch_ends_during_the_search() {
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(10);
+    let validator = ValidatorId(0);
+    let edit = Edit::RotateKeys { validator, keys: derive_later_keys(validator) };
+    let proof = build_epoch_proof(&cluster, vec![edit]);
+    // The node stores no block, and its head is the one that ends the epoch.
+    let last_block = &mut cluster.history.last_mut().unwrap().block.block;
+    Arc::make_mut(last_block).header = proof.last_header.header.clone();
+    let (node, spec) = (cluster.add_node(None, &[]), cluster.spec().clone());
+    let end_epoch: ReplyFault = Arc::new(move |reply| {
+        spec.add_epoch(proof.clone()).unwrap();
+        Some(reply)
+    });
+    cluster.network.lock().reply_faults.extend((0..node).map(|peer| (peer, end_epoch.clone())));
+    let response = cluster.get_json::<BlockResponse>(node, "/v1/blocks/5").await;
+    assert_eq!(response.unwrap().height, Height(5));
+    assert_eq!(cluster.spec().get_latest_validators().epoch(), 1);
 }

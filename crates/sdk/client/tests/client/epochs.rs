@@ -166,6 +166,18 @@ async fn follows_ranges_of_version_2_headers_and_refuses_forged_ones() {
     assert_eq!(client.get_block(Height(150)).await.unwrap().header.timestamp_ms, 1);
 }
 
+#[tokio::test]
+async fn links_again_if_an_epoch_ends_during_a_range_request() {
+    let network = build_upgraded_network(12, 1);
+    let spec = network.chain.lock().ledger.spec().clone();
+    let api_urls = network.start_nodes(&[Honest]).await;
+    // The client shares the chain's epochs, so it learns the new one at once.
+    let client = Client::new(spec, [api_urls[0].as_str()], ClientOptions::default()).unwrap();
+    *network.range_hook.lock() = Some(Box::new(|chain| start_epoch(chain, move_validator())));
+    client.add_trusted_hash(Height(2)).await.unwrap();
+    assert_eq!(client.spec().get_latest_validators().epoch(), 2);
+}
+
 #[test]
 fn link_path_leads_from_the_epoch_end_to_any_height_in_few_requests() {
     let network = build_upgraded_network(100, 1);

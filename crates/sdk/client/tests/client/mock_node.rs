@@ -84,6 +84,8 @@ pub enum Behavior {
     LacksHistoryOf(PaymentId),
 }
 
+type ChainHook = Box<dyn FnOnce(&mut MockChain) + Send>;
+
 pub struct MockNetwork {
     pub chain: Mutex<MockChain>,
     pub submissions: Mutex<Vec<(Instant, SignedTransaction)>>,
@@ -93,6 +95,8 @@ pub struct MockNetwork {
     pub block_heights: Mutex<Vec<usize>>,
     /// The number of payments of every look-up.
     pub lookup_sizes: Mutex<Vec<usize>>,
+    /// Runs once, before the next range of headers is served.
+    pub range_hook: Mutex<Option<ChainHook>>,
 }
 
 impl MockNetwork {
@@ -104,6 +108,7 @@ impl MockNetwork {
             min_heights,
             block_heights,
             lookup_sizes,
+            range_hook: Mutex::default(),
         })
     }
 
@@ -273,7 +278,10 @@ async fn list_headers(
     State((network, _)): Node,
     Query(query): Query<HeaderRangeQuery>,
 ) -> Reply<Json<HeaderRangeResponse>> {
-    let chain = network.chain.lock();
+    let mut chain = network.chain.lock();
+    if let Some(hook) = network.range_hook.lock().take() {
+        hook(&mut chain);
+    }
     let find_header = |height: Height| {
         Some(Encoded(chain.heights.get(height.0 as usize - 1)?.block.block.header.clone()))
     };
