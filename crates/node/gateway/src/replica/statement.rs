@@ -191,16 +191,26 @@ impl Replica {
         }
 
         let limit = query.limit.min(MAX_STATEMENT_ENTRIES) as usize;
-        for (chunk_count, (anchor, balances)) in opening_balances.into_iter().enumerate() {
+        for (chunk_count, (anchor, balances)) in opening_balances.iter().enumerate() {
             let height = anchor.height;
             if chunk_count == MAX_PAGE_CHUNKS || reply.entries.len() == limit {
                 return Ok(reply);
             }
-            match self.list_entries(query, height, balances) {
+            match self.list_entries(query, height, balances.clone()) {
                 Ok(entries) => reply.entries.extend(entries),
                 // A former replica has no current state, and can continue only from an anchor.
                 Err(problem) if chunk_count == 0 && !problem.retryable && height < last_height => {
-                    return Ok(StatementReply { lower_anchor: Some(anchor), ..reply });
+                    let anchors = opening_balances.iter().map(|(anchor, _)| anchor);
+                    let gap_end = problem.missing_heights.as_ref().map_or(height, |gap| gap.last);
+                    // An ascending page ends at its anchor, so that is the highest one in the gap.
+                    // If the query has that anchor already, only another node can answer.
+                    let highest = anchors
+                        .take_while(|anchor| (height..=gap_end).contains(&anchor.height))
+                        .filter(|anchor| anchor.height < last_height || query.anchor.is_some())
+                        .last();
+                    let anchor = highest.filter(|anchor| anchor.height < last_height);
+                    let lower_anchor = Some(anchor.ok_or(problem)?.clone());
+                    return Ok(StatementReply { lower_anchor, ..reply });
                 }
                 Err(problem) if chunk_count == 0 => return Err(problem),
                 // The page ends before the gap, and the next page reports it if it persists.

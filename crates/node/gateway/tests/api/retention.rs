@@ -4,9 +4,10 @@ use std::ops::RangeInclusive;
 
 use basalt_api::TransactionState::{Credited, Expired, Unknown};
 use basalt_api::{
-    Disposition, ErrorCode, Problem, StatementResponse, StatusResponse, TransactionResponse, routes,
+    Disposition, ErrorCode, Problem, StatementResponse, StatusResponse, StoredHistory,
+    TransactionResponse, routes,
 };
-use basalt_types::{AccountId, Operation, SecretKey, ShardId};
+use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId};
 
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::{Cluster, OBSERVER, get_error_code, send_request, start_gateways};
@@ -190,5 +191,39 @@ async fn adds_check_digits_only_to_an_executed_id() {
         let path = format!("{}/{id}?min_height=2", routes::TRANSACTIONS);
         let response: serde_json::Value = cluster.get_json(0, &path).await.unwrap();
         assert_eq!(["id", "state"].map(|key| response[key].as_str().unwrap()), expected);
+    }
+}
+
+#[tokio::test]
+async fn fills_pages_whose_credit_details_only_an_archive_retains() {
+    let mut cluster = start_gateways();
+    let archive = cluster.add_node(None, &[ShardId(0)]);
+    cluster.network.lock().allowed_observers = vec![OBSERVER, archive];
+    for node in [0, 2, 4] {
+        cluster.nodes[node].stores_credit_details = false;
+    }
+    for nonce in 0..12 {
+        cluster
+            .finalize_block(&[cluster.ledger.sign_transfer(AccountId(3), ACCOUNT, 1, nonce)], &[]);
+    }
+    cluster.finalize_blocks(1);
+    let expected = list_entries(&cluster, archive, "from_height=2").await;
+    assert_eq!(expected.len(), 12);
+    for node in [0, 2, 4] {
+        let heights = Height(15)..=Height(15);
+        let history = StoredHistory::new("credit_details", Some(ShardId(0)), heights, Vec::new());
+        cluster.nodes[node].gateway.report_history(history);
+    }
+    // The latest chunk first has a credit, and then none.
+    for _ in 0..2 {
+        for node in [0, OBSERVER] {
+            let page = get_statement(&cluster, node, "from_height=2&limit=10").await.unwrap();
+            assert_eq!(page.entries, expected[..10], "node={node}");
+            assert_eq!(list_entries(&cluster, node, "from_height=2").await, expected);
+            let mut entries = list_entries(&cluster, node, "from_height=2&order=descending").await;
+            entries.reverse();
+            assert_eq!(entries, expected);
+        }
+        cluster.finalize_blocks(1);
     }
 }
