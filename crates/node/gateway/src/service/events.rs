@@ -18,6 +18,8 @@ use crate::{
 
 /// Time without progress after which a stream ends with its latest error.
 const STREAM_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same in block intervals, which applies if it is longer.
+const STREAM_STALL_BLOCKS: u32 = 10;
 const STREAM_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Limits the gap that `problem` names, if any, to the `required` heights, and states it in the detail.
@@ -86,7 +88,7 @@ pub(crate) struct EventSource {
 impl EventSource {
     /// Advances the cursor, and returns the events that it passed, with their blocks' timestamps.
     pub async fn fetch_next_page(&mut self) -> Result<Vec<(ChunkEvent, Option<u64>)>, Problem> {
-        let deadline = Instant::now() + STREAM_STALL_TIMEOUT;
+        let deadline = Instant::now() + self.get_stall_timeout();
         loop {
             match self.try_fetch_page().await {
                 Err(problem) if problem.retryable && Instant::now() < deadline => {
@@ -102,9 +104,15 @@ impl EventSource {
         (self.cursor == Cursor::from_height_end(self.cursor.height)).then_some(self.cursor.height)
     }
 
+    fn get_stall_timeout(&self) -> Duration {
+        let interval_ms = self.gateway.spec.parameters().block_interval_ms;
+        STREAM_STALL_TIMEOUT.max(Duration::from_millis(interval_ms.into()) * STREAM_STALL_BLOCKS)
+    }
+
     async fn try_fetch_page(&mut self) -> Result<Vec<(ChunkEvent, Option<u64>)>, Problem> {
         let next_height = self.get_completed_height().map_or(self.cursor.height, Height::next);
-        let view = self.gateway.chain.wait_for_head(next_height, STREAM_STALL_TIMEOUT).await?.view;
+        let view =
+            self.gateway.chain.wait_for_head(next_height, self.get_stall_timeout()).await?.view;
         let chunk_height = view.get_chunk_height(self.shard);
         let (after, chunk_end) = (self.cursor, Cursor::from_height_end(chunk_height));
         let (mut events, mut through) = (Vec::new(), chunk_end);

@@ -23,6 +23,7 @@ mod routing;
 mod same_block;
 mod slow_peers;
 mod sources;
+mod stream_timeouts;
 mod transactions;
 
 use basalt_api::{ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionResponse, routes};

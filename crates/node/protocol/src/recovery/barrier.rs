@@ -4,6 +4,9 @@
 //! network validators cannot afford that, so they use their acknowledgements, which take
 //! 1 to 2 blocks. A validator signs that of block `h` after the read arrived. Once block `h + 1` is final
 //! and contains that signature, it cannot have existed at the arrival, so `h` suffices.
+//!
+//! Gateways and clients wait for a fixed time. So the intervals between queries do not grow with the
+//! block interval, and a validator does not wait for more than [`MAX_ACKNOWLEDGEMENT_WAIT`] of long blocks.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -18,6 +21,8 @@ const MAX_WAITING_READS: usize = 65_536;
 const READ_TIMEOUT_MS: u32 = 6000;
 /// Number of blocks without this validator's acknowledgement after which it must query a quorum.
 const MAX_UNACKNOWLEDGED_BLOCKS: u64 = 3;
+/// The duration of those blocks at the default interval.
+const MAX_ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_secs(MAX_UNACKNOWLEDGED_BLOCKS);
 const MIN_PROBE_INTERVAL_MS: u32 = 200;
 const VALIDATOR_PROBE_INTERVAL_MS: u32 = 1000;
 /// Limit on the queries of all validators together for reads that their acknowledgements would answer.
@@ -110,7 +115,10 @@ impl ReadBarrier {
 
     fn poll_probe(&mut self, context: &mut Context) {
         let Some(oldest) = self.reads.front() else { return };
+        let has_long_blocks = context.timers.scale_ms(1000) > Duration::from_secs(1);
+        let deadline = oldest.arrived_at + MAX_ACKNOWLEDGEMENT_WAIT;
         let needs_probe = oldest.min_fresh_height == Height(u64::MAX)
+            || (has_long_blocks && context.timers.poll_deadline(deadline).is_ready())
             || context.chain.head.height().count_blocks_since(oldest.head_at_arrival)
                 >= MAX_UNACKNOWLEDGED_BLOCKS;
         let validator_count = context.chain.head.validators().validator_count() as u32;
@@ -124,9 +132,11 @@ impl ReadBarrier {
             Some(_) => optional_interval_ms,
         };
         let interval_ms = interval_ms.max(MIN_PROBE_INTERVAL_MS);
+        let interval =
+            context.timers.scale_ms(interval_ms).min(Duration::from_millis(interval_ms.into()));
         if self.probe.is_none()
             && (self.last_probe_at)
-                .is_none_or(|time| context.timers.poll_delay(time, interval_ms).is_ready())
+                .is_none_or(|time| context.timers.poll_deadline(time + interval).is_ready())
         {
             self.last_probe_at = Some(context.timers.now());
             self.probe = Some(Probe::new(context));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Message};
-use basalt_sim::Scenario;
+use basalt_sim::{Scenario, Simulation};
 use basalt_types::{PeerId, VoteKind};
 
 use crate::support::*;
@@ -46,6 +46,26 @@ fn barrier_takes_one_round_trip_at_any_time_of_a_height() -> TestResult {
         (0..17).for_each(|index| simulation.request_read_barrier(PeerId(index)));
         simulation.run_for(Duration::from_millis(450))?;
         assert_eq!(simulation.counters().get("client.read_answered"), round * 17);
+    }
+    Ok(())
+}
+
+/// Gateways and clients wait for a fixed time. Above 100 validators, only overdue reads cause a query.
+#[test]
+fn barrier_is_not_slower_with_a_longer_block_interval() -> TestResult {
+    for (validator_count, max_duration) in [(16, SECOND), (104, 4 * SECOND)] {
+        let mut scenario = Scenario::new(get_seed(), validator_count, 2);
+        scenario.parameters.block_interval_ms = 20_000;
+        scenario.parameters.endorsement_timeout_ms = 12_000;
+        scenario.workload.requests_per_second = 0;
+        let mut simulation = Simulation::new(scenario);
+        simulation.run_until(3600 * SECOND, |state| state.blocks().len() >= 3)?;
+        for read_count in 1..=20 {
+            simulation.request_read_barrier(PeerId(0));
+            simulation.run_for(max_duration)?;
+            let answered_count = simulation.counters().get("client.read_answered");
+            assert_eq!(answered_count, read_count, "validator_count={validator_count}");
+        }
     }
     Ok(())
 }
