@@ -64,6 +64,13 @@ impl Mempool {
         }
     }
 
+    /// Returns all transactions, ordered by sender and then as in the sender's queue.
+    pub fn into_transactions(self) -> Vec<Arc<VerifiedTransaction>> {
+        let mut entries = Vec::from_iter(self.queues.into_values().flatten());
+        entries.sort_by_key(Entry::get_sender);
+        entries.into_iter().map(|entry| entry.transaction).collect()
+    }
+
     /// Number of transactions.
     pub fn len(&self) -> usize {
         self.locations.len()

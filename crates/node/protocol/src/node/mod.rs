@@ -21,6 +21,7 @@ use crate::consensus::{
 use crate::node::height_schedule::HeightSchedule;
 use crate::peer::isolation_detector::IsolationDetector;
 use crate::recovery::{ReadBarrier, Recovery};
+use crate::replica::handoff::MempoolHandoff;
 use crate::slices::Slices;
 use crate::sync::handover::Handover;
 use crate::{
@@ -83,6 +84,7 @@ pub struct Node {
     pub(crate) replicas: BTreeMap<ShardId, Replica>,
     /// The shards of `replicas` that the placement no longer assigns to this node.
     closing_shards: Vec<ShardId>,
+    mempool_handoff: MempoolHandoff,
     /// The parts of the last reported status whose change triggers a new report.
     reported_status: Option<(Height, VotingState, [bool; 3], u64)>,
 }
@@ -149,6 +151,7 @@ impl Node {
             confirmations: ConfirmationPool::default(),
             reported_status: None,
             closing_shards: Vec::new(),
+            mempool_handoff: MempoolHandoff::default(),
             context,
             write_ahead,
             recovery,
@@ -337,6 +340,7 @@ impl Node {
             self.poll_duties();
             if is_caught_up {
                 self.slices.poll(&mut self.context);
+                self.mempool_handoff.poll(&mut self.context);
             }
         }
         let context = &mut self.context;

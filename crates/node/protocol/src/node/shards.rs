@@ -44,7 +44,9 @@ impl Node {
         self.closing_shards.retain(|&shard| {
             let is_idle = !outbox.has_replica_jobs(shard) && self.backfill.cancel_task(shard);
             if is_idle {
-                self.replicas.remove(&shard);
+                if let Some(replica) = self.replicas.remove(&shard) {
+                    self.mempool_handoff.add_mempool(shard, replica.ingress.mempool);
+                }
                 outbox.report_event(Event::ShardClosed { shard });
             }
             !is_idle

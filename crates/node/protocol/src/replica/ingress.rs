@@ -22,7 +22,7 @@ use crate::{Action, Message, MulticastContent, RequestId, context::Context};
 
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;
-const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
+pub(super) const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
 /// The resend timeout without a backlog.
 const MIN_RESEND_TIMEOUT_CHUNKS: usize = 2;
 /// Within this time before a chunk is built, batching would make transactions miss it.
@@ -115,17 +115,19 @@ impl Ingress {
         mut transactions: Vec<(SignedTransaction, PublicKey)>,
     ) {
         let spec = &context.chain.spec;
-        if !context.chain.head.placement().get_replicas(self.shard).contains(&from)
-            || transactions.len() > MAX_MESSAGE_TRANSACTIONS
-        {
+        if transactions.len() > MAX_MESSAGE_TRANSACTIONS {
             return;
         }
         transactions.retain(|(signed, _)| {
             !self.mempool.contains(&signed.transaction.compute_hash(spec.chain_id()))
         });
         let (transactions, public_keys) = transactions.into_iter().unzip();
-        let (sender, chunk_count) =
-            (Sender::Replica { id: from, public_keys }, self.applied_chunk_count);
+        let sender = if context.chain.head.placement().get_replicas(self.shard).contains(&from) {
+            Sender::Replica { id: from, public_keys }
+        } else {
+            Sender::OtherValidator
+        };
+        let chunk_count = self.applied_chunk_count;
         // The accepting replica keeps its copy, so a refusal loses nothing.
         _ = self.verifier.start_batch(context, follower, sender, transactions, chunk_count);
     }

@@ -6,6 +6,7 @@ mod credit_check;
 mod credit_details;
 mod cycle_snapshot;
 mod follower;
+pub(crate) mod handoff;
 mod header_chain;
 mod holder_sources;
 mod ingress;

@@ -27,6 +27,8 @@ const MAX_LAG_BLOCKS: u64 = 3;
 /// Who sent a list of transactions.
 pub(super) enum Sender {
     Client(RequestId),
+    /// A validator that is no replica, such as a [former one](super::handoff). It counts as a client.
+    OtherValidator,
     /// `public_keys` has the key under which the replica verified each transaction.
     Replica {
         id: ValidatorId,
@@ -37,7 +39,7 @@ pub(super) enum Sender {
 impl Sender {
     pub fn get_origin(&self) -> Origin {
         match *self {
-            Self::Client(_) => Origin::Client,
+            Self::Client(_) | Self::OtherValidator => Origin::Client,
             Self::Replica { id, .. } => Origin::Replica(id),
         }
     }

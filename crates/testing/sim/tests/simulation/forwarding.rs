@@ -107,3 +107,30 @@ fn backlog_whose_copies_are_lost_is_resent() -> TestResult {
         hashes.iter().all(|hash| state.find_outcome(hash).is_some())
     })
 }
+
+#[test]
+fn transaction_of_a_replica_that_is_evicted_during_an_outbound_cut_executes() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
+    scenario.parameters.repair_after_blocks = Some(10);
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    let replica = list_replicas(&simulation, SHARD)[0];
+    simulation.set_interceptor(build_filter(move |from, _, _| {
+        (from != replica).then_some(Duration::ZERO)
+    }));
+    let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], 0, 1);
+    let hash = simulation.submit_transaction(replica, transfer);
+    simulation.run_until(60 * SECOND, |state| !list_replicas(state, SHARD).contains(&replica))?;
+    finalize_blocks(&mut simulation, 10)?;
+    assert_eq!(simulation.counters().get("client.accepted"), 1);
+    assert_eq!(simulation.find_outcome(&hash), None);
+    simulation.set_interceptor(None);
+    simulation.run_until(30 * SECOND, |state| state.find_outcome(&hash).is_some())?;
+
+    // The former replica cannot see the execution, and stops at the expiry height.
+    finalize_blocks(&mut simulation, 90)?;
+    simulation.take_traffic();
+    finalize_blocks(&mut simulation, 5)?;
+    assert!(simulation.take_traffic().keys().all(|(kind, _)| *kind != "transactions"));
+    Ok(())
+}
