@@ -128,7 +128,10 @@ impl Context {
     pub fn compute_held_time_ms(&self) -> u64 {
         let TimeGuard { held_origin_ms, is_measured, .. } = self.time_guard;
         let held_ms = if is_measured { self.compute_time_ms(held_origin_ms) } else { 0 };
-        held_ms.saturating_sub(HELD_MARGIN_MS)
+        // The first block keeps the same margin to the time by which its voters judge it.
+        let first_ms =
+            if self.chain.head.height().0 == 0 { self.estimate_network_time_ms() } else { 0 };
+        held_ms.max(first_ms).saturating_sub(HELD_MARGIN_MS)
     }
 
     /// Returns the highest timestamp of a new block that this validator prevotes. The lowest valid

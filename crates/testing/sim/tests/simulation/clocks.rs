@@ -623,3 +623,20 @@ fn false_certificate_times_do_not_raise_the_block_rate() -> TestResult {
         Ok(())
     })
 }
+
+#[test]
+fn chain_with_long_blocks_starts_and_executes_transfers() -> TestResult {
+    for interval_seconds in [30, 60] {
+        let mut scenario = Scenario::new(get_seed(), 8, 2);
+        scenario.parameters.block_interval_ms = 1000 * interval_seconds;
+        scenario.parameters.endorsement_timeout_ms = 600 * interval_seconds;
+        scenario.workload.requests_per_second = 0;
+        let (mut simulation, interval) = (Simulation::new(scenario), interval_seconds * SECOND);
+        simulation.run_until(6 * interval, |state| state.blocks().len() >= 3)?;
+        let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], 0, 1);
+        let hash =
+            simulation.submit_transaction(list_replicas(&simulation, ShardId(0))[0], transfer);
+        simulation.run_until(4 * interval, |state| state.find_outcome(&hash).is_some())?;
+    }
+    Ok(())
+}

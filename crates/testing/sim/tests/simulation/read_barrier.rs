@@ -55,8 +55,8 @@ fn barrier_takes_one_round_trip_at_any_time_of_a_height() -> TestResult {
 fn barrier_is_not_slower_with_a_longer_block_interval() -> TestResult {
     for (validator_count, max_duration) in [(16, SECOND), (104, 4 * SECOND)] {
         let mut scenario = Scenario::new(get_seed(), validator_count, 2);
-        scenario.parameters.block_interval_ms = 20_000;
-        scenario.parameters.endorsement_timeout_ms = 12_000;
+        scenario.parameters.block_interval_ms = 60_000;
+        scenario.parameters.endorsement_timeout_ms = 36_000;
         scenario.workload.requests_per_second = 0;
         let mut simulation = Simulation::new(scenario);
         simulation.run_until(3600 * SECOND, |state| state.blocks().len() >= 3)?;
