@@ -1,6 +1,11 @@
 //! The copies that replicas send of transactions that wait in a backlog.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use basalt_protocol::{Message, Multicast, MulticastContent};
 use basalt_sim::{Scenario, Simulation, Violation};
@@ -133,4 +138,34 @@ fn transaction_of_a_replica_that_is_evicted_during_an_outbound_cut_executes() ->
     finalize_blocks(&mut simulation, 5)?;
     assert!(simulation.take_traffic().keys().all(|(kind, _)| *kind != "transactions"));
     Ok(())
+}
+
+/// A transfer that costs more in a backlog lets some loads sustain that backlog.
+#[test]
+#[should_panic(expected = "known issue")]
+fn transfer_in_a_backlog_reaches_only_two_producers() {
+    let mut simulation = start_small_chunk_simulation().unwrap();
+    let recipients = Rc::new(RefCell::new(BTreeMap::<AccountId, BTreeSet<PeerId>>::new()));
+    let shared_recipients = recipients.clone();
+    simulation.set_interceptor(build_filter(move |_, to, message| {
+        if let Message::Transactions { transactions, .. }
+        | Message::Multicast {
+            multicast: Multicast { content: MulticastContent::Transactions(transactions), .. },
+            ..
+        } = message
+        {
+            for (signed, _) in transactions {
+                shared_recipients
+                    .borrow_mut()
+                    .entry(signed.transaction.from)
+                    .or_default()
+                    .insert(to);
+            }
+        }
+        Some(Duration::ZERO)
+    }));
+    let replica = list_replicas(&simulation, SHARD)[0];
+    (0..1000).for_each(|index| _ = submit_transfer(&mut simulation, replica, index));
+    let max_count = recipients.borrow().values().map(BTreeSet::len).max().unwrap();
+    assert!(max_count <= 2, "known issue: {max_count} replicas verify a transfer");
 }

@@ -9,7 +9,7 @@ use crate::support::*;
 
 const HOST_COUNT: usize = 12;
 const MEASURED_SECONDS: u32 = 12;
-/// A seed on which chunk budgets overshoot if each producer uses only its own size of an operation.
+/// A seed on which chunk budgets have overshot. A change of the protocol can alter its run.
 const BUDGET_OVERSHOOT_SEED: u64 = 8;
 /// A case with its offered rate, lowest rate and highest latency.
 type Overload = (LoadCase, f64, f64, Duration);
@@ -110,7 +110,12 @@ fn check_overload(seed: u64, (case, offered_rate, min_rate, max_latency): Overlo
     let total_count = shares.len() * usize::from(generator.simulation.scenario().shard_count);
     assert!(100 * useful_count > 97 * total_count, "{useful_count} of {total_count}");
     // An overloaded shard has a cycle of two blocks. One of three would cover all heights too.
-    assert!(report.compute_included_share() > 0.45);
+    assert!(report.compute_included_share() > 0.4);
+    // That share also depends on where the interval cuts the cycles, and their mean length does not.
+    let chunks = || report.blocks.iter().flat_map(|record| &record.finalized.block.body.chunks);
+    let cycle_blocks: usize =
+        chunks().map(|chunk| 1 + usize::from(chunk.header.delay_blocks)).sum();
+    assert!(100 * chunks().count() > 45 * cycle_blocks, "cycle_blocks {cycle_blocks}");
     let sizes = Vec::from_iter(shares.windows(2).map(|pair| pair.concat().iter().sum::<u32>()));
     check_sizes_are_steady(&sizes);
     Ok(())
