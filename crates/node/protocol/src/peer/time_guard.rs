@@ -42,7 +42,8 @@ pub(crate) struct TimeGuard {
     /// The time from which steps are measured. It never decreases, so that the correction of slow
     /// clocks is no step.
     origin_ms: i128,
-    /// The time that the chain would have without its halts. It follows the accepted network time.
+    /// The time that the chain would have without its halts. Only the chain raises it, so that all
+    /// validators have nearly the same one.
     held_origin_ms: i128,
     /// The monotonic time of the latest head, in whole seconds.
     observed_seconds: u64,
@@ -248,7 +249,8 @@ impl Context {
                 if is_measured { guard.origin_ms + elapsed_seconds } else { i128::MAX };
             guard.origin_ms = network_origin_ms.clamp(guard.origin_ms, max_origin_ms);
             let slew_ms = elapsed_seconds * i128::from(SLEW_MS_PER_SECOND);
-            guard.held_origin_ms = network_origin_ms.max(guard.held_origin_ms - slew_ms);
+            guard.held_origin_ms =
+                network_origin_ms.clamp(guard.held_origin_ms - slew_ms, guard.held_origin_ms);
             // Clocks that are far behind the chain say nothing about the downtime.
             guard.is_measured |= chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
             if guard.is_measured {

@@ -20,6 +20,12 @@ fn generated_scenarios_keep_every_guarantee() {
     }
 }
 
+/// The journal has the bug that each has shown.
+#[test]
+fn seeds_that_have_failed_keep_every_guarantee() {
+    [4529, 5140, 7199, 9762].into_par_iter().for_each(|seed| drop(run_seed(seed)));
+}
+
 #[test]
 fn seed_reproduces_the_same_trace() {
     let compute_traces = || -> Vec<_> {
