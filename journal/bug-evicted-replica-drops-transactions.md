@@ -5,7 +5,7 @@
 **How it showed.** A replica accepted transactions during an outbound cut and was replaced. They never executed, although no process had stopped.
 
 **Cause.** Closing a shard dropped its mempool, and replicas ignored transactions from other validators than replicas.
-The simulator's check exempts a closed shard, like a restart.
+The simulator's check of accepted transactions exempted a closed shard, like a restart, and no longer does.
 
 **Fix.** The node keeps that mempool, and sends one batch for each block to a random current replica until the
 transactions expire. A replica admits transactions of other validators like a client's, so they gain no privilege.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use basalt_mempool::AdmissionError;
 use basalt_protocol::{Input, RequestId};
-use basalt_types::{Hash, Height, PeerId, ShardId, SignedTransaction, Transaction};
+use basalt_types::{Hash, Height, PeerId, SignedTransaction, Transaction};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -167,12 +167,6 @@ impl Simulation {
             None => self.counters.add("client.read_refused", 1),
         }
         Ok(())
-    }
-
-    pub(super) fn forget_acceptances(&mut self, node: PeerId, shard: ShardId) {
-        self.clients.accepted.retain(|_, Acceptance { process, transaction, .. }| {
-            (process.node, self.chain.spec.get_shard(transaction.from)) != (node, shard)
-        });
     }
 
     fn is_running(&self, ProcessId { node, start_count }: ProcessId) -> bool {

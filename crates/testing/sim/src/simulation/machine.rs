@@ -323,9 +323,8 @@ impl Simulation {
         }
         match event {
             Event::ShardOpened { shard } | Event::ShardClosed { shard } => {
-                // For this shard it is a restart: the mempool is lost, and the state is reloaded.
+                // For this shard it is a restart: the state is reloaded.
                 self.checker.forget_view(node, shard);
-                self.forget_acceptances(node, shard);
                 let process = self.get_process(node);
                 process.views = process.node.get_shard_views();
             }
