@@ -26,7 +26,7 @@ const VOTER_MARGIN_MS: u64 = 10_000;
 const MIN_CONFIRMED_STEP_MS: u64 = MAX_STEP_MS + 2 * VOTER_MARGIN_MS;
 /// The chain time may lag the held time by this much before a proposer makes up for lost time.
 const HELD_MARGIN_MS: u64 = MAX_STEP_MS / 2;
-/// The held time approaches an earlier network time as fast as the height schedule removes a lead.
+/// The held time approaches a network time far before the chain's as fast as the schedule removes a lead.
 const SLEW_MS_PER_SECOND: u64 = 20;
 /// The downtime that a new process claims, unless half of the payment id window is shorter. After a
 /// wrong step of that size, ids with the true time are still in their window.
@@ -248,11 +248,12 @@ impl Context {
             let max_origin_ms =
                 if is_measured { guard.origin_ms + elapsed_seconds } else { i128::MAX };
             guard.origin_ms = network_origin_ms.clamp(guard.origin_ms, max_origin_ms);
-            let slew_ms = elapsed_seconds * i128::from(SLEW_MS_PER_SECOND);
-            guard.held_origin_ms =
-                network_origin_ms.clamp(guard.held_origin_ms - slew_ms, guard.held_origin_ms);
-            // Clocks that are far behind the chain say nothing about the downtime.
-            guard.is_measured |= chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
+            // Clocks that are far behind the chain say nothing about a halt or a downtime.
+            let is_agreed = chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
+            let slewed_ms = guard.held_origin_ms - elapsed_seconds * i128::from(SLEW_MS_PER_SECOND);
+            let min_held_ms = if is_agreed { i128::MIN } else { slewed_ms };
+            guard.held_origin_ms = network_origin_ms.clamp(min_held_ms, guard.held_origin_ms);
+            guard.is_measured |= is_agreed;
             if guard.is_measured {
                 guard.claims.clear();
             }

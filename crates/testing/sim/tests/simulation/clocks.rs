@@ -209,6 +209,32 @@ fn held_chain_time_does_not_return_to_a_lead_that_was_removed() -> TestResult {
 }
 
 #[test]
+fn running_validators_give_up_a_lead_that_a_halt_has_removed_for_restarted_ones() -> TestResult {
+    // Only some seeds let a restarted validator propose the first block.
+    (get_seed()..get_seed() + 8).into_par_iter().try_for_each(check_halt_with_a_lead)
+}
+
+fn check_halt_with_a_lead(seed: u64) -> TestResult {
+    let mut scenario =
+        Scenario { time_confirmation_start: Duration::MAX, ..Scenario::new(seed, 4, 2) };
+    scenario.workload.requests_per_second = 0;
+    let (kind, nodes) =
+        (FaultKind::ClockSkew { offset_ms: 150_000 }, scenario.iter_nodes().collect());
+    scenario.faults.push(Fault { start: Duration::ZERO, duration: 20 * SECOND, nodes, kind });
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(30 * SECOND)?;
+    // Validator 0 must fetch blocks that are less than a minute ahead by then.
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(0)], 115 * SECOND);
+    simulation.run_for(5 * SECOND)?;
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(1)], 111 * SECOND);
+    simulation.run_for(111 * SECOND)?;
+    finalize_blocks(&mut simulation, 10)?;
+    let blocks = finalize_blocks(&mut simulation, 20)?;
+    assert!(blocks.iter().all(|record| record.finalized.commit.round.0 == 0));
+    Ok(())
+}
+
+#[test]
 fn first_proposer_cannot_date_its_block_in_1970() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 7, 2);
     let head = Simulation::new(scenario.clone()).head().clone();
