@@ -9,4 +9,5 @@
   the logs cannot truncate. Comparing later misses a node that skips those heights by a checkpoint.
 - **Limit:** A survivor whose synced last block is corrupted in the same disaster has lost data too. The runbook treats it as a lost disk.
 - **Test:** `replica_stores_no_chunk_before_its_block`, seen failing. The tester's script passes.
-- **Cost:** A replica's state, and so its answers, follow finality by one sync of the block log.
+- **Cost:** A replica's state, and so its answers and its next chunk, wait for the write of the block. That did not change the p99 on
+  a fast disk, but [slow disks now cost chunks](bug-slow-syncs-cost-chunks.md).

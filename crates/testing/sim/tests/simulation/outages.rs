@@ -88,3 +88,15 @@ fn replica_stores_no_chunk_before_its_block() -> TestResult {
     assert!(chunk_heights.len() >= 5, "{chunk_heights:?}");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn shard_keeps_its_chunks_while_each_sync_of_its_replicas_is_slow() {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 16, 4)).unwrap();
+    let (shard, latency) = (basalt_types::ShardId(0), Duration::from_millis(300));
+    let replicas = list_replicas(&simulation, shard);
+    simulation.inject_fault(FaultKind::SlowDisk { latency }, replicas, 3600 * SECOND);
+    finalize_blocks(&mut simulation, 10).unwrap();
+    let chunk_count = list_chunks(finalize_blocks(&mut simulation, 20).unwrap(), shard).len();
+    assert!(chunk_count >= 18, "known issue: {chunk_count} of 20 blocks have the chunk");
+}
