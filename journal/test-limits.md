@@ -150,3 +150,13 @@ A second model traced the seed and accepted the change. The scenario names `Empt
 - **No defect or broken promise.** The first block came 16.1 s after the fault, and promises.md lets a minority delay the chain. simulation.md states the 10 s bound without the Byzantine allowance, as it did before.
 - **Two costs remain.** Rounds 7 and 8 each exceeded 3 s because timeouts had grown, so a longer Byzantine sequence can still fail the check. The resumed validators sent their timeout votes at once,
   which ended round 6, with an honest proposal, 9 ms later.
+
+## Set-ups that depended on the seed
+
+Three scripted simulations each failed on one seed of 24 to 40, before or outside the behavior that they check.
+
+| Test | Trace | Replacement |
+|---|---|---|
+| `block_of_a_chunk_with_pending_credits_outlasts_the_retention` | No credit was in flight when the shard stopped | It also sends a transfer to that shard in each block. The assertions are unchanged |
+| `proposals_avoid_stopped_relays_that_are_not_yet_recorded_as_absent` | No member of one relay group had acknowledged the parent when the first proposal left, so the proposer could not tell them apart | At that first height, a group is exempt until one of its members has sent an acknowledgement to the proposer |
+| `only_late_shard_of_several_regions_keeps_its_large_chunks` | The delayed chunk was not certified before the next block closed, which a complete block now does at 500 ms | It runs 8 seeds instead of one, requires the late chunk on 7, and checks the budget on each of those |

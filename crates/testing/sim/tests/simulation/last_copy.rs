@@ -7,7 +7,7 @@ use std::time::Duration;
 use basalt_chain::Access;
 use basalt_protocol::{HistoryKind, HistoryRecords, Message, Request};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
-use basalt_types::{Edit, Height, PeerId, ShardId, ValidatorId};
+use basalt_types::{AccountId, Edit, Height, PeerId, ShardId, ValidatorId};
 
 use crate::support::*;
 
@@ -174,8 +174,15 @@ fn block_of_a_chunk_with_pending_credits_outlasts_the_retention() -> TestResult 
     // The shard is suspended, and its last replica keeps renewing the certified snapshot.
     let stopped = list_replicas(&simulation, SHARD)[..3].to_vec();
     simulation.inject_lasting_fault(POWER_LOSS, stopped.clone());
-    finalize_blocks(&mut simulation, 170)?;
     let node = simulation.scenario().iter_nodes().find(|node| !stopped.contains(node)).unwrap();
+    // The workload alone may have no credit in flight when the shard stops.
+    let sources = list_replicas(&simulation, ShardId(1));
+    let source = sources.into_iter().find(|node| !stopped.contains(node)).unwrap();
+    for nonce in 0..170 {
+        let transfer = build_transfer(&simulation, [AccountId(1), AccountId(0)], nonce, 1);
+        simulation.submit_transaction(source, transfer);
+        finalize_blocks(&mut simulation, 1)?;
+    }
     let store = simulation.copy_store(node);
     let pending_chunks = Vec::from_iter(simulation.head().ledger().iter_pending_chunks());
     assert!(pending_chunks.iter().any(|&(height, _)| height < Height(80)));

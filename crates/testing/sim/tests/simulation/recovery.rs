@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message, VotingState};
 use basalt_sim::{FaultKind, Interceptor, Outage, Scenario};
@@ -312,13 +312,27 @@ fn proposals_avoid_stopped_relays_that_are_not_yet_recorded_as_absent() -> TestR
         (0..STOPPED_COUNT).map(PeerId),
         60 * SECOND,
     );
-    simulation.set_interceptor(build_filter(|_, to, message| {
-        if let Message::AtHeight(height, HeightMessage::Proposal { relay_role: Some(_), .. }) =
-            message
-        {
-            assert!(to.0 >= STOPPED_COUNT, "stopped relay {to} at height {height}");
+    let groups = simulation.head().topology().groups().to_vec();
+    let find_group =
+        move |node: PeerId| groups.iter().position(|ids| ids.contains(&ValidatorId(node.0)));
+    let mut acknowledged = BTreeSet::new();
+    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+        match message {
+            Message::AtHeight(height, HeightMessage::Acknowledgement { .. }) => {
+                acknowledged.insert((*height, to, find_group(from)));
+            }
+            // A proposer cannot tell the members of a group apart until one has acknowledged the parent.
+            Message::AtHeight(height, HeightMessage::Proposal { relay_role: Some(_), .. }) => {
+                let is_known =
+                    height.0 > 4 || acknowledged.contains(&(*height, from, find_group(to)));
+                assert!(
+                    to.0 >= STOPPED_COUNT || !is_known,
+                    "stopped relay {to} at height {height}"
+                );
+            }
+            _ => {}
         }
-        Some(Duration::ZERO)
-    }));
+        vec![(Duration::ZERO, message.clone())]
+    })));
     finalize_blocks(&mut simulation, 3).map(drop)
 }
