@@ -45,8 +45,7 @@ def test_block_that_was_kept_or_copied_is_not_repeated(blocks):
 def test_collected_iterator_logs_no_error(start_mock_node, create_client, caplog):
     """The garbage collector finalizes all generators of a reference cycle at once."""
     node = start_mock_node({"events": b'event: height\ndata: {"height": 1}\n\n'})
-    blocks = (client := create_client(node)).iter_events(1, "BP98-0")
-    assert next(blocks).height == 1
+    client = create_client(node)
 
     def collect_errors():
         caplog.clear()
@@ -56,6 +55,8 @@ def test_collected_iterator_logs_no_error(start_mock_node, create_client, caplog
         return [message for message in caplog.messages if "aclose" in message]
 
     collect_errors()  # Those of earlier tests.
+    blocks = client.iter_events(1, "BP98-0")
+    assert next(blocks).height == 1
     blocks.cycle = blocks
     del blocks
     assert collect_errors() == []
