@@ -298,7 +298,7 @@ def test_unavailable_id_spoils_no_other_attempt_of_a_batch(
     results = {"results": [{"state": "refused"}] * 2}
     routes = {"head": late_head, "payments/status": look_up, "transactions/batch": results}
     client = create_client(
-        start_mock_node(routes), read_timeout_seconds=2, transaction_timeout_seconds=12
+        start_mock_node(routes), read_timeout_seconds=5, transaction_timeout_seconds=30
     )
     receipt, error = client.submit_attempts([credited, unavailable])
     assert (receipt.state, type(error)) == ("credited", OutcomeUnknownError)

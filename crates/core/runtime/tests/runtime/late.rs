@@ -210,3 +210,24 @@ fn the_chunk_after_an_omission_with_an_opening_leaves_an_unknown_recipient_to_th
     let outcomes = fixture.build_chunk(SOURCE, &transfers, usize::MAX).chunk.body.outcomes;
     assert_eq!(outcomes, [Outcome::Declined(DeclineReason::UnknownRecipient)]);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn declines_an_unknown_recipient_although_each_block_without_its_shard_opens_an_account() {
+    let mut fixture = TestLedger::default();
+    let registrar = fixture.spec().get_registrar_account(DESTINATION);
+    let transfers = [fixture.sign_transfer(SENDER, AccountId(1_000_001), 7, 0)];
+    for nonce in 0..1000 {
+        let public_key = derive_account_key(get_next_account(&fixture)).get_public_key();
+        let opening =
+            fixture.sign_operation(registrar, nonce, Operation::OpenAccount { public_key });
+        fixture.advance_without(&[SOURCE], &[opening]);
+        let built = fixture.build_chunk(SOURCE, &transfers, usize::MAX);
+        if built.chunk.body.outcomes == [Outcome::Declined(DeclineReason::UnknownRecipient)] {
+            return;
+        }
+        assert!(built.invalid.is_empty(), "known issue: {:?} after {nonce} cycles", built.invalid);
+        fixture.include_chunks(&[built]);
+    }
+    panic!("the transfer is still pending");
+}

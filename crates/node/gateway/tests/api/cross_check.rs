@@ -84,6 +84,22 @@ async fn replicas_cannot_falsify_a_balance_or_omit_an_entry() {
 }
 
 #[tokio::test]
+async fn neither_of_two_compared_replicas_can_falsify_the_balances_of_a_statement() {
+    for faulty_node in [0, 2] {
+        let mut cluster = start_gateways();
+        finalize_debits(&mut cluster, 2..=12);
+        cluster.network.lock().reply_faults = [(faulty_node, raise_balances())].into();
+        for query in
+            ["limit=3", "limit=3&order=descending", "balances=true&from_height=4&to_height=6"]
+        {
+            let expected = get_statement(&cluster, 4, query).await.unwrap();
+            let actual = get_statement(&cluster, OBSERVER, query).await;
+            assert_eq!(actual, Ok(expected), "faulty_node={faulty_node}, query={query}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn one_healthy_replica_serves_a_statement() {
     let mut cluster = start_gateways();
     finalize_debits(&mut cluster, 2..=12);

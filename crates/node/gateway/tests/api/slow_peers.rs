@@ -41,14 +41,16 @@ async fn slow_replica_delays_no_listing_of_another_shard() {
     let mut cluster = start_gateways();
     finalize_debits(&mut cluster, 2..=20);
     cluster.finalize_block(&[cluster.ledger.sign_transfer(AccountId(3), AccountId(5), 1, 0)], &[]);
-    cluster.network.lock().reply_delays = [(0, Duration::from_secs(1))].into();
+    let reply_lock = cluster.network.lock().reply_lock.clone();
+    let reply_guard = reply_lock.write().await;
     let count_queries = || cluster.network.lock().queried_nodes.len();
     let read_other_shard = async {
-        // The replica has listed each page, and now withholds the chunks.
+        // The replica lists each page once all five are requested, and then withholds the chunks.
         while count_queries() < 5 {
             sleep(Duration::from_millis(10)).await;
         }
         cluster.network.lock().reply_delays = [(0, Duration::from_secs(3600))].into();
+        drop(reply_guard);
         while count_queries() < 5 + 8 {
             sleep(Duration::from_millis(10)).await;
         }

@@ -6,7 +6,7 @@ use super::*;
 use crate::{
     frame::{FrameKind, Header},
     listener::EXTRA_PENDING_HANDSHAKES,
-    rate_limit::{PEER_HANDSHAKES, PEER_INPUT, Rate, SOURCE_FAILURES_PER_SECOND},
+    rate_limit::{PEER_INPUT, Rate, SOURCE_FAILURES_PER_SECOND},
 };
 
 fn compute_max_count(rate: Rate, started_at: Instant) -> u32 {
@@ -21,7 +21,8 @@ async fn limits_the_valid_handshakes_of_one_peer() {
     for _ in 0..100 {
         accepted_count += u32::from(run_with_timeout(dial_raw_stream(&config, 1)).await.is_ok());
     }
-    let expected = PEER_HANDSHAKES.burst_count..=compute_max_count(PEER_HANDSHAKES, started_at);
+    let rate = Rate { per_second: 2, burst_count: 20 };
+    let expected = rate.burst_count..=compute_max_count(rate, started_at);
     assert!(expected.contains(&accepted_count), "accepted_count {accepted_count}");
     // Another peer with the same address is unaffected.
     run_with_timeout(dial_raw_stream(&mesh.build_config(2), 2)).await.unwrap();
@@ -69,4 +70,11 @@ async fn delays_the_messages_of_a_flooding_tcp_peer_without_loss() {
     };
     run_with_timeout(async { tokio::join!(send_messages, receive_messages) }).await;
     assert!(message_count <= compute_max_count(PEER_INPUT, started_at) + OVERDRAFT_COUNT);
+
+    // A slow machine reads the flood below the rate, so an hour's overdraft forces a delayed read.
+    let node_mesh = &node.network.mesh;
+    node_mesh.peers[PeerId(1)].input_limit.lock().charge_units(3600 * PEER_INPUT.per_second);
+    stream.write_all(&header.encode()).await.unwrap();
+    stream.flush().await.unwrap();
+    wait_until(|| node_mesh.metrics.limited_inputs.get() > 0).await;
 }

@@ -178,3 +178,11 @@ fn node_restored_from_a_replaced_branch_halts_although_every_validator_has_prune
     (1..8).for_each(|id| show_block(&mut node, id, None));
     assert!(node.node.recovery.is_halted, "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn validator_without_a_reset_record_ignores_the_block_of_a_replaced_branch() {
+    let mut node = start_node(Some(&certify_block(&GENESIS, 6000)), BranchRecord::default());
+    node.receive_message(PEER, build_head_message(&certify_block(&GENESIS, RESET.unix_ms)));
+    assert!(!node.node.recovery.is_halted, "known issue");
+}

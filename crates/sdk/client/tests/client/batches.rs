@@ -229,8 +229,7 @@ async fn records_the_other_receipts_if_the_history_of_one_id_is_unavailable() {
     network.chain.lock().finalize_blocks(2);
     let BatchEntry::Attempted(attempt) = &entries[1] else { unreachable!() };
     let behavior = LacksHistoryOf(attempt.transaction.replay_key.get_payment_id().unwrap());
-    let options = ClientOptions { read_timeout: Duration::from_secs(5), ..Default::default() };
-    let client = network.create_client_with(&[behavior], options).await;
+    let client = network.create_client(&[behavior]).await;
     let mut journal = ReceiptIndexes(Vec::new());
     client.execute_batch(&create_sender(), &entries, &mut journal).await.unwrap_err();
     assert_eq!(journal.0, [0]);

@@ -23,14 +23,14 @@ fn build_opening() -> Operation {
     Operation::OpenAccount { public_key: derive_account_key(SENDER).get_public_key() }
 }
 
-/// Creates a network of release 0.2.0 whose registrar accounts share a key, as in every genesis file.
-fn create_network() -> Arc<MockNetwork> {
+/// Creates a network of `version` whose registrar accounts share a key, as in every genesis file.
+fn create_network(version: ProtocolVersion) -> Arc<MockNetwork> {
     let network = MockNetwork::new();
     let mut chain = network.chain.lock();
     let parameters = chain.ledger.spec().parameters().clone();
     let config =
         TestConfig { shard_count: 2, accounts_per_shard: 11, parameters, ..Default::default() };
-    chain.ledger = TestLedger::from_version(&config, ProtocolVersion::V2);
+    chain.ledger = TestLedger::from_version(&config, version);
     chain.heights.clear();
     chain.finalize_blocks(1);
     let public_key = derive_account_key(AccountId(0)).get_public_key();
@@ -59,7 +59,7 @@ fn execute_unrouted_opening(network: &MockNetwork, shard: u64, payment_id: Payme
 
 #[tokio::test]
 async fn opening_comes_from_the_registrar_that_has_used_its_id_or_that_the_id_selects() {
-    let network = create_network();
+    let network = create_network(ProtocolVersion::V2);
     let client = network.create_client(&[Honest]).await;
     let [new_id, used_id] = [1, 3].map(|seed| network.create_payment_id(seed));
     execute_unrouted_opening(&network, 0, used_id);
@@ -80,7 +80,7 @@ async fn opening_comes_from_the_registrar_that_has_used_its_id_or_that_the_id_se
 
 #[tokio::test]
 async fn batch_refuses_an_opening_of_another_registrar() {
-    let network = create_network();
+    let network = create_network(ProtocolVersion::V2);
     let (client, registrar) = (network.create_client(&[Honest]).await, create_registrar(1));
     let [new_id, other_id, used_id] = [1, 2, 3].map(|seed| network.create_payment_id(seed));
     execute_unrouted_opening(&network, 0, used_id);
@@ -105,8 +105,41 @@ async fn batch_refuses_an_opening_of_another_registrar() {
 }
 
 #[tokio::test]
+async fn opening_on_version_4_comes_from_the_registrar_that_its_id_selects() {
+    let network = create_network(ProtocolVersion::V4);
+    let (client, new_id) = (network.create_client(&[Honest]).await, network.create_payment_id(1));
+    for registrar in [0, 1].map(create_registrar) {
+        let attempt = client.prepare_payment(&registrar, new_id, build_opening()).await.unwrap();
+        assert_eq!(attempt.transaction.from, AccountId(1));
+        let receipt = client.execute_payment(&registrar, new_id, build_opening()).await.unwrap();
+        assert_eq!(receipt.status.opened_account, Some(AccountId(23)));
+    }
+    let chain = network.chain.lock();
+    assert!([22, 24, 25].iter().all(|&number| chain.get_account(AccountId(number)).is_none()));
+}
+
+#[tokio::test]
+async fn batch_on_version_4_refuses_an_opening_of_another_registrar() {
+    let network = create_network(ProtocolVersion::V4);
+    let (client, registrar) = (network.create_client(&[Honest]).await, create_registrar(1));
+    // The first id selects shard 1, and the second shard 0.
+    let entries =
+        [1, 2].map(|seed| BatchEntry::Payment(network.create_payment_id(seed), build_opening()));
+    let mut journal = MockJournal { is_full: false };
+    let result = client.execute_batch(&registrar, &entries, &mut journal).await;
+    assert!(
+        matches!(&result, Err(ClientError::Rejected(Rejection::InvalidOperation(cause)))
+            if cause.contains("must come from BP98-0")),
+        "{result:?}"
+    );
+    assert!(network.submissions.lock().is_empty());
+    let receipts = client.execute_batch(&registrar, &entries[..1], &mut journal).await.unwrap();
+    assert_eq!(receipts[0].status.opened_account, Some(AccountId(23)));
+}
+
+#[tokio::test]
 async fn only_an_id_that_may_precede_the_upgrade_needs_the_other_shards() {
-    let network = create_network();
+    let network = create_network(ProtocolVersion::V2);
     let (client, registrar) = (network.create_client(&[LacksPayments]).await, create_registrar(1));
     // An id can execute 300 blocks before its creation time, and a signature lasts 16.
     for (block_count, needs_other_shards) in [(315, true), (1, false)] {
