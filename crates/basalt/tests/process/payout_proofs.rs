@@ -173,6 +173,27 @@ async fn rerun_pays_nothing_although_every_node_omits_the_debit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn rerun_that_trusts_statements_pays_nothing_although_every_node_omits_the_debit() {
+    let init_arguments = "--payment-id-window-ms 10000";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
+    let lying = start_faulty_node(network.ledger.nodes[0].api_url(), Fault::OmitsEntries).await;
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    // The proved balances reveal an omitted debit, unless an omitted credit cancels it.
+    network.ledger.send_transfer(2, 0, 100).await;
+    wait_for_next_window(&network).await;
+    // A run whose statement times out uses the proof instead, and pays nothing.
+    for journal in ["first", "second", "third"] {
+        let arguments =
+            format!("{payout} {NETWORK} --journal {journal} --trust-statement --node {lying}");
+        workspace.spawn_command(journal, &arguments).wait_for_exit().await;
+        assert_eq!(network.ledger.get_balance_changes([1]).await, [100], "known issue: paid twice");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn journal_needs_no_lock_from_before_its_last_run() {
     let init_arguments = "--payment-id-window-ms 10000";
     let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
@@ -184,7 +205,14 @@ async fn journal_needs_no_lock_from_before_its_last_run() {
     workspace.write_file("rows.payout-journal", journal.split_inclusive('\n').next().unwrap());
     let checked_height = read_checked_height(workspace, "rows.payout-journal");
     let time_ms = network.ledger.get_block(checked_height).await.header.timestamp_ms;
+    let paid_height = network.ledger.wait_for_blocks(1).await;
+    let paid_ms = network.ledger.get_block(paid_height).await.header.timestamp_ms;
     wait_for_next_window(&network).await;
+    // Without the later look-ups and chunks, the block of `checked_height` is not enough.
+    let fault = Fault::PrunedProofs(paid_ms);
+    let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    let expected = format!("history from height {checked_height}.");
+    assert_failure(workspace, &format!("{payout} --node {pruned}"), &expected);
     let fault = Fault::PrunedPayments(time_ms);
     let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
     assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), [0, 1]);

@@ -270,6 +270,8 @@ pub enum Fault {
     PrunedStatement(Height),
     /// The node decides no look-up whose last payment id was created before this Unix time in ms.
     PrunedPayments(u64),
+    /// Like `PrunedPayments`, but the node also serves no chunk. It serves every block.
+    PrunedProofs(u64),
     /// The replicas that have the statements through this height do not answer.
     Outage(Height),
     /// The node claims that every statement is empty.
@@ -313,9 +315,15 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
             problem.missing_heights = Some(Box::new(HeightRange { first: Height(1), last }));
             return (status, Json(problem)).into_response();
         }
-        if let (Fault::PrunedPayments(time_ms), routes::PAYMENT_STATUS) = (fault, path)
-            && PaymentId(*body.last_chunk().unwrap()).get_created_ms() < time_ms
-        {
+        let is_proof_pruned = match (fault, path) {
+            (
+                Fault::PrunedPayments(time_ms) | Fault::PrunedProofs(time_ms),
+                routes::PAYMENT_STATUS,
+            ) => PaymentId(*body.last_chunk().unwrap()).get_created_ms() < time_ms,
+            (Fault::PrunedProofs(_), _) => path.contains("/chunks/"),
+            _ => false,
+        };
+        if is_proof_pruned {
             let problem = Problem::new(ErrorCode::NotRetained, "mock");
             return (StatusCode::GONE, Json(problem)).into_response();
         }
@@ -376,10 +384,13 @@ async fn only_one_of_two_simultaneous_versions_of_a_file_is_paid() {
 }
 
 pub fn read_checked_height(workspace: &Workspace, journal_path: &str) -> Height {
+    read_header_height(workspace, journal_path, "checked_height")
+}
+
+fn read_header_height(workspace: &Workspace, journal_path: &str, field: &str) -> Height {
     let journal = std::fs::read_to_string(workspace.resolve_path(journal_path)).unwrap();
     let parse_height = |line: &str| {
-        serde_json::from_str::<Value>(line.split_once(' ')?.1).ok()?["header"]["checked_height"]
-            .as_u64()
+        serde_json::from_str::<Value>(line.split_once(' ')?.1).ok()?["header"][field].as_u64()
     };
     Height(journal.lines().rev().find_map(parse_height).unwrap())
 }
@@ -416,7 +427,14 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
         format!("{payout} {options} --node {}", start_faulty_node(archive_url, fault).await)
     };
     let refused = build_rerun(Fault::Pruned(checked_height), "").await;
-    assert_failure(workspace, &refused, "archive");
+    // The journal names a later block if one became final between the run's check and its end.
+    let expected =
+        if read_header_height(workspace, "rows.payout-journal", "height") == checked_height {
+            format!("no node retains its block {checked_height},")
+        } else {
+            format!("history from height {checked_height}.")
+        };
+    assert_failure(workspace, &refused, &expected);
     let fault = Fault::PrunedStatement(checked_height);
     assert_eq!(
         run_json(workspace, &build_rerun(fault, "--trust-statement --dry-run").await)["row_count"],
