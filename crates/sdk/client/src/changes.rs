@@ -1,18 +1,24 @@
 //! The calls with which operators change the validator set.
 
 use basalt_api::{
-    ChangeQuery, ChangeRequest, ChangeResponse, Encoded, ErrorCode, Problem, ReadQuery,
-    ValidatorListResponse,
+    ChangeQuery, ChangeRequest, ChangeResponse, ChangeState, Encoded, ErrorCode, Problem,
+    ReadQuery, ValidatorListResponse,
 };
 use basalt_types::{AddressRecord, AggregateSignature, Change};
 
 use crate::client::{HEDGE_DELAY, build_call_options};
-use crate::{Client, ClientError, NodeClient, NodeError};
+use crate::{Client, ClientError, NodeClient, NodeError, node_pool::NodePool};
 
 /// Number of nodes that receive a change.
 const SUBMISSION_COUNT: usize = 3;
 /// Number of nodes whose address records are combined.
 const ADDRESS_SOURCE_COUNT: usize = 3;
+/// Number of nodes whose release is read before a change is sent.
+const VERSION_SOURCE_COUNT: usize = 32;
+/// Version prefixes of the releases that lack some limits of a change.
+const OLD_RELEASES: [&str; 3] = ["0.1.", "0.2.", "0.3."];
+
+type ChangeAnswer = Result<ChangeResponse, Problem>;
 
 impl Client {
     /// Returns the validators and the pending change. It has no proof: this is one node's answer.
@@ -31,8 +37,9 @@ impl Client {
         Ok(answers.into_iter().flat_map(|answer| answer.records).collect())
     }
 
-    /// Submits `change` to up to three nodes, or only checks it if it has no `approvals`. Returns the
-    /// least advanced answer, or else a node's refusal. Only [`Self::update_epochs`] proves a result.
+    /// Checks `change` on up to three nodes, and submits its `approvals`, if any, once most answers
+    /// accept it. Nodes before release 0.4.0 are asked only if no later one is found. Returns the least
+    /// advanced answer, or else a node's refusal. Only [`Self::update_epochs`] proves a result.
     pub async fn submit_change(
         &self,
         change: &Change,
@@ -50,11 +57,48 @@ impl Client {
     ) -> Result<Result<ChangeResponse, Problem>, ClientError> {
         let query =
             ChangeQuery { min_height: Some(self.get_head_height().await?), abandon_history };
-        let body = &ChangeRequest {
+        let upgraded_nodes = self.select_upgraded_nodes().await;
+        let pool = upgraded_nodes.as_ref().unwrap_or(&self.pool);
+        let mut body = ChangeRequest {
             chain_id: *self.spec.chain_id(),
             change: change.clone(),
-            approvals: approvals.cloned().map(Encoded),
+            approvals: None,
         };
+        // One node that accepts the approvals can get the change included, so the check comes first.
+        let answers = self.collect_change_answers(pool, &body, query).await?;
+        let acceptance_count = answers.iter().flatten().count();
+        if acceptance_count * 2 <= answers.len() {
+            // An included change can no longer be refused.
+            let is_relevant = |answer: &ChangeAnswer| {
+                !answer.as_ref().is_ok_and(|response| response.state < ChangeState::Pending)
+            };
+            return Ok(select_least_advanced(answers.into_iter().filter(is_relevant)));
+        }
+        let Some(approvals) = approvals else { return Ok(select_least_advanced(answers)) };
+        body.approvals = Some(Encoded(approvals.clone()));
+        Ok(select_least_advanced(self.collect_change_answers(pool, &body, query).await?))
+    }
+
+    /// Returns the nodes that report a release with all limits of a change, if there are any.
+    async fn select_upgraded_nodes(&self) -> Option<NodePool> {
+        let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
+        let request = |node: NodeClient| async move {
+            node.get_node_status().await.map(|status| (node.clone(), status.version))
+        };
+        let mut versions =
+            self.pool.poll_nodes(VERSION_SOURCE_COUNT, options, request).await.ok()?;
+        versions.retain(|(_, version)| !OLD_RELEASES.iter().any(|old| version.starts_with(old)));
+        self.pool.filter_nodes(|node| {
+            versions.iter().any(|(upgraded, _)| upgraded.api_url() == node.api_url())
+        })
+    }
+
+    async fn collect_change_answers(
+        &self,
+        pool: &NodePool,
+        body: &ChangeRequest,
+        query: ChangeQuery,
+    ) -> Result<Vec<ChangeAnswer>, ClientError> {
         let request = |node| async move {
             match NodeClient::submit_change(node, body, query).await {
                 Err(NodeError::Problem(problem)) if problem.code == ErrorCode::InvalidChange => {
@@ -64,10 +108,13 @@ impl Client {
             }
         };
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
-        let answers = self.pool.call_several(SUBMISSION_COUNT, options, request).await?;
-        let get_rank = |answer: &Result<ChangeResponse, _>| {
-            answer.as_ref().map(|response| response.state).map_err(drop)
-        };
-        Ok(answers.into_iter().min_by_key(get_rank).expect("a call has a response"))
+        Ok(pool.call_several(SUBMISSION_COUNT, options, request).await?)
     }
+}
+
+/// Returns the least advanced state, or a refusal if `answers` has nothing else.
+fn select_least_advanced(answers: impl IntoIterator<Item = ChangeAnswer>) -> ChangeAnswer {
+    let get_rank =
+        |answer: &ChangeAnswer| answer.as_ref().map(|response| response.state).map_err(drop);
+    answers.into_iter().min_by_key(get_rank).expect("a call has a response")
 }

@@ -167,9 +167,14 @@ impl NodePool {
 
     /// Returns a pool of the nodes other than `node`, if there are any.
     pub(crate) fn exclude_node(&self, node: &NodeClient) -> Option<Self> {
+        self.filter_nodes(|other| other.api_url() != node.api_url())
+    }
+
+    /// Returns a pool of the nodes that satisfy `predicate`, if there are any.
+    pub(crate) fn filter_nodes(&self, predicate: impl Fn(&NodeClient) -> bool) -> Option<Self> {
         let entries = self.nodes.iter().cloned().zip(self.failures.lock().clone());
         let (nodes, failures): (Vec<_>, Vec<_>) =
-            entries.filter(|((other, _), _)| other.api_url() != node.api_url()).unzip();
+            entries.filter(|((node, _), _)| predicate(node)).unzip();
         (!nodes.is_empty()).then(|| Self { nodes, failures: Mutex::new(failures), ..*self })
     }
 

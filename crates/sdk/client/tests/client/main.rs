@@ -1,6 +1,7 @@
 //! Tests of the SDK against mock nodes that fail and lie. They run the real state transition.
 
 mod batches;
+mod changes;
 mod epochs;
 mod mock_chain;
 mod mock_node;

@@ -82,6 +82,8 @@ pub enum Behavior {
     HangsOnLargeLookups(usize),
     /// Cannot decide this payment id, because a node that may have its history is unavailable.
     LacksHistoryOf(PaymentId),
+    /// Reports release 0.3.0, and accepts every change.
+    RunsOldRelease,
 }
 
 type ChainHook = Box<dyn FnOnce(&mut MockChain) + Send>;
@@ -95,6 +97,8 @@ pub struct MockNetwork {
     pub block_heights: Mutex<Vec<usize>>,
     /// The number of payments of every look-up.
     pub lookup_sizes: Mutex<Vec<usize>>,
+    /// The number of received changes that had approvals.
+    pub approved_change_count: Mutex<usize>,
     /// Runs once, before the next range of headers is served.
     pub range_hook: Mutex<Option<ChainHook>>,
 }
@@ -108,6 +112,7 @@ impl MockNetwork {
             min_heights,
             block_heights,
             lookup_sizes,
+            approved_change_count: Mutex::default(),
             range_hook: Mutex::default(),
         })
     }
@@ -144,6 +149,8 @@ impl MockNetwork {
                 .route(routes::TRANSACTIONS, post(submit_transaction))
                 .route(routes::TRANSACTION_BATCH, post(submit_batch))
                 .route(routes::PAYMENT_STATUS, post(get_payment_statuses))
+                .route(routes::NODE_STATUS, get(crate::changes::get_node_status))
+                .route(routes::CHANGES, post(crate::changes::submit_change))
                 .with_state((self.clone(), behavior));
             api_urls.push(start_server(router).await);
         }
