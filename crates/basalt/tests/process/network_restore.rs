@@ -45,6 +45,9 @@ async fn start_validators_and_stop_halted_node(network: &mut Network, node_index
         status.is_ok_and(|status| status.phase == "halted")
     })
     .await;
+    let query = ReadQuery { min_height: Some(Height(1)) };
+    let error = network.ledger.nodes[node_index].list_validators(query).await.unwrap_err();
+    assert!(error.to_string().contains("halted on a fork"), "{error}");
     network.stop_node(node_index).await;
     network.start_nodes([]).await;
 }

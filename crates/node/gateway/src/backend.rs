@@ -61,6 +61,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the local condition of the protocol.
     fn get_health(&self) -> NodeHealth;
 
+    /// Returns whether the node has halted on a conflict, or its restored blocks are unconfirmed.
+    fn may_have_replaced_blocks(&self) -> bool;
+
     /// Returns all metrics in the OpenMetrics text format.
     fn encode_metrics(&self) -> String;
 }

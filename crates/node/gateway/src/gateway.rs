@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
-use basalt_api::StoredHistory;
+use basalt_api::{ErrorCode, Problem, StoredHistory};
 use basalt_chain::{ChainHead, CommitteeRules};
 use basalt_runtime::LedgerState;
 use basalt_store::Store;
@@ -169,6 +169,17 @@ impl Gateway {
     /// Reports that the node no longer follows `shard`.
     pub fn report_closed_shard(&self, shard: ShardId) {
         self.history.lock().retain(|(key, _), _| *key != Some(shard));
+    }
+
+    /// Fails with `code` if the node's blocks may be those of a replaced branch. Their commits are
+    /// valid, so no client or peer could detect that.
+    pub(crate) fn check_branch(&self, code: ErrorCode) -> Result<(), Problem> {
+        if !self.backend.may_have_replaced_blocks() {
+            return Ok(());
+        }
+        let detail = "the node has halted on a fork, or the validators have not yet confirmed its \
+            restored blocks; use another node";
+        Err(Problem::new(code, detail))
     }
 
     /// Ends event streams and makes [`Self::serve`] return.

@@ -20,7 +20,7 @@ const QUORUM_SHARE = 2 / 3;
 // A shard needs three running replicas, or two if it has fewer than this.
 const MIN_LARGE_REPLICA_COUNT = 12;
 
-const PHASE_PROBLEMS = {
+export const PHASE_PROBLEMS = {
   starting: "This node is starting.",
   syncing_blocks: "This node has not caught up with the chain, or cannot confirm that it has, so its figures may be old.",
   syncing_state: "This node is downloading the state of its shards.",

@@ -3,7 +3,7 @@
 import { chain, fetchJson } from "./api.js";
 import { drawBars, drawChunkGrid, drawDistribution } from "./charts.js";
 import { createElement, formatDuration, formatNumber, formatShare, formatTime, getElement, sumValues } from "./format.js";
-import { assessHealth } from "./health.js";
+import { PHASE_PROBLEMS, assessHealth } from "./health.js";
 import { enableLookups } from "./lookup.js";
 
 const VISIBLE_BLOCK_COUNT = 60;
@@ -139,16 +139,25 @@ function updateHeadAge(hasNewHead) {
   }
 }
 
+// A node with replaced or unconfirmed blocks serves only its status.
+function fetchValidators(node) {
+  return fetchJson("validators", { min_height: node.head_height }).catch((error) => {
+    throw error.code === "node_behind" && node.phase in PHASE_PROBLEMS ? new Error(PHASE_PROBLEMS[node.phase]) : error;
+  });
+}
+
 async function pollNode() {
+  // Such a node refuses the long poll immediately.
+  const minPollDelay = new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
   const nextHeight = (state.blocks.at(-1)?.height ?? 0) + 1;
   const head = await fetchJson("head", { min_height: nextHeight, timeout_ms: HEAD_WAIT_MS }, POLL_TIMEOUT_MS).catch(
-    (error) => (error.code === "node_behind" ? null : Promise.reject(error)),
+    (error) => (error.code === "node_behind" ? minPollDelay.then(() => null) : Promise.reject(error)),
   );
   const node = await fetchJson("status", {}, POLL_TIMEOUT_MS);
   if (await isOtherChain(node)) return new Promise(() => location.reload());
   const { name, shards } = (chain.genesis ??= await fetchJson("genesis"));
   if (node.epoch !== state.epoch) {
-    const listing = node.epoch > 0 ? await fetchJson("validators", { min_height: node.head_height }) : chain.genesis;
+    const listing = node.epoch > 0 ? await fetchValidators(node) : chain.genesis;
     Object.assign(state, { epoch: node.epoch, validators: listing.validators });
   }
   const validatorCount = state.validators.filter((validator) => !validator.is_retired).length;

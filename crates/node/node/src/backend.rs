@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -104,6 +107,8 @@ pub(crate) struct NodeBackend {
     pub address_records: crate::membership::SharedAddressRecords,
     pub shard_views: SharedShardViews,
     pub phase: Arc<Mutex<Phase>>,
+    /// The event loop updates it before it executes the node's actions.
+    pub may_have_replaced_blocks: Arc<AtomicBool>,
     /// Set once the gateway has registered its metrics.
     pub registry: OnceLock<Registry>,
 }
@@ -174,6 +179,10 @@ impl Backend for NodeBackend {
             phase: <&str>::from(phase).into(),
             connected_peer_count: self.network.count_connected_peers() as u32,
         }
+    }
+
+    fn may_have_replaced_blocks(&self) -> bool {
+        self.may_have_replaced_blocks.load(Ordering::Acquire)
     }
 
     fn encode_metrics(&self) -> String {

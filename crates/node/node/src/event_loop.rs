@@ -5,6 +5,10 @@ use std::{
     collections::HashMap,
     future::poll_fn,
     pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use basalt_mempool::AdmissionError;
@@ -36,7 +40,7 @@ pub(crate) enum ClientRequest {
         transactions: Vec<SignedTransaction>,
         reply: oneshot::Sender<AdmissionResults>,
     },
-    SubmitChange(std::sync::Arc<basalt_types::SignedChange>),
+    SubmitChange(Arc<basalt_types::SignedChange>),
     ReadBarrier {
         reply: oneshot::Sender<Option<Height>>,
     },
@@ -82,6 +86,7 @@ pub(crate) struct EventLoop {
     pub client_requests: mpsc::Receiver<ClientRequest>,
     pub pending_replies: PendingReplies,
     pub shard_views: SharedShardViews,
+    pub may_have_replaced_blocks: Arc<AtomicBool>,
     pub membership: MembershipHandle,
     /// The observers that the node was last told about.
     pub observers: Vec<PeerId>,
@@ -206,7 +211,10 @@ impl EventLoop {
     /// Returns whether any action sent a message.
     fn perform_actions(&mut self) -> bool {
         let mut has_sent = false;
-        for action in self.node.take_actions() {
+        let actions = self.node.take_actions();
+        self.may_have_replaced_blocks
+            .store(self.node.may_have_replaced_blocks(), Ordering::Release);
+        for action in actions {
             match action {
                 Action::Send { recipients, message, expires_at } => {
                     if let Some(filter) = &mut self.filter {

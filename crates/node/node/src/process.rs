@@ -145,6 +145,7 @@ impl RunningNode {
             address_records,
             shard_views: Arc::new(node.get_shard_views().into()),
             phase: Arc::default(),
+            may_have_replaced_blocks: Arc::new(node.may_have_replaced_blocks().into()),
             registry: OnceLock::new(),
         });
         let gateway = start_gateway(home, &spec, &store, &backend, api_runtime.handle())?;
@@ -205,6 +206,7 @@ impl RunningNode {
             pending_replies,
             filter: None,
             shard_views: backend.shard_views.clone(),
+            may_have_replaced_blocks: backend.may_have_replaced_blocks.clone(),
             membership,
             observers,
         };

@@ -6,7 +6,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
-use basalt_api::{Cursor, EventsQuery, HeightEvent, routes, schema};
+use basalt_api::{Cursor, ErrorCode, EventsQuery, HeightEvent, routes, schema};
 use basalt_types::Height;
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -60,7 +60,7 @@ pub(super) async fn stream_events(
             page = source.fetch_next_page() => page,
             problem = wait_for_eviction() => Err(problem),
         };
-        let events = match page {
+        let events = match source.gateway.check_branch(ErrorCode::NodeBehind).and(page) {
             Ok(events) => events,
             Err(problem) => {
                 return Some((stream::iter([build_event("problem", &problem)]).boxed(), None));

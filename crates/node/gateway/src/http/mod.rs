@@ -71,7 +71,6 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(accounts::get_account))
         .routes(describe!(accounts::get_statement))
         .routes(describe!(events::stream_events))
-        .routes(describe!(chain::get_genesis))
         .routes(describe!(chain::get_head))
         .routes(describe!(chain::list_blocks))
         .routes(describe!(chain::get_block))
@@ -79,7 +78,6 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(epochs::list_epochs))
         .routes(describe!(epochs::list_validators))
         .routes(describe!(epochs::list_currencies))
-        .routes(describe!(epochs::list_addresses))
         .routes(describe!(epochs::submit_change))
         .routes(describe!(chain::list_checkpoints))
         .routes(describe!(chain::get_checkpoint))
@@ -87,6 +85,10 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(shards::get_chunk))
         .routes(describe!(shards::list_snapshots))
         .routes(describe!(shards::get_snapshot_part))
+        .route_layer(middleware::from_fn_with_state(gateway.clone(), require_confirmed_branch))
+        // These routes state nothing about the network's ledger.
+        .routes(describe!(chain::get_genesis))
+        .routes(describe!(epochs::list_addresses))
         .merge(local::build_local_router().into())
         .route_layer(middleware::from_fn_with_state(gateway.clone(), enforce_limits))
         // Diagnostics read no body and never wait.
@@ -134,6 +136,18 @@ fn add_problem_responses(description: &mut utoipa::openapi::OpenApi) {
             operation.responses.responses.insert(status_range.into(), response.clone().into());
         }
     }
+}
+
+async fn require_confirmed_branch(
+    State(gateway): GatewayState,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    gateway.check_branch(ErrorCode::NodeBehind)?;
+    let response = next.run(request).await;
+    // The node may have halted meanwhile. `NodeBehind` would deny that a submission had an effect.
+    gateway.check_branch(ErrorCode::ShardUnavailable)?;
+    Ok(response)
 }
 
 async fn enforce_limits(

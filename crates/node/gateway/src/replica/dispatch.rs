@@ -104,7 +104,12 @@ impl Gateway {
         if is_stored {
             kind = take_kind(&mut request)?;
         }
-        match kind {
+        let check_branch = || match kind {
+            QueryKind::Ping | QueryKind::ObserverList => Ok(()),
+            _ => self.check_branch(ErrorCode::NodeBehind),
+        };
+        check_branch()?;
+        let reply = match kind {
             QueryKind::Submit => self.answer_query::<SubmitQuery>(request, is_stored).await,
             QueryKind::Outcomes => self.answer_query::<OutcomesQuery>(request, is_stored).await,
             QueryKind::Account => self.answer_query::<AccountQuery>(request, is_stored).await,
@@ -165,7 +170,9 @@ impl Gateway {
             QueryKind::Stored | QueryKind::ObserverList | QueryKind::Relayed => {
                 Err(build_malformed_problem("the query cannot be passed on"))
             }
-        }
+        };
+        // The node may have halted meanwhile.
+        check_branch().and(reply)
     }
 
     /// With `is_stored`, the sender knows that this node need not be a current replica.

@@ -41,6 +41,7 @@ pub struct Network {
     pub barrier_count: usize,
     pub disconnected_nodes: BTreeSet<usize>,
     pub isolated_nodes: BTreeSet<usize>,
+    pub nodes_with_replaced_blocks: BTreeSet<usize>,
     pub reply_faults: BTreeMap<usize, ReplyFault>,
     /// These keep their connections, and answer nothing.
     pub suspended_nodes: BTreeSet<usize>,
@@ -151,6 +152,10 @@ impl Backend for TestBackend {
             is_isolated: network.isolated_nodes.contains(&self.node),
             ..NodeHealth::default()
         }
+    }
+
+    fn may_have_replaced_blocks(&self) -> bool {
+        self.network.lock().nodes_with_replaced_blocks.contains(&self.node)
     }
 
     fn encode_metrics(&self) -> String {

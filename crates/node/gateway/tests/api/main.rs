@@ -15,6 +15,7 @@ mod periods;
 mod pruned_blocks;
 mod reads;
 mod repeats;
+mod replaced_blocks;
 mod requests;
 mod retention;
 mod retired_keys;

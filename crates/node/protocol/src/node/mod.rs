@@ -256,6 +256,11 @@ impl Node {
         &self.context.retirements
     }
 
+    /// Returns whether the node has halted on a conflict, or its restored blocks are unconfirmed.
+    pub fn may_have_replaced_blocks(&self) -> bool {
+        self.recovery.may_have_replaced_blocks()
+    }
+
     /// The latest finalized block.
     pub fn head(&self) -> &Arc<ChainHead> {
         &self.context.chain.head

@@ -174,6 +174,8 @@ impl Recovery {
     }
 
     pub fn halt_node(&mut self, context: &mut Context, cause: HaltCause) {
+        self.has_conflict |=
+            !matches!(cause, HaltCause::DuplicateProcess | HaltCause::OutdatedRelease { .. });
         if !std::mem::replace(&mut self.is_halted, true) {
             self.voting_state = self.voting_state.min(VotingState::Rejoining);
             context.outbox.report_event(Event::Halted(cause));

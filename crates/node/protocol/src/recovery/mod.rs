@@ -101,6 +101,8 @@ pub(crate) struct Recovery {
     first_voting_height: Height,
     /// Whether the node ignores its peers and signs nothing until it is restarted.
     pub is_halted: bool,
+    /// Whether the node has halted because another branch exists.
+    has_conflict: bool,
     heads: CertifiedHeads,
     /// `None` unless the head is restored and not yet confirmed.
     restore_check: Option<RestoreCheck>,
@@ -136,6 +138,7 @@ impl Recovery {
             has_unrecorded_rollback: false,
             first_voting_height: Height(0),
             is_halted: false,
+            has_conflict: false,
             heads: CertifiedHeads::new(head_block, branch),
             // The restore may have been interrupted.
             restore_check: (branch.restored_height)
@@ -143,6 +146,10 @@ impl Recovery {
             duplicates: DuplicateDetector::new(context),
             next_check_at: Duration::ZERO,
         }
+    }
+
+    pub fn may_have_replaced_blocks(&self) -> bool {
+        self.has_conflict || self.restore_check.is_some()
     }
 
     pub fn is_caught_up(&self, chain: &HeightContext) -> bool {
