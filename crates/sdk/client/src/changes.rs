@@ -1,5 +1,7 @@
 //! The calls with which operators change the validator set.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use basalt_api::{
     ChangeQuery, ChangeRequest, ChangeResponse, ChangeState, Encoded, ErrorCode, Problem,
     ReadQuery, ValidatorListResponse,
@@ -32,9 +34,20 @@ impl Client {
     /// Returns the address records of up to three nodes. The caller must verify each of them.
     pub async fn list_address_records(&self) -> Result<Vec<AddressRecord>, ClientError> {
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
-        let request = |node: NodeClient| async move { node.list_addresses().await };
+        // A node before 0.4.0 lacks the route and has no records. That answer counts only once half
+        // of the nodes have given it, so that a few such nodes do not hide the upgraded ones.
+        let (outdated_count, node_count) = (&AtomicUsize::new(0), self.pool.get_node_count());
+        let request = |node: NodeClient| async move {
+            match node.list_addresses().await {
+                Err(error) if error.get_code() == Some(ErrorCode::RouteNotFound) => {
+                    let count = outdated_count.fetch_add(1, Ordering::Relaxed) + 1;
+                    if count * 2 >= node_count { Ok(Vec::new()) } else { Err(error) }
+                }
+                result => result.map(|response| response.records),
+            }
+        };
         let answers = self.pool.poll_nodes(ADDRESS_SOURCE_COUNT, options, request).await?;
-        Ok(answers.into_iter().flat_map(|answer| answer.records).collect())
+        Ok(answers.concat())
     }
 
     /// Checks `change` on up to three nodes, and submits its `approvals`, if any, once most answers

@@ -1,5 +1,6 @@
 //! Tests of the SDK against mock nodes that fail and lie. They run the real state transition.
 
+mod addresses;
 mod batches;
 mod changes;
 mod epochs;
