@@ -17,6 +17,7 @@ mod format;
 mod memory_file_system;
 mod page_files;
 mod paged_map;
+mod part_pages;
 mod record_file;
 mod record_log;
 mod run_map;

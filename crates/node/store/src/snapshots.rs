@@ -28,6 +28,7 @@ use crate::error::allow_read_error;
 use crate::format::Magic;
 use crate::page_files::{FileSet, PageFiles};
 use crate::paged_map::PagedMap;
+use crate::part_pages::PartPageLocator;
 use crate::record_file::{Extent, RecordFile, RecordWriter, ValueRange};
 use crate::volume::{DiscardFile, Volume};
 use crate::{Result, StoreError};
@@ -414,26 +415,25 @@ impl SnapshotStore {
     }
 
     /// Returns the payment set of the snapshot at `height`, unless some of it is missing or corrupt.
-    /// The parts of a downloaded snapshot become pages one at a time, which bounds the memory.
+    /// It writes nothing, because reads call it, and has one part in memory at a time.
     pub fn load_payments(&self, height: Height) -> Result<Option<PaymentSet>> {
         let Some(snapshot) = self.open_snapshot(height)? else { return Ok(None) };
         let SnapshotIndex { summary, parts, page_descriptors: None, .. } = &snapshot.index else {
             return self.open_pages(&snapshot, true);
         };
-        let (mut writer, mut loaded) = (self.pages.create_writer(), Vec::new());
+        let (file, mut loaded) = (Arc::new(snapshot.file.clone()), Vec::new());
         let indexes = count_account_parts(summary.account_count)..count_snapshot_parts(summary);
         for (payment_index, index) in (0..).zip(indexes) {
-            let bytes = snapshot.file.read_value(parts[&index])?.unwrap_or_default();
+            let bytes = file.read_value(parts[&index])?.unwrap_or_default();
             let Ok(part) = PaymentPart::verify_bytes(&summary.payments, payment_index, &bytes)
             else {
                 return Ok(None);
             };
-            if !self.volume.is_read_only() {
-                part.write_pages(&mut writer)?;
+            if part.write_pages(&mut PartPageLocator::new(&file, parts[&index], &bytes)).is_err() {
+                return Ok(None);
             }
             loaded.push(part);
         }
-        writer.sync_pages()?;
         Ok(PaymentSet::from_parts(summary.payments, loaded.iter()))
     }
 

@@ -58,6 +58,25 @@ fn get_snapshots(store: &Store) -> &SnapshotStore {
     store.get_shard(SHARD).unwrap().snapshots()
 }
 
+fn download_snapshot(source: &Store, target: &Store) {
+    let (source, target) = (get_snapshots(source), get_snapshots(target));
+    let summary = source.iter_descending().next().unwrap();
+    let height = summary.last_chunk.height;
+    for index in target.begin(&summary).unwrap() {
+        target.put_part(height, index, &source.read_part(height, index).unwrap().unwrap()).unwrap();
+    }
+    target.finish(height).unwrap();
+}
+
+/// Returns a store with a downloaded snapshot at height 17 that has `record_count` records.
+fn create_downloaded_store(record_count: u64) -> (Payer, MemoryFileSystem, Store) {
+    let (mut payer, file_system) = (Payer::new(), MemoryFileSystem::new());
+    let (source, target) = (open_store(&MemoryFileSystem::new()), open_store(&file_system));
+    get_snapshots(&source).write(&payer.pay_ids(0..record_count).freeze()).unwrap();
+    download_snapshot(&source, &target);
+    (payer, file_system, target)
+}
+
 fn list_page_file_sizes(file_system: &MemoryFileSystem) -> Vec<u64> {
     let files = file_system.list_files().into_iter();
     files.filter_map(|(path, size)| path.ends_with(".pages").then_some(size)).collect()
@@ -113,16 +132,53 @@ fn copies_a_stored_set_by_download_and_by_snapshot() {
     let frozen = payer.pay_ids(0..5000).freeze();
     assert_eq!(count_snapshot_parts(&frozen.summary()), 3);
     get_snapshots(&source).write(&frozen).unwrap();
-    for index in get_snapshots(&target).begin(&frozen.summary()).unwrap() {
-        let bytes = get_snapshots(&source).read_part(Height(17), index).unwrap().unwrap();
-        get_snapshots(&target).put_part(Height(17), index, &bytes).unwrap();
-    }
+    download_snapshot(&source, &target);
     assert_eq!(get_snapshots(&source).read_part(Height(17), 3), Ok(None));
-    get_snapshots(&target).finish(Height(17)).unwrap();
     let downloaded = payer.load_state(&target).unwrap();
-    assert_eq!(list_page_file_sizes(&file_systems[1]).len(), 1);
+    assert_eq!(payer.count_records(&downloaded), Ok(5000));
     get_snapshots(&copy).write(&downloaded.freeze()).unwrap();
     assert_eq!(payer.count_records(&payer.load_state(&copy).unwrap()), Ok(5000));
+}
+
+#[test]
+fn loads_a_downloaded_snapshot_without_writing() {
+    for record_count in [1, 257, 4096, 4097, 9000] {
+        let (payer, file_system, store) = create_downloaded_store(record_count);
+        let expected = file_system.list_files();
+        let state = payer.load_state(&store).unwrap();
+        let payments = get_snapshots(&store).load_payments(Height(17)).unwrap().unwrap();
+        assert_eq!(file_system.list_files(), expected, "record_count={record_count}");
+        assert_eq!(payments.summary(), state.payments().summary());
+        assert_eq!(payer.count_records(&state), Ok(record_count as usize));
+    }
+}
+
+#[test]
+fn keeps_the_pages_of_a_downloaded_snapshot_that_is_deleted_or_replaced() {
+    for is_deleted in [false, true] {
+        let (payer, file_system, store) = create_downloaded_store(5000);
+        let state = payer.load_state(&store).unwrap();
+        let other_state = payer.load_state(&store).unwrap();
+        if is_deleted {
+            get_snapshots(&store).remove(Height(17)).unwrap();
+        }
+        get_snapshots(&store).write(&state.freeze()).unwrap();
+        assert_eq!(list_page_file_sizes(&file_system).len(), 1);
+        let reloaded = payer.load_state(&open_store(&file_system.deep_copy())).unwrap();
+        for state in [state, other_state, reloaded] {
+            assert_eq!(payer.count_records(&state), Ok(5000), "is_deleted={is_deleted}");
+        }
+    }
+}
+
+#[test]
+fn reports_a_corrupt_page_of_a_downloaded_snapshot() {
+    let (payer, file_system, store) = create_downloaded_store(1000);
+    let state = payer.load_state(&store).unwrap();
+    let flip_last_byte = |bytes: &mut Vec<u8>| *bytes.last_mut().unwrap() ^= 1;
+    file_system.corrupt_file("shards/1/snapshots/000000000017.snapshot", flip_last_byte).unwrap();
+    assert_eq!(payer.count_records(&state), Err(PaymentSetError::CorruptPage));
+    assert!(payer.load_state(&store).is_none());
 }
 
 #[test]
