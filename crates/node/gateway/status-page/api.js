@@ -30,7 +30,10 @@ export async function fetchJson(path, parameters = {}, timeoutMs = REQUEST_TIMEO
   const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) }).catch(() => null);
   const body = await response?.json().catch(() => null);
   if (!response || (response.ok && !body)) throw new Error("The node that serves this page does not answer.");
-  if (!response.ok) throw Object.assign(new Error(describeFailure(response.status, body)), { code: body?.code });
+  if (!response.ok) {
+    const retryAfterMs = 1000 * Number(response.headers.get("Retry-After"));
+    throw Object.assign(new Error(describeFailure(response.status, body)), { code: body?.code, retryAfterMs });
+  }
   chain.height = Math.max(chain.height, body.height ?? 0);
   chain.nodeTimeMs = Date.parse(response.headers.get("Date")) || Date.now();
   return body;

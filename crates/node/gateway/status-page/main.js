@@ -147,11 +147,16 @@ function fetchValidators(node) {
 }
 
 async function pollNode() {
-  // Such a node refuses the long poll immediately.
-  const minPollDelay = new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  const startedAt = performance.now();
   const nextHeight = (state.blocks.at(-1)?.height ?? 0) + 1;
   const head = await fetchJson("head", { min_height: nextHeight, timeout_ms: HEAD_WAIT_MS }, POLL_TIMEOUT_MS).catch(
-    (error) => (error.code === "node_behind" ? minPollDelay.then(() => null) : Promise.reject(error)),
+    async (error) => {
+      if (error.code !== "node_behind") throw error;
+      // A node with replaced or unconfirmed blocks refuses the long poll without waiting.
+      const delayMs = startedAt + error.retryAfterMs - performance.now();
+      if (error.retryAfterMs && delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
+      return null;
+    },
   );
   const node = await fetchJson("status", {}, POLL_TIMEOUT_MS);
   if (await isOtherChain(node)) return new Promise(() => location.reload());
