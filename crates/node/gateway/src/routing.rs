@@ -50,6 +50,8 @@ pub(crate) struct Route<'a> {
     queue: VecDeque<Source>,
     /// The sources that were silent at their turn. They follow the last stage.
     deferred: VecDeque<Source>,
+    /// While this is set, the route ends before `deferred`. It can continue once this is cleared.
+    pub skips_silent_sources: bool,
     source: Source,
     /// Whether `source` has answered `NotRetained`.
     is_source_confirmed: bool,
@@ -71,6 +73,7 @@ impl<'a> Route<'a> {
             stage: Stage::Local,
             queue: VecDeque::new(),
             deferred: VecDeque::new(),
+            skips_silent_sources: false,
             source: Source::Local,
             is_source_confirmed: true,
             unconfirmed_count: 0,
@@ -106,8 +109,8 @@ impl<'a> Route<'a> {
             } else {
                 let request = request.get_or_insert_with(|| encode_query(shard, query));
                 // A submission has a short timeout, and is not sent to one replica twice.
-                let may_defer =
-                    query.get_audience() != Audience::Mempools && self.has_further_sources();
+                let may_defer = query.get_audience() != Audience::Mempools
+                    && (self.skips_silent_sources || self.has_further_sources());
                 let wait_for_silence = async {
                     sleep(PING_DELAY).await;
                     while !gateway.silent_peers.contains_source(source) {
@@ -160,7 +163,7 @@ impl<'a> Route<'a> {
             }
             self.deferred.push_back(source);
         }
-        self.deferred.pop_front()
+        if self.skips_silent_sources { None } else { self.deferred.pop_front() }
     }
 
     async fn take_listed_source(&mut self, audience: Audience) -> Option<Source> {

@@ -180,29 +180,21 @@ impl Gateway {
             keys: open_keys.copied().collect(),
         };
         let (mut route, mut builder) = (Route::new(self, shard), StatusBuilder::new(self, view));
-        while !query.keys.is_empty()
-            && let Some(mut reply) = route.fetch_next_reply(&query).await
-        {
-            let get_key = |_, transaction: &Transaction| PaymentKey::from_transaction(transaction);
-            if !self
-                .accept_outcomes(
-                    &mut route,
-                    query.chunk_height,
-                    &query.keys,
-                    get_key,
-                    &mut reply.chunks,
-                )
-                .await
-            {
-                continue;
-            }
-            for chunk in reply.chunks {
-                self.add_executions(&mut findings, &mut builder, shard, chunk).await;
-            }
-            if let Some(problem) = reply.problem {
-                route.record_problem(problem);
-            }
-            query.keys.retain(|key| !findings.statuses.contains_key(key));
+        // A replica that is ahead of `view` may have pruned once more.
+        let bound_ms = view.summaries[shard.as_index()].payments.next_pruned_before_ms;
+        let is_old = |key: &PaymentKey| key.payment_id.get_created_ms() < bound_ms;
+        // No source has an unused id, so the past sets precede the wait for silent sources.
+        route.skips_silent_sources = query.keys.iter().any(is_old);
+        self.find_executions(&mut findings, &mut builder, &mut route, &mut query).await;
+        let old_keys = query.keys.iter().copied().filter(is_old).collect();
+        let past_failure =
+            Box::pin(self.add_past_absences(&mut findings, shard, &keys, old_keys)).await.err();
+        let open_count = query.keys.len();
+        query.keys.retain(|key| !findings.statuses.contains_key(key));
+        // A proved expiry is returned at once. The other keys then get a retryable error if a source
+        // was skipped, and a request for only those asks it.
+        if take(&mut route.skips_silent_sources) && query.keys.len() == open_count {
+            self.find_executions(&mut findings, &mut builder, &mut route, &mut query).await;
         }
         findings.later_view = later_view.filter(|_| !query.keys.is_empty());
         let problem = match &findings.later_view {
@@ -214,29 +206,57 @@ impl Gateway {
             None => route.build_problem(),
         };
         findings.statuses.extend(query.keys.iter().map(|key| (*key, Err(problem.clone()))));
-        // A replica that is ahead of `view` may have pruned once more.
-        let bound_ms = view.summaries[shard.as_index()].payments.next_pruned_before_ms;
-        query.keys.retain(|key| key.payment_id.get_created_ms() < bound_ms);
-        Box::pin(self.add_past_absences(&mut findings, shard, &keys, query.keys)).await;
+        if let Some((undecided_keys, problem)) = past_failure {
+            let open_keys = query.keys.into_iter().filter(|key| undecided_keys.contains(key));
+            findings.record_problem(open_keys, &problem);
+        }
         findings
     }
 
-    /// Replaces the errors of those `open_keys` that a past set proves to have expired. An id that
-    /// such a set has keeps the error of the search for its transaction.
+    /// Adds the executions that the sources of `route` prove, and removes their keys from `query`.
+    async fn find_executions(
+        self: &Arc<Self>,
+        findings: &mut PaymentFindings,
+        builder: &mut StatusBuilder<'_>,
+        route: &mut Route<'_>,
+        query: &mut PaymentOutcomesQuery,
+    ) {
+        while !query.keys.is_empty()
+            && let Some(mut reply) = route.fetch_next_reply(query).await
+        {
+            let get_key = |_, transaction: &Transaction| PaymentKey::from_transaction(transaction);
+            if !self
+                .accept_outcomes(route, query.chunk_height, &query.keys, get_key, &mut reply.chunks)
+                .await
+            {
+                continue;
+            }
+            for chunk in reply.chunks {
+                self.add_executions(findings, builder, route.shard, chunk).await;
+            }
+            if let Some(problem) = reply.problem {
+                route.record_problem(problem);
+            }
+            query.keys.retain(|key| !findings.statuses.contains_key(key));
+        }
+    }
+
+    /// Adds the statuses of those `open_keys` that a past set proves to have expired. An id that
+    /// such a set has gets no status. Fails with the keys that no set decided, and the cause.
     async fn add_past_absences(
         self: &Arc<Self>,
         findings: &mut PaymentFindings,
         shard: ShardId,
         keys: &[PaymentKey],
         open_keys: Vec<PaymentKey>,
-    ) {
+    ) -> Result<(), (HashSet<PaymentKey>, Problem)> {
         let mut open_keys = HashSet::<PaymentKey>::from_iter(open_keys);
         let detail = format!("a request reads at most {MAX_PAST_SETS_PER_SHARD} past payment sets");
         let mut problem = Problem::new(ErrorCode::Overloaded, detail);
         for _ in 0..MAX_PAST_SETS_PER_SHARD {
             let ids =
                 Vec::from_iter(BTreeSet::from_iter(open_keys.iter().map(|key| key.payment_id)));
-            let Some(&newest_id) = ids.last() else { return };
+            let Some(&newest_id) = ids.last() else { break };
             // Release 0.3.0 knows only the query for one id.
             let mut result = self.fetch_past_absence(shard, keys, &[newest_id]).await;
             if ids.len() > 1
@@ -257,7 +277,7 @@ impl Gateway {
                 }
             }
         }
-        findings.record_problem(open_keys, &problem);
+        if open_keys.is_empty() { Ok(()) } else { Err((open_keys, problem)) }
     }
 
     async fn add_executions(

@@ -8,8 +8,8 @@ use basalt_api::{
 use basalt_types::{Height, PaymentId, ShardId};
 
 use crate::payments::{
-    create_key, finalize_until_pruned, flip_reply_bit, get_proved_state, sign_payment,
-    start_gateways,
+    create_key, finalize_until_pruned, flip_reply_bit, get_proved_state, look_up_payments,
+    sign_payment, start_gateways,
 };
 use crate::retention::prune_replicas;
 use crate::{Cluster, OBSERVER, get_error_code, send_request};
@@ -150,4 +150,33 @@ async fn unused_id_in_a_gap_of_the_history_leaves_older_ids_of_its_request_decid
     let response: PaymentStatusResponse = retry_while_overloaded(send).await.unwrap();
     let states = Vec::from_iter(response.payments.iter().map(|payment| payment.status.state));
     assert_eq!(states, [&[Expired; 3][..], &[Unknown; 20]].concat());
+}
+
+#[tokio::test]
+async fn proves_old_ids_expired_without_a_suspended_replica() {
+    let mut cluster = start_gateways();
+    finalize_payments(&mut cluster, 330);
+    cluster.network.lock().suspended_nodes.insert(4);
+    let mut keys = vec![create_key_at(9, 0)];
+    // These ids need more sets than one request reads.
+    keys.extend((1..300).step_by(7).map(|height| create_key_at(height, 1)));
+    for node in [0, OBSERVER] {
+        // A query for two ids outlasts a ping, so `node` classifies the replica as silent.
+        let look_up = async || look_up_payments(&cluster, node, &keys[1..3]).await;
+        assert_eq!(retry_while_overloaded(look_up).await, Ok(vec![Expired; 2]));
+        cluster.network.lock().queried_nodes.clear();
+        let states = look_up_payments(&cluster, node, &keys).await.unwrap();
+        assert_eq!(states[0], Credited);
+        assert!(states.contains(&Expired) && states.contains(&Unknown), "states={states:?}");
+        assert!(!cluster.network.lock().queried_nodes.contains(&4), "node={node}");
+    }
+
+    // Only the suspended replica can still have the transaction of a used id.
+    for node in [0, 2] {
+        let chunks = cluster.nodes[node].store.get_shard(ShardId(0)).unwrap().chunks();
+        chunks.prune(|height| height.0 > 100).unwrap();
+    }
+    let state = get_state(&cluster, OBSERVER, create_key_at(70, 0)).await;
+    assert!(state.is_err_and(|code| code.is_retryable()), "state={state:?}");
+    assert!(cluster.network.lock().queried_nodes.contains(&4));
 }
