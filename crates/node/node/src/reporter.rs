@@ -136,8 +136,8 @@ fn log_event(event: &Event) {
         Event::Halted(HaltCause::ReplacedBackup { height }) => {
             error!(
                 height = height.0,
-                "halted: the validators have another block than the restored one, so the backup is \
-                 of a replaced branch; delete this node's data/"
+                "halted: the validators have another block at this height, so this node or its \
+                 backup holds a replaced branch; delete this node's data/"
             )
         }
         Event::Halted(HaltCause::DuplicateProcess) => {

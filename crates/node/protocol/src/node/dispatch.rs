@@ -112,7 +112,9 @@ impl Node {
                 }
                 self.recovery.handle_history(context, peer, &records);
                 let blocks = match &records {
-                    HistoryRecords::Blocks(links) => self.block_sync.handle_links(context, links),
+                    HistoryRecords::Blocks(links) => {
+                        self.block_sync.handle_links(context, peer, links)
+                    }
                     _ => Vec::new(),
                 };
                 self.backfill.handle_records(context, &self.replicas, peer, shard, records);

@@ -287,6 +287,10 @@ impl Node {
         if head.height() < context.chain.height() {
             return;
         }
+        if self.block_sync.is_replaced(&context.chain.head) {
+            let height = context.chain.head.height();
+            return self.recovery.halt_node(context, HaltCause::ReplacedBackup { height });
+        }
         if head.record_epoch(&finalized).is_err() {
             // A peer has supplied the proof of another end of this epoch.
             return self

@@ -52,7 +52,7 @@ pub enum HaltCause {
     /// A peer supplied the proof of an epoch that contradicts the finalized block at `height`.
     #[strum(serialize = "conflicting_commits")]
     ConflictingEpoch { height: Height },
-    /// The validators have another block at `height` than the one that was restored.
+    /// The validators have another block at `height` than the one that was restored or stored.
     #[strum(serialize = "conflicting_commits")]
     ReplacedBackup { height: Height },
     /// The next block must have `min_version`, which this release does not support.

@@ -186,3 +186,32 @@ fn validator_without_a_reset_record_ignores_the_block_of_a_replaced_branch() {
     node.receive_message(PEER, build_head_message(&certify_block(&GENESIS, RESET.unix_ms)));
     assert!(!node.node.recovery.is_halted, "known issue");
 }
+
+#[test]
+fn skips_to_a_checkpoint_only_if_no_link_shows_that_its_head_was_replaced() {
+    let (mut head, mut blocks) =
+        (basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone()), Vec::new());
+    for index in 1..=6 {
+        let finalized = certify_block(&head, 1000 * index);
+        head = head.apply_block(&finalized.block).unwrap();
+        blocks.push((head.height(), finalized));
+    }
+    let state = basalt_types::encoding::encode(head.state());
+    let checkpoint = Message::Checkpoint { block: blocks[5].1.clone(), state };
+    let halt = HaltCause::ReplacedBackup { height: HEIGHT };
+    for (timestamp_ms, links, expected) in [
+        (1000, &blocks[..], (Height(6), None)),
+        (1001, &blocks[..], (HEIGHT, Some(halt))),
+        // The sender has pruned the blocks in between.
+        (1000, &[], (Height(6), None)),
+    ] {
+        let own = certify_block(&GENESIS, timestamp_ms);
+        let mut node = start_node(Some(&own), BranchRecord::default());
+        node.receive_message(PEER, Message::Head(Height(6)));
+        (0..200).for_each(|_| node.advance_time(Duration::from_millis(100)));
+        node.receive_message(PEER, checkpoint.clone());
+        let records = HistoryRecords::Blocks(links.iter().cloned().collect());
+        node.receive_message(PEER, Message::History { shard: None, records });
+        assert_eq!((node.node.head().height(), find_halt_cause(&node)), expected);
+    }
+}
