@@ -8,5 +8,5 @@
   nothing, so it halts again after a restart.
 - **Limit:** If the sender has pruned a block of that path, or three requests get no answer, the checkpoint is accepted. Refusing it would strand every node
   that was down for longer than the others' retention.
-- **Test:** `skips_to_a_checkpoint_only_if_no_link_shows_that_its_head_was_replaced`.
+- **Test:** `skips_to_a_checkpoint_only_if_no_link_shows_that_its_head_was_replaced`, seen failing. The tester's script passes.
 - **Cost:** One to three round trips before a checkpoint, with up to 32 blocks each.

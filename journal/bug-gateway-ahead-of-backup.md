@@ -20,4 +20,5 @@ newer backup. Giving up the blocks by a timeout, or in the first reset, would re
 `reset_validator_waits_for_a_higher_block_unless_it_is_given_up_or_cannot_follow_the_head`.
 
 **Cost.** The file `data/branch`. A validator that was not reset, or has lost its disk since, still halts on a late gateway's block:
-`validator_without_a_reset_record_ignores_the_block_of_a_replaced_branch` is expected to fail.
+`validator_without_a_reset_record_ignores_the_block_of_a_replaced_branch` is expected to fail. A model that tested this fix showed it on real
+nodes (second-store-4): two of four validators had replaced their disks, and the chain stopped.
