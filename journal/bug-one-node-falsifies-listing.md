@@ -7,7 +7,8 @@ Found by a model that tested the clients (known-11).
 - **First fix.** Each statement page, and each block of Python's events, is compared with a second node's. Two lying nodes
   still passed, and so did one among silent nodes.
 - **Fix.** A page is completed to whole heights, and its entries must connect the account's proved balances at both ends.
-  A period's heights are checked against proved timestamps. A proof is waived only if every asked node calls it `not_retained`.
+  A period's heights are checked against proved timestamps. A proof is waived only if every asked node calls it `not_retained`,
+  or if it is [unavailable and two nodes agree](bug-stopped-node-blocks-statements.md).
 - **Open.** Errors whose amounts cancel, false counterparties, references and ids, an end without a retained state, and
   Python's events still rest on the comparison, so its code stays. No header commits to the history of one account: two
   periods with equal balances at both ends differ only in the chunks between. A proof of completeness is therefore every
@@ -18,4 +19,4 @@ Found by a model that tested the clients (known-11).
 - **Tests.** `refuses_a_false_page_on_which_two_nodes_agree`, `refuses_a_page_whose_proof_is_withheld` and `test_statements.py`,
   where `test_two_nodes_cannot_falsify_a_reference` is expected to fail.
 - **Cost.** Twice the statement requests and event streams, and 3 s for each if all other nodes are silent. A node replays up
-  to two past states for each page, one at a time. Heights below the retention window need an answer from every asked node.
+  to two past states for each page, one at a time.

@@ -27,7 +27,7 @@ def entries(client, localnet):
 def connect_through_proxies(client, localnet, start_mock_node, entries):
     """Return a function that creates a client of proxies, which apply `edit_page` to statements."""
 
-    def connect(proxy_count, edit_page, routes=None):
+    def connect(proxy_count, edit_page, routes=None, **options):
         def forward_request(handler):
             response = httpx.get(localnet.api_urls[0] + handler.path, trust_env=False, timeout=60)
             document = response.json()
@@ -37,7 +37,7 @@ def connect_through_proxies(client, localnet, start_mock_node, entries):
 
         all_routes = (routes or {}) | dict.fromkeys(("", "head", "epochs"), forward_request)
         urls = [start_mock_node(all_routes).url for _ in range(proxy_count)]
-        proxied_client = Client(client.genesis, urls)
+        proxied_client = Client(client.genesis, urls, **options)
         proxied_client.wait_for_height(entries[0]["height"])
         return proxied_client
 
@@ -74,6 +74,16 @@ def test_refuses_entries_on_which_two_nodes_agree(
         with client, pytest.raises(UnavailableError, match="differs from the proved value"):
             listed.extend(client.iter_statement(SENDER))
         assert listed == entries[: len(listed)]
+
+
+def test_waives_an_unavailable_proof_only_if_two_nodes_agree(connect_through_proxies, entries):
+    problem = {"status": 503, "code": "history_unavailable", "detail": "mock", "retryable": True}
+    routes = {f"accounts/{SENDER}?": problem}
+    with connect_through_proxies(2, lambda _page: None, routes, read_timeout_seconds=4) as client:
+        assert list(client.iter_statement(SENDER)) == entries
+    client = connect_through_proxies(1, omit_amount("3"), routes, read_timeout_seconds=4)
+    with client, pytest.raises(UnavailableError, match="no node gave a proof"):
+        list(client.iter_statement(SENDER))
 
 
 @pytest.mark.parametrize("name", ["opening_balances", "closing_balances"])

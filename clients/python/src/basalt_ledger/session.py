@@ -332,8 +332,10 @@ class Session:
         )
         return next((replicas for replicas in lists if 2 * lists.count(replicas) > len(lists)), [])
 
-    async def fetch_statement_page(self, account_id: str, bounds: Json, cursor: str | None) -> Json:
-        """Return a page with entries in descending order, which a second node lists too.
+    async def fetch_statement_page(
+        self, account_id: str, bounds: Json, cursor: str | None
+    ) -> tuple[Json, bool]:
+        """Return a page with entries in descending order, and whether a second node lists it too.
 
         It rests on one node only if no other answers.
         """
@@ -357,7 +359,7 @@ class Session:
                 raise ProofError(f"next_cursor {next_cursor} does not advance from {cursor}")
             return page | {"entries": list(page["entries"])}
 
-        async def fetch_and_compare(node: Node) -> Json:
+        async def fetch_and_compare(node: Node) -> tuple[Json, bool]:
             page = await fetch_from_node(node, self.min_height, bounds)
             await self.confirm_height(node, height := int(page["height"]))
             other_bounds, end = build_comparable_bounds(bounds, page), page.get("next_cursor")
@@ -384,14 +386,15 @@ class Session:
 
             others, started_at = self.pool.exclude_nodes([node]), monotonic()
             with apply_deadline(COMPARISON_TIMEOUT_SECONDS) as deadline, suppress(UnavailableError):
-                return await others.call_any(compare_with_node, COMPARISON_TIMEOUT_SECONDS, shard)
+                part = await others.call_any(compare_with_node, COMPARISON_TIMEOUT_SECONDS, shard)
+                return part, True
             if empty_parts:
-                return empty_parts[0]
+                return empty_parts[0], True
             if differences:
                 raise differences[0]
             # The end of the caller's time does not show that the other nodes are silent.
             if deadline <= monotonic() and deadline < started_at + COMPARISON_TIMEOUT_SECONDS:
                 raise NodeError("no response: the deadline of the call passed", is_temporary=True)
-            return page
+            return page, False
 
         return await self.call_any(fetch_and_compare, shard)

@@ -3,7 +3,7 @@
 A page is completed to whole heights, and its entries must lead from the account's proved balances
 at one end to those at the other. Only every chunk of its heights could also exclude false entries
 that cancel, and false counterparties or references, so those are left to the comparison of two
-nodes. So is an end whose state no node retains.
+nodes. So is an end whose state no available node retains.
 """
 
 from collections.abc import Awaitable, Callable, Iterator
@@ -21,6 +21,7 @@ from .transactions import parse_account_id
 
 Balances = dict[str, int]
 _SIGNS = {"credit": 1, "debit": -1}
+_MISSING_HISTORY_CODES = ("not_retained", "history_unavailable")
 
 
 def _check_condition(is_true: object, subject: str) -> None:
@@ -61,6 +62,10 @@ class StatementReader:
         self._session, self._run_read, self._bounds = session, run_read, bounds
         parse_account_id(account_id)
         self._account_id = account_id
+        # Whether a second node has listed every page so far.
+        self._is_confirmed = True
+        # The error of a proof that was waived only because of `_is_confirmed`.
+        self._waived_error: UnavailableError | None = None
 
     def iter_entries(self) -> Iterator[Json]:
         """Yield the entries, newest first, each once its height is verified."""
@@ -109,7 +114,12 @@ class StatementReader:
 
     def _fetch_page(self, bounds: Json, cursor: str | None) -> Json:
         fetch_page = self._session.fetch_statement_page
-        page: Json = self._run_read(partial(fetch_page, self._account_id, bounds, cursor))
+        read = partial(fetch_page, self._account_id, bounds, cursor)
+        result: tuple[Json, bool] = self._run_read(read)
+        page, is_confirmed = result
+        self._is_confirmed &= is_confirmed
+        if self._waived_error and not is_confirmed:
+            raise self._waived_error
         return page
 
     @staticmethod
@@ -156,7 +166,7 @@ class StatementReader:
     def _find_balances(self, height: int, currency_height: int) -> Balances | None:
         """Return the balances after `height` in the currencies of `currency_height`.
 
-        Returns None if no node retains their proof.
+        Returns None if `_read_retained` waives their proof.
         """
         genesis = self._session.genesis
         unopened = genesis.decode_balances(self._account_id, currency_height, [])
@@ -171,10 +181,18 @@ class StatementReader:
         return unopened | account.balances if account else unopened
 
     def _read_retained(self, read: Callable[[], Awaitable[Any]]) -> tuple[bool, Any]:
-        """Return whether any node may retain the data of `read`, and that data."""
+        """Return whether any node may retain the data of `read`, and that data.
+
+        If a second node has listed the pages, one faulty node cannot falsify them, and the nodes
+        that stay unavailable for the read timeout do not count.
+        """
         try:
             return True, self._run_read(read)
         except UnavailableError as error:
             if error.code == "not_retained" and not error.is_temporary:
                 return False, None
-            raise UnavailableError(f"no node gave a proof for the statement: {error}") from None
+            proof_error = UnavailableError(f"no node gave a proof for the statement: {error}")
+            if not self._is_confirmed or error.code not in _MISSING_HISTORY_CODES:
+                raise proof_error from None
+            self._waived_error = proof_error
+            return False, None

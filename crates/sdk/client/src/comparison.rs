@@ -16,16 +16,17 @@ use crate::{
 /// A page rests on one node if no other answers within this time.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns the part of `page` that another node of `pool` lists too, or all of it if none answers.
-/// `page` is the answer of `node` to `query`, and its height must be finalized.
+/// Returns the part of `page` that another node of `pool` lists too, or all of it if none answers,
+/// and whether another node has listed it. `page` is the answer of `node` to `query`, and its height
+/// must be finalized.
 pub(crate) async fn confirm_page(
     pool: &NodePool,
     node: &NodeClient,
     (shard, account): (ShardId, AccountId),
     query: StatementQuery,
     page: StatementResponse,
-) -> Result<StatementResponse, NodeError> {
-    let Some(others) = pool.exclude_node(node) else { return Ok(page) };
+) -> Result<(StatementResponse, bool), NodeError> {
+    let Some(others) = pool.exclude_node(node) else { return Ok((page, false)) };
     let query = build_comparable_query(query, &page);
     let (difference, empty_part) = (Mutex::new(None), Mutex::new(None));
     let request = async |other: NodeClient| {
@@ -47,14 +48,14 @@ pub(crate) async fn confirm_page(
     let options = build_call_options(Some(shard), COMPARISON_TIMEOUT, HEDGE_DELAY);
     let is_cut_short = options.deadline < started_at + COMPARISON_TIMEOUT;
     match others.call_any(options, |other| request(other.clone())).await {
-        Ok(common_part) => Ok(common_part),
+        Ok(common_part) => Ok((common_part, true)),
         // The end of the caller's time does not show that the other nodes are silent.
         Err(_) if is_cut_short && options.deadline <= Instant::now() => {
             Err(NodeError::Transport("the deadline of the call passed".into()))
         }
         Err(_) => match empty_part.into_inner() {
-            Some(part) => Ok(part),
-            None => difference.into_inner().map_or(Ok(page), Err),
+            Some(part) => Ok((part, true)),
+            None => difference.into_inner().map_or(Ok((page, false)), Err),
         },
     }
 }
@@ -195,7 +196,10 @@ mod tests {
         let node = NodeClient::new(reqwest::Client::new(), &api_urls[0]);
         let query =
             StatementQuery { order: Some(StatementOrder::Descending), ..Default::default() };
-        confirm_page(&pool, &node, (ShardId(0), AccountId(1)), query, pages[0].clone()).await.ok()
+        confirm_page(&pool, &node, (ShardId(0), AccountId(1)), query, pages[0].clone())
+            .await
+            .ok()
+            .map(|(page, _)| page)
     }
 
     #[tokio::test]

@@ -3,7 +3,7 @@
 //! A page is completed to whole heights, and its entries must lead from the account's proved
 //! balances at one end to those at the other. Only every chunk of its heights could also exclude
 //! false entries that cancel, and false counterparties or references, so those are left to the
-//! [comparison](crate::comparison). So is an end whose state no node retains.
+//! [comparison](crate::comparison). So is an end whose state no available node retains.
 
 use std::collections::BTreeMap;
 
@@ -79,7 +79,8 @@ impl Client {
             false => get_bounds(cursor.height).0,
         });
         let whole_query = StatementQuery { cursor: start, ..query };
-        let (node, mut page) = self.fetch_compared_page(pool, account, whole_query).await?;
+        let (node, (mut page, mut is_confirmed)) =
+            self.fetch_compared_page(pool, account, whole_query).await?;
         if let Some(Cursor { height, .. }) =
             page.next_cursor.filter(|end| !is_height_boundary(*end))
         {
@@ -92,7 +93,9 @@ impl Client {
                     limit: Some(MAX_STATEMENT_ENTRIES),
                     ..StatementQuery::default()
                 };
-                let (_, rest) = self.fetch_compared_page(pool, account, rest_query).await?;
+                let (_, (rest, is_rest_confirmed)) =
+                    self.fetch_compared_page(pool, account, rest_query).await?;
+                is_confirmed &= is_rest_confirmed;
                 page.entries.extend(rest.entries);
                 page.next_cursor = rest
                     .next_cursor
@@ -101,7 +104,9 @@ impl Client {
             let last_height = if is_descending { page.from_height } else { page.to_height };
             page.next_cursor = (height != last_height).then_some(get_bounds(height).1);
         }
-        if let Some(field) = self.find_false_field(account, &whole_query, &page).await? {
+        if let Some(field) =
+            self.find_false_field(account, &whole_query, &page, is_confirmed).await?
+        {
             pool.demote_node(node);
             let last_error = Box::new(ProofError::Mismatch { field }.into());
             return Err(ClientError::Unavailable { api_url: node.api_url().into(), last_error });
@@ -117,12 +122,13 @@ impl Client {
         Ok(page)
     }
 
+    /// Returns the node that listed the page, and the result of [`confirm_page`].
     async fn fetch_compared_page<'a>(
         &self,
         pool: &'a NodePool,
         account: AccountId,
         query: StatementQuery,
-    ) -> Result<(&'a NodeClient, StatementResponse), ClientError> {
+    ) -> Result<(&'a NodeClient, (StatementResponse, bool)), ClientError> {
         let (shard, timeout) = (self.spec.get_shard(account), self.options.read_timeout);
         apply_deadline(timeout, async {
             let min_height = query.min_height.max(Some(self.get_head_height().await?));
@@ -152,8 +158,9 @@ impl Client {
         account: AccountId,
         query: &StatementQuery,
         page: &StatementResponse,
+        is_confirmed: bool,
     ) -> Result<Option<&'static str>, ClientError> {
-        if page.account != account || !self.check_period(query, page).await? {
+        if page.account != account || !self.check_period(query, page, is_confirmed).await? {
             return Ok(Some("the statement's period"));
         }
         let (mut ends, mut entries) =
@@ -180,7 +187,7 @@ impl Client {
         // A node replays a state forward from the one that it has cached.
         let mut proved = BTreeMap::from_iter(heights.into_iter().map(|height| (height, None)));
         for (&height, balances) in &mut proved {
-            let stored = self.find_proved_balances(account, height).await?;
+            let stored = self.find_proved_balances(account, height, is_confirmed).await?;
             *balances = stored
                 .map(|stored| describe_balances(&self.spec, account, page.to_height, &stored));
         }
@@ -205,6 +212,7 @@ impl Client {
         &self,
         query: &StatementQuery,
         page: &StatementResponse,
+        is_confirmed: bool,
     ) -> Result<bool, ClientError> {
         let (from_height, to_height) = (page.from_height, page.to_height);
         let min_height = query.from_height.unwrap_or_default().max(Height(1));
@@ -230,7 +238,9 @@ impl Client {
         ];
         for (is_claimed, height, time_ms, is_earlier) in claims {
             let Some(time_ms) = time_ms.filter(|_| is_claimed) else { continue };
-            let block = self.read_retained(None, |node| self.fetch_block(node, height)).await?;
+            let block = self
+                .read_retained(None, is_confirmed, |node| self.fetch_block(node, height))
+                .await?;
             if block.is_some_and(|block| (block.header.timestamp_ms < time_ms) != is_earlier) {
                 return Ok(false);
             }
@@ -238,11 +248,12 @@ impl Client {
         Ok(true)
     }
 
-    /// Returns the balances of `account` after `height`, unless no node retains their proof.
+    /// Returns the balances of `account` after `height`, unless [`Self::read_retained`] waives their proof.
     async fn find_proved_balances(
         &self,
         account: AccountId,
         height: Height,
+        is_confirmed: bool,
     ) -> Result<Option<Balances>, ClientError> {
         let shard = self.spec.get_shard(account);
         let genesis = &self.spec.genesis().shards[shard.as_index()];
@@ -254,7 +265,7 @@ impl Client {
         }
         // The genesis has no header, but the first block normally leaves its state unchanged.
         let request = |node| self.fetch_account(node, account, Some(height.max(Height(1))));
-        Ok(match self.read_retained(Some(shard), request).await? {
+        Ok(match self.read_retained(Some(shard), is_confirmed, request).await? {
             None => None,
             Some(None) => Some(Balances::default()),
             Some(Some(response)) => (response.proof)
@@ -265,10 +276,13 @@ impl Client {
         })
     }
 
-    /// Returns `None` if the data is not retained, and no node is left that might yet have it.
+    /// Returns `None` if the data is not retained, and no node is left that might yet have it. If
+    /// `is_confirmed`, a second node has listed the page, so one faulty node cannot falsify it, and the
+    /// nodes that stay unavailable for `read_timeout` do not count.
     async fn read_retained<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         shard: Option<ShardId>,
+        is_confirmed: bool,
         request: impl Fn(&'a NodeClient) -> F,
     ) -> Result<Option<T>, ClientError> {
         let options = build_call_options(shard, self.options.read_timeout, HEDGE_DELAY);
@@ -278,7 +292,12 @@ impl Client {
         };
         let cause = format!("no node gave a proof for the statement: {failures}");
         let is_temporary = failures.is_temporary();
-        if !is_temporary && ClientError::from(failures).get_code() == Some(ErrorCode::NotRetained) {
+        let is_waived = match ClientError::from(failures).get_code() {
+            Some(ErrorCode::NotRetained) => is_confirmed || !is_temporary,
+            Some(ErrorCode::HistoryUnavailable) => is_confirmed,
+            _ => false,
+        };
+        if is_waived {
             return Ok(None);
         }
         Err(ClientError::from_several_nodes(NodeError::Transport(cause)))

@@ -33,6 +33,8 @@ pub(super) enum Comparison {
 pub(super) struct CrossCheck {
     /// Once two nodes have differed, one of them is faulty, and no reply is accepted alone.
     has_conflict: bool,
+    /// Whether only an unavailable node could supply a proof. No reply is accepted alone then.
+    pub has_unavailable_proof: bool,
 }
 
 impl CrossCheck {
@@ -76,7 +78,8 @@ impl CrossCheck {
                 }
             }
         };
-        timeout(CROSS_CHECK_TIMEOUT, find_equal_reply).await == Ok(true) || !self.has_conflict
+        timeout(CROSS_CHECK_TIMEOUT, find_equal_reply).await == Ok(true)
+            || !(self.has_conflict || self.has_unavailable_proof)
     }
 }
 

@@ -155,7 +155,9 @@ impl EventSource {
                 statement_order: None,
                 items: reply.events.iter().map(|event| (event, None)).collect(),
             };
-            if let Some(verified) = self.gateway.verify_listing(&mut route, listing).await {
+            if let Some(verified) =
+                self.gateway.verify_listing(&mut route, &mut cross_check, listing).await
+            {
                 reply.events.truncate(verified.item_count);
                 reply.through = verified.early_end.unwrap_or(reply.through);
                 if verified.is_complete {

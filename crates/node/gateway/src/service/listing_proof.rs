@@ -5,7 +5,7 @@
 //! of heights. They need only the chunks that they list, which must lead from the account's proved
 //! balances at one end to those at the other. That leaves two cases to the
 //! [comparison](super::cross_check): an omitted height whose balance changes cancel those of other
-//! omitted ones, and an end whose state no node retains.
+//! omitted ones, and an end whose state no available node retains.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::blocks::find_chunk_header;
+use super::cross_check::CrossCheck;
 use super::remote_chunks::MAX_CONCURRENT_CHUNKS_PER_REQUEST;
 use crate::Gateway;
 use crate::replica::{AccountQuery, ChunkEvent};
@@ -92,13 +93,15 @@ impl Gateway {
     pub(super) async fn verify_listing(
         self: &Arc<Self>,
         route: &mut Route<'_>,
+        cross_check: &mut CrossCheck,
         listing: Listing<'_>,
     ) -> Option<VerifiedListing> {
         if route.is_local() {
             let item_count = listing.items.len();
             return Some(VerifiedListing { item_count, early_end: None, is_complete: true });
         }
-        let result = Box::pin(self.check_listing(&route.repeat_source(), &listing)).await;
+        let result =
+            Box::pin(self.check_listing(&route.repeat_source(), cross_check, &listing)).await;
         route.record_verification(result)
     }
 
@@ -106,11 +109,12 @@ impl Gateway {
     pub(super) async fn verify_balances(
         self: &Arc<Self>,
         route: &mut Route<'_>,
+        cross_check: &mut CrossCheck,
         account: AccountId,
         height: Height,
         balances: &Balances,
     ) -> Option<()> {
-        let result = Box::pin(self.find_proved_balances(account, height)).await;
+        let result = Box::pin(self.find_proved_balances(cross_check, account, height)).await;
         let is_valid = result.map(|proved| proved.is_none_or(|proved| proved == *balances));
         route.record_verification(is_valid.map(|is_valid| is_valid.then_some(())))
     }
@@ -119,6 +123,7 @@ impl Gateway {
     async fn check_listing(
         self: &Arc<Self>,
         route: &Route<'_>,
+        cross_check: &mut CrossCheck,
         listing: &Listing<'_>,
     ) -> Result<Option<VerifiedListing>, Problem> {
         // No event has the lowest or the highest index of a height.
@@ -184,7 +189,9 @@ impl Gateway {
         let item_count = chunks.values().map(|chunk| chunk.item_count).sum();
         let mut is_valid = is_cut || item_count == listing.items.len();
         if let Some(account) = listing.account.filter(|_| !is_scan && first_height <= last_height) {
-            is_valid &= self.check_balances(account, first_height..=last_height, chunks).await?;
+            is_valid &= self
+                .check_balances(cross_check, account, first_height..=last_height, chunks)
+                .await?;
         }
         Ok(is_valid.then_some(VerifiedListing { item_count, early_end, is_complete: is_scan }))
     }
@@ -233,6 +240,7 @@ impl Gateway {
     /// Returns whether `chunks` agree with the proved balances of `account` at both ends of `heights`.
     async fn check_balances(
         self: &Arc<Self>,
+        cross_check: &mut CrossCheck,
         account: AccountId,
         heights: RangeInclusive<Height>,
         chunks: BTreeMap<Height, ChunkChanges>,
@@ -255,7 +263,8 @@ impl Gateway {
         let ends =
             [(heights.start().saturating_sub(1), BalanceChanges::new()), (*heights.end(), totals)];
         for (height, totals) in ends {
-            let Some(balances) = self.find_proved_balances(account, height).await? else {
+            let Some(balances) = self.find_proved_balances(cross_check, account, height).await?
+            else {
                 continue;
             };
             for (currency, balance) in
@@ -270,9 +279,11 @@ impl Gateway {
             .is_sorted_by(|left, right| left < right))
     }
 
-    /// Returns the proved balances of `account` after `height`, unless no node retains that state.
+    /// Returns the proved balances of `account` after `height`, unless no available node retains that
+    /// state. If an unavailable one may, `cross_check` then requires a second node's reply.
     async fn find_proved_balances(
         self: &Arc<Self>,
+        cross_check: &mut CrossCheck,
         account: AccountId,
         height: Height,
     ) -> Result<Option<Balances>, Problem> {
@@ -286,6 +297,10 @@ impl Gateway {
                 Ok(Some(balances))
             }
             Err(problem) if problem.code == ErrorCode::NotRetained => Ok(None),
+            Err(Problem { code: ErrorCode::HistoryUnavailable, .. }) => {
+                cross_check.has_unavailable_proof = true;
+                Ok(None)
+            }
             Err(problem) => Err(Problem { missing_heights: None, ..problem }),
         }
     }

@@ -144,7 +144,14 @@ impl Gateway {
                 route.reject_reply();
                 continue;
             }
-            if Box::pin(self.verify_statement_reply(&mut route, query, &mut reply)).await.is_some()
+            if Box::pin(self.verify_statement_reply(
+                &mut route,
+                &mut cross_check,
+                query,
+                &mut reply,
+            ))
+            .await
+            .is_some()
             {
                 let other_query = build_comparable_query(query, &reply);
                 let compare = |other| compare_pages(&self.spec, &other_query, &mut reply, &other);
@@ -162,6 +169,7 @@ impl Gateway {
     async fn verify_statement_reply(
         self: &Arc<Self>,
         route: &mut Route<'_>,
+        cross_check: &mut CrossCheck,
         query: &StatementQuery,
         reply: &mut StatementReply,
     ) -> Option<()> {
@@ -172,14 +180,17 @@ impl Gateway {
         let mut first = Cursor::from_height_start(first_height);
         let mut last = Cursor::from_height_end(reply.last_height);
         if let Some(anchor) = &reply.lower_anchor {
-            self.verify_balances(route, account, anchor.height, &anchor.balances).await?;
+            self.verify_balances(route, cross_check, account, anchor.height, &anchor.balances)
+                .await?;
             if query.order == StatementOrder::Ascending {
                 return Some(());
             }
             first = Cursor::from_height_start(anchor.height.next());
         } else if query.limit == 0 {
             let height = first_height.saturating_sub(1).min(reply.last_height);
-            return self.verify_balances(route, account, height, &reply.opening_balances).await;
+            return self
+                .verify_balances(route, cross_check, account, height, &reply.opening_balances)
+                .await;
         }
         let end = reply.next_cursor.filter(|_| reply.lower_anchor.is_none());
         match query.order {
@@ -198,7 +209,7 @@ impl Gateway {
             statement_order: Some(query.order),
             items: reply.entries.iter().map(|(event, balance)| (event, Some(*balance))).collect(),
         };
-        let verified = self.verify_listing(route, listing).await?;
+        let verified = self.verify_listing(route, cross_check, listing).await?;
         reply.entries.truncate(verified.item_count);
         reply.next_cursor = verified.early_end.or(reply.next_cursor);
         Some(())

@@ -43,6 +43,23 @@ async fn lists_routed_entries_up_to_a_pruned_block_and_then_names_the_gap() {
 }
 
 #[tokio::test]
+async fn needs_two_replicas_for_a_page_whose_opening_block_only_a_stopped_node_may_have() {
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(41);
+    finalize_debits(&mut cluster, 43..=43);
+    prune_blocks(&cluster, 4);
+    let query = "from_height=4&balances=true";
+    // Node 1 stores only shard 1.
+    cluster.network.lock().disconnected_nodes.extend([1]);
+    assert_eq!(get_statement(&cluster, 3, query).await.unwrap().entries.len(), 1);
+    cluster.network.lock().disconnected_nodes.extend([2]);
+    assert_eq!(get_statement(&cluster, 3, query).await.unwrap().entries.len(), 1);
+    cluster.network.lock().disconnected_nodes.extend([4]);
+    let problem = get_statement(&cluster, 3, query).await.unwrap_err();
+    assert_eq!(problem.code, ErrorCode::HistoryUnavailable);
+}
+
+#[tokio::test]
 async fn decides_the_other_items_of_a_batch_that_has_one_in_a_pruned_block() {
     let mut cluster = Cluster::start(&basalt_runtime::testing::TestConfig {
         shard_count: 2,

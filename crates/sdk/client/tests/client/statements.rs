@@ -1,6 +1,6 @@
 //! Statements from nodes that agree on false pages.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::extract::{Path, Query, State};
 use axum::{Json, Router, http::StatusCode, routing::get};
@@ -113,6 +113,14 @@ async fn get_statement(
 }
 
 async fn create_client(history: &Arc<History>, nodes: &[NodeOptions]) -> Client {
+    create_client_with_timeout(history, nodes, ClientOptions::default().read_timeout).await
+}
+
+async fn create_client_with_timeout(
+    history: &Arc<History>,
+    nodes: &[NodeOptions],
+    read_timeout: Duration,
+) -> Client {
     let mut api_urls = Vec::new();
     for &options in nodes {
         let head = Json(history.chains[4].get_head());
@@ -124,7 +132,8 @@ async fn create_client(history: &Arc<History>, nodes: &[NodeOptions]) -> Client 
         api_urls.push(start_server(router.with_state((history.clone(), options))).await);
     }
     let spec = history.chains[0].ledger.spec().clone_without_epochs();
-    let options = ClientOptions { shuffle_endpoints: false, ..ClientOptions::default() };
+    let options =
+        ClientOptions { shuffle_endpoints: false, read_timeout, ..ClientOptions::default() };
     Client::new(spec.into(), api_urls.iter().map(String::as_str), options).unwrap()
 }
 
@@ -204,8 +213,20 @@ async fn refuses_a_page_whose_proof_is_withheld() {
     let edit_page = |page: &mut StatementResponse| page.entries.clear();
     let liar = NodeOptions { edit_page, state_error: Some(ErrorCode::NotRetained) };
     let unavailable = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..liar };
-    let client = create_client(&history, &[liar, unavailable]).await;
-    let read = client.get_statement(SENDER, StatementQuery::default());
-    let error = basalt_client::apply_deadline(std::time::Duration::from_secs(2), read).await;
-    assert_eq!(error.unwrap_err().get_code(), None);
+    let retaining = NodeOptions { state_error: None, ..liar };
+    // This node's page has another period, so it confirms nothing.
+    let differing = NodeOptions { edit_page: |page| page.to_height = Height(4), ..unavailable };
+    for nodes in [&[unavailable][..], &[liar, differing], &[liar, unavailable, retaining]] {
+        let client = create_client_with_timeout(&history, nodes, Duration::from_secs(4)).await;
+        let error = client.get_statement(SENDER, StatementQuery::default()).await.unwrap_err();
+        assert_eq!(error.get_code(), None);
+    }
+}
+
+#[tokio::test]
+async fn accepts_a_confirmed_page_whose_proof_only_an_unavailable_node_may_have() {
+    let history = build_history();
+    let pruned = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..HONEST };
+    let client = create_client_with_timeout(&history, &[pruned; 2], Duration::from_secs(4)).await;
+    assert_eq!(list_entries(&client, StatementQuery::default()).await.unwrap(), history.entries);
 }
