@@ -200,22 +200,27 @@ async fn journal_needs_no_lock_from_before_its_last_run() {
     let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
     assert_eq!(run_payout(workspace, payout), [1, 0]);
-    // The first line precedes the lock and the payment, as in the journal of a killed run.
-    let journal = workspace.read_file("rows.payout-journal");
-    workspace.write_file("rows.payout-journal", journal.split_inclusive('\n').next().unwrap());
-    let checked_height = read_checked_height(workspace, "rows.payout-journal");
-    let time_ms = network.ledger.get_block(checked_height).await.header.timestamp_ms;
     let paid_height = network.ledger.wait_for_blocks(1).await;
     let paid_ms = network.ledger.get_block(paid_height).await.header.timestamp_ms;
     wait_for_next_window(&network).await;
-    // Without the later look-ups and chunks, the block of `checked_height` is not enough.
-    let fault = Fault::PrunedProofs(paid_ms);
-    let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
-    let expected = format!("history from height {checked_height}.");
-    assert_failure(workspace, &format!("{payout} --node {pruned}"), &expected);
-    let fault = Fault::PrunedPayments(time_ms);
-    let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
-    assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), [0, 1]);
+    // These are the journals of runs that were killed before the lock, and between it and the
+    // payment. The checked height of the second is always in the payment's id window.
+    let journal = workspace.read_file("rows.payout-journal");
+    let lines = journal.split_inclusive('\n').take_while(|line| !line.contains("payment_id"));
+    let lines = Vec::from_iter(lines);
+    for (path, lines) in [("unlocked", &lines[..1]), ("locked", &lines[..])] {
+        workspace.write_file(path, lines.concat());
+        let checked_height = read_checked_height(workspace, path);
+        let time_ms = network.ledger.get_block(checked_height).await.header.timestamp_ms;
+        let (node_url, payout) =
+            (network.ledger.nodes[0].api_url(), format!("{payout} --journal {path}"));
+        // Without the later look-ups and chunks, the block of `checked_height` is not enough.
+        let pruned = start_faulty_node(node_url, Fault::PrunedProofs(paid_ms)).await;
+        let expected = format!("history from height {checked_height}.");
+        assert_failure(workspace, &format!("{payout} --node {pruned}"), &expected);
+        let pruned = start_faulty_node(node_url, Fault::PrunedLocks(time_ms)).await;
+        assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), [0, 1]);
+    }
     assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 }
 

@@ -268,9 +268,10 @@ pub enum Fault {
     Pruned(Height),
     /// Like `Pruned`, but the node retains the block at this height and the one before it.
     PrunedStatement(Height),
-    /// The node decides no look-up whose last payment id was created before this Unix time in ms.
-    PrunedPayments(u64),
-    /// Like `PrunedPayments`, but the node also serves no chunk. It serves every block.
+    /// The node decides no look-up whose last payment id is that of a payout's lock, and was created
+    /// before this Unix time in ms.
+    PrunedLocks(u64),
+    /// Like `PrunedLocks`, but for every payment id, and the node serves no chunk. It serves every block.
     PrunedProofs(u64),
     /// The replicas that have the statements through this height do not answer.
     Outage(Height),
@@ -317,9 +318,14 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
         }
         let is_proof_pruned = match (fault, path) {
             (
-                Fault::PrunedPayments(time_ms) | Fault::PrunedProofs(time_ms),
+                Fault::PrunedLocks(time_ms) | Fault::PrunedProofs(time_ms),
                 routes::PAYMENT_STATUS,
-            ) => PaymentId(*body.last_chunk().unwrap()).get_created_ms() < time_ms,
+            ) => {
+                let id = PaymentId(*body.last_chunk().unwrap());
+                let is_lock = id.0[11..14] == [u8::MAX; 3];
+                id.get_created_ms() < time_ms
+                    && (is_lock || matches!(fault, Fault::PrunedProofs(_)))
+            }
             (Fault::PrunedProofs(_), _) => path.contains("/chunks/"),
             _ => false,
         };
