@@ -336,3 +336,30 @@ fn proposals_avoid_stopped_relays_that_are_not_yet_recorded_as_absent() -> TestR
     })));
     finalize_blocks(&mut simulation, 3).map(drop)
 }
+
+#[test]
+fn first_proposal_avoids_relays_that_stop_after_all_have_its_parent() -> TestResult {
+    const STOPPED_COUNT: u16 = 13;
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 40, 2))?;
+    let parent_height = simulation.head().height().next();
+    simulation.set_interceptor(build_filter(move |from, to, message| match message {
+        Message::AtHeight(height, HeightMessage::Acknowledgement { .. }) => {
+            (from.0 >= STOPPED_COUNT || *height <= parent_height).then_some(Duration::ZERO)
+        }
+        Message::AtHeight(height, HeightMessage::Proposal { relay_role: Some(_), .. }) => {
+            let is_allowed = to.0 >= STOPPED_COUNT || *height <= parent_height;
+            assert!(is_allowed, "stopped relay {to} at height {height}");
+            Some(Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    simulation.run_until(10 * SECOND, |state| {
+        (0..40).all(|id| state.get_status(PeerId(id)).unwrap().height == parent_height)
+    })?;
+    simulation.inject_fault(
+        FaultKind::Outage(Outage::Kill),
+        (0..STOPPED_COUNT).map(PeerId),
+        60 * SECOND,
+    );
+    finalize_blocks(&mut simulation, 3).map(drop)
+}
