@@ -51,8 +51,9 @@ impl Client {
     }
 
     /// Checks `change` on up to three nodes, and submits its `approvals`, if any, once most answers
-    /// accept it. Nodes before release 0.4.0 are asked only if no later one is found. Returns the least
-    /// advanced answer, or else a node's refusal. Only [`Self::update_epochs`] proves a result.
+    /// accept it. It asks no node before release 0.4.0, and is `Unavailable` if it finds no later one.
+    /// Returns the least advanced answer, or else a node's refusal. Only [`Self::update_epochs`] proves
+    /// a result.
     pub async fn submit_change(
         &self,
         change: &Change,
@@ -70,8 +71,7 @@ impl Client {
     ) -> Result<Result<ChangeResponse, Problem>, ClientError> {
         let query =
             ChangeQuery { min_height: Some(self.get_head_height().await?), abandon_history };
-        let upgraded_nodes = self.select_upgraded_nodes().await;
-        let pool = upgraded_nodes.as_ref().unwrap_or(&self.pool);
+        let pool = &self.select_upgraded_nodes().await?;
         let mut body = ChangeRequest {
             chain_id: *self.spec.chain_id(),
             change: change.clone(),
@@ -92,17 +92,20 @@ impl Client {
         Ok(select_least_advanced(self.collect_change_answers(pool, &body, query).await?))
     }
 
-    /// Returns the nodes that report a release with all limits of a change, if there are any.
-    async fn select_upgraded_nodes(&self) -> Option<NodePool> {
+    /// Returns the nodes that report a release with all limits of a change.
+    async fn select_upgraded_nodes(&self) -> Result<NodePool, ClientError> {
         let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
         let request = |node: NodeClient| async move {
             node.get_node_status().await.map(|status| (node.clone(), status.version))
         };
-        let mut versions =
-            self.pool.poll_nodes(VERSION_SOURCE_COUNT, options, request).await.ok()?;
+        let mut versions = self.pool.poll_nodes(VERSION_SOURCE_COUNT, options, request).await?;
         versions.retain(|(_, version)| !OLD_RELEASES.iter().any(|old| version.starts_with(old)));
-        self.pool.filter_nodes(|node| {
+        let pool = self.pool.filter_nodes(|node| {
             versions.iter().any(|(upgraded, _)| upgraded.api_url() == node.api_url())
+        });
+        pool.ok_or_else(|| {
+            let message = "earlier releases than 0.4.0 cannot check a change; upgrade a node, or list an upgraded one";
+            ClientError::from_several_nodes(NodeError::Transport(message.to_owned()))
         })
     }
 

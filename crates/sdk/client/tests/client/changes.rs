@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, body::Bytes, extract::State, http::StatusCode};
 use basalt_api::{ChangeRequest, ChangeResponse, ChangeState, ErrorCode, Problem};
+use basalt_client::ClientError;
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{Change, Height};
 use serde_json::{Value, json};
@@ -51,7 +52,6 @@ async fn sends_approvals_only_if_most_upgraded_nodes_accept_the_change() {
         (&[Honest, refusing], false),
         (&[refusing, old, Honest, Honest], true),
         (&[old, Honest], true),
-        (&[old, old], true),
     ] {
         let network = MockNetwork::new();
         network.chain.lock().finalize_blocks(2);
@@ -69,4 +69,17 @@ async fn sends_approvals_only_if_most_upgraded_nodes_accept_the_change() {
         }
         assert_eq!(*network.approved_change_count.lock() > 0, is_accepted, "{behaviors:?}");
     }
+}
+
+#[tokio::test]
+async fn sends_no_approvals_if_no_upgraded_node_answers() {
+    let network = MockNetwork::new();
+    network.chain.lock().finalize_blocks(2);
+    let client = network.create_client(&[RunsOldRelease, RunsOldRelease]).await;
+    let change = Change { epoch: 1, expiry_height: Height(900), edits: Vec::new() };
+    let commit = network.chain.lock().heights[0].block.commit.clone();
+    let error = client.submit_change(&change, Some(&commit.precommits)).await.unwrap_err();
+    assert!(matches!(error, ClientError::Unavailable { .. }), "{error}");
+    assert!(error.to_string().contains("upgrade a node"), "{error}");
+    assert_eq!(*network.approved_change_count.lock(), 0);
 }
