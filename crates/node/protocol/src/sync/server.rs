@@ -120,7 +120,9 @@ impl Server {
                 .range(start_index..)
                 .map(|recent| recent.finalized.clone())
                 .collect();
-            context.send_answer(from, Message::Blocks(blocks));
+            for message in split_answer(Message::Blocks(blocks)) {
+                context.send_answer(from, message);
+            }
         }
         true
     }
@@ -191,12 +193,22 @@ fn read_answer(
     }
 }
 
-/// Splits an answer with credit batches, so that each message has at most one large batch.
+/// Splits an answer so that each message has at most one large credit batch, and blocks of one
+/// protocol version. An earlier release drops a message with any block of a later version, and must
+/// reach the activation to report that it is outdated.
 fn split_answer(answer: Message) -> Vec<Message> {
-    let Message::Receipts(deliveries) = answer else { return vec![answer] };
-    let mut deliveries = deliveries.into_iter().map(Ok);
-    let collect_next = || collect_answer(deliveries.by_ref(), Message::Receipts).ok()?;
-    std::iter::from_fn(collect_next).collect()
+    match answer {
+        Message::Receipts(deliveries) => {
+            let mut deliveries = deliveries.into_iter().map(Ok);
+            let collect_next = || collect_answer(deliveries.by_ref(), Message::Receipts).ok()?;
+            std::iter::from_fn(collect_next).collect()
+        }
+        Message::Blocks(blocks) => blocks
+            .chunk_by(|first, second| first.block.header.version == second.block.header.version)
+            .map(|blocks| Message::Blocks(blocks.to_vec()))
+            .collect(),
+        answer => vec![answer],
+    }
 }
 
 fn collect_answer<T: BorshSerialize>(

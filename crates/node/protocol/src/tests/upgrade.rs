@@ -4,7 +4,8 @@ use basalt_runtime::testing::derive_network_key;
 use basalt_types::*;
 
 use super::fixture::*;
-use crate::{HeightMessage, Message, Proposal, VotingState};
+use super::safety::certify_block;
+use crate::{Action, HeightMessage, Message, Proposal, Request, VotingState};
 
 #[test]
 fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
@@ -40,4 +41,26 @@ fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
             "version {version}"
         );
     }
+}
+
+/// An earlier release drops a whole message if it cannot decode one block.
+#[test]
+fn sends_the_blocks_of_each_protocol_version_in_a_message_of_their_own() {
+    let mut server = TestNode::open(ValidatorId(0));
+    let (old, new) = (ProtocolVersion::V3, ProtocolVersion::V4);
+    for (timestamp_ms, version) in [(1000, old), (2000, old), (3000, new)] {
+        let mut finalized = certify_block(server.node.head(), START_UNIX_MS + timestamp_ms);
+        let head = server.node.head().apply_block(&finalized.block).unwrap();
+        Arc::make_mut(&mut finalized.block).header.version = version;
+        server.node.advance_head(finalized, head.into());
+    }
+    let request = Request::Blocks { first_height: HEIGHT, min_skipped_blocks: u64::MAX };
+    server.receive_message(ValidatorId(1), Message::Request(request));
+    let versions = server.actions.iter().filter_map(|action| match action {
+        Action::Send { message: Message::Blocks(blocks), .. } => {
+            Some(Vec::from_iter(blocks.iter().map(|one| one.block.header.version)))
+        }
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(versions), [vec![old, old], vec![new]]);
 }
