@@ -11,9 +11,13 @@
   Links start at the epoch proof's header, because a chain that is halted there has no later block and may need this node's vote.
 - **First attempt:** The links alone failed the test, because an observer learned of later epochs only from a checkpoint. It now
   asks for epoch proofs with each block request while its head is over a minute old.
-- **Still open:** Without a current `genesis.epochs.json`, a forgery that precedes every honest answer is stored. Waiting for a poll, as
-  clients do, was rejected. The same keys can forge the epoch proofs, and a node cannot reach honest validators whose network keys it
-  does not know, so only the file decides between the two histories.
+- **Missing links:** A model that read the fix found that a node asked for links without end if every peer lacked a block of the path. After six such requests it
+  asks for any checkpoint (`archive_takes_a_checkpoint_if_no_peer_has_the_links_to_an_ended_epoch`).
+- **Still open:** Without a current `genesis.epochs.json`, a forgery that precedes every honest answer is stored. No fix is possible. Take a chain that never
+  changed its keys, with its other validators down, and a forger with the same keys, who delays the honest answers. The node gets the same messages from both,
+  and must follow the first. Any wait only sets the delay that the forger needs, and the node cannot even reach validators whose network keys it does not know.
+  Once it learns the later epoch, it [asks those validators](bug-checkpoint-hides-replaced-branch.md) and halts
+  (`node_that_has_stored_a_forged_block_halts_once_it_reaches_honest_validators`).
 - **Tests:** `forged_history` in the simulator (the tests of a block, a checkpoint and a certificate were each seen failing; the
   open case is an expected failure), and `link_path_leads_from_the_epoch_end_to_any_height_in_few_requests`.
 - **Cost:** None in the latest epoch. In an ended one, the last block of each answer is fetched twice. Once the signers keep a third of stake

@@ -11,5 +11,12 @@
 - **Tests:** `crates/node/gateway/tests/api/replaced_blocks.rs`, and the process test
   `nodes_with_the_blocks_of_a_replaced_branch_stop_only_themselves`.
 - **Cost:** A restored node serves no read or export until validators with over two-thirds of stake have confirmed its blocks.
-- **Limit:** A missed node that has not yet seen the other branch cannot tell it from a halted chain, and answers a read with
-  `min_height` until then. Step 3 of "Restoring a whole network" remains necessary.
+- **Before the halt:** A missed observer answered from its replaced blocks until it saw the other branch, and without end after a change. Each observer that
+  starts with blocks now runs the [check of a restored head](bug-restore-of-another-branch.md), for which one validator's answer suffices
+  (`starting_observer_answers_no_read_until_validators_have_no_other_block`). It costs one block from each validator. A restarted observer that reaches no
+  validator serves no read, so `export` has `--node`, which reads `/local/v1/`
+  (`observer_that_reaches_no_validator_after_its_start_serves_only_an_export_of_its_disk`).
+- **Open:** An observer that keeps running while it is cut off receives exactly what it would during a halt of all validators: nothing. In a halt it must answer,
+  because the status page, the audit and the last export rely on it. A confirmation that expires would end those, and a restore that is faster than the
+  expiry would still defeat it. Step 2 of "Restoring a whole network" remains necessary. Expected to fail:
+  `running_observer_that_is_cut_off_during_a_restore_answers_no_read`.

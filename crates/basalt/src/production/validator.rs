@@ -252,7 +252,8 @@ fn reset_votes(home: &Home) -> Result<()> {
     );
     let abandoned_height = if abandons_blocks { branch.missing_height } else { head_height };
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-    branch.reset = Some(VoteReset { height: head_height, unix_ms, abandoned_height });
+    branch.abandoned_height = abandoned_height;
+    branch.reset = Some(VoteReset { height: head_height, unix_ms, next_hash: None });
     store.write_branch_record(&branch)?;
     if abandons_blocks {
         print_line!(

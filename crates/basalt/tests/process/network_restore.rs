@@ -211,6 +211,34 @@ async fn nodes_with_the_blocks_of_a_replaced_branch_stop_only_themselves() {
 }
 
 #[tokio::test]
+async fn observer_that_reaches_no_validator_after_its_start_serves_only_an_export_of_its_disk() {
+    let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1 --observer-shards all";
+    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
+    let (mut network, observer_index) = (Network::start(options).await, 4);
+    network.workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
+    network.ledger.send_transfer(0, 1, 25).await;
+    let height = get_first_shard(&network, 0).await.0.saturating_add(2);
+    let url = network.ledger.file.nodes[observer_index].api_url.clone();
+    let export = format!("snapshot export {NETWORK} --node {url} --height {height} --dir");
+    // This export waits until the observer has stored every record.
+    network.workspace.run_command(&format!("{export} complete"));
+    network.stop_all_nodes().await;
+
+    network.spawn_node(observer_index);
+    let observer = &network.ledger.nodes[observer_index];
+    wait_until("the observer runs", async || observer.get_node_status().await.is_ok()).await;
+    let query = ReadQuery { min_height: Some(Height(1)) };
+    let error = observer.list_validators(query).await.unwrap_err();
+    assert!(error.to_string().contains("not yet confirmed"), "{error}");
+    network.workspace.run_command(&format!("{export} backup"));
+    let report = network.workspace.run_command("snapshot verify --dir backup --json");
+    assert_eq!(report.parse::<Value>().unwrap()["to_height"], height.0);
+
+    network.spawn_node(0);
+    get_first_shard(&network, observer_index).await;
+}
+
+#[tokio::test]
 async fn restores_the_shard_of_an_added_validator_to_an_empty_disk() {
     let options = NetworkOptions { init_arguments: FAST_BLOCKS, ..Default::default() };
     let network = Network::start(options).await;

@@ -61,7 +61,7 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the local condition of the protocol.
     fn get_health(&self) -> NodeHealth;
 
-    /// Returns whether the node has halted on a conflict, or its restored blocks are unconfirmed.
+    /// Returns whether the node has halted on a conflict, or the validators have yet to confirm its head.
     fn may_have_replaced_blocks(&self) -> bool;
 
     /// Returns all metrics in the OpenMetrics text format.

@@ -178,7 +178,7 @@ impl Gateway {
             return Ok(());
         }
         let detail = "the node has halted on a fork, or the validators have not yet confirmed its \
-            restored blocks; use another node";
+            blocks; use another node";
         Err(Problem::new(code, detail))
     }
 

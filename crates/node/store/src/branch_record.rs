@@ -1,16 +1,18 @@
 //! What a node knows about the branches that a disaster recovery leaves.
 
-use basalt_types::Height;
+use basalt_types::{Hash, Height};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The content of the file `branch`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BranchRecord {
-    /// The head that a restore or an import has written, until the validators have confirmed it.
-    pub restored_height: Option<Height>,
+    /// Whether a restore or an import has written the head, until the validators have confirmed it.
+    pub is_restored: bool,
     /// The highest block that a peer has proved final and that the node could not fetch.
     pub missing_height: Height,
-    /// The latest reset of this validator's votes.
+    /// A reset validator does not wait for replaced blocks through this height.
+    pub abandoned_height: Height,
+    /// The latest reset of the votes, on this validator or on those with a third of stake.
     pub reset: Option<VoteReset>,
 }
 
@@ -21,6 +23,6 @@ pub struct VoteReset {
     pub height: Height,
     /// The wall clock at the reset. Every replaced block is dated no later.
     pub unix_ms: u64,
-    /// The validator does not wait for replaced blocks through this height.
-    pub abandoned_height: Height,
+    /// The hash of the block after `height`, once the chain has continued.
+    pub next_hash: Option<Hash>,
 }

@@ -7,7 +7,6 @@ use basalt_runtime::{
     ShardState, SnapshotPart, SubtreeReplay, count_account_parts, count_snapshot_parts,
     verify_snapshot_part,
 };
-use basalt_types::encoding::{decode, encode};
 use basalt_types::{
     BatchId, ChainSpec, Chunk, CreditDetails, Hash, Height, ReceiptDelivery, ShardId, ShardSummary,
 };
@@ -15,10 +14,10 @@ use parking_lot::Mutex;
 
 use crate::coverage::ChunkCoverage;
 use crate::error::allow_read_error;
-use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
+use crate::format::Magic;
 use crate::record_log::SegmentLimits;
 use crate::volume::Volume;
-use crate::{RecordLog, Result, SnapshotStore, subtract_ranges};
+use crate::{RecordLog, Result, SnapshotStore, ValueFile, subtract_ranges};
 
 pub(crate) const SHARDS_DIRECTORY: &str = "shards";
 const BATCH_MAGIC: Magic = b"BSLTBTCH";
@@ -115,17 +114,13 @@ impl ShardStore {
 
     /// Durably stores an outgoing batch whose chunk a restored backup has lost.
     pub fn write_restored_batch(&self, delivery: &ReceiptDelivery) -> Result<()> {
-        let mut bytes = [encode_file_header(BATCH_MAGIC), encode(delivery)].concat();
-        Checksummer::default().append_checksum(&mut bytes, 0);
-        self.volume.replace_file(&build_batch_path(delivery.id), &bytes).map(drop)
+        ValueFile::new(&self.volume, &build_batch_path(delivery.id), BATCH_MAGIC)
+            .write_value(delivery)
     }
 
-    /// Returns the batch `id` of [`Self::write_restored_batch`], unless it is absent or corrupt.
+    /// Returns the batch `id` of [`Self::write_restored_batch`], unless it is absent, corrupt or unreadable.
     pub fn read_restored_batch(&self, id: BatchId) -> Result<Option<ReceiptDelivery>> {
-        let Some(file) = self.volume.open_file(&build_batch_path(id))? else { return Ok(None) };
-        let bytes = file.read_contents()?;
-        let bytes = Checksummer::default().strip_checksum(&bytes);
-        Ok(bytes.and_then(|bytes| decode(bytes.get(FILE_HEADER_BYTES..)?).ok()))
+        ValueFile::new(&self.volume, &build_batch_path(id), BATCH_MAGIC).read_value()
     }
 
     /// Returns the shard's snapshots. The genesis state is the snapshot at height 0.

@@ -187,11 +187,12 @@ impl Store {
         ValueFile::new(&self.volume, RELEASED_PATH, RELEASED_MAGIC)
     }
 
-    /// Returns the record of restores and vote resets, or an empty one.
+    /// Returns the record of restores and vote resets. A corrupt or unreadable one may have stated a
+    /// restore, and counts as one.
     pub fn read_branch_record(&self) -> Result<BranchRecord> {
-        Ok(ValueFile::new(&self.volume, BRANCH_PATH, BRANCH_MAGIC)
-            .read_value()?
-            .unwrap_or_default())
+        let is_restored = self.volume.open_file(BRANCH_PATH)?.is_some();
+        let record = ValueFile::new(&self.volume, BRANCH_PATH, BRANCH_MAGIC).read_value()?;
+        Ok(record.unwrap_or(BranchRecord { is_restored, ..BranchRecord::default() }))
     }
 
     /// Durably replaces that record.

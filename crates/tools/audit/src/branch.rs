@@ -52,11 +52,8 @@ pub(crate) async fn check_network_branch(
 /// will raise its head. This must precede the copy.
 pub(crate) fn mark_restored_head(store: &Store, last_height: Height) -> Result<()> {
     if last_height > store.blocks().get_last_key().unwrap_or_default() {
-        let restored_height = Some(last_height);
-        store.write_branch_record(&BranchRecord {
-            restored_height,
-            ..store.read_branch_record()?
-        })?;
+        let record = BranchRecord { is_restored: true, ..store.read_branch_record()? };
+        store.write_branch_record(&record)?;
     }
     Ok(())
 }

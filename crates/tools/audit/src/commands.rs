@@ -99,6 +99,9 @@ pub enum SnapshotCommand {
         /// The nodes to read from.
         #[command(flatten)]
         network: NetworkArguments,
+        /// Read only what the node with this API URL holds on its own disk, even if it reaches no validator
+        #[arg(long, value_name = "URL")]
+        node: Option<String>,
         /// The backup directory
         #[arg(long = "dir", value_name = "DIR")]
         directory: PathBuf,
@@ -188,6 +191,7 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
     match command {
         SnapshotCommand::Export {
             network,
+            node,
             directory,
             mut options,
             height,
@@ -204,9 +208,13 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             };
             options.network_path =
                 std::path::absolute(&network.network).ok().filter(|path| path.to_str().is_some());
-            let exporter =
-                Exporter::export(network.build_pool(None).await?, &directory, &options, height)
-                    .await?;
+            let exporter = Exporter::export(
+                network.build_pool(node.as_deref()).await?,
+                &directory,
+                &options,
+                height,
+            )
+            .await?;
             let repairer = exporter.create_repairer();
             print_contents("exported", &exporter.manifest().shards, exporter.manifest())?;
             if !follow {

@@ -148,12 +148,6 @@ impl ProofVerifier {
         self.headers.lock().linked_hashes.insert(key, header.compute_hash());
     }
 
-    /// Returns the hash of the final block at `height`, if it is linked.
-    pub fn find_linked_hash(&self, height: Height) -> Option<Hash> {
-        let link = self.find_link(self.spec.get_latest_validators().epoch(), height);
-        link.filter(|link| link.0 == height).map(|link| link.1)
-    }
-
     /// Returns the heights whose headers link `height` if [`Self::follow_link`] gets them in this
     /// order. It assumes skip links until a followed header has shown that there are none.
     pub fn iter_link_path(&self, height: Height) -> impl Iterator<Item = Height> {

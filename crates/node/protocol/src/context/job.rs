@@ -10,7 +10,7 @@ use basalt_types::{Hash, Height, PeerId, ShardId, SliceId, ValidatorId, Vote};
 use crate::Message;
 use crate::chunk::{ChunkJobResult, DurableEndorsements};
 use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages};
-use crate::recovery::HeadComparison;
+use crate::recovery::{BlockConflict, HeadComparison};
 use crate::replica::job::ReplicaJobResult;
 use crate::slices::SliceJobResult;
 use crate::sync::{backfill::StepResult, block_sync::VerifiedBlocks};
@@ -126,8 +126,7 @@ pub(crate) enum JobResult {
     },
     RestoredBlockCompared {
         peer: ValidatorId,
-        /// The peer's header, if this node has another at its height.
-        conflicting: Option<Box<basalt_types::FinalizedHeader>>,
+        conflict: Option<BlockConflict>,
     },
     BranchRecordWritten,
     ConflictWritten,

@@ -7,7 +7,7 @@ use basalt_types::{Block, Height, PeerId, ShardConfirmation, ShardId, ValidatorI
 
 use crate::{
     Action, HeightMessage, HistoryRecords, Input, Message, Node, Request, VotingState,
-    context::Context, recovery::Recovery, replica::Replica,
+    context::Context, recovery::Recovery, replica::Replica, sync::block_sync::VerifiedBlocks,
 };
 
 impl Node {
@@ -59,6 +59,7 @@ impl Node {
         let sender = context.chain.head.validators().find_validator(peer).or_else(|| {
             context.chain.find_any_validator(peer).filter(|_| message.is_valid_across_epochs())
         });
+        self.recovery.report_reset_before_blocks(context, peer, &message);
         match (message, sender) {
             (Message::AddressRequest(_) | Message::Addresses(_), _) => {}
             (Message::Change(signed), _) => context.handle_change(Some(peer), signed),
@@ -112,15 +113,11 @@ impl Node {
                 }
                 self.recovery.handle_history(context, peer, &records);
                 let blocks = match &records {
-                    HistoryRecords::Blocks(links) => {
-                        self.block_sync.handle_links(context, peer, links)
-                    }
+                    HistoryRecords::Blocks(links) => self.block_sync.handle_links(context, links),
                     _ => Vec::new(),
                 };
                 self.backfill.handle_records(context, &self.replicas, peer, shard, records);
-                for (finalized, head) in blocks {
-                    self.advance_head(finalized, head);
-                }
+                self.apply_synced_blocks(blocks);
             }
             (Message::SnapshotOffer { shard, summary }, _) => {
                 self.visit_replica(shard, |context, replica| {
@@ -173,10 +170,11 @@ impl Node {
                 self.block_sync.record_claim(&context.chain, from, height)
             }
             (Message::Blocks(blocks), Some(from)) => {
-                if let Some(first) = blocks.first() {
-                    self.recovery.check_fetched_block(context, peer, first);
+                if (blocks.first())
+                    .is_none_or(|first| self.recovery.check_fetched_block(context, peer, first))
+                {
+                    self.block_sync.handle_blocks(context, from, blocks)
                 }
-                self.block_sync.handle_blocks(context, from, blocks)
             }
             (Message::Checkpoint { block, state }, Some(from)) => {
                 self.block_sync.handle_checkpoint(context, from, block, state)
@@ -221,6 +219,17 @@ impl Node {
                 if let Some(search) = replica.and_then(|replica| replica.chunk_search.as_mut()) {
                     search.handle_inventory(from, first_height, heights);
                 }
+            }
+        }
+    }
+
+    /// A checkpoint would hide that a disaster recovery has replaced the head, so it is dropped until
+    /// the validators have confirmed that head.
+    pub(crate) fn apply_synced_blocks(&mut self, blocks: VerifiedBlocks) {
+        for (finalized, head) in blocks {
+            let is_checkpoint = head.height() > self.context.chain.height();
+            if !is_checkpoint || self.recovery.confirm_head(&mut self.context) {
+                self.advance_head(finalized, head);
             }
         }
     }

@@ -28,10 +28,8 @@ impl Node {
                 self.chunks.finish_write(context, endorsements)
             }
             JobResult::BlocksVerified { from, result } => {
-                for (finalized, head) in self.block_sync.finish_verification(context, from, result)
-                {
-                    self.advance_head(finalized, head);
-                }
+                let blocks = self.block_sync.finish_verification(context, from, result);
+                self.apply_synced_blocks(blocks)
             }
             JobResult::RequestServed { peer, answer } => {
                 self.server.finish_request(context, peer, answer)
@@ -42,8 +40,8 @@ impl Node {
             JobResult::HeadCompared { from, comparison } => {
                 self.recovery.finish_comparison(context, from, comparison)
             }
-            JobResult::RestoredBlockCompared { peer, conflicting } => {
-                self.recovery.finish_restore_comparison(context, peer, conflicting)
+            JobResult::RestoredBlockCompared { peer, conflict } => {
+                self.recovery.finish_restore_comparison(context, peer, conflict)
             }
             JobResult::BranchRecordWritten
             | JobResult::ConflictWritten

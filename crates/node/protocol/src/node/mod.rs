@@ -256,7 +256,7 @@ impl Node {
         &self.context.retirements
     }
 
-    /// Returns whether the node has halted on a conflict, or its restored blocks are unconfirmed.
+    /// Returns whether the node has halted on a conflict, or the validators have yet to confirm its head.
     pub fn may_have_replaced_blocks(&self) -> bool {
         self.recovery.may_have_replaced_blocks()
     }
@@ -286,10 +286,6 @@ impl Node {
         let context = &mut self.context;
         if head.height() < context.chain.height() {
             return;
-        }
-        if self.block_sync.is_replaced(&context.chain.head) {
-            let height = context.chain.head.height();
-            return self.recovery.halt_node(context, HaltCause::ReplacedBackup { height });
         }
         if head.record_epoch(&finalized).is_err() {
             // A peer has supplied the proof of another end of this epoch.

@@ -6,7 +6,8 @@
 //!
 //! A [reset of the votes](VoteReset) replaces blocks on purpose. Once the chain has continued, a block
 //! of another branch that is dated before the reset halts only the node that holds it. A branch that has
-//! run since the reset has later blocks, which halt every node.
+//! run since the reset has later blocks, which halt every node. Validators that were not reset
+//! [learn of it](super::reset_reports) from those that were.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -54,7 +55,7 @@ pub(super) struct CertifiedHeads {
     ignored_until: BTreeMap<PeerId, Duration>,
     is_comparing: bool,
     report_retry: Retry,
-    branch: BranchRecord,
+    pub branch: BranchRecord,
 }
 
 impl CertifiedHeads {
@@ -63,23 +64,30 @@ impl CertifiedHeads {
         Self { own_head, branch, ..Self::default() }
     }
 
-    /// Returns whether no header awaits its comparison.
-    pub fn is_idle(&self) -> bool {
-        !self.is_comparing && self.queue.is_empty()
-    }
-
     /// Lets the node reveal its blocks, also after a restart.
     pub fn confirm_restored_head(&mut self, context: &mut Context) {
-        self.branch.restored_height = None;
-        write_branch_record(context, self.branch);
+        if std::mem::take(&mut self.branch.is_restored) {
+            write_branch_record(context, self.branch);
+        }
     }
 
-    pub fn observe_block(&mut self, now: Duration, finalized: &FinalizedBlock) {
+    /// Durably replaces the known reset of the votes.
+    pub fn record_reset(&mut self, context: &mut Context, reset: VoteReset) {
+        self.branch.reset = Some(reset);
+        write_branch_record(context, self.branch);
+        self.higher_head = self.higher_head.take().filter(|(_, head)| !self.is_abandoned(head));
+    }
+
+    pub fn observe_block(&mut self, context: &mut Context, finalized: &FinalizedBlock) {
         // The node may have reached that height on another branch.
         let height = finalized.block.header.height;
         self.queue.extend(self.higher_head.take_if(|(_, higher)| higher.header.height <= height));
         self.own_head = Some(finalized.to_finalized_header());
-        (self.advanced_at, self.report_retry) = (Some(now), Retry::default());
+        (self.advanced_at, self.report_retry) = (Some(context.timers.now()), Retry::default());
+        if let Some(reset) = self.branch.reset.filter(|reset| reset.height.next() == height) {
+            let next_hash = Some(finalized.block.header.compute_hash());
+            self.record_reset(context, VoteReset { next_hash, ..reset });
+        }
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
@@ -92,8 +100,7 @@ impl CertifiedHeads {
         context: &mut Context,
         recipients: impl IntoIterator<Item: Into<PeerId>>,
     ) {
-        if let Some(head) = self.own_head.as_ref().filter(|_| self.branch.restored_height.is_none())
-        {
+        if let Some(head) = self.own_head.as_ref().filter(|_| !self.branch.is_restored) {
             context.send(recipients, Message::Safety(SafetyMessage::Head(head.clone().into())));
         }
     }
@@ -142,12 +149,22 @@ impl CertifiedHeads {
         comparison: HeadComparison,
     ) -> Option<HaltCause> {
         self.is_comparing = false;
+        self.handle_comparison(context, from, comparison)
+    }
+
+    /// Like [`Self::finish_comparison`], for a header that was not queued.
+    pub fn handle_comparison(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        comparison: HeadComparison,
+    ) -> Option<HaltCause> {
         match comparison {
             HeadComparison::Higher(head) if self.is_abandoned(&head) => {
                 report_replaced_block(context, from, &head);
                 self.send_own_head(context, [from]);
             }
-            HeadComparison::Conflicting(heads) if self.branch.restored_height.is_some() => {
+            HeadComparison::Conflicting(heads) if self.branch.is_restored => {
                 return Some(HaltCause::ReplacedBackup { height: heads[0].header.height });
             }
             HeadComparison::Conflicting(heads) if self.is_replaced(&heads[1]) => {
@@ -199,7 +216,7 @@ impl CertifiedHeads {
         Some(record_conflict(context, from, heads))
     }
 
-    /// Returns the reset of this validator's votes, if `head` is dated before it.
+    /// Returns the known reset of the votes, if `head` is dated before it.
     fn find_later_reset(&self, head: &FinalizedHeader) -> Option<VoteReset> {
         self.branch.reset.filter(|reset| head.header.timestamp_ms <= reset.unix_ms)
     }
@@ -214,10 +231,9 @@ impl CertifiedHeads {
     /// because timestamps never decrease.
     fn is_abandoned(&self, higher: &FinalizedHeader) -> bool {
         let is_older = |own: &FinalizedHeader| higher.header.timestamp_ms < own.header.timestamp_ms;
-        self.find_later_reset(higher).is_some_and(|reset| {
-            higher.header.height <= reset.abandoned_height
-                || self.own_head.as_ref().is_some_and(is_older)
-        })
+        self.find_later_reset(higher).is_some()
+            && (higher.header.height <= self.branch.abandoned_height
+                || self.own_head.as_ref().is_some_and(is_older))
     }
 
     fn get_certified_height(&self) -> Height {
@@ -276,7 +292,7 @@ fn record_conflict(context: &mut Context, peer: PeerId, heads: &[FinalizedHeader
 
 /// Returns whether `head` is of the latest known epoch or a later one. The keys of ended epochs may
 /// have leaked, and must not be able to halt a node, even one that is behind.
-fn is_comparable(context: &Context, head: &FinalizedHeader) -> bool {
+pub(super) fn is_comparable(context: &Context, head: &FinalizedHeader) -> bool {
     head.header.epoch >= context.chain.spec.get_latest_validators().epoch()
 }
 

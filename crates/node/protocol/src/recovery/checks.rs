@@ -5,6 +5,7 @@
 //! round's collectors if its head is 2 s old. An observer with such a head sends it to all
 //! validators. Each kind of evidence needs a signature that a faulty peer cannot produce.
 
+use basalt_store::VoteReset;
 use basalt_types::{FinalizedHeader, Hash, Height, PeerId, Round};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -19,7 +20,7 @@ const CHECK_INTERVAL_MS: u32 = 500;
 /// that two processes of one validator select the same.
 const BLOCKS_PER_PEER: u64 = 4;
 
-/// A message of the checks. Each one that can stop a node carries its own proof.
+/// A message of the checks. Each one that can stop a node by itself carries its own proof.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum SafetyMessage {
@@ -38,6 +39,8 @@ pub enum SafetyMessage {
     Objection(Objection),
     /// Answers a `Check` from the process that the objection names.
     RelayedObjection(Objection),
+    /// The latest reset that the sender knows. It answers a `Check` and a request for past blocks.
+    ResetReport { reset: VoteReset, head_hash: Hash },
 }
 
 /// Why a node has stopped following the chain until an operator intervenes.
@@ -86,10 +89,14 @@ impl Recovery {
                     self.halt_node(context, cause);
                 }
             }
+            (SafetyMessage::ResetReport { reset, head_hash }, _) => {
+                self.handle_reset_report(context, peer, reset, head_hash)
+            }
             // The other messages pass only between validators.
             (_, None) => {}
             (SafetyMessage::Check { process, head_hash, round, is_voting }, Some(from)) => {
                 self.duplicates.handle_check(context, from, process);
+                self.send_reset_report(context, peer);
                 if let Some(&signed) = self.latest_votes.get(&from).filter(|_| is_voting) {
                     context.send([from], Message::Safety(SafetyMessage::LatestVote(signed)));
                 }

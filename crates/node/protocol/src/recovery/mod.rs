@@ -13,6 +13,7 @@ mod certified_heads;
 mod checks;
 mod duplicate;
 mod probe;
+mod reset_reports;
 mod restore_check;
 #[cfg(test)]
 mod tests;
@@ -20,13 +21,14 @@ mod tests;
 use std::{collections::BTreeMap, time::Duration};
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
-use basalt_store::BranchRecord;
+use basalt_store::{BranchRecord, VoteReset};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::{FinalizedBlock, Height, PeerId, Round, SigningPayload, ValidatorId, VoteKind};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::checks::{HaltCause, SafetyMessage};
 pub use self::duplicate::{Objection, ProcessId};
+pub(crate) use self::restore_check::BlockConflict;
 use self::restore_check::RestoreCheck;
 pub(crate) use self::{barrier::ReadBarrier, certified_heads::HeadComparison};
 use self::{certified_heads::CertifiedHeads, duplicate::DuplicateDetector, probe::Probe};
@@ -104,8 +106,12 @@ pub(crate) struct Recovery {
     /// Whether the node has halted because another branch exists.
     has_conflict: bool,
     heads: CertifiedHeads,
-    /// `None` unless the head is restored and not yet confirmed.
+    /// `None` unless the head awaits its confirmation.
     restore_check: Option<RestoreCheck>,
+    /// The head that the validators have last confirmed.
+    confirmed_height: Height,
+    /// The latest reset that each validator has reported while it had this node's head.
+    reset_reports: BTreeMap<ValidatorId, VoteReset>,
     duplicates: DuplicateDetector,
     next_check_at: Duration,
 }
@@ -125,6 +131,9 @@ impl Recovery {
         let probe = Some(Probe::new(context));
         let reconnect_time = Duration::from_millis(OBSERVER_RECONNECT_MS.into())
             .max(context.timers.scale_ms(OBSERVER_RECONNECT_MS));
+        // A restore of the network covers every validator, but may have missed a stopped observer.
+        let needs_check =
+            branch.is_restored || (voting_state == VotingState::Observing && head_block.is_some());
         Self {
             voting_state,
             probe,
@@ -140,9 +149,9 @@ impl Recovery {
             is_halted: false,
             has_conflict: false,
             heads: CertifiedHeads::new(head_block, branch),
-            // The restore may have been interrupted.
-            restore_check: (branch.restored_height)
-                .map(|height| RestoreCheck::new(height.min(context.chain.head.height()))),
+            restore_check: needs_check.then(|| RestoreCheck::new(context)),
+            confirmed_height: Height(0),
+            reset_reports: BTreeMap::new(),
             duplicates: DuplicateDetector::new(context),
             next_check_at: Duration::ZERO,
         }
@@ -169,6 +178,7 @@ impl Recovery {
     /// Forgets what the holders of the previous key of `validator` have sent.
     pub fn forget_validator(&mut self, validator: ValidatorId) {
         self.latest_votes.remove(&validator);
+        self.reset_reports.remove(&validator);
         self.duplicates.forget_validator(validator);
     }
 
@@ -177,22 +187,28 @@ impl Recovery {
         self.voting_state == VotingState::Voting && self.heads.higher_head.is_none()
     }
 
-    pub fn observe_block(&mut self, context: &Context, finalized: &FinalizedBlock) {
-        self.heads.observe_block(context.timers.now(), finalized);
+    pub fn observe_block(&mut self, context: &mut Context, finalized: &FinalizedBlock) {
+        self.heads.observe_block(context, finalized);
     }
 
-    /// Examines a fetched block that names another parent than the head. Block sync only bans its
-    /// sender, although a valid commit proves a fork.
+    /// Examines a fetched block that names another parent than the head, and returns whether block sync
+    /// may have it. Block sync only bans its sender, although a valid commit proves a fork. That of an
+    /// ended epoch proves nothing, so the validators must first confirm the head.
     pub fn check_fetched_block(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         from: PeerId,
         finalized: &FinalizedBlock,
-    ) {
+    ) -> bool {
         let (chain, header) = (&context.chain, &finalized.block.header);
-        if header.height == chain.height() && header.parent_hash != chain.head.hash() {
-            self.heads.handle_head(context, from, finalized.to_finalized_header());
+        if header.height != chain.height() || header.parent_hash == chain.head.hash() {
+            return true;
         }
+        self.heads.handle_head(context, from, finalized.to_finalized_header());
+        if chain.head.validators().epoch() < chain.spec.get_latest_validators().epoch() {
+            return self.confirm_head(context);
+        }
+        self.restore_check.is_none()
     }
 
     /// Keeps a vote so that its voter can recognize a rollback of its own disk.
@@ -239,7 +255,7 @@ impl Recovery {
         reply: &HeadReply,
     ) {
         if let Some(check) = &mut self.restore_check {
-            check.handle_head_height(context, from, reply.height);
+            check.handle_reply(context, from, reply);
         }
         if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(from, reply))
             && let Some(signed) = reply.latest_vote

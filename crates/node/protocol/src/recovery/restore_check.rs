@@ -1,31 +1,63 @@
-//! Compares restored blocks with the validators' chain before the node reveals them.
+//! Asks the validators whether a disaster recovery has replaced the head.
 //!
-//! A backup of a branch that a recovery has replaced has valid commits, each of which would halt the
-//! validators that see it. A node with a restored head therefore serves no block and does not vote
-//! until validators with a quorum of stake have shown that they hold no other block at or below that
-//! head. If they do, only this node halts.
+//! Replaced blocks have valid commits, so a node cannot tell. It checks a restored head, that of a
+//! starting observer, and one that it is about to leave for a checkpoint or that contradicts the blocks
+//! of an ended epoch. Until then it answers no read. Each validator shows its block at that height or,
+//! if it has pruned that, the hash of the first block after the latest reset of the votes. The node
+//! halts on another block from a third of stake, or with a commit of the latest epoch.
+//!
+//! A restored block would halt the validators that see it, so its node also serves no block and does not
+//! vote, and needs the answers of a quorum. Any other node must work while a third of stake is down.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use basalt_types::{FinalizedHeader, Height, PeerId, ValidatorId};
+use basalt_store::VoteReset;
+use basalt_types::{FinalizedBlock, FinalizedHeader, Hash, Height, PeerId, ValidatorId};
 
-use super::{HaltCause, Recovery};
+use super::certified_heads::{HeadComparison, is_comparable};
+use super::{HaltCause, Recovery, broadcast::sample_recipients, probe::Probe};
 use crate::context::{Context, job::JobResult};
 use crate::{
-    HistoryKind, HistoryRecords, HistoryRequest, Lane, Message, Request, peer::retry::Retry,
+    HeadReply, HistoryKind, HistoryRecords, HistoryRequest, Lane, Message, Request,
+    peer::retry::Retry,
 };
 
 const REQUEST_TIMEOUT_MS: u32 = 500;
+/// Time that further answers get, unless a quorum has shown this node's block.
+const GRACE_PERIOD_MS: u32 = 2000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PeerState {
-    /// Its block at this height is requested.
-    Requested(Height),
+    Requested,
     Comparing,
-    /// It has this node's block, or one of the two has no block of that height.
+    /// It has sent no block. It is asked again, because its empty answer may belong to a request of the
+    /// backfill or of block sync.
+    Lacking,
+    /// It has this node's block, or one that this node lacks.
     Consistent,
     /// It has another block at this height.
     Conflicting(Height),
+}
+
+struct PeerCheck {
+    /// The heights of the requested blocks.
+    heights: RangeInclusive<Height>,
+    /// The height and hash of its first block after a reset.
+    reset_block: Option<(Height, Hash)>,
+    state: PeerState,
+}
+
+impl PeerCheck {
+    fn is_open(&self) -> bool {
+        matches!(self.state, PeerState::Requested | PeerState::Lacking)
+    }
+}
+
+/// A peer has another block than this node at `height`.
+pub(crate) struct BlockConflict {
+    height: Height,
+    /// This node's header and the peer's, if the peer has sent it with a valid commit.
+    proof: Option<Box<[FinalizedHeader; 2]>>,
 }
 
 /// The result of a [`RestoreCheck`].
@@ -36,93 +68,140 @@ enum RestoreVerdict {
 }
 
 pub(super) struct RestoreCheck {
-    restored_height: Height,
-    peers: BTreeMap<ValidatorId, PeerState>,
+    /// The head when the check started.
+    height: Height,
+    /// The latest known epoch then.
+    epoch: u32,
+    probe: Probe,
+    peers: BTreeMap<ValidatorId, PeerCheck>,
     retry: Retry,
+    grace_period_start: Option<Duration>,
 }
 
 impl RestoreCheck {
-    pub fn new(restored_height: Height) -> Self {
-        Self { restored_height, peers: BTreeMap::new(), retry: Retry::default() }
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            height: context.chain.head.height(),
+            epoch: context.chain.get_latest_validators().epoch(),
+            probe: Probe::new(context),
+            peers: BTreeMap::new(),
+            retry: Retry::default(),
+            grace_period_start: None,
+        }
     }
 
-    /// Requests the highest block that both this node and `peer`, at `head_height`, can have.
-    pub fn handle_head_height(
-        &mut self,
-        context: &mut Context,
-        peer: ValidatorId,
-        head_height: Height,
-    ) {
-        let height = head_height.min(self.restored_height);
+    /// Requests the highest block that both this node and `peer` can have. If that is the head of `peer`,
+    /// its parent is requested too, because a validator reports its head before that is on disk.
+    pub fn handle_reply(&mut self, context: &mut Context, peer: ValidatorId, reply: &HeadReply) {
+        self.probe.handle_reply(peer, reply);
         self.peers.entry(peer).or_insert_with(|| {
-            request_block(context, peer, height);
-            PeerState::Requested(height)
+            let heights =
+                reply.height.saturating_sub(1).min(self.height)..=reply.height.min(self.height);
+            request_blocks(context, peer, &heights);
+            PeerCheck { heights, reset_block: None, state: PeerState::Requested }
         });
     }
 
-    /// Handles an answer of `peer`, whose newest block has `header`.
+    pub fn handle_reset(&mut self, peer: ValidatorId, reset: VoteReset) {
+        if let Some(check) = self.peers.get_mut(&peer).filter(|_| reset.height < self.height) {
+            check.reset_block = reset.next_hash.map(|hash| (reset.height.next(), hash));
+        }
+    }
+
     fn handle_answer(
         &mut self,
         context: &mut Context,
         peer: ValidatorId,
-        header: Option<FinalizedHeader>,
+        blocks: &BTreeMap<Height, FinalizedBlock>,
     ) {
-        let Some(state) = self.peers.get_mut(&peer) else { return };
-        match (*state, header) {
-            (PeerState::Requested(_), None) => *state = PeerState::Consistent,
-            (PeerState::Requested(height), Some(other))
-                if (height.saturating_sub(1)..=height).contains(&other.header.height) =>
-            {
-                *state = PeerState::Comparing;
-                context.outbox.spawn_job(
-                    Lane::Background,
-                    "compare_restored_block",
-                    move |store| {
-                        let own = store.blocks().get(&other.header.height)?;
-                        let is_conflicting =
-                            own.is_some_and(|own| own.block.header != other.header);
-                        let conflicting = is_conflicting.then(|| other.into());
-                        Ok(JobResult::RestoredBlockCompared { peer, conflicting })
-                    },
-                );
-            }
-            _ => {}
+        let Some(check) = self.peers.get_mut(&peer) else { return };
+        let other = blocks.range(check.heights.clone()).next_back();
+        let other = other.map(|(_, other)| other.to_finalized_header());
+        if !check.is_open() || (other.is_none() && !blocks.is_empty()) {
+            return;
+        }
+        let block = other.as_ref().map(|other| (other.header.height, other.header.compute_hash()));
+        let Some((height, hash)) = block.or(check.reset_block) else {
+            check.state = PeerState::Lacking;
+            return;
+        };
+        check.state = PeerState::Comparing;
+        let spec = context.chain.spec.clone();
+        context.outbox.spawn_job(Lane::Background, "compare_restored_block", move |store| {
+            let own = store.blocks().get(&height)?.map(|own| own.to_finalized_header());
+            let conflict = own.filter(|own| own.header.compute_hash() != hash).map(|own| {
+                let other =
+                    other.filter(|other| spec.verify_commit(&other.header, &other.commit).is_ok());
+                BlockConflict { height, proof: other.map(|other| [own, other].into()) }
+            });
+            Ok(JobResult::RestoredBlockCompared { peer, conflict })
+        });
+    }
+
+    fn poll_requests(&mut self, context: &mut Context) {
+        self.probe.poll(context);
+        if self.retry.poll(&mut context.timers, REQUEST_TIMEOUT_MS, REQUEST_TIMEOUT_MS).is_none() {
+            return;
+        }
+        let open_peers = self.peers.iter().filter(|(_, check)| check.is_open());
+        let mut recipients = Vec::from_iter(open_peers.map(|(&peer, _)| peer));
+        sample_recipients(context, &mut recipients, 0);
+        for peer in recipients {
+            request_blocks(context, peer, &self.peers[&peer].heights);
         }
     }
 
-    fn poll(&mut self, context: &mut Context) -> Option<RestoreVerdict> {
-        if self.retry.poll(&mut context.timers, REQUEST_TIMEOUT_MS, REQUEST_TIMEOUT_MS).is_some() {
-            for (&peer, &state) in &self.peers {
-                if let PeerState::Requested(height) = state {
-                    request_block(context, peer, height);
-                }
-            }
-        }
+    fn poll(&mut self, context: &mut Context, is_restored: bool) -> Option<RestoreVerdict> {
         let validators = context.chain.get_latest_validators();
-        let (mut consistent_stake, mut conflicting_stake, mut is_comparing) = (0, 0, false);
+        // The keys that have answered may have retired and leaked.
+        if validators.epoch() != self.epoch {
+            *self = Self::new(context);
+        }
+        self.poll_requests(context);
+        let (mut consistent_stake, mut lacking_stake, mut conflicting_stake) = (0, 0, 0);
+        let (mut is_comparing, mut has_other_answer) = (false, false);
         for id in validators.iter_validators() {
             let stake = validators.get_validator(id).stake;
-            match self.peers.get(&id) {
+            match self.peers.get(&id).map(|check| check.state) {
                 Some(PeerState::Consistent) => consistent_stake += stake,
-                Some(&PeerState::Conflicting(height)) => {
+                Some(PeerState::Lacking) => lacking_stake += stake,
+                Some(PeerState::Conflicting(height)) => {
                     conflicting_stake += stake;
                     if validators.total_stake() - conflicting_stake < validators.quorum_stake() {
                         return Some(RestoreVerdict::Replaced(height));
                     }
                 }
                 Some(PeerState::Comparing) => is_comparing = true,
-                Some(PeerState::Requested(_)) | None => {}
+                Some(PeerState::Requested) | None => continue,
             }
+            has_other_answer |= Some(id) != context.chain.find_own_id();
         }
-        (consistent_stake >= validators.quorum_stake() && !is_comparing)
-            .then_some(RestoreVerdict::Confirmed)
+        if consistent_stake >= validators.quorum_stake() {
+            return Some(RestoreVerdict::Confirmed);
+        }
+        let is_sufficient = consistent_stake + lacking_stake >= validators.quorum_stake()
+            || (!is_restored && has_other_answer && conflicting_stake == 0);
+        if !is_sufficient || is_comparing {
+            return None;
+        }
+        let start = *self.grace_period_start.get_or_insert(context.timers.now());
+        let has_ended = context.timers.poll_delay(start, GRACE_PERIOD_MS).is_ready();
+        has_ended.then_some(RestoreVerdict::Confirmed)
     }
 }
 
 impl Recovery {
+    /// Returns whether the validators have confirmed the head. Otherwise it asks them to.
+    pub fn confirm_head(&mut self, context: &mut Context) -> bool {
+        if self.confirmed_height != context.chain.head.height() {
+            self.restore_check.get_or_insert_with(|| RestoreCheck::new(context));
+        }
+        self.restore_check.is_none()
+    }
+
     /// Returns whether the answer to `request` could reveal an unconfirmed block.
     pub fn must_withhold_answer(&self, request: &Request) -> bool {
-        self.restore_check.is_some()
+        self.heads.branch.is_restored
             && matches!(
                 request,
                 Request::Blocks { .. }
@@ -153,45 +232,51 @@ impl Recovery {
         records: &HistoryRecords,
     ) {
         if let (Some(check), HistoryRecords::Blocks(blocks)) = (&mut self.restore_check, records) {
-            let newest = blocks.values().next_back().map(|block| block.to_finalized_header());
-            check.handle_answer(context, ValidatorId(from.0), newest);
+            check.handle_answer(context, ValidatorId(from.0), blocks);
         }
     }
 
     pub fn finish_restore_comparison(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         peer: ValidatorId,
-        conflicting: Option<Box<FinalizedHeader>>,
+        conflict: Option<BlockConflict>,
     ) {
-        let Some(check) = &mut self.restore_check else { return };
-        let height = conflicting.as_ref().map(|other| other.header.height);
-        check.peers.insert(peer, height.map_or(PeerState::Consistent, PeerState::Conflicting));
+        let check = self.restore_check.as_mut().and_then(|check| check.peers.get_mut(&peer));
+        if let Some(check) = check.filter(|check| check.state == PeerState::Comparing) {
+            check.state = (conflict.as_ref())
+                .map_or(PeerState::Consistent, |conflict| PeerState::Conflicting(conflict.height));
+        }
         // One valid commit suffices, because the other validators may have pruned that height.
-        if let Some(other) = conflicting {
-            self.heads.handle_head(context, peer.into(), *other);
+        let proof = conflict.and_then(|conflict| conflict.proof);
+        if let Some(heads) = proof.filter(|heads| is_comparable(context, &heads[1]))
+            && let Some(cause) = self.heads.handle_comparison(
+                context,
+                peer.into(),
+                HeadComparison::Conflicting(heads),
+            )
+        {
+            self.halt_node(context, cause);
         }
     }
 
     pub(super) fn poll_restore_check(&mut self, context: &mut Context) {
         let Some(check) = self.restore_check.as_mut().filter(|_| !self.is_halted) else { return };
-        match check.poll(context) {
-            Some(RestoreVerdict::Confirmed) if self.heads.is_idle() => {
-                self.restore_check = None;
+        match check.poll(context, self.heads.branch.is_restored) {
+            Some(RestoreVerdict::Confirmed) => {
+                (self.confirmed_height, self.restore_check) = (check.height, None);
                 self.heads.confirm_restored_head(context);
             }
             Some(RestoreVerdict::Replaced(height)) => {
                 self.halt_node(context, HaltCause::ReplacedBackup { height })
             }
-            Some(RestoreVerdict::Confirmed) | None => {}
+            None => {}
         }
     }
 }
 
-/// The block before `height` is requested too, because a validator reports its head before that is
-/// on disk.
-fn request_block(context: &mut Context, peer: ValidatorId, height: Height) {
-    let ranges = vec![(height.saturating_sub(1), height)];
+fn request_blocks(context: &mut Context, peer: ValidatorId, heights: &RangeInclusive<Height>) {
+    let ranges = vec![heights.clone().into_inner()];
     let request = HistoryRequest { kind: HistoryKind::Blocks, shard: None, ranges };
     context.send([PeerId::from(peer)], Message::Request(Request::History(request)));
 }

@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::{BlockError, ChainHead};
-use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height, PeerId, ValidatorId};
+use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height, ValidatorId};
 use rand::seq::IndexedRandom;
 
 use super::finality::Finality;
@@ -26,8 +26,6 @@ const REQUEST_TIMEOUT_MS: u32 = 400;
 const OBSERVER_TIMEOUT_MS: u32 = 1200;
 /// Number of unanswered requests after which any checkpoint ahead of the head is accepted.
 const MAX_REPLAY_ATTEMPTS: u32 = 5;
-/// Number of unanswered requests after which a checkpoint is accepted without a link to the head.
-const MAX_HEAD_LINK_ATTEMPTS: u32 = 3;
 /// This many claimants are drawn by stake, so that a nearby one is usually among them.
 const CLAIMANT_SAMPLE_COUNT: usize = 8;
 
@@ -42,19 +40,12 @@ const RECONNECT_MS: u32 = 4000;
 /// Finalized blocks in ascending order, each with the head after it.
 pub(crate) type VerifiedBlocks = Vec<(FinalizedBlock, Arc<ChainHead>)>;
 
-/// Verified blocks whose sender was asked for the hash links to `link_height`.
-struct UnlinkedBlocks {
-    from: ValidatorId,
-    blocks: VerifiedBlocks,
-    /// That of the last block, in an ended epoch. For a final checkpoint, it is that of the head.
-    link_height: Height,
-}
-
 pub(crate) struct BlockSync {
     finality: Finality,
-    unlinked: Option<UnlinkedBlocks>,
-    /// Number of requests for the links from a checkpoint to the head since one of them advanced.
-    head_link_attempt_count: u32,
+    /// Verified blocks of an ended epoch, whose sender was asked for the hash links to the last one.
+    unlinked: Option<(ValidatorId, VerifiedBlocks)>,
+    /// Number of requests for links since the head or a link last advanced.
+    link_attempt_count: u32,
     /// Unverified claims of heads above this node's.
     claimed_heights: BTreeMap<ValidatorId, Height>,
     /// The latest claimant that was asked and has not answered, with the height that it claimed.
@@ -75,7 +66,7 @@ impl BlockSync {
         Self {
             finality: Finality::new(spec),
             unlinked: None,
-            head_link_attempt_count: 0,
+            link_attempt_count: 0,
             claimed_heights: BTreeMap::new(),
             asked_claim: None,
             failure_counts: BTreeMap::new(),
@@ -91,11 +82,6 @@ impl BlockSync {
     /// Returns whether `header`, whose commit is verified, cannot be a forgery by retired keys.
     pub fn is_final(&self, header: &BlockHeader) -> bool {
         self.finality.check_header(header).is_ok()
-    }
-
-    /// Returns whether a final block names another ancestor at the height of `head`.
-    pub fn is_replaced(&self, head: &ChainHead) -> bool {
-        self.finality.compare_head(head) == Some(false)
     }
 
     pub fn record_claim(&mut self, chain: &HeightContext, from: ValidatorId, height: Height) {
@@ -118,7 +104,7 @@ impl BlockSync {
         self.claimed_heights.retain(|_, height| *height > chain.head.height());
         (self.behind_retry, self.stalled_retry) = Default::default();
         self.asked_peers.clear();
-        (self.asked_claim, self.unlinked, self.head_link_attempt_count) = (None, None, 0);
+        (self.asked_claim, self.unlinked, self.link_attempt_count) = (None, None, 0);
     }
 
     pub fn poll(&mut self, context: &mut Context) {
@@ -237,7 +223,11 @@ impl BlockSync {
     fn send_request(&mut self, context: &mut Context, peer: Option<ValidatorId>) {
         let Some(peer) = peer else { return };
         let is_replay_failing = self.behind_retry.attempt_count > MAX_REPLAY_ATTEMPTS;
-        self.min_skipped_blocks = context.chain.config.get_max_replay_blocks();
+        // Peers that have the next blocks may all lack those that link them to the latest epoch.
+        self.min_skipped_blocks = match self.link_attempt_count {
+            0..=MAX_REPLAY_ATTEMPTS => context.chain.config.get_max_replay_blocks(),
+            _ => 0,
+        };
         if !self.asked_peers.contains(&peer) {
             self.asked_peers.push(peer);
         }
@@ -290,29 +280,14 @@ impl BlockSync {
     pub fn handle_links(
         &mut self,
         context: &mut Context,
-        sender: PeerId,
         links: &BTreeMap<Height, FinalizedBlock>,
     ) -> VerifiedBlocks {
-        let Some(&UnlinkedBlocks { from, link_height, .. }) = self.unlinked.as_ref() else {
-            return Vec::new();
+        let has_advanced = |(_, blocks): &mut (_, VerifiedBlocks)| {
+            blocks.last().is_some_and(|(_, head)| self.finality.follow_links(head.height(), links))
         };
-        if self.finality.follow_links(link_height, links) {
-            self.head_link_attempt_count = 0;
-        } else if sender == from.into() && link_height == context.chain.head.height() {
-            // It has pruned a block of the path.
-            self.head_link_attempt_count = MAX_HEAD_LINK_ATTEMPTS;
-        } else {
-            return Vec::new();
-        }
-        let blocks = self.unlinked.take().map_or(Vec::new(), |unlinked| unlinked.blocks);
+        let Some((from, blocks)) = self.unlinked.take_if(has_advanced) else { return Vec::new() };
+        self.link_attempt_count = 0;
         self.take_final_blocks(context, from, blocks)
-    }
-
-    fn request_links(&mut self, context: &mut Context, unlinked: UnlinkedBlocks) -> VerifiedBlocks {
-        let request = self.finality.build_link_request(unlinked.link_height);
-        context.send([unlinked.from], Message::Request(Request::History(request)));
-        self.unlinked = Some(unlinked);
-        Vec::new()
     }
 
     /// Returns the final prefix of `blocks`. If none is proved, it asks `from` for hash links.
@@ -324,8 +299,11 @@ impl BlockSync {
     ) -> VerifiedBlocks {
         let final_count = match (self.finality.count_final_blocks(&blocks), blocks.last()) {
             (Ok(0), Some((_, head))) => {
-                let link_height = head.height();
-                return self.request_links(context, UnlinkedBlocks { from, blocks, link_height });
+                let request = self.finality.build_link_request(head.height());
+                context.send([from], Message::Request(Request::History(request)));
+                self.link_attempt_count = self.link_attempt_count.saturating_add(1);
+                self.unlinked = Some((from, blocks));
+                return Vec::new();
             }
             (Ok(final_count), _) => final_count,
             (Err(error), _) => {
@@ -334,19 +312,6 @@ impl BlockSync {
                 0
             }
         };
-        // A checkpoint would hide that a disaster recovery has replaced the blocks below it.
-        if let Some((checkpoint, head)) = blocks.first()
-            && head.height() > context.chain.height()
-        {
-            self.finality.add_checkpoint(checkpoint);
-            if self.finality.compare_head(&context.chain.head).is_none()
-                && self.head_link_attempt_count < MAX_HEAD_LINK_ATTEMPTS
-            {
-                self.head_link_attempt_count += 1;
-                let link_height = context.chain.head.height();
-                return self.request_links(context, UnlinkedBlocks { from, blocks, link_height });
-            }
-        }
         self.check_claim(&context.chain, from, &blocks);
         blocks.truncate(final_count);
         if blocks.len() >= MIN_OUTAGE_BLOCKS {

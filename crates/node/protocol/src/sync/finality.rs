@@ -4,7 +4,6 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_api::{ProofError, ProofVerifier};
-use basalt_chain::ChainHead;
 use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height};
 
 use super::backfill::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS};
@@ -39,19 +38,6 @@ impl Finality {
             }
         }
         Ok(0)
-    }
-
-    /// Links the ancestors that the `finalized` block names, which must be proved final.
-    pub fn add_checkpoint(&self, finalized: &FinalizedBlock) {
-        self.0.add_descendant(&finalized.block.header, &finalized.commit).ok();
-    }
-
-    /// Returns whether `head` is the final block of its height, if a link names that block.
-    pub fn compare_head(&self, head: &ChainHead) -> Option<bool> {
-        if head.height() == Height(0) {
-            return Some(true);
-        }
-        self.0.find_linked_hash(head.height()).map(|hash| hash == head.hash())
     }
 
     /// Returns the request for the next blocks of the path to `height`.

@@ -11,8 +11,8 @@ use crate::*;
 
 const NODE: ValidatorId = ValidatorId(0);
 const PEER: ValidatorId = ValidatorId(1);
-const RESET: VoteReset =
-    VoteReset { height: Height(0), unix_ms: 5000, abandoned_height: Height(0) };
+const RESET: VoteReset = VoteReset { height: Height(0), unix_ms: 5000, next_hash: None };
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 fn start_node(head: Option<&FinalizedBlock>, branch: BranchRecord) -> TestNode {
     let store = TestNode::open(NODE).store;
@@ -26,14 +26,25 @@ fn restart_node(store: basalt_store::Store) -> TestNode {
 }
 
 fn start_restored_node(head: &FinalizedBlock) -> TestNode {
-    start_node(Some(head), BranchRecord { restored_height: Some(HEIGHT), ..Default::default() })
+    start_node(Some(head), BranchRecord { is_restored: true, ..Default::default() })
 }
 
 fn start_reset_node(head: Option<&FinalizedBlock>, reset: VoteReset) -> TestNode {
     start_node(head, BranchRecord { reset: Some(reset), ..Default::default() })
 }
 
-/// Answers the check of a restored `node` as validator `id`, which holds `block` at [`HEIGHT`].
+fn start_observer(head: &FinalizedBlock) -> TestNode {
+    let store = start_node(Some(head), BranchRecord::default()).store;
+    let role = Role::Observer { shards: Vec::new() };
+    TestNode::open_with_role(NODE, role, LEDGER.spec().clone(), store)
+}
+
+fn build_reset_report(reset: VoteReset, head: &FinalizedBlock) -> Message {
+    let head_hash = head.block.header.compute_hash();
+    Message::Safety(SafetyMessage::ResetReport { reset, head_hash })
+}
+
+/// Answers the check of `node` as validator `id`, which holds `block` at [`HEIGHT`].
 fn show_block(node: &mut TestNode, id: u16, block: Option<&FinalizedBlock>) {
     let reply = HeadReply {
         nonce: 0,
@@ -49,12 +60,12 @@ fn show_block(node: &mut TestNode, id: u16, block: Option<&FinalizedBlock>) {
     node.receive_message(ValidatorId(id), Message::History { shard: None, records });
 }
 
-/// Returns the number of requests for its block that `node` answers with that block.
-fn count_revealing_answers(node: &mut TestNode) -> usize {
+/// Returns a check, a request of block sync and a request for the past block at [`HEIGHT`].
+fn list_revealing_requests() -> [Message; 3] {
     let (process, head_hash) = (ProcessId { started_unix_ms: 0, nonce: 0 }, GENESIS.hash());
     let round = Default::default();
     let ranges = vec![(HEIGHT, HEIGHT)];
-    let requests = [
+    [
         Message::Safety(SafetyMessage::Check { process, head_hash, round, is_voting: true }),
         Message::Request(Request::Blocks { first_height: HEIGHT, min_skipped_blocks: 100 }),
         Message::Request(Request::History(HistoryRequest {
@@ -62,8 +73,13 @@ fn count_revealing_answers(node: &mut TestNode) -> usize {
             shard: None,
             ranges,
         })),
-    ];
-    let answers = requests.into_iter().flat_map(|request| list_answers(node, request));
+    ]
+}
+
+/// Returns the number of requests for its block that `node` answers with that block.
+fn count_revealing_answers(node: &mut TestNode) -> usize {
+    let answers =
+        list_revealing_requests().into_iter().flat_map(|request| list_answers(node, request));
     let has_block = |answer: &Message| match answer {
         Message::History { records, .. } => !records.is_empty(),
         answer => matches!(answer, Message::Blocks(_) | Message::Safety(SafetyMessage::Head(_))),
@@ -92,7 +108,10 @@ fn restored_node_reveals_its_block_only_once_a_quorum_has_no_other() {
     // The node counts itself, and six of the eight validators are a quorum.
     (1..5).for_each(|id| show_block(&mut node, id, (id > 2).then_some(&restored)));
     assert_eq!(count_revealing_answers(&mut node), 0);
+    node.advance_time(10 * GRACE_PERIOD);
+    assert_eq!(count_revealing_answers(&mut node), 0);
     show_block(&mut node, 5, Some(&restored));
+    node.advance_time(GRACE_PERIOD);
     assert_eq!(count_revealing_answers(&mut node), 3);
     assert_eq!(count_revealing_answers(&mut restart_node(node.store)), 3);
 }
@@ -151,12 +170,12 @@ fn is_waiting_for(node: &mut TestNode, higher: &FinalizedBlock) -> bool {
 
 #[test]
 fn reset_validator_waits_for_a_higher_block_unless_it_is_given_up_or_cannot_follow_the_head() {
-    let abandoning = VoteReset { abandoned_height: HEIGHT, ..RESET };
-    for (reset, timestamp_ms, expected) in
-        [(RESET, 5000, true), (abandoning, 5000, false), (abandoning, 5001, true)]
+    for (abandoned_height, timestamp_ms, expected) in
+        [(Height(0), 5000, true), (HEIGHT, 5000, false), (HEIGHT, 5001, true)]
     {
+        let branch = BranchRecord { abandoned_height, reset: Some(RESET), ..Default::default() };
         let higher = certify_block(&GENESIS, timestamp_ms);
-        assert_eq!(is_waiting_for(&mut start_reset_node(None, reset), &higher), expected);
+        assert_eq!(is_waiting_for(&mut start_node(None, branch), &higher), expected);
     }
     let mut head = basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone());
     let mut extend_branch = |timestamp_ms| {
@@ -171,47 +190,180 @@ fn reset_validator_waits_for_a_higher_block_unless_it_is_given_up_or_cannot_foll
     }
 }
 
+/// An empty answer does not name its request, which may be one of the backfill.
+#[test]
+fn asks_again_after_an_empty_answer_and_believes_the_later_block() {
+    let [restored, running] = [1000, 1001].map(|time| certify_block(&GENESIS, time));
+    let mut node = start_restored_node(&restored);
+    (1..8).for_each(|id| show_block(&mut node, id, None));
+    node.actions.clear();
+    node.advance_time(GRACE_PERIOD / 2);
+    let is_repeated_request = |action: &Action| {
+        matches!(action, Action::Send { recipients, message: Message::Request(Request::History(request)), .. }
+            if recipients[..] == [PEER.into()] && request.ranges == [(HEIGHT, HEIGHT)])
+    };
+    assert!(node.actions.iter().any(is_repeated_request));
+    show_block(&mut node, PEER.0, Some(&running));
+    assert_eq!(find_halt_cause(&node), Some(HaltCause::ReplacedBackup { height: HEIGHT }));
+}
+
+/// Answers the check of `node` as validators that have pruned its head, of which `reset_count` report
+/// that `first_block` followed a reset.
+fn show_reset_block(node: &mut TestNode, reset_count: u16, first_block: &FinalizedBlock) {
+    let reset = VoteReset { next_hash: Some(first_block.block.header.compute_hash()), ..RESET };
+    for id in 1..8 {
+        show_block(node, id, None);
+        if id <= reset_count {
+            node.receive_message(ValidatorId(id), build_reset_report(reset, first_block));
+            show_block(node, id, None);
+        }
+    }
+    node.advance_time(GRACE_PERIOD);
+}
+
+#[test]
+fn node_restored_from_a_replaced_branch_halts_although_every_validator_has_pruned_its_head() {
+    for (timestamp_ms, reset_count, expected) in
+        [(1000, 7, false), (1001, 2, false), (1001, 3, true)]
+    {
+        let mut node = start_restored_node(&certify_block(&GENESIS, timestamp_ms));
+        show_reset_block(&mut node, reset_count, &certify_block(&GENESIS, 1000));
+        assert_eq!(node.node.recovery.is_halted, expected, "reset_count {reset_count}");
+        assert_eq!(node.node.may_have_replaced_blocks(), expected, "reset_count {reset_count}");
+    }
+}
+
+/// The validators have forgotten the reset that replaced the block, and have pruned its height.
 #[test]
 #[should_panic(expected = "known issue")]
-fn node_restored_from_a_replaced_branch_halts_although_every_validator_has_pruned_its_head() {
-    let mut node = start_restored_node(&certify_block(&GENESIS, 1000));
-    (1..8).for_each(|id| show_block(&mut node, id, None));
+fn node_restored_from_the_branch_of_an_earlier_recovery_halts() {
+    let mut node = start_restored_node(&certify_block(&GENESIS, 1001));
+    show_reset_block(&mut node, 0, &certify_block(&GENESIS, 1000));
     assert!(node.node.recovery.is_halted, "known issue");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn validator_without_a_reset_record_ignores_the_block_of_a_replaced_branch() {
+fn reset_validator_reports_the_first_block_after_the_reset() {
+    let mut node = start_reset_node(None, RESET);
+    let first = certify_block(&GENESIS, 6000);
+    node.node.advance_head(first.clone(), GENESIS.apply_block(&first.block).unwrap().into());
+    node.advance_time(Duration::from_secs(1));
+    let reset = VoteReset { next_hash: Some(first.block.header.compute_hash()), ..RESET };
+    let mut node = restart_node(node.store);
+    for request in list_revealing_requests().into_iter().step_by(2) {
+        assert!(list_answers(&mut node, request).contains(&build_reset_report(reset, &first)));
+    }
+}
+
+/// Returns whether a validator without a reset record halts on a block at `timestamp_ms`, after it has
+/// received `reports` from validators 1 and up and has restarted.
+fn is_halted_after_reports(reports: &[Message], timestamp_ms: u64) -> bool {
     let mut node = start_node(Some(&certify_block(&GENESIS, 6000)), BranchRecord::default());
-    node.receive_message(PEER, build_head_message(&certify_block(&GENESIS, RESET.unix_ms)));
-    assert!(!node.node.recovery.is_halted, "known issue");
+    for (id, report) in (1..).zip(reports) {
+        node.receive_message(ValidatorId(id), report.clone());
+    }
+    let mut node = restart_node(node.store);
+    node.receive_message(PEER, build_head_message(&certify_block(&GENESIS, timestamp_ms)));
+    node.node.recovery.is_halted
 }
 
 #[test]
-fn skips_to_a_checkpoint_only_if_no_link_shows_that_its_head_was_replaced() {
+fn validator_without_a_reset_record_ignores_the_block_of_a_replaced_branch() {
+    let own = certify_block(&GENESIS, 6000);
+    let reports = [5002, 5000, 5001, 4000]
+        .map(|unix_ms| build_reset_report(VoteReset { unix_ms, ..RESET }, &own));
+    // Three of the eight validators have a third of stake.
+    for (report_count, timestamp_ms, expected) in
+        [(2, 5000, true), (3, 5000, false), (4, 5000, false), (4, 5001, true)]
+    {
+        let is_halted = is_halted_after_reports(&reports[..report_count], timestamp_ms);
+        assert_eq!(is_halted, expected, "report_count {report_count}, timestamp_ms {timestamp_ms}");
+    }
+}
+
+#[test]
+fn adopts_no_reset_from_validators_of_another_branch() {
+    let report = build_reset_report(RESET, &certify_block(&GENESIS, 4000));
+    assert!(is_halted_after_reports(&vec![report; 7], 4000));
+}
+
+#[test]
+fn false_reset_excuses_no_fork_that_happens_while_the_validator_runs() {
+    let reset = VoteReset { unix_ms: u64::MAX, ..RESET };
+    let reports = vec![build_reset_report(reset, &certify_block(&GENESIS, 6000)); 7];
+    assert!(!is_halted_after_reports(&reports, START_UNIX_MS));
+    assert!(is_halted_after_reports(&reports, START_UNIX_MS + 1));
+}
+
+#[test]
+fn starting_observer_answers_no_read_until_validators_have_no_other_block() {
+    let own = certify_block(&GENESIS, 1000);
+    let mut unproved = certify_block(&GENESIS, 1001);
+    unproved.commit = own.commit.clone();
+    for (blocks, delay, expected) in [
+        (vec![], 100 * GRACE_PERIOD, false),
+        (vec![&own; 6], Duration::ZERO, true),
+        (vec![&own], GRACE_PERIOD / 2, false),
+        (vec![&own], GRACE_PERIOD, true),
+        (vec![&own, &unproved], 100 * GRACE_PERIOD, false),
+        ([vec![&unproved], vec![&own; 6]].concat(), Duration::ZERO, true),
+    ] {
+        let mut node = start_observer(&own);
+        (1..).zip(&blocks).for_each(|(id, block)| show_block(&mut node, id, Some(block)));
+        node.advance_time(delay);
+        let is_confirmed = !node.node.may_have_replaced_blocks();
+        assert_eq!(is_confirmed, expected, "{} answers, delay {delay:?}", blocks.len());
+    }
+}
+
+/// No reset may explain the observer's block, in which case the chain has forked.
+#[test]
+fn starting_observer_sends_the_proof_of_a_conflict_to_all_validators() {
+    let mut node = start_observer(&certify_block(&GENESIS, 1000));
+    show_block(&mut node, PEER.0, Some(&certify_block(&GENESIS, 1001)));
+    let conflict = HaltCause::ConflictingCommits { height: HEIGHT, peer: PEER.into() };
+    assert_eq!(find_halt_cause(&node), Some(conflict));
+    assert_eq!(list_conflict_recipients(&node).len(), 8);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn running_observer_that_is_cut_off_during_a_restore_answers_no_read() {
+    let own = certify_block(&GENESIS, 1000);
+    let mut node = start_observer(&own);
+    (1..8).for_each(|id| show_block(&mut node, id, Some(&own)));
+    node.advance_time(Duration::from_secs(600));
+    assert!(node.node.may_have_replaced_blocks(), "known issue");
+}
+
+#[test]
+fn skips_to_a_checkpoint_only_once_the_validators_have_confirmed_its_head() {
     let (mut head, mut blocks) =
         (basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone()), Vec::new());
     for index in 1..=6 {
         let finalized = certify_block(&head, 1000 * index);
         head = head.apply_block(&finalized.block).unwrap();
-        blocks.push((head.height(), finalized));
+        blocks.push(finalized);
     }
     let state = basalt_types::encoding::encode(head.state());
-    let checkpoint = Message::Checkpoint { block: blocks[5].1.clone(), state };
-    let halt = HaltCause::ReplacedBackup { height: HEIGHT };
-    for (timestamp_ms, links, expected) in [
-        (1000, &blocks[..], (Height(6), None)),
-        (1001, &blocks[..], (HEIGHT, Some(halt))),
-        // The sender has pruned the blocks in between.
-        (1000, &[], (Height(6), None)),
+    let checkpoint = Message::Checkpoint { block: blocks[5].clone(), state };
+    for (timestamp_ms, block, expected) in [
+        (1000, Some(&blocks[0]), (Height(6), false)),
+        (1001, Some(&blocks[0]), (HEIGHT, true)),
+        (1000, None, (Height(6), false)),
     ] {
         let own = certify_block(&GENESIS, timestamp_ms);
         let mut node = start_node(Some(&own), BranchRecord::default());
         node.receive_message(PEER, Message::Head(Height(6)));
         (0..200).for_each(|_| node.advance_time(Duration::from_millis(100)));
         node.receive_message(PEER, checkpoint.clone());
-        let records = HistoryRecords::Blocks(links.iter().cloned().collect());
-        node.receive_message(PEER, Message::History { shard: None, records });
-        assert_eq!((node.node.head().height(), find_halt_cause(&node)), expected);
+        // The sender has pruned the head's height.
+        show_block(&mut node, PEER.0, None);
+        node.receive_message(PEER, checkpoint.clone());
+        assert_eq!(node.node.head().height(), HEIGHT);
+        show_block(&mut node, 2, block);
+        node.advance_time(GRACE_PERIOD);
+        node.receive_message(PEER, checkpoint.clone());
+        assert_eq!((node.node.head().height(), node.node.recovery.is_halted), expected);
     }
 }

@@ -86,11 +86,16 @@ impl TestNode {
 
     /// Starts validator `id` on an existing `store`.
     pub fn open_with_store(id: ValidatorId, spec: Arc<ChainSpec>, store: Store) -> Self {
+        Self::open_with_role(id, build_role(id), spec, store)
+    }
+
+    /// Like [`Self::open_with_store`], for any `role`.
+    pub fn open_with_role(id: ValidatorId, role: Role, spec: Arc<ChainSpec>, store: Store) -> Self {
         let setup = NodeSetup {
             other_keys: Vec::new(),
             spec,
             config: ProtocolConfig::default(),
-            role: build_role(id),
+            role,
             observers: Vec::new(),
             random_seed: [id.0 as u8; 32],
         };

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use basalt_protocol::{HaltCause, HeightMessage, Message, SafetyMessage};
+use basalt_protocol::{HaltCause, HeightMessage, HistoryRecords, Message, SafetyMessage};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation, build_rotation};
 use basalt_types::{
     Commit, FinalizedBlock, Height, PeerId, Round, ShardId, SigningPayload, ValidatorId, Vote,
@@ -114,9 +114,8 @@ fn validator_that_is_far_behind_decides_no_block_that_retired_keys_have_forged()
     check_replay(simulation, VALIDATOR, messages);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn node_without_epoch_proofs_keeps_no_forged_block_that_precedes_every_honest_answer() {
+/// Erases the observer's disk, and lets a forged block reach it 10 s before any honest answer.
+fn start_early_forgery() -> Simulation {
     let mut simulation = start_rekeyed_chain(false);
     let blocks =
         vec![simulation.blocks()[0].finalized.clone(), forge_block(&simulation, Height(2)).0];
@@ -128,8 +127,53 @@ fn node_without_epoch_proofs_keeps_no_forged_block_that_precedes_every_honest_an
         }
     })));
     simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);
-    let result = simulation.run_for(60 * SECOND);
+    simulation
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn node_without_epoch_proofs_keeps_no_forged_block_that_precedes_every_honest_answer() {
+    let result = start_early_forgery().run_for(60 * SECOND);
     assert!(!matches!(result, Err(Violation::ConflictingBlock { .. })), "known issue");
+}
+
+#[test]
+fn node_that_has_stored_a_forged_block_halts_once_it_reaches_honest_validators() {
+    let mut simulation = start_early_forgery();
+    let result = simulation.run_for(60 * SECOND);
+    assert!(matches!(result, Err(Violation::ConflictingBlock { .. })), "{result:?}");
+    simulation.set_interceptor(None);
+    for _ in 0..60 {
+        match simulation.run_for(SECOND) {
+            Err(Violation::Halted { .. } | Violation::HonestPeerBanned { .. }) => {}
+            result => result.unwrap(),
+        }
+    }
+    let causes = [VALIDATOR, OBSERVER].map(|node| simulation.get_halt_cause(node));
+    assert_eq!(causes, [None, Some(HaltCause::ReplacedBackup { height: Height(2) })]);
+}
+
+#[test]
+fn archive_takes_a_checkpoint_if_no_peer_has_the_links_to_an_ended_epoch() -> TestResult {
+    let mut simulation = start_rekeyed_chain(true);
+    finalize_blocks(&mut simulation, 80)?;
+    simulation.set_interceptor(Some(Box::new(|_, to, message| {
+        let message = match message {
+            Message::History { shard: None, .. } if to == OBSERVER => Message::History {
+                shard: None,
+                records: HistoryRecords::Blocks(Default::default()),
+            },
+            Message::Blocks(blocks) if to == OBSERVER => Message::Blocks(blocks[..1].to_vec()),
+            message => message.clone(),
+        };
+        vec![(Duration::ZERO, message)]
+    })));
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);
+    simulation.run_for(2 * SECOND)?;
+    let first_height = simulation.head().validators().first_height();
+    simulation.run_until(60 * SECOND, |state| {
+        state.get_status(OBSERVER).is_some_and(|status| status.height >= first_height)
+    })
 }
 
 #[test]
