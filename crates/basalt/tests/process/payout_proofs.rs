@@ -256,11 +256,26 @@ async fn interrupted_run_does_not_call_rows_unsent() {
     assert_eq!(list_result_states(workspace), ["unknown"]);
 }
 
+/// Returns a name for a payout of account 0, whose id window is in its first half.
+async fn find_name_with_open_window(network: &Network) -> String {
+    let ledger = &network.ledger;
+    let time_ms = ledger.get_block(ledger.wait_for_blocks(1).await).await.header.timestamp_ms;
+    let window_ms = ledger.spec.parameters().get_payment_id_window_ms();
+    let is_in_first_half = |name: &String| {
+        let seed = blake3::derive_key("basalt payout id", &[&[0; 8], name.as_bytes()].concat());
+        let phase_ms = u64::from_be_bytes(*seed.last_chunk().unwrap()) % window_ms;
+        (window_ms / 10..window_ms / 2).contains(&((time_ms - phase_ms) % window_ms))
+    };
+    (0..).map(|number| format!("name-{number}")).find(is_in_first_half).unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_run_that_has_locked_a_round_calls_its_rows_paid_now() {
     static SUBMISSION_GATE: Semaphore = Semaphore::const_new(1);
     let network = Network::start(NetworkOptions::default()).await;
-    let (workspace, payout) = (&network.workspace, format!("{PAYOUT} --payout-id a"));
+    // In a later window, the second run would send a lock of its own.
+    let name = find_name_with_open_window(&network).await;
+    let (workspace, payout) = (&network.workspace, format!("{PAYOUT} --payout-id {name}"));
     let fault = Fault::DelaysBatches(&SUBMISSION_GATE);
     let url = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
