@@ -1,17 +1,16 @@
-# With slow disks on its replicas, a shard loses half of its chunks (open)
+# With slow disks on its replicas, a shard lost half of its chunks
 
 - **Found by:** a model that tested [the fix for chunks of replaced blocks](bug-chunk-outlasts-replaced-block.md) (second-core-4). No release had it.
-- **How it shows:** With 350 ms for each sync on all four replicas of a shard, real nodes omitted every second chunk, and none before. At 1.5 s the
+- **How it showed:** With 350 ms for each sync on all four replicas of a shard, real nodes omitted every second chunk, and none before. At 1.5 s the
   shard stalled, where it had kept its rate.
-- **Cause:** A producer builds on the applied state, which now waits for the running write, the block and the vote record.
-- **Attempt:** Reporting the block's sync before the record's gained almost nothing, and was not kept. Chunks in 20 simulated blocks, on seeds 1 to 5:
-
-  | Sync | Without the wait | With it | With the earlier report |
-  |---|---|---|---|
-  | 150 ms | 20 | 20 | Not run |
-  | 200 ms | 20 | 15 to 19 | 15 to 19 |
-  | 300 ms | 19 to 20 | 10 to 11 | 10 to 11 |
-
-- **Why the wait stays:** It prevents a false `credited`, and this bug only delays payments.
-- **Left to try:** Apply at once, and delay only the writes of the chunk, its credit details, snapshot and index.
-- **Test:** `shard_keeps_its_chunks_while_each_sync_of_its_replicas_is_slow`, expected to fail.
+- **Cause:** A producer builds on the applied state, which waited for the running write, the block and the vote record.
+- **Failed attempt:** Reporting the block's sync before the record's. At 300 ms, 10 or 11 of 20 simulated blocks had the chunk, with and without it.
+- **Fix:** A replica applies a chunk at once, on a lane that waits for no sync, and *stages* its records: the logs list and serve them from memory.
+  Only the writes of chunks, credit details, roots and snapshots wait for the block's sync. The index does not wait, so that answers do not
+  either, and a start deletes its segments that are ahead of the stored chunks.
+- **Rejected:** Keeping the unwritten chunks in the replica. The state would be ahead of the logs, which each reader would take for missing history.
+- **Tests:** `shard_keeps_its_chunks_while_each_sync_of_its_replicas_is_slow`, which was an expected failure,
+  `replica_stores_no_credit_details_or_snapshot_before_its_block`, `serves_staged_records_and_writes_only_the_requested_ones` and
+  `deletes_a_segment_that_is_ahead_of_the_stored_chunks`. With the tester's script, all 22 blocks had the chunk, at 350 ms and at 1.5 s.
+- **Cost:** One more thread. A replica stops applying once 32 chunks of a shard are not on disk, and holds at most 95 in memory. A crash can cost the
+  rebuild of one more index segment.

@@ -28,8 +28,8 @@ fn get_lane_threads(lane: Lane, worker_count: usize) -> (usize, SchedulingClass)
         Lane::Urgent => (worker_count, SchedulingClass::Critical),
         Lane::Validation => (worker_count, SchedulingClass::Validation),
         Lane::Background => (worker_count.div_ceil(2), SchedulingClass::Background),
-        // The next chunk of a shard cannot be built before `ShardDisk` has applied the last one.
-        Lane::ConsensusDisk | Lane::EndorsementDisk | Lane::ShardDisk => {
+        // The next chunk of a shard cannot be built before `ShardExecution` has applied the last one.
+        Lane::ConsensusDisk | Lane::EndorsementDisk | Lane::ShardExecution | Lane::ShardDisk => {
             (1, SchedulingClass::Critical)
         }
         Lane::Serving | Lane::Maintenance => (1, SchedulingClass::Background),

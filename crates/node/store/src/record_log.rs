@@ -8,6 +8,8 @@
 //!
 //! A record that cannot be read leaves the listings, so that it is fetched again. Its segment stays
 //! for as long as its key is needed, and it is listed again once a read succeeds.
+//!
+//! A *staged* record is listed and readable, but stays in memory until its owner has it written.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range, RangeBounds, RangeInclusive};
@@ -32,6 +34,8 @@ const MAX_SCRUB_BYTES: usize = 512 << 10;
 const MAX_SCRUB_RECORDS: usize = 256;
 /// A segment is compacted once at most one in this many of its keys is needed.
 const COMPACTION_RATIO: usize = 4;
+/// The segment of a staged key that no file has.
+const STAGED_SEGMENT: u32 = u32::MAX;
 
 /// A segment is sealed before the first put after it has reached either limit.
 #[derive(Clone, Copy)]
@@ -61,6 +65,8 @@ pub struct RecordLog<K, V> {
 struct Index<K> {
     /// The active segment or the group of each key.
     segments: RunMap<K, u32>,
+    /// The encoded values of the staged records.
+    staged_values: BTreeMap<K, Arc<Vec<u8>>>,
     /// The segment of each key whose last read has failed, and that has not been put again.
     corrupt_keys: BTreeMap<K, u32>,
     /// The corrupt keys whose last read had an I/O error.
@@ -128,6 +134,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             limits,
             index: RwLock::new(Index {
                 segments: RunMap::new(volume.scratch_file.clone().filter(|_| K::IS_HISTORY)),
+                staged_values: BTreeMap::new(),
                 corrupt_keys: BTreeMap::new(),
                 unreadable_keys: BTreeSet::new(),
                 unreadable_segments: BTreeMap::new(),
@@ -215,7 +222,8 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
     fn append_record(&self, writer: &mut Writer<K>, key: K, value: &[u8]) -> Result<()> {
         let index = self.index.read();
         let corrupt_segment = index.corrupt_keys.get(&key).copied();
-        let old_segment = index.segments.get(key).or(corrupt_segment);
+        let listed_segment = index.segments.get(key).filter(|&one| one != STAGED_SEGMENT);
+        let old_segment = listed_segment.or(corrupt_segment);
         drop(index);
         if writer.active.as_ref().is_some_and(|(segment, file)| {
             file.get_size() >= self.limits.byte_count.into()
@@ -250,6 +258,7 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
             .1
             .insert(key, extent);
         index.segments.insert(key, *segment);
+        index.staged_values.remove(&key);
         index.remove_corrupt_key(key);
         Ok(())
     }
@@ -270,6 +279,32 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
     pub fn put(&self, key: K, value: &V) -> Result<()> {
         let value = encode(value);
         self.append_record(&mut self.writer.lock(), key, &value)
+    }
+
+    /// Makes `value` readable under `key`, without waiting for a write or a sync. It reaches no file
+    /// before [`Self::write_staged_records`], and must not change until then.
+    pub fn stage_record(&self, key: K, value: &V) {
+        let value = Arc::new(encode(value));
+        let mut index = self.index.write();
+        index.staged_values.insert(key, value);
+        if index.segments.get(key).is_none() {
+            index.segments.insert(key, STAGED_SEGMENT);
+        }
+    }
+
+    /// Puts the staged records through `last_key`, in ascending order.
+    pub fn write_staged_records(&self, last_key: K) -> Result<()> {
+        let mut writer = self.writer.lock();
+        let index = self.index.read();
+        let staged = index.staged_values.range(..=last_key);
+        let records = Vec::from_iter(staged.map(|(&key, value)| (key, value.clone())));
+        drop(index);
+        records.iter().try_for_each(|(key, value)| self.append_record(&mut writer, *key, value))
+    }
+
+    /// Returns whether a record through `last_key` is staged.
+    pub fn has_staged_records(&self, last_key: K) -> bool {
+        self.index.read().staged_values.range(..=last_key).next().is_some()
     }
 
     /// Makes every earlier put durable. Performs no I/O if they already are.
@@ -297,6 +332,10 @@ impl<K: LogKey, V: BorshSerialize + BorshDeserialize> RecordLog<K, V> {
     /// Like [`Self::get`], with `parse_value` in place of the decoder.
     fn read_record<T>(&self, key: K, parse_value: fn(Vec<u8>) -> Option<T>) -> Result<Option<T>> {
         let index = self.index.read();
+        if let Some(value) = index.staged_values.get(&key).cloned() {
+            drop(index);
+            return Ok(parse_value(value.to_vec()));
+        }
         let Some(segment) = index.find_segment(key) else { return Ok(None) };
         let was_listed = !index.corrupt_keys.contains_key(&key);
         drop(index);

@@ -4,8 +4,8 @@ use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 
 use basalt_runtime::{
-    ShardState, SnapshotPart, SubtreeReplay, count_account_parts, count_snapshot_parts,
-    verify_snapshot_part,
+    FrozenState, ShardState, SnapshotPart, SubtreeReplay, count_account_parts,
+    count_snapshot_parts, verify_snapshot_part,
 };
 use basalt_types::{
     BatchId, ChainSpec, Chunk, CreditDetails, Hash, Height, ReceiptDelivery, ShardId, ShardSummary,
@@ -90,19 +90,34 @@ impl ShardStore {
         &self.subtree_roots
     }
 
-    /// Adds the roots of `state`, whose latest chunk is `chunk`, to [`Self::subtree_roots`].
-    pub fn put_subtree_roots(&self, chunk: &Chunk, state: &ShardState) -> Result<()> {
+    /// Stages the roots of `state`, whose latest chunk is `chunk`, in [`Self::subtree_roots`].
+    pub fn stage_subtree_roots(&self, chunk: &Chunk, state: &ShardState) {
         let is_empty = chunk.body.incoming.is_empty() && chunk.body.transactions.is_empty();
         let roots = state.get_subtree_roots();
         if roots.len() == 1 {
-            return Ok(());
+            return;
         }
         let is_unchanged = is_empty
             && self.subtree_roots.get_last_key().is_some_and(|last| {
                 last.0 / FULL_ROOTS_INTERVAL == chunk.header.height.0 / FULL_ROOTS_INTERVAL
             });
-        self.subtree_roots
-            .put(chunk.header.height, &if is_unchanged { Vec::new() } else { roots.to_vec() })
+        let record = if is_unchanged { Vec::new() } else { roots.to_vec() };
+        self.subtree_roots.stage_record(chunk.header.height, &record);
+    }
+
+    /// Writes the staged records of each log through `last_height`, and syncs the chunks.
+    pub fn write_staged_records(&self, last_height: Height) -> Result<()> {
+        self.chunks.write_staged_records(last_height)?;
+        self.credit_details.write_staged_records(last_height)?;
+        self.subtree_roots.write_staged_records(last_height)?;
+        self.chunks.sync()
+    }
+
+    /// Writes the staged records that lead to `frozen`, and then its snapshot. A restart from a
+    /// snapshot would not apply those chunks again.
+    pub fn write_snapshot(&self, frozen: &FrozenState) -> Result<()> {
+        self.write_staged_records(frozen.summary().last_chunk.height)?;
+        self.snapshots.write(frozen)
     }
 
     /// Returns the latest stored roots at or below `height`. They may be outdated.

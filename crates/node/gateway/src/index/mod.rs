@@ -109,13 +109,24 @@ pub(crate) struct ShardIndex {
 impl ShardIndex {
     /// Reads the newest segment headers in `directory`, and leaves the others to
     /// [`Self::synchronize`]. Appending continues after `last_stored_height`.
+    ///
+    /// A segment with later chunks is deleted: a recovery may have replaced their blocks.
     pub fn open(
         spec: Arc<ChainSpec>,
         shard: ShardId,
         directory: PathBuf,
         last_stored_height: Height,
     ) -> io::Result<Self> {
-        let unloaded = list_segment_files(&directory, &(Height(0)..=Height(u64::MAX)))?;
+        let mut unloaded = list_segment_files(&directory, &(Height(0)..=Height(u64::MAX)))?;
+        let is_stored = |first_height| {
+            SealedSegment::open(&directory, first_height, spec.chain_id())
+                .is_ok_and(|segment| *segment.header.get_heights().end() <= last_stored_height)
+        };
+        while let Some(first_height) = unloaded.pop_if(|height| !is_stored(*height)) {
+            tracing::info!(?directory, %first_height, "deleting an index segment that is unreadable or ahead of the chunks");
+            fs::remove_file(build_segment_path(&directory, first_height))?;
+            fs::File::open(&directory)?.sync_all()?;
+        }
         let open = OpenSegment::new(*spec.chain_id(), last_stored_height);
         let segments = RwLock::new(Segments {
             sealed: SpanList::default(),
@@ -126,13 +137,6 @@ impl ShardIndex {
         let last_height = watch::Sender::new(last_stored_height);
         let mut index = Self { shard, spec, directory, segments, last_height };
         while index.segments.get_mut().sealed.as_slice().is_empty() && index.load_segments() {}
-        let segments = index.segments.get_mut();
-        if let Some(span) = segments.sealed.as_slice().last()
-            && *span.heights.end() > last_stored_height
-        {
-            segments.open = OpenSegment::new(*index.spec.chain_id(), *span.heights.end());
-            index.last_height.send_replace(*span.heights.end());
-        }
         Ok(index)
     }
 

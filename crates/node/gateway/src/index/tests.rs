@@ -148,6 +148,16 @@ fn rebuilds_only_the_open_segment_after_a_restart() {
 }
 
 #[test]
+fn deletes_a_segment_that_is_ahead_of_the_stored_chunks() {
+    let fixture = Fixture::new();
+    drop(fixture.build_index(&[]));
+    for (last_stored_height, first_unknown) in [(512, 513), (511, 257), (600, 257), (255, 1)] {
+        let index = fixture.open_index(Height(last_stored_height));
+        assert_eq!(fixture.list_unknown_heights(&index), Vec::from_iter(first_unknown..=600));
+    }
+}
+
+#[test]
 fn rebuilds_a_damaged_segment_without_reporting_absence() {
     let fixture = Fixture::new();
     drop(fixture.build_index(&[]));

@@ -344,7 +344,7 @@ impl TestNode {
             let update = state.execute_certified(&self.backend.spec, chunk).unwrap();
             let transaction_hashes = update.transaction_hashes().into();
             state.commit(update);
-            shard_store.put_subtree_roots(chunk, state).unwrap();
+            shard_store.stage_subtree_roots(chunk, state);
             self.gateway.report_chunk(chunk.clone(), transaction_hashes);
         }
     }

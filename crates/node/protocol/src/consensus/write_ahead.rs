@@ -275,7 +275,9 @@ impl WriteAhead {
     pub fn finish_write(&mut self, context: &mut Context, messages: DeferredMessages) {
         let batch = self.running.take().expect("a write is running");
         self.synced_voter = batch.voter.or(self.synced_voter);
-        context.synced_height = batch.last_block_height.unwrap_or(context.synced_height);
+        if let Some(height) = batch.last_block_height {
+            context.outbox.set_synced_height(height);
+        }
         // A batch of only messages says nothing about the disk.
         if batch.has_writes {
             self.written_at = context.timers.now();

@@ -17,7 +17,7 @@ pub enum Event {
     /// The head advanced, or the node opened its store. Heights are consecutive, except after a
     /// checkpoint. The event may precede the write to the store.
     BlockFinalized { block: FinalizedBlock, head: Arc<ChainHead> },
-    /// A stored shard applied a finalized chunk and wrote it to the store.
+    /// A stored shard applied a finalized chunk and staged it in the store.
     ChunkApplied { chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]> },
     /// The store holds the transfers behind a chunk's incoming batches. Heights may be unordered.
     CreditDetailsStored { shard: ShardId, height: Height, details: Arc<CreditDetails> },

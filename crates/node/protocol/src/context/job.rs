@@ -43,7 +43,9 @@ pub enum Lane {
     ConsensusDisk,
     /// Writes of endorsed chunks.
     EndorsementDisk,
-    /// Execution and writes of the stored shards' chunks.
+    /// Execution of the stored shards' chunks. It waits for no sync.
+    ShardExecution,
+    /// Writes of the stored shards' chunks.
     ShardDisk,
     /// Reads for peers.
     Serving,

@@ -12,7 +12,7 @@ pub(crate) mod timers;
 use std::{sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
-use basalt_types::{FinalizedBlock, Height, PeerId, ValidatorId};
+use basalt_types::{FinalizedBlock, PeerId, ValidatorId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -30,8 +30,6 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub peers: PeerTable,
     pub time_guard: TimeGuard,
-    /// The highest block that is on disk.
-    pub synced_height: Height,
     epochs: epochs::Epochs,
     pub rng: ChaCha8Rng,
     /// Messages with their send times and recipients. They outlive their height.
@@ -51,7 +49,6 @@ impl Context {
             outbox: Outbox::new(chain.find_own_id().map(PeerId::from), chain.height()),
             peers: PeerTable::new(&chain.head),
             epochs: Default::default(),
-            synced_height: chain.head.height(),
             chain,
             time_guard: TimeGuard::default(),
             rng,

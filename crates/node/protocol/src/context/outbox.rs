@@ -19,17 +19,24 @@ pub(crate) struct Outbox {
     local_messages: VecDeque<(PeerId, Message)>,
     /// The height being decided, readable by queued jobs.
     shared_height: Arc<AtomicU64>,
+    /// The highest block that is on disk.
+    synced_height: Height,
+    /// Each job with the height of the block that must be on disk before it starts.
+    deferred_jobs: Vec<(Height, Job)>,
     /// Number of jobs whose results the replica of each shard has yet to handle.
     pub replica_job_counts: BTreeMap<ShardId, usize>,
 }
 
 impl Outbox {
+    /// `height` follows the stored head.
     pub fn new(own_id: Option<PeerId>, height: Height) -> Self {
         Self {
             own_id,
             actions: Vec::new(),
             local_messages: VecDeque::new(),
             shared_height: Arc::new(AtomicU64::new(height.0)),
+            synced_height: height.saturating_sub(1),
+            deferred_jobs: Vec::new(),
             replica_job_counts: BTreeMap::new(),
         }
     }
@@ -37,6 +44,17 @@ impl Outbox {
     /// Expires the queued jobs of every height before `height`.
     pub(crate) fn set_height(&mut self, height: Height) {
         self.shared_height.store(height.0, Ordering::Relaxed);
+    }
+
+    pub fn synced_height(&self) -> Height {
+        self.synced_height
+    }
+
+    /// Records that the block at `height` is on disk, and starts the jobs that have waited for it.
+    pub fn set_synced_height(&mut self, height: Height) {
+        self.synced_height = height;
+        let due = self.deferred_jobs.extract_if(.., |(min_height, _)| *min_height <= height);
+        self.actions.extend(due.map(|(_, job)| Action::Run(job)));
     }
 
     pub fn has_replica_jobs(&self, shard: ShardId) -> bool {
@@ -86,8 +104,24 @@ impl Outbox {
         name: &'static str,
         work: impl FnOnce(&Store) -> Result<JobResult, StoreError> + Send + 'static,
     ) {
+        self.spawn_job_after_sync(Height(0), lane, name, work);
+    }
+
+    /// Like [`Self::spawn_job`], once the block at `height` or a later one is on disk.
+    pub fn spawn_job_after_sync(
+        &mut self,
+        height: Height,
+        lane: Lane,
+        name: &'static str,
+        work: impl FnOnce(&Store) -> Result<JobResult, StoreError> + Send + 'static,
+    ) {
         let (is_expired, work) = (Box::new(|_| false), Box::new(work));
-        self.actions.push(Action::Run(Job { lane, name, input_bytes: 0, is_expired, work }));
+        let job = Job { lane, name, input_bytes: 0, is_expired, work };
+        if height <= self.synced_height {
+            self.actions.push(Action::Run(job));
+        } else {
+            self.deferred_jobs.push((height, job));
+        }
     }
 
     /// Like [`Self::spawn_job`], but skips `work` once the current height is final.

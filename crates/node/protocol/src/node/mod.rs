@@ -340,7 +340,12 @@ impl Node {
             self.write_ahead.invalidate_log();
         }
         let is_caught_up = self.recovery.is_caught_up(&context.chain);
-        self.replicas.values_mut().for_each(|replica| replica.poll(context, is_caught_up));
+        for (shard, replica) in &mut self.replicas {
+            // On a slow disk, the jobs of further chunks would keep a closing shard open.
+            if !self.closing_shards.contains(shard) {
+                replica.poll(context, is_caught_up);
+            }
+        }
         if context.chain.validator_id().is_some() && !self.recovery.is_halted {
             self.poll_duties();
             if is_caught_up {

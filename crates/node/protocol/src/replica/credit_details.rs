@@ -5,16 +5,16 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use basalt_runtime::compute_details_hash;
-use basalt_store::Store;
+use basalt_store::{ShardStore, Store};
 use basalt_types::{
     BatchId, Chunk, CreditDetails, Hash, Height, ReceiptDelivery, ShardId, Transaction,
 };
 
-use super::job::{ReplicaJobResult, spawn_replica_job};
+use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
 use super::{follower::get_shard_store, receipts::request_batches};
 use crate::context::outbox::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
-use crate::{Lane, Message, Request, context::Context, peer::retry::Retry};
+use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};
 
 /// Beyond this many incomplete chunks, the oldest is given up.
 const MAX_INCOMPLETE_CHUNKS: usize = 2048;
@@ -154,9 +154,24 @@ impl DetailsCollector {
         }
         let (shard, details) = (self.shard, Arc::new(entry.details));
         let work = move |store: &Store| {
-            get_shard_store(store, shard).credit_details().put(height, &details)?;
-            Ok(ReplicaJobResult::DetailsWritten { height, details })
+            get_shard_store(store, shard).credit_details().stage_record(height, &details);
+            Ok(ReplicaJobResult::DetailsStaged { height, details })
         };
-        spawn_replica_job(outbox, shard, Lane::ShardDisk, "write_credit_details", work);
+        spawn_replica_job(outbox, shard, Lane::ShardExecution, "stage_credit_details", work);
+    }
+
+    pub(super) fn finish_staging(
+        &self,
+        outbox: &mut Outbox,
+        height: Height,
+        details: Arc<CreditDetails>,
+    ) {
+        let shard = self.shard;
+        outbox.report_event(Event::CreditDetailsStored { shard, height, details });
+        let work = move |stored: &ShardStore| {
+            stored.credit_details().write_staged_records(height)?;
+            Ok(ReplicaJobResult::DetailsWritten)
+        };
+        spawn_write_job(outbox, (shard, height), Lane::ShardDisk, "write_credit_details", work);
     }
 }

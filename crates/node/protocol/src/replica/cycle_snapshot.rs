@@ -4,8 +4,8 @@ use basalt_runtime::FrozenState;
 use basalt_store::{ShardStore, StoreError};
 use basalt_types::{ChainSpec, Height, ShardId, ShardSummary};
 
-use super::follower::{Follower, get_shard_store};
-use super::job::{ReplicaJobResult, spawn_replica_job};
+use super::follower::Follower;
+use super::job::{ReplicaJobResult, spawn_write_job};
 use crate::{Lane, context::Context};
 
 #[derive(Default)]
@@ -30,13 +30,13 @@ impl CycleSnapshotWriter {
             (context.chain.spec.clone(), cycle.summary, follower.view.read());
         let state = view.as_ref().map(|view| &view.state);
         let frozen = state.filter(|state| state.summary() == summary).map(|state| state.freeze());
-        spawn_replica_job(
+        spawn_write_job(
             &mut context.outbox,
-            shard,
+            (shard, summary.last_chunk.height),
             Lane::Maintenance,
             "write_snapshot",
-            move |store| {
-                write_snapshot(&spec, get_shard_store(store, shard), summary, frozen)?;
+            move |stored| {
+                write_snapshot(&spec, stored, summary, frozen)?;
                 Ok(ReplicaJobResult::CycleSnapshotWritten)
             },
         );
@@ -58,7 +58,7 @@ fn write_snapshot(
         frozen = stored.load_state(spec, summary.last_chunk.height)?.map(|state| state.freeze());
     }
     let Some(frozen) = frozen.filter(|frozen| frozen.summary() == summary) else { return Ok(()) };
-    match stored.snapshots().write(&frozen) {
+    match stored.write_snapshot(&frozen) {
         // The next regular snapshot finds the corrupt page too, and starts its repair.
         Err(StoreError::PaymentSet(_)) => Ok(()),
         result => result,

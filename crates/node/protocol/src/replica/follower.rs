@@ -1,19 +1,20 @@
 //! Applies a shard's finalized chunks to its state and its chunk log.
 //!
-//! A chunk waits until its block is on disk. A disaster recovery replaces the blocks that no disk has,
-//! and a stored chunk of such a block would stay in the history.
+//! A chunk is applied and staged at once, so that neither the next chunk nor an answer waits for a
+//! sync. It is written once its block is on disk. See [`spawn_write_job`].
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use basalt_runtime::{ExecutionError, FrozenState, ShardState};
-use basalt_store::{ShardStore, Store, StoreError};
+use basalt_store::{ShardStore, Store};
 use basalt_types::{
     ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditDetails, Hash, Height, PeerId, ShardId,
 };
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::header_chain::{HeaderChain, Link};
-use super::job::{ReplicaJobResult, spawn_replica_job};
+use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
 use crate::context::height_context::HeightContext;
 use crate::context::outbox::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
@@ -24,6 +25,8 @@ use crate::{
 const REQUEST_TIMEOUT_MS: u32 = 250;
 /// Number of unanswered requests after which the replica also looks for a snapshot.
 const MAX_REPLAY_ATTEMPTS: u32 = 6;
+/// With this many applied chunks that are not on disk, the replica applies no further ones.
+const MAX_STAGED_CHUNKS: usize = 32;
 
 /// The latest applied chunk, and the block height of the view.
 #[derive(Clone, Copy)]
@@ -45,12 +48,17 @@ enum FollowerState {
 
 pub(crate) struct Follower {
     shard: ShardId,
-    /// Only jobs on [`Lane::ShardDisk`] write to it.
+    /// Only jobs on [`Lane::ShardExecution`] write to it.
     pub view: SharedShardView,
     /// `None` without state.
     position: Option<Position>,
     /// Every chunk through this height is on disk.
-    pub(super) durable_height: Option<Height>,
+    durable_height: Option<Height>,
+    /// The view height after the latest job that applied chunks. While it exceeds `durable_height`,
+    /// exactly one job is writing chunks or waits to do so.
+    staged_height: Option<Height>,
+    /// The heights of the applied chunks above `durable_height`.
+    staged_chunks: BTreeSet<Height>,
     pub headers: HeaderChain,
     /// Finalized chunks whose bodies match their headers.
     chunks: BTreeMap<Height, Arc<Chunk>>,
@@ -81,6 +89,8 @@ impl Follower {
             view: Arc::new(RwLock::new(state.map(build_view))),
             position,
             durable_height: None,
+            staged_height: None,
+            staged_chunks: BTreeSet::new(),
             headers: HeaderChain::new(shard),
             chunks: BTreeMap::new(),
             unfinalized_chunks: BTreeMap::new(),
@@ -188,15 +198,15 @@ impl Follower {
         };
         self.headers.trim(position.chunk.height);
         if position.view_height >= context.chain.head.height()
+            || self.staged_chunks.len() >= MAX_STAGED_CHUNKS
             || !self.headers.fetch_above(context, position.chunk.height)
         {
             return;
         }
         let links = &self.headers.links;
         let first_missing = links.keys().find(|height| !self.chunks.contains_key(height)).copied();
-        let view_height = first_missing
-            .map_or(context.synced_height, |height| height.saturating_sub(1))
-            .min(context.synced_height);
+        let view_height =
+            first_missing.map_or(context.chain.head.height(), |height| height.saturating_sub(1));
         if view_height > position.view_height {
             let heights = links.range(..=view_height).map(|(height, _)| height);
             let ready = heights.map_while(|height| self.chunks.remove(height)).collect();
@@ -230,7 +240,13 @@ impl Follower {
             let _old_view = is_equal.then(|| view.write().replace(ShardView { height, state }));
             Ok(ReplicaJobResult::SnapshotInstalled(None))
         };
-        spawn_replica_job(&mut context.outbox, shard, Lane::ShardDisk, "install_snapshot", work);
+        spawn_replica_job(
+            &mut context.outbox,
+            shard,
+            Lane::ShardExecution,
+            "install_snapshot",
+            work,
+        );
     }
 
     pub(super) fn finish_install(&mut self, outbox: &mut Outbox, position: Position) {
@@ -257,13 +273,13 @@ impl Follower {
         let work = move |store: &Store| {
             let stored = get_shard_store(store, shard);
             let applied =
-                apply_chunks(&spec, stored, &view, chunks, view_height, snapshot_interval)?;
+                apply_chunks(&spec, stored, &view, chunks, view_height, snapshot_interval);
             Ok(ReplicaJobResult::ChunksApplied { view_height, applied: applied.into() })
         };
-        spawn_replica_job(&mut context.outbox, shard, Lane::ShardDisk, "apply_chunks", work);
+        spawn_replica_job(&mut context.outbox, shard, Lane::ShardExecution, "apply_chunks", work);
     }
 
-    /// Advances to `view_height` and syncs the applied chunks, or halts at an invalid one.
+    /// Advances to `view_height`, or halts at an invalid chunk, and writes the applied chunks.
     pub(super) fn finish_applying(
         &mut self,
         outbox: &mut Outbox,
@@ -278,21 +294,42 @@ impl Follower {
                 view_height: chunk.header.height,
             };
         }
-        if let Some((_, ExecutionError::PaymentSet(_))) = applied.failure {
-            self.state = FollowerState::Corrupt;
+        match applied.failure {
+            Some((_, ExecutionError::PaymentSet(_))) => self.state = FollowerState::Corrupt,
+            Some((height, ref error)) => {
+                self.state = FollowerState::Halted;
+                let reason = error.to_string();
+                outbox.report_event(Event::InvalidChunkFinalized { shard, height, reason });
+            }
+            None => {
+                position.view_height = position.view_height.max(view_height);
+                self.state = FollowerState::Idle;
+            }
+        }
+        let is_writing = self.staged_height > self.durable_height;
+        self.staged_height = self.staged_height.max(Some(position.view_height));
+        self.staged_chunks.extend(applied.chunks.iter().map(|(chunk, _)| chunk.header.height));
+        if !is_writing {
+            self.start_writing(outbox);
+        }
+    }
+
+    fn start_writing(&self, outbox: &mut Outbox) {
+        let Some(view_height) = self.staged_height.filter(|&one| Some(one) > self.durable_height)
+        else {
             return;
-        }
-        if let Some((height, ref error)) = applied.failure {
-            self.state = FollowerState::Halted;
-            let reason = error.to_string();
-            return outbox.report_event(Event::InvalidChunkFinalized { shard, height, reason });
-        }
-        position.view_height = position.view_height.max(view_height);
-        self.state = FollowerState::Idle;
-        spawn_replica_job(outbox, shard, Lane::ShardDisk, "sync_chunks", move |store| {
-            get_shard_store(store, shard).chunks().sync()?;
+        };
+        let work = move |stored: &ShardStore| {
+            stored.write_staged_records(view_height)?;
             Ok(ReplicaJobResult::ChunksSynced { view_height })
-        });
+        };
+        spawn_write_job(outbox, (self.shard, view_height), Lane::ShardDisk, "sync_chunks", work);
+    }
+
+    pub(super) fn finish_writing(&mut self, outbox: &mut Outbox, view_height: Height) {
+        self.durable_height = Some(view_height);
+        self.staged_chunks.retain(|&height| height > view_height);
+        self.start_writing(outbox);
     }
 }
 
@@ -320,7 +357,7 @@ fn apply_chunks(
     chunks: Vec<Arc<Chunk>>,
     view_height: Height,
     snapshot_interval: u64,
-) -> Result<AppliedChunks, StoreError> {
+) -> AppliedChunks {
     const HAS_STATE: &str = "chunks are applied only to an existing state";
     let mut applied = AppliedChunks::default();
     // A snapshot may have been installed since the job was queued.
@@ -330,13 +367,11 @@ fn apply_chunks(
         let update =
             match view.read().as_ref().expect(HAS_STATE).state.execute_certified(spec, &chunk) {
                 Ok(update) => update,
-                Err(error) => {
-                    return Ok(AppliedChunks { failure: Some((height, error)), ..applied });
-                }
+                Err(error) => return AppliedChunks { failure: Some((height, error)), ..applied },
             };
-        stored.chunks().put(height, &chunk)?;
+        stored.chunks().stage_record(height, &chunk);
         if chunk.body.incoming.is_empty() {
-            stored.credit_details().put(height, &CreditDetails::default())?;
+            stored.credit_details().stage_record(height, &CreditDetails::default());
         }
         let transaction_hashes = update.transaction_hashes().into();
         let mut guard = view.write();
@@ -347,9 +382,9 @@ fn apply_chunks(
             applied.snapshot = Some(view.state.freeze());
         }
         let guard = RwLockWriteGuard::downgrade(guard);
-        stored.put_subtree_roots(&chunk, &guard.as_ref().expect(HAS_STATE).state)?;
+        stored.stage_subtree_roots(&chunk, &guard.as_ref().expect(HAS_STATE).state);
         applied.chunks.push((chunk, transaction_hashes));
     }
     view.write().as_mut().expect(HAS_STATE).height = view_height.max(start_height);
-    Ok(applied)
+    applied
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use basalt_runtime::ShardState;
-use basalt_store::{Store, StoreError};
+use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{CreditDetails, Height, PeerId, ShardId};
 
-use super::follower::{AppliedChunks, Position};
+use super::follower::{AppliedChunks, Position, get_shard_store};
 use super::{Replica, verification::Verification};
 use crate::context::{Context, job::JobResult, outbox::Outbox};
 use crate::{Event, Lane};
@@ -21,10 +21,11 @@ pub(crate) enum ReplicaJobResult {
     ChunksSynced {
         view_height: Height,
     },
-    DetailsWritten {
+    DetailsStaged {
         height: Height,
         details: Arc<CreditDetails>,
     },
+    DetailsWritten,
     SnapshotWritten,
     CycleSnapshotWritten,
     /// The state with this summary has a corrupt payment page, and was not written.
@@ -57,6 +58,22 @@ pub(super) fn spawn_replica_job(
     outbox.spawn_job(lane, name, move |store| Ok(JobResult::Replica(shard, work(store)?)));
 }
 
+/// Like [`spawn_replica_job`], for `work` that writes records or the state of `height`. It waits until
+/// that block is on disk. A disaster recovery replaces the blocks that no disk has, and their stored
+/// chunks, credit details or snapshots would stay in the history.
+pub(super) fn spawn_write_job(
+    outbox: &mut Outbox,
+    (shard, height): (ShardId, Height),
+    lane: Lane,
+    name: &'static str,
+    work: impl FnOnce(&ShardStore) -> Result<ReplicaJobResult, StoreError> + Send + 'static,
+) {
+    *outbox.replica_job_counts.entry(shard).or_default() += 1;
+    outbox.spawn_job_after_sync(height, lane, name, move |store| {
+        Ok(JobResult::Replica(shard, work(get_shard_store(store, shard))?))
+    });
+}
+
 impl Replica {
     pub fn handle_job_result(&mut self, context: &mut Context, result: ReplicaJobResult) {
         context.outbox.replica_job_counts.entry(self.shard).and_modify(|count| *count -= 1);
@@ -68,14 +85,13 @@ impl Replica {
                 self.finish_applying(&mut context.outbox, view_height, *applied)
             }
             ReplicaJobResult::ChunksSynced { view_height } => {
-                self.follower.durable_height = Some(view_height)
+                self.follower.finish_writing(&mut context.outbox, view_height)
             }
-            ReplicaJobResult::DetailsWritten { height, details } => {
-                let event = Event::CreditDetailsStored { shard: self.shard, height, details };
-                context.outbox.report_event(event);
+            ReplicaJobResult::DetailsStaged { height, details } => {
+                self.details.finish_staging(&mut context.outbox, height, details)
             }
             ReplicaJobResult::SnapshotWritten => self.snapshots.is_busy = false,
-            ReplicaJobResult::CycleSnapshotWritten => {}
+            ReplicaJobResult::DetailsWritten | ReplicaJobResult::CycleSnapshotWritten => {}
             ReplicaJobResult::SnapshotCorrupt(summary) => {
                 self.snapshots.is_busy = false;
                 self.snapshots.repair = Some((summary, Default::default()));

@@ -15,12 +15,12 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::SnapshotCycle;
 use basalt_runtime::{FrozenState, verify_snapshot_part};
-use basalt_store::{Store, StoreError};
+use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{Height, PeerId, ShardId, ShardSummary};
 
 use super::follower::{Follower, get_shard_store};
 use super::holder_sources::HolderSources;
-use super::job::{ReplicaJobResult, spawn_replica_job};
+use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
 use crate::context::outbox::Outbox;
 use crate::context::timers::Timers;
 use crate::sync::large_part::{LargePart, PartRange, RangeResult};
@@ -114,15 +114,19 @@ impl Snapshots {
             return;
         }
         (self.written_height, self.repair) = (frozen.summary().last_chunk.height, None);
-        let shard = self.shard;
-        spawn_replica_job(outbox, shard, Lane::Maintenance, "write_snapshot", move |store| {
-            match get_shard_store(store, shard).snapshots().write(&frozen) {
+        let key = (self.shard, self.written_height);
+        spawn_write_job(
+            outbox,
+            key,
+            Lane::Maintenance,
+            "write_snapshot",
+            move |stored| match stored.write_snapshot(&frozen) {
                 Err(StoreError::PaymentSet(_)) => {
                     Ok(ReplicaJobResult::SnapshotCorrupt(frozen.summary()))
                 }
                 result => result.map(|()| ReplicaJobResult::SnapshotWritten),
-            }
-        });
+            },
+        );
     }
 
     /// A stopped shard reaches no further snapshot interval, and the chunks that link its latest
@@ -456,8 +460,7 @@ impl Snapshots {
         let (shard, spec, height) =
             (self.shard, context.chain.spec.clone(), download.summary.last_chunk.height);
         let is_repair = self.repair.take_if(|(summary, _)| *summary == download.summary).is_some();
-        let work = move |store: &Store| {
-            let stored = get_shard_store(store, shard);
+        let work = move |stored: &ShardStore| {
             stored.snapshots().finish(height)?;
             if download.is_backfill && !is_repair {
                 return Ok(ReplicaJobResult::SnapshotWritten);
@@ -465,7 +468,13 @@ impl Snapshots {
             let through = if is_repair { Height(u64::MAX) } else { height };
             stored.load_state(&spec, through).map(ReplicaJobResult::SnapshotLoaded)
         };
-        spawn_replica_job(&mut context.outbox, shard, Lane::Maintenance, "load_snapshot", work);
+        spawn_write_job(
+            &mut context.outbox,
+            (shard, height),
+            Lane::Maintenance,
+            "load_snapshot",
+            work,
+        );
     }
 }
 

@@ -60,7 +60,9 @@ impl HistoryCopy {
         }
         let chunk_heights = base.last_chunk.height.next().min(first_height)..=self.last_height;
         let is_stored = stored.find_chunk_gaps(chunk_heights)?.is_some_and(|gaps| gaps.is_empty())
-            && stored.list_credit_detail_gaps(first_height..=self.last_height).is_empty();
+            && stored.list_credit_detail_gaps(first_height..=self.last_height).is_empty()
+            && !stored.chunks().has_staged_records(self.last_height)
+            && !stored.credit_details().has_staged_records(self.last_height);
         if is_stored {
             stored.credit_details().sync()?;
         }

@@ -36,6 +36,33 @@ fn orders_keys_and_keeps_the_last_put_after_reopening() {
 }
 
 #[test]
+fn serves_staged_records_and_writes_only_the_requested_ones() {
+    let (file_system, store) = create_store(0..6);
+    let log = store.checkpoints();
+    // Key 2 is in a sealed segment, and the others are new.
+    for key in [2, 6, 7, 9] {
+        log.stage_record(Height(key), &build_value(key, 16));
+    }
+    log.sync().unwrap();
+    log.scrub_records().unwrap();
+    log.prune(|_| true).unwrap();
+    let expected = Vec::from_iter((0..8).chain([9]).map(|key| (key, build_value(key, 16))));
+    let list_written_keys = || open_store(&file_system.deep_copy()).checkpoints().list_keys(..);
+    assert_eq!(read_records(&store), expected);
+    assert_eq!(list_written_keys(), Vec::from_iter((0..6).map(Height)));
+
+    log.write_staged_records(Height(7)).unwrap();
+    assert_eq!([8, 9].map(|key| log.has_staged_records(Height(key))), [false, true]);
+    assert_eq!(read_records(&store), expected);
+    assert_eq!(list_written_keys(), Vec::from_iter((0..8).map(Height)));
+
+    log.write_staged_records(Height(9)).unwrap();
+    log.sync().unwrap();
+    file_system.lose_power(0);
+    assert_eq!(read_records(&open_store(&file_system)), expected);
+}
+
+#[test]
 fn prunes_only_sealed_segments_without_a_needed_key() {
     let (file_system, store) = create_store(0..14);
     store.checkpoints().prune(|key| key.0 == 6).unwrap();

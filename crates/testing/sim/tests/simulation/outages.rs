@@ -90,7 +90,33 @@ fn replica_stores_no_chunk_before_its_block() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn replica_stores_no_credit_details_or_snapshot_before_its_block() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 7, 2);
+    scenario.config.snapshot_interval_blocks = std::num::NonZeroU64::new(2).unwrap();
+    scenario.workload.requests_per_second = 10;
+    let mut simulation = start_simulation(scenario)?;
+    let (shard, latency) = (basalt_types::ShardId(0), SECOND / 2);
+    let replica = list_replicas(&simulation, shard)[0];
+    simulation.inject_fault(FaultKind::SlowDisk { latency }, [replica], 60 * SECOND);
+    let mut snapshot_heights = std::collections::BTreeSet::new();
+    for _ in 0..400 {
+        simulation.run_for(SECOND / 10)?;
+        let store = simulation.copy_store(replica);
+        let (stored, block_height) =
+            (store.open_shard(shard).unwrap(), store.blocks().get_last_key());
+        let details_height = stored.credit_details().get_last_key();
+        assert!(details_height <= block_height, "details_height {details_height:?}");
+        // A restart from the snapshot would leave a gap in the place of an unwritten chunk.
+        let snapshot_height = stored.snapshots().list_heights().pop();
+        let max_height = stored.chunks().get_last_key().min(block_height).unwrap_or_default();
+        assert!(snapshot_height <= Some(max_height), "snapshot_height {snapshot_height:?}");
+        snapshot_heights.insert(snapshot_height);
+    }
+    assert!(snapshot_heights.len() >= 5, "{snapshot_heights:?}");
+    Ok(())
+}
+
+#[test]
 fn shard_keeps_its_chunks_while_each_sync_of_its_replicas_is_slow() {
     let mut simulation = start_simulation(Scenario::new(get_seed(), 16, 4)).unwrap();
     let (shard, latency) = (basalt_types::ShardId(0), Duration::from_millis(300));
@@ -98,5 +124,5 @@ fn shard_keeps_its_chunks_while_each_sync_of_its_replicas_is_slow() {
     simulation.inject_fault(FaultKind::SlowDisk { latency }, replicas, 3600 * SECOND);
     finalize_blocks(&mut simulation, 10).unwrap();
     let chunk_count = list_chunks(finalize_blocks(&mut simulation, 20).unwrap(), shard).len();
-    assert!(chunk_count >= 18, "known issue: {chunk_count} of 20 blocks have the chunk");
+    assert!(chunk_count >= 18, "{chunk_count} of 20 blocks have the chunk");
 }

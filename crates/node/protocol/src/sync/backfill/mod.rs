@@ -118,7 +118,7 @@ impl Backfill {
             {
                 pending_count += 1;
             } else {
-                task.start_step(context, Scope::new(&context.chain, replicas, shard), None);
+                task.start_step(context, Scope::new(context, replicas, shard), None);
             }
         }
     }
@@ -162,7 +162,7 @@ impl Backfill {
             if context.chain.head.validators().config().retired.contains(&source) {
                 task.record_answer(source, records.is_empty());
             }
-            let scope = Scope::new(&context.chain, replicas, shard);
+            let scope = Scope::new(context, replicas, shard);
             task.start_step(context, scope, Some(records));
         }
     }

@@ -7,7 +7,7 @@ use basalt_store::{ShardStore, Store, StoreError, subtract_ranges};
 use basalt_types::{Height, ShardId};
 
 use super::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS, Replicas};
-use crate::{ProtocolConfig, context::height_context::HeightContext};
+use crate::{ProtocolConfig, context::Context};
 
 type Heights = RangeInclusive<Height>;
 
@@ -58,6 +58,8 @@ pub(super) struct Scope {
     config: ProtocolConfig,
     /// Height of the shard's latest applied chunk, or `None` without state.
     applied_height: Option<Height>,
+    /// The highest block that is on disk. No record of a later one may be written.
+    synced_height: Height,
     is_replay_failing: bool,
 }
 
@@ -98,13 +100,15 @@ impl Scan {
 }
 
 impl Scope {
-    pub fn new(chain: &HeightContext, replicas: &Replicas, shard: Option<ShardId>) -> Self {
+    pub fn new(context: &Context, replicas: &Replicas, shard: Option<ShardId>) -> Self {
+        let chain = &context.chain;
         let follower = shard.and_then(|shard| Some(&replicas.get(&shard)?.follower));
         Self {
             head: chain.head.clone(),
             shard,
             config: chain.config.clone(),
             applied_height: follower.and_then(|follower| follower.get_applied_height()),
+            synced_height: context.outbox.synced_height(),
             is_replay_failing: follower.is_some_and(|follower| follower.is_replay_failing()),
         }
     }
@@ -119,7 +123,8 @@ impl Scope {
     }
 
     pub fn list_detail_gaps(&self, stored: &ShardStore) -> Vec<Heights> {
-        stored.list_credit_detail_gaps(self.get_window(self.applied_height.unwrap_or_default()))
+        let last_height = self.applied_height.unwrap_or_default().min(self.synced_height);
+        stored.list_credit_detail_gaps(self.get_window(last_height))
     }
 
     /// Tells the store if `scan` has shown that its unreadable segments have nothing that the node lacks.
