@@ -198,6 +198,11 @@ impl ChainHead {
         }
     }
 
+    /// The timestamp of the head's block.
+    pub fn timestamp_ms(&self) -> u64 {
+        self.timestamp_ms
+    }
+
     /// Returns the scheduled start of the next height, which is its lowest valid timestamp.
     pub fn get_next_timestamp_ms(&self) -> u64 {
         self.timestamp_ms.saturating_add(self.spec().parameters().block_interval_ms.into())

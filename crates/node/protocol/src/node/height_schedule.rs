@@ -15,11 +15,12 @@ use std::time::Duration;
 use basalt_types::Block;
 
 use crate::context::{Context, height_context::HeightContext};
+use crate::peer::time_guard::SLEW_MS_PER_SECOND;
 
 /// A height that started more than this before its timestamp follows a block with wrong clocks.
 const MAX_ESTIMATE_ERROR_MS: u32 = 100;
 /// The block interval after such a height. It lets the clocks catch up with the timestamps.
-const SLEWED_INTERVAL_MS: u32 = 1020;
+const SLEWED_INTERVAL_MS: u32 = 1000 + SLEW_MS_PER_SECOND;
 /// A third of stake exhausts this confidence at one height in 2^17.
 const MAX_CONFIDENCE: u32 = 16;
 

@@ -27,7 +27,7 @@ const MIN_CONFIRMED_STEP_MS: u64 = MAX_STEP_MS + 2 * VOTER_MARGIN_MS;
 /// The chain time may lag the held time by this much before a proposer makes up for lost time.
 const HELD_MARGIN_MS: u64 = MAX_STEP_MS / 2;
 /// The held time approaches a network time far before the chain's as fast as the schedule removes a lead.
-const SLEW_MS_PER_SECOND: u64 = 20;
+pub(crate) const SLEW_MS_PER_SECOND: u32 = 20;
 /// The downtime that a new process claims, unless half of the payment id window is shorter. After a
 /// wrong step of that size, ids with the true time are still in their window.
 const MAX_DOWNTIME_MS: u64 = 1_800_000;
@@ -230,11 +230,13 @@ impl Context {
 
     /// Must follow each new head. `is_live` tells whether the node has seen that block's proposal.
     pub fn observe_chain_time(&mut self, is_live: bool) {
-        let chain_time_ms = self.chain.head.get_next_timestamp_ms();
+        // The next timestamp is up to a block interval in the future, which can exceed every margin.
+        let chain_time_ms = self.chain.head.timestamp_ms();
         let TimeGuard { origin_ms, observed_seconds, is_measured, .. } = self.time_guard;
         let step_ms = self.compute_origin_ms(chain_time_ms) - origin_ms;
         if !is_measured || step_ms > MIN_CONFIRMED_STEP_MS.into() {
-            self.accept_time(chain_time_ms);
+            // A loaded chain may lag by over `MAX_STEP_MS` if its blocks are long.
+            self.accept_time(self.chain.head.get_next_timestamp_ms());
         }
         let time_ms = self.estimate_network_time_ms();
         let is_held = !self.is_within_step(self.time_guard.origin_ms, time_ms);

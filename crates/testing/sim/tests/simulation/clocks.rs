@@ -651,6 +651,31 @@ fn false_certificate_times_do_not_raise_the_block_rate() -> TestResult {
 }
 
 #[test]
+fn chain_time_of_long_blocks_stays_true_through_a_halt_and_a_restart() -> TestResult {
+    [30, 45, 60].into_par_iter().try_for_each(|interval_seconds| {
+        let mut scenario = Scenario::new(get_seed(), 8, 2);
+        scenario.parameters.block_interval_ms = 1000 * interval_seconds;
+        scenario.parameters.endorsement_timeout_ms = 600 * interval_seconds;
+        scenario.workload.requests_per_second = 0;
+        scenario.time_confirmation_start = Duration::MAX;
+        let (mut simulation, interval) = (Simulation::new(scenario), interval_seconds * SECOND);
+        let faults = [None, Some(FaultKind::Pause), Some(FaultKind::Outage(Outage::Kill))];
+        for (nonce, fault) in (0..).zip(faults) {
+            if let Some(kind) = fault {
+                inject_everywhere(&mut simulation, kind, 5 * interval);
+            }
+            simulation.run_for(20 * interval)?;
+            assert_chain_time_is_true(&simulation);
+            let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], nonce, 1);
+            let replica = list_replicas(&simulation, ShardId(0))[0];
+            let hash = simulation.submit_transaction(replica, transfer);
+            simulation.run_until(4 * interval, |state| state.find_outcome(&hash).is_some())?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn chain_with_long_blocks_starts_and_executes_transfers() -> TestResult {
     for interval_seconds in [30, 60] {
         let mut scenario = Scenario::new(get_seed(), 8, 2);
