@@ -9,7 +9,7 @@ The simulator's check of accepted transactions exempted a closed shard, like a r
 
 **Fix.** The node keeps that mempool, and sends one batch for each block to a random current replica until the
 transactions expire. A replica admits transactions of other validators like a client's, so they gain no privilege.
-Replicas of 0.3.0 ignore them. A validator that has been removed from the set sends none.
+Replicas of 0.3.0 ignore them. A [removed validator](bug-removed-validator-drops-transactions.md) sent none at first.
 
 **Test.** `transaction_of_a_replica_that_is_evicted_during_an_outbound_cut_executes` in the simulator.
 

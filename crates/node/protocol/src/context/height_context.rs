@@ -138,6 +138,14 @@ impl HeightContext {
             .then_some(ValidatorId(peer.0))
     }
 
+    /// Returns whether `id` was removed so long ago that each transaction that it accepted has expired.
+    pub fn has_only_expired_transactions(&self, id: ValidatorId) -> bool {
+        let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
+        let validators =
+            self.spec.get_validator_set(self.head.height().saturating_sub(max_expiry_blocks));
+        validators.config().retired.contains(&id)
+    }
+
     pub fn identity(&self) -> &Arc<Identity> {
         self.identities.first().expect("only validators take part in a height")
     }

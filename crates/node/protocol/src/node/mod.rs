@@ -350,8 +350,10 @@ impl Node {
             self.poll_duties();
             if is_caught_up {
                 self.slices.poll(&mut self.context);
-                self.mempool_handoff.poll(&mut self.context);
             }
+        }
+        if is_caught_up && !self.recovery.is_halted {
+            self.mempool_handoff.poll(&mut self.context);
         }
         let context = &mut self.context;
         if !self.write_ahead.is_full() {

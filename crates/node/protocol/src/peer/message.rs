@@ -307,6 +307,7 @@ impl Message {
                 | Self::Blocks(_)
                 | Self::Checkpoint { .. }
                 | Self::Inventory { .. }
+                | Self::Transactions { .. }
         )
     }
 

@@ -115,14 +115,20 @@ impl Ingress {
         mut transactions: Vec<(SignedTransaction, PublicKey)>,
     ) {
         let spec = &context.chain.spec;
-        if transactions.len() > MAX_MESSAGE_TRANSACTIONS {
+        if transactions.len() > MAX_MESSAGE_TRANSACTIONS
+            || context.chain.has_only_expired_transactions(from)
+        {
             return;
         }
         transactions.retain(|(signed, _)| {
             !self.mempool.contains(&signed.transaction.compute_hash(spec.chain_id()))
         });
         let (transactions, public_keys) = transactions.into_iter().unzip();
-        let sender = if context.chain.head.placement().get_replicas(self.shard).contains(&from) {
+        let head = &context.chain.head;
+        // A removed validator stays a replica while no other has room.
+        let is_replica = head.placement().get_replicas(self.shard).contains(&from)
+            && head.validators().config().is_member(from);
+        let sender = if is_replica {
             Sender::Replica { id: from, public_keys }
         } else {
             Sender::OtherValidator

@@ -27,7 +27,7 @@ const MAX_LAG_BLOCKS: u64 = 3;
 /// Who sent a list of transactions.
 pub(super) enum Sender {
     Client(RequestId),
-    /// A validator that is no replica, such as a [former one](super::handoff). It counts as a client.
+    /// A validator that is removed or no replica, such as a [former one](super::handoff). It counts as a client.
     OtherValidator,
     /// `public_keys` has the key under which the replica verified each transaction.
     Replica {

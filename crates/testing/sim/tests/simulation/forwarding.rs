@@ -169,3 +169,29 @@ fn transfer_in_a_backlog_reaches_only_two_producers() {
     let max_count = recipients.borrow().values().map(BTreeSet::len).max().unwrap();
     assert!(max_count <= 2, "known issue: {max_count} replicas verify a transfer");
 }
+
+#[test]
+fn transaction_of_a_validator_that_is_removed_during_an_outbound_cut_executes() -> TestResult {
+    // With two shards, no validator has room for the shard, so the removed one stays its replica.
+    for (shard_count, is_still_replica) in [(4, false), (2, true)] {
+        let mut scenario = Scenario::new(get_seed(), 8, shard_count);
+        scenario.workload.requests_per_second = 0;
+        let mut simulation = start_simulation(scenario)?;
+        finalize_blocks(&mut simulation, 40)?;
+        let replica = list_replicas(&simulation, SHARD)[0];
+        simulation.set_interceptor(build_filter(move |from, _, _| {
+            (from != replica).then_some(Duration::ZERO)
+        }));
+        let transfer = build_transfer(&simulation, [AccountId(0), AccountId(1)], 0, 1);
+        let hash = simulation.submit_transaction(replica, transfer);
+        let validator = basalt_types::ValidatorId(replica.0);
+        simulation.apply_change(vec![basalt_types::Edit::RemoveValidator { validator }])?;
+        assert!(!simulation.head().validators().config().is_member(validator));
+        assert_eq!(list_replicas(&simulation, SHARD).contains(&replica), is_still_replica);
+        assert_eq!(simulation.counters().get("client.accepted"), 1);
+        assert_eq!(simulation.find_outcome(&hash), None);
+        simulation.set_interceptor(None);
+        simulation.run_until(20 * SECOND, |state| state.find_outcome(&hash).is_some())?;
+    }
+    Ok(())
+}
