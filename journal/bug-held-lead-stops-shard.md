@@ -8,8 +8,9 @@ others became final, and their shard executed nothing.
 **Cause.** The running validators kept the lead in their held time, which the restarted ones had never known. They refused the proposals that restored it,
 and to the running ones the chain time then looked behind.
 
-**Fix.** Once a final block is at most a minute ahead of the network time, the held time falls to that block's or the network time at once. That is
-the same condition on which a new process stops following its peers' claims.
+**Fix.** The held time falls to the chain's or the network time [once the quorum keeps dating blocks below it](bug-held-lead-of-a-minority.md).
+
+**First attempt.** It fell once a block was at most a minute ahead of the network time. That missed larger leads, and [forgot halts](bug-old-block-hides-halt.md).
 
 **Test.** `running_validators_give_up_a_lead_that_a_halt_has_removed_for_restarted_ones` in the simulator. Without the fix it failed on 2 of its 8 seeds.
 

@@ -28,6 +28,11 @@ const MIN_CONFIRMED_STEP_MS: u64 = MAX_STEP_MS + 2 * VOTER_MARGIN_MS;
 const HELD_MARGIN_MS: u64 = MAX_STEP_MS / 2;
 /// The held time approaches a network time far before the chain's as fast as the schedule removes a lead.
 pub(crate) const SLEW_MS_PER_SECOND: u32 = 20;
+/// A validator gives up its held time once this many consecutive blocks were dated below what it would
+/// have proposed: the quorum lacks that time. A faulty proposer or a block from before a halt dates fewer.
+const MAX_LAGGING_BLOCK_COUNT: u32 = 8;
+/// Held times differ by less than this, because validators see a block at nearly the same time.
+const HELD_TOLERANCE_MS: u64 = 2000;
 /// The downtime that a new process claims, unless half of the payment id window is shorter. After a
 /// wrong step of that size, ids with the true time are still in their window.
 const MAX_DOWNTIME_MS: u64 = 1_800_000;
@@ -45,6 +50,10 @@ pub(crate) struct TimeGuard {
     /// The time that the chain would have without its halts. Only the chain raises it, so that all
     /// validators have nearly the same one.
     held_origin_ms: i128,
+    /// The lowest timestamp that this validator would have proposed when it reached the latest head.
+    min_proposed_ms: u64,
+    /// Number of consecutive blocks through the head that were dated below their `min_proposed_ms`.
+    lagging_block_count: u32,
     /// The monotonic time of the latest head, in whole seconds.
     observed_seconds: u64,
     confirmed_origin_ms: i128,
@@ -244,23 +253,27 @@ impl Context {
         let [chain_origin_ms, network_origin_ms] =
             [chain_time_ms, time_ms].map(|time_ms| self.compute_origin_ms(time_ms));
         let guard = &mut self.time_guard;
+        let is_lagging = chain_time_ms.saturating_add(HELD_TOLERANCE_MS) < guard.min_proposed_ms;
+        guard.lagging_block_count =
+            if is_lagging { guard.lagging_block_count.saturating_add(1) } else { 0 };
         if !is_held {
             let elapsed_seconds = i128::from(guard.observed_seconds - observed_seconds);
             // The two clocks may drift apart by a millisecond each second.
             let max_origin_ms =
                 if is_measured { guard.origin_ms + elapsed_seconds } else { i128::MAX };
             guard.origin_ms = network_origin_ms.clamp(guard.origin_ms, max_origin_ms);
-            // Clocks that are far behind the chain say nothing about a halt or a downtime.
-            let is_agreed = chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
             let slewed_ms = guard.held_origin_ms - elapsed_seconds * i128::from(SLEW_MS_PER_SECOND);
-            let min_held_ms = if is_agreed { i128::MIN } else { slewed_ms };
+            let is_given_up = guard.lagging_block_count >= MAX_LAGGING_BLOCK_COUNT;
+            let min_held_ms = if is_given_up { i128::MIN } else { slewed_ms };
             guard.held_origin_ms = network_origin_ms.clamp(min_held_ms, guard.held_origin_ms);
-            guard.is_measured |= is_agreed;
+            // Clocks that are far behind the chain say nothing about a halt or a downtime.
+            guard.is_measured |= chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
             if guard.is_measured {
                 guard.claims.clear();
             }
         }
         guard.held_origin_ms = guard.held_origin_ms.max(chain_origin_ms);
+        self.time_guard.min_proposed_ms = self.compute_held_time_ms();
         if !is_live {
             return;
         }

@@ -5,7 +5,7 @@ use basalt_sim::{
     Behavior, Fault, FaultKind, Outage, START_UNIX_MS, Scenario, Simulation, Violation,
     derive_network_key,
 };
-use basalt_types::{AccountId, PeerId, ShardId, ValidatorId};
+use basalt_types::{AccountId, PeerId, ShardId, ValidatorId, VoteKind};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -689,5 +689,45 @@ fn chain_with_long_blocks_starts_and_executes_transfers() -> TestResult {
             simulation.submit_transaction(list_replicas(&simulation, ShardId(0))[0], transfer);
         simulation.run_until(4 * interval, |state| state.find_outcome(&hash).is_some())?;
     }
+    Ok(())
+}
+
+#[test]
+fn running_minority_gives_up_a_lead_that_the_restarted_validators_refuse() -> TestResult {
+    let mut scenario =
+        Scenario { time_confirmation_start: Duration::MAX, ..Scenario::new(get_seed(), 7, 2) };
+    scenario.workload.requests_per_second = 0;
+    let (kind, nodes) =
+        (FaultKind::ClockSkew { offset_ms: 600_000 }, scenario.iter_nodes().collect());
+    scenario.faults.push(Fault { start: Duration::ZERO, duration: 20 * SECOND, nodes, kind });
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_for(30 * SECOND)?;
+    restart_validators(&mut simulation, 5, 110 * SECOND)?;
+    finalize_blocks(&mut simulation, 5)?;
+    let blocks = finalize_blocks(&mut simulation, 40)?;
+    assert!(blocks.iter().all(|record| record.finalized.commit.round.0 == 0));
+    assert!(blocks.iter().any(|record| record.finalized.block.header.proposer.0 >= 5));
+    Ok(())
+}
+
+#[test]
+fn block_from_before_a_halt_does_not_hide_it_while_the_clocks_are_slow() -> TestResult {
+    let (mut simulation, halt) = (start_idle_network(Duration::MAX)?, 130 * SECOND);
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: -130_000 }, WHOLE_RUN);
+    finalize_blocks(&mut simulation, 5)?;
+    // All validators lock the next proposal, and finalize it only after the halt.
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        let Message::AtHeight(_, HeightMessage::Vote(signed)) = message else {
+            return Some(Duration::ZERO);
+        };
+        (!matches!(signed.vote.kind, VoteKind::Precommit(_))).then_some(Duration::ZERO)
+    }));
+    simulation.run_for(halt)?;
+    simulation.set_interceptor(None);
+    finalize_blocks(&mut simulation, 1)?;
+    assert!(get_chain_lead_ms(&simulation) < -120_000, "the first block is not the locked one");
+    finalize_blocks(&mut simulation, 5)?;
+    let lead_ms = get_chain_lead_ms(&simulation);
+    assert!((-40_000..=0).contains(&lead_ms), "lead_ms {lead_ms}");
     Ok(())
 }

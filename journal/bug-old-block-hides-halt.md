@@ -1,0 +1,8 @@
+# A block from before a halt hid it while the clocks were slow
+
+- **Found by:** a model that checked the promises (history-check-2). No release had it.
+- **Symptom:** All clocks were 130 s slow and the chain halted for as long. Payments then executed with the chain time 129 s behind.
+- **Cause:** The first block had been proposed before the halt, and agreed with the slow clocks. [A fix](bug-held-lead-stops-shard.md) dropped the held time on that evidence.
+- **Fix:** [Only 8 consecutive blocks drop it](bug-held-lead-of-a-minority.md).
+- **Test:** `block_from_before_a_halt_does_not_hide_it_while_the_clocks_are_slow` in the simulator, seen failing.
+- **Cost:** None.
