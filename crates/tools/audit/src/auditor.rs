@@ -96,6 +96,7 @@ pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
     let replay_backup = |backup: Backup| async move {
         let shards = &backup.manifest.shards;
         let base = backup.load_base(backup.manifest.base_height).await?;
+        backup.check_saved_epochs(&base)?;
         if backup.manifest.get_first_height() < backup.manifest.base_height {
             backup.load_states(&base, shards).await?;
         }

@@ -148,6 +148,19 @@ impl Backup {
         self.get_source().advance_head(base, self.manifest.last_height).await
     }
 
+    /// Fails if the backup's own epochs file lacks the epoch of `base`, which a restore then cannot verify.
+    pub(crate) fn check_saved_epochs(&self, base: &Base) -> Result<()> {
+        let spec = self.spec.clone_without_epochs();
+        let saved_count = load_epochs(&self.directory.join(GENESIS_FILE_NAME), &spec)?;
+        match base.finalized.as_ref().map(|finalized| &finalized.block.header) {
+            Some(header) if header.epoch as usize > saved_count => Err(AuditError::CorruptBackup {
+                record: Record::Checkpoint(header.height),
+                cause: format!("its genesis.epochs.json lacks epoch {}", header.epoch),
+            }),
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if the manifest is lost and one of `expected` is absent. An empty list means all shards.
     pub(crate) fn check_lost_shards(&self, expected: &[ShardId]) -> Result<()> {
         if self.has_manifest_file {

@@ -118,16 +118,22 @@ impl Manifest {
         let store = open_read_only_store(directory, spec, &shards)?;
         let find_oldest = |stored: &ShardStore| stored.snapshots().list_heights().first().copied();
         let snapshot_heights = Vec::from_iter(store.iter_shards().filter_map(find_oldest));
-        // The snapshot of a stalled shard is older than its base.
-        let oldest_base = snapshot_heights.iter().copied().max().unwrap_or_default();
+        // The snapshot of a stalled shard is older than its base. If a shard has a chunk between its
+        // oldest snapshot and another shard's, the other has lost an earlier one.
+        let has_chunk_through = |stored: &ShardStore, height| {
+            find_oldest(stored).is_some_and(|oldest| {
+                stored.chunks().iter_keys(oldest.next()..=height).next().is_some()
+            })
+        };
+        let is_in_first_base =
+            |&height: &Height| !store.iter_shards().any(|one| has_chunk_through(one, height));
+        let oldest_base =
+            snapshot_heights.iter().copied().filter(is_in_first_base).max().unwrap_or_default();
         // A checkpoint is written after its snapshots, and stays when they are deleted.
         let mut base_heights = store.checkpoints().list_keys(..);
         // A checkpoint above a later chunk is not that of the oldest snapshots, which is then lost.
         let next_base = base_heights.iter().copied().find(|&height| height >= oldest_base);
-        let has_later_chunk = |stored: &ShardStore| {
-            let heights = oldest_base.next()..=next_base.unwrap_or_default();
-            stored.chunks().iter_keys(heights).next().is_some()
-        };
+        let has_later_chunk = |stored| has_chunk_through(stored, next_base.unwrap_or_default());
         // Blocks follow only a complete base, whose checkpoint the repair can write again.
         if (base_heights.is_empty()
             || oldest_base == Height(0)

@@ -64,6 +64,27 @@ async fn keeps_the_history_of_a_backup_without_its_manifest_and_first_checkpoint
 }
 
 #[tokio::test]
+async fn keeps_the_history_of_a_backup_without_its_manifest_and_one_first_snapshot() {
+    for first_height in [0, 3] {
+        let mut setup = Setup::new().await;
+        setup.options.base_interval_blocks = 4;
+        for height in [first_height, 8, 10] {
+            setup.export_backup(Some(height)).await.unwrap();
+        }
+        let directory = setup.directory.path();
+        let entries = std::fs::read_dir(directory.join("store/shards/0/snapshots")).unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        let oldest =
+            paths.filter(|path| path.extension().is_some_and(|one| one == "snapshot")).min();
+        std::fs::remove_file(oldest.unwrap()).unwrap();
+        std::fs::remove_file(directory.join("manifest.json")).unwrap();
+        assert!(verify_backup(setup.open_backup()).await.is_err());
+        setup.export_and_repair().await.unwrap();
+        assert_eq!(get_range(verify_backup(setup.open_backup()).await), (first_height, 12));
+    }
+}
+
+#[tokio::test]
 async fn a_rebuilt_manifest_omits_the_uncommitted_blocks_of_a_replaced_branch() {
     let setup = Setup::new().await;
     setup.export_backup(None).await.unwrap();

@@ -231,6 +231,27 @@ async fn export_repairs_any_damage_to_the_epoch_proofs() {
 }
 
 #[tokio::test]
+async fn verification_needs_the_epoch_proofs_of_the_backup_itself() {
+    let mut chain = TestChain::with_blocks(1);
+    chain.finish_first_epoch();
+    let (spec, first_height) = (chain.ledger.spec().clone(), chain.get_head().height());
+    for _ in 0..3 {
+        chain.finalize_block(&[], |_| {});
+    }
+    let (last_height, fork, chain) =
+        (chain.get_head().height(), chain.clone(), chain.into_shared());
+    let nodes = serve_nodes(&[MockNode::new(&chain)]).await;
+    let setup = Setup { chain, fork, spec, nodes, directory: TempDir::new().unwrap() };
+    for height in [first_height, last_height] {
+        setup.export_backup(height).await.unwrap();
+    }
+    verify_backup(setup.open_backup()).await.unwrap();
+    std::fs::remove_file(setup.directory.path().join("genesis.epochs.json")).unwrap();
+    let message = verify_backup(setup.open_backup()).await.unwrap_err().to_string();
+    assert!(message.contains("genesis.epochs.json"), "{message}");
+}
+
+#[tokio::test]
 async fn reads_a_chain_that_has_halted_at_the_last_block_of_an_epoch() {
     let mut setup = Setup::new().await;
     let last_header = setup.spec.list_epoch_proofs(0, 1).remove(0).last_header;
