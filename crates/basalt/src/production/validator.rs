@@ -234,7 +234,7 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
 /// Writes a record without votes for the height after the stored head. An empty record would not
 /// suffice: the validator's acknowledgements on the chain would reveal it as a rollback.
 fn reset_votes(home: &Home) -> Result<()> {
-    let loaded_home = home.load(&[])?;
+    let loaded_home = home.load_for_recovery()?;
     let NodeRole::Validator { id, .. } = loaded_home.role else {
         bail!("{} is the home of an observer, which never votes", home.path().display());
     };

@@ -162,6 +162,32 @@ async fn resumes_below_a_lost_change_and_refuses_the_backup_of_the_replaced_bran
 }
 
 #[tokio::test]
+async fn restores_a_validator_whose_keys_a_lost_change_has_revoked() {
+    let options = NetworkOptions { init_arguments: FAST_BLOCKS, ..Default::default() };
+    let mut network = Network::start(options).await;
+    network.workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
+    let get_stake = |&index: &usize| network.ledger.spec.genesis().validators[index].stake;
+    let index = list_validators(&network).min_by_key(get_stake).unwrap();
+    let home = network.get_home(index);
+    network.workspace.run_command(&format!("validator rotate-keys --home {home}"));
+    network.stop_node(index).await;
+    network.start_nodes([index]).await;
+    let new_keys = format!("{home}/keys/rotation-1");
+    let edits = format!("--rotate-keys {index}={new_keys}/descriptor.json");
+    activate_change(&network, "lost.json", &edits).await;
+    network.stop_all_nodes().await;
+
+    // The old machine of a moved validator has the proof of the change, but not the new keys.
+    fs::remove_dir_all(network.workspace.resolve_path(&new_keys)).unwrap();
+    let epochs = network.workspace.read_file("net/genesis.epochs.json");
+    network.workspace.write_file(&format!("{home}/genesis.epochs.json"), epochs);
+    network.workspace.assert_failure(&format!("node --home {home}"), "a change has revoked");
+    restore_validators(&network, "backup");
+    network.start_nodes(list_validators(&network)).await;
+    network.ledger.select_node(index).wait_for_blocks(2).await;
+}
+
+#[tokio::test]
 async fn nodes_with_the_blocks_of_a_replaced_branch_stop_only_themselves() {
     let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1";
     let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };

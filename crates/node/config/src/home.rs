@@ -205,13 +205,26 @@ impl Home {
     /// Reads the configuration, the genesis, the epochs and the keys, and checks that they are
     /// consistent.
     pub fn load(&self, overrides: &[ConfigOverride]) -> Result<LoadedHome, ConfigError> {
+        self.load_files(overrides, false)
+    }
+
+    /// Like [`Self::load`], but accepts revoked keys, because a recovery may undo that change.
+    pub fn load_for_recovery(&self) -> Result<LoadedHome, ConfigError> {
+        self.load_files(&[], true)
+    }
+
+    fn load_files(
+        &self,
+        overrides: &[ConfigOverride],
+        accepts_revoked_keys: bool,
+    ) -> Result<LoadedHome, ConfigError> {
         // A directory that is no home is reported by its missing configuration.
         self.read_config()?;
         let spec = Arc::new(read_spec(&self.genesis_path())?);
         let genesis = spec.genesis().clone();
         let config = self.read_checked_config(overrides, &genesis)?;
 
-        let (role, network_key, shards) = self.resolve_role(&config, &spec)?;
+        let (role, network_key, shards) = self.find_role(&config, &spec, accepts_revoked_keys)?;
         let validator_keys =
             if config.observer.is_none() { self.read_validator_keys()? } else { Vec::new() };
         let (home, overrides) = (self.clone(), overrides.to_vec());
@@ -234,6 +247,15 @@ impl Home {
         &self,
         config: &NodeConfig,
         spec: &ChainSpec,
+    ) -> Result<(NodeRole, KeySeed, Vec<ShardId>), ConfigError> {
+        self.find_role(config, spec, false)
+    }
+
+    fn find_role(
+        &self,
+        config: &NodeConfig,
+        spec: &ChainSpec,
+        accepts_revoked_keys: bool,
     ) -> Result<(NodeRole, KeySeed, Vec<ShardId>), ConfigError> {
         let has_validator_keys =
             self.consensus_key_path().exists() || !self.list_rotation_directories()?.is_empty();
@@ -277,7 +299,7 @@ impl Home {
             }
             Some(_) => return Err(ConfigError::ConsensusKey { validator: id }),
             // The node has missed the activation of these keys, and learns of it from its peers.
-            None if find_id(newest_keys).is_none() => newest_keys,
+            None if accepts_revoked_keys || find_id(newest_keys).is_none() => newest_keys,
             None => return Err(ConfigError::RevokedKey { validator: id, network_key }),
         };
         let consensus_key = keys.consensus.to_bls_secret_key();

@@ -305,8 +305,9 @@ struct StoppedHome {
 
 impl StoppedHome {
     fn open(directory: PathBuf) -> Result<Self> {
-        let loaded =
-            Home::new(directory).load(&[]).map_err(|error| AuditError::Config(error.into()))?;
+        let loaded = Home::new(directory)
+            .load_for_recovery()
+            .map_err(|error| AuditError::Config(error.into()))?;
         let spec = loaded.spec;
         let files = Arc::new(DiskFileSystem::new(loaded.home.data_directory()));
         let store =
