@@ -5,9 +5,12 @@
   SDKs' request timeout of 5 s. A payout without a journal makes such look-ups, so it failed or stalled.
 - **Cause.** `find_shard_payments` asked every source for the transactions before it read the past payment sets. No source
   has an unused id, so the search always reached the silent replica, and waited 8 s for it.
-- **Fix.** With an old id, the search stops before the silent sources, and the past sets follow. Silent sources are asked
-  only if those sets prove no expiry. A skipped source counts as unconfirmed, so an undecided id gets a retryable error.
-- **Test.** `proves_old_ids_expired_without_a_suspended_replica` in the gateway's `api` tests.
-- **Cost.** A used id that only a silent source has is `unknown` in a response that proves another id expired, and takes a
-  further request. A node still needs 2 s, once, to classify a replica as silent.
+- **First fix.** The past sets were read before the silent sources. A look-up in which they proved no expiry still timed out, and so did
+  every other search for history that no running node has, such as a statement's past state.
+- **Fix.** A search for history treats a peer that answers no ping as disconnected, so it ends at once with a retryable error. A peer
+  that answers its pings within 8 s is still asked, last. That replaces the first fix.
+- **Tests.** `proves_old_ids_expired_without_a_suspended_replica`, `fails_retryably_without_waiting_for_a_suspended_replica` and
+  `waits_for_the_only_replica_even_if_it_answers_every_ping_late` in the gateway's `api` tests.
+- **Cost.** History that only a silent peer has fails retryably until that peer has answered a ping. A node still needs 2 s, once, to
+  classify a replica as silent.
 - **Failed attempt.** The first test began with a look-up of one id, whose 2 s timeout raced with that classification.

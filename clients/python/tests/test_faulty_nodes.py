@@ -1,6 +1,5 @@
 """The client's answers when nodes lie, lack history or disagree with the local clock."""
 
-import asyncio
 import json
 import multiprocessing
 import signal
@@ -167,7 +166,7 @@ def test_signs_with_the_chain_time_and_without_barrier_or_account(
 def test_statement_is_complete_or_names_the_missing_heights(start_mock_node, create_client):
     page = {"height": 4, "from_height": 1, "to_height": 4, "entries": build_credits({1: 5})}
     problem = build_problem("not_retained", "no replica retains heights 1 through 2")
-    replies = [problem, page | {"from_height": 3, "entries": []}, page]
+    replies = [problem, page | {"from_height": 3, "entries": []}, page, page]
     nodes = [start_statement_node(start_mock_node, reply) for reply in replies]
     for node in nodes[:2]:
         with pytest.raises(UnavailableError, match="heights 1 through 2"):
@@ -192,7 +191,7 @@ def test_events_are_complete_and_unique_across_faulty_nodes(start_mock_node, cre
         start_node((1, 1), (2, 1)),  # Ends within a height.
         start_node((2, 1), (2, 1), (2, None)),  # Repeats an event.
         start_node((1000, None)),  # Reports a height that is not finalized.
-        start_node((1, 1), (2, 1), (2, 2), (4, None)),
+        *(start_node((1, 1), (2, 1), (2, 2), (4, None)) for _ in range(2)),
     )
     blocks = islice(client.iter_events(1, SENDER), 3)
     cursors = {block.height: [event["cursor"] for event in block.events] for block in blocks}
@@ -249,6 +248,18 @@ def test_reads_from_one_healthy_node_among_silent_ones(start_mock_node, create_c
     ]
     try:
         assert create_client(*silent_nodes, start_mock_node()).get_account(SENDER)
+    finally:
+        is_finished.set()
+
+
+def test_reads_beside_a_silent_node_with_the_longest_block_interval(
+    genesis, start_mock_node, create_client
+):
+    genesis.block_interval_ms, is_finished = 60_000, threading.Event()
+    silent_node = start_mock_node({"": lambda _: is_finished.wait(120) and None})
+    client = create_client(start_mock_node(), silent_node, read_timeout_seconds=60)
+    try:
+        assert client.get_account(SENDER)
     finally:
         is_finished.set()
 
@@ -503,19 +514,38 @@ def test_empty_page_of_one_node_does_not_shorten_a_page(start_mock_node, create_
             assert list_cursors(create_client(*nodes)) == ["3-1", "1-1"]
 
 
-def test_events_are_compared_again_once_another_node_answers(
-    start_mock_node, create_client, monkeypatch
+@pytest.mark.parametrize("read_amounts", [read_statement_amounts, read_event_amounts])
+@pytest.mark.parametrize("fault", ["disconnects", "is_silent", "lacks_heights"])
+def test_one_node_cannot_falsify_a_listing_that_no_other_node_serves(
+    start_mock_node, create_client, read_amounts, fault
 ):
-    monkeypatch.setattr(events, "COMPARISON_TIMEOUT_SECONDS", 1)
-    liar = start_listing_node(start_mock_node, {1: 5, 2: 7, 3: 900})
-    correct = start_listing_node(start_mock_node, {1: 5, 2: 7, 3: 9})
-    encode_stream, correct.routes["events"] = correct.routes["events"], b""
+    is_finished = threading.Event()
+    reply = {
+        "disconnects": None,
+        "is_silent": lambda _: is_finished.wait(60) and None,
+        "lacks_heights": build_problem("not_retained"),
+    }[fault]
+    other = start_statement_node(start_mock_node, reply, {"events": reply})
+    liar = start_listing_node(start_mock_node, FALSE_AMOUNTS[2])
+    client = create_client(liar, other, read_timeout_seconds=8, transaction_timeout_seconds=8)
+    try:
+        with pytest.raises(UnavailableError):
+            read_amounts(client)
+    finally:
+        is_finished.set()
+
+
+def test_events_continue_once_another_node_answers(start_mock_node, create_client):
+    liar = start_listing_node(start_mock_node, {1: 5, 2: 900})
+    correct = start_listing_node(start_mock_node, {1: 5, 2: 7})
+    encode_stream, correct.routes["events"] = (
+        correct.routes["events"],
+        build_problem("not_retained"),
+    )
     blocks = create_client(liar, correct).iter_events(1, SENDER)
-    assert next(blocks).height == 1
+    with pytest.raises(UnavailableError, match="no second node"):
+        next(blocks)
     correct.routes["events"] = encode_stream
-    assert next(blocks).height == 2
-    time.sleep(events.COMPARISON_TIMEOUT_SECONDS)
-    if search := getattr(blocks._streams[0], "_search", None):
-        asyncio.run_coroutine_threadsafe(asyncio.wait([search]), get_event_loop()).result()
+    assert next(blocks).height == 1
     with pytest.raises(UnavailableError, match="differ"):
         next(blocks)

@@ -1,5 +1,6 @@
 """Statements of a real network, through nodes that agree on false pages."""
 
+from collections import Counter
 from contextlib import suppress
 
 import httpx
@@ -76,14 +77,16 @@ def test_refuses_entries_on_which_two_nodes_agree(
         assert listed == entries[: len(listed)]
 
 
-def test_waives_an_unavailable_proof_only_if_two_nodes_agree(connect_through_proxies, entries):
+@pytest.mark.parametrize("proxy_count", [1, 2])
+def test_asks_each_node_once_for_an_unavailable_proof(
+    connect_through_proxies, entries, proxy_count
+):
     problem = {"status": 503, "code": "history_unavailable", "detail": "mock", "retryable": True}
-    routes = {f"accounts/{SENDER}?": problem}
-    with connect_through_proxies(2, lambda _page: None, routes, read_timeout_seconds=4) as client:
+    paths = []
+    routes = {f"accounts/{SENDER}?": lambda handler: paths.append(handler.path) or problem}
+    with connect_through_proxies(proxy_count, lambda _page: None, routes) as client:
         assert list(client.iter_statement(SENDER)) == entries
-    client = connect_through_proxies(1, omit_amount("3"), routes, read_timeout_seconds=4)
-    with client, pytest.raises(UnavailableError, match="no node gave a proof"):
-        list(client.iter_statement(SENDER))
+    assert set(Counter(paths).values()) == {proxy_count}
 
 
 @pytest.mark.parametrize("name", ["opening_balances", "closing_balances"])

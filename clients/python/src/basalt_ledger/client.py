@@ -220,7 +220,7 @@ class Client:
     ) -> Iterator[Json]:
         """Yield the API's statement entries, newest first.
 
-        They connect proved balances, and two nodes must agree on them unless only one answers.
+        They connect proved balances, and two nodes must agree on them unless the client has one.
         `to_height` is inclusive and `until_time_ms` is exclusive.
         Raises `UnavailableError`, which names the heights, at a range that no node retains.
         """
@@ -258,7 +258,7 @@ class Client:
         It starts at `from_height`, by default after the head, and may skip blocks without events.
         Raises `UnavailableError` if the next block is not retained or takes longer than the
         transaction timeout. After any exception, the next call continues with the same block.
-        Events have no proof, so two nodes must agree on them unless only one answers.
+        Events have no proof, so two nodes must agree on them unless the client has one.
         """
         session, shards = self._session, range(self.genesis.shard_count)
         queries: dict[int, Json] = {shard: {"shard": shard} for shard in shards}

@@ -1,8 +1,11 @@
-"""The comparison of listings between two nodes, for what has no proof."""
+"""The comparison of listings between two nodes, for what has no proof.
+
+Silence confirms nothing, so only a client with one node accepts a listing from one node.
+"""
 
 from .encoding import Json
 
-# A listing rests on one node if no other answers within this time.
+# The time in which another node may confirm more of a page than an empty part.
 COMPARISON_TIMEOUT_SECONDS = 3.0
 # The indexes of the cursors before and after all entries of a height.
 BOUNDARY_INDEXES = (0, 2**32 - 1)

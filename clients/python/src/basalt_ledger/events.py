@@ -5,13 +5,13 @@ import json
 import math
 import weakref
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
 from dataclasses import dataclass, replace
 from functools import partial
 from time import monotonic
 from typing import Any
 
-from .comparison import COMPARISON_TIMEOUT_SECONDS, are_equal_items, parse_cursor
+from .comparison import are_equal_items, parse_cursor
 from .encoding import Json
 from .errors import SHAPE_ERRORS, ProofError, UnavailableError
 from .event_loop import PendingResult
@@ -143,62 +143,38 @@ class EventStream:
 
 
 class ComparedStream:
-    """The events on which two nodes agree, or those of one node while no other answers."""
+    """The events on which two nodes agree, or those of the client's only node."""
 
     def __init__(self, session: Session, shard: int, query: Json) -> None:
         self._session = session
         # The last one connects only if the others differ.
         self._streams = [EventStream(session, shard, query) for _ in range(3)]
-        # After a failed search for a second node, further ones run without delaying any block.
-        self._search: asyncio.Task[None] | None = None
-        self._search_failed_at = -math.inf
 
     async def peek_block(self, from_height: int, timeout_seconds: float) -> BlockEvents:
         """Like `EventStream.peek_block`. Raises `UnavailableError` if no two nodes agree."""
         first, *others = self._streams
-        started_at, first.oversize_count = monotonic(), 0
+        first.oversize_count = 0
         blocks = {first: await first.peek_block(from_height, timeout_seconds, [])}
-        # Another node may need as long for a large block.
-        timeout_seconds = COMPARISON_TIMEOUT_SECONDS + 2 * (monotonic() - started_at)
-        timeout_seconds += BARRIER_BLOCKS * self._session.block_interval_seconds
-        if self._search and not self._search.done():
-            return blocks[first]
-        if monotonic() < self._search_failed_at + COMPARISON_TIMEOUT_SECONDS:
-            self._search = asyncio.create_task(self._search_node(from_height, timeout_seconds))
+        if not self._session.pool.exclude_nodes([first.node]).nodes:
             return blocks[first]
         for stream in others:
             nodes = [item.node for item in blocks]
             stream.oversize_count = first.oversize_count
             try:
                 block = await stream.peek_block(from_height, timeout_seconds, nodes)
-            except UnavailableError:
-                if stream.node:  # Its node has used up the time for a search.
-                    stream.close_connection()
-                    continue
+            except UnavailableError as error:
                 if len(blocks) == 1:
-                    self._search_failed_at = monotonic()
+                    error.args = (f"no second node has confirmed the events: {error}",)
+                    raise
                 break
             for other_stream, other in blocks.items():
                 if common_block := _find_common_block(other, block):
                     self._keep_streams([other_stream, stream])
                     return common_block
             blocks[stream] = block
-        if len(blocks) == 1:
-            return blocks[first]
         urls = ", ".join(stream.node.api_url for stream in blocks if stream.node)
         self._keep_streams([])
         raise UnavailableError(f"the events from height {from_height} on differ between {urls}")
-
-    async def _search_node(self, from_height: int, timeout_seconds: float) -> None:
-        """Connect the second stream, and record whether that has failed."""
-        first, second, _ = self._streams
-        self._search_failed_at = -math.inf
-        # The next comparison raises any other error again, if it persists.
-        with suppress(Exception):
-            try:
-                await second.peek_block(from_height, timeout_seconds, [first.node])
-            except UnavailableError:
-                self._search_failed_at = monotonic()
 
     def _keep_streams(self, kept: list[EventStream]) -> None:
         dropped = [stream for stream in self._streams if stream not in kept]

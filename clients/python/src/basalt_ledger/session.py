@@ -41,8 +41,15 @@ MAX_CONCURRENT_LINKS = 16
 REQUEST_SIZE_DIVISOR = 16
 HEAD_WAIT_BLOCKS = 3
 BARRIER_BLOCKS = 2
+# With longer blocks, a node queries a quorum after this time.
+MAX_BARRIER_SECONDS = 3.0
 MAX_CREDIT_DELAY_BLOCKS = 10
 MAX_STATEMENT_ENTRIES = 1000
+MISSING_HISTORY_CODES = ("not_retained", "history_unavailable")
+
+
+class MissingHistoryError(UnavailableError):
+    """No available node retains a block or a past state."""
 
 
 def check_min_height(height: int, min_height: int) -> None:
@@ -85,6 +92,28 @@ class Session:
         hedge_delay = HEDGE_DELAY_SECONDS + wait_blocks * self.block_interval_seconds
         return await self.pool.call_any(request, self.read_timeout_seconds, shard, hedge_delay)
 
+    async def _call_retained(self, request: Callable[[Node], Awaitable[T]], shard: int | None) -> T:
+        """Like `call_any`, but raises `MissingHistoryError` if a node calls the data missing.
+
+        Each other node is then asked once. Only one that asks for a retry is waited for.
+        """
+        is_missing = False
+
+        async def request_once(node: Node) -> T:
+            nonlocal is_missing
+            try:
+                return await request(node)
+            except NodeError as error:
+                is_missing |= error.code in MISSING_HISTORY_CODES
+                if is_missing and error.code in (None, *MISSING_HISTORY_CODES):
+                    error.is_temporary, error.retry_after_seconds = False, None
+                raise
+
+        try:
+            return await self.call_any(request_once, shard)
+        except UnavailableError as error:
+            raise (MissingHistoryError(str(error)) if is_missing else error) from None
+
     async def refresh_head(self, *, requires_barrier: bool) -> int:
         """Return the finalized height, after asking two nodes unless that was done recently."""
         called_at = monotonic()
@@ -98,7 +127,9 @@ class Session:
                 # This also finds the silent nodes, which the requests for the head then avoid.
                 await self._epochs.renew_trust()
                 min_height = None if uses_barrier else self.min_height
-                barrier_seconds = uses_barrier * BARRIER_BLOCKS * self.block_interval_seconds
+                barrier_seconds = uses_barrier * min(
+                    BARRIER_BLOCKS * self.block_interval_seconds, MAX_BARRIER_SECONDS
+                )
                 await self.pool.call_any(
                     lambda node: self.fetch_head(node, min_height),
                     self.read_timeout_seconds,
@@ -133,7 +164,7 @@ class Session:
         height = await self.verify_response(node, partial(self.verifier.verify_header, head))
         check_min_height(height, min_height or 1)
 
-    async def fetch_block_header(self, height: int) -> BlockHeader:
+    async def fetch_block_header(self, height: int, *, may_be_missing: bool = False) -> BlockHeader:
         async def fetch_from_node(node: Node) -> BlockHeader:
             block = await node.fetch_json(f"blocks/{height}", None, MAX_BULK_BYTES)
             await self.verify_response(node, partial(self.verifier.verify_header, block))
@@ -142,9 +173,13 @@ class Session:
                 raise ProofError(f"the block has height {header.height}, expected {height}")
             return header
 
-        return await self.call_any(fetch_from_node, None)
+        return await (self._call_retained if may_be_missing else self.call_any)(
+            fetch_from_node, None
+        )
 
-    async def fetch_account(self, account_id: str, height: int | None = None) -> Account | None:
+    async def fetch_account(
+        self, account_id: str, height: int | None = None, *, may_be_missing: bool = False
+    ) -> Account | None:
         min_height = self.min_height
         query = {"min_height": min_height} if height is None else {"height": height}
 
@@ -166,7 +201,8 @@ class Session:
             check_min_height(proved_height, height or min_height)
             return account
 
-        return await self.call_any(fetch_from_node, self.genesis.get_shard(account_id))
+        call = self._call_retained if may_be_missing else self.call_any
+        return await call(fetch_from_node, self.genesis.get_shard(account_id))
 
     async def fetch_payments(
         self, keys: Sequence[PaymentKey], *, accepts_part: bool = False
@@ -332,12 +368,10 @@ class Session:
         )
         return next((replicas for replicas in lists if 2 * lists.count(replicas) > len(lists)), [])
 
-    async def fetch_statement_page(
-        self, account_id: str, bounds: Json, cursor: str | None
-    ) -> tuple[Json, bool]:
-        """Return a page with entries in descending order, and whether a second node lists it too.
+    async def fetch_statement_page(self, account_id: str, bounds: Json, cursor: str | None) -> Json:
+        """Return a page with entries in descending order.
 
-        It rests on one node only if no other answers.
+        A second node must list it too, unless the pool has only one.
         """
         shard = self.genesis.get_shard(account_id)
 
@@ -359,12 +393,15 @@ class Session:
                 raise ProofError(f"next_cursor {next_cursor} does not advance from {cursor}")
             return page | {"entries": list(page["entries"])}
 
-        async def fetch_and_compare(node: Node) -> tuple[Json, bool]:
+        async def fetch_and_compare(node: Node) -> Json:
             page = await fetch_from_node(node, self.min_height, bounds)
             await self.confirm_height(node, height := int(page["height"]))
+            if not (others := self.pool.exclude_nodes([node])).nodes:
+                return page
             other_bounds, end = build_comparable_bounds(bounds, page), page.get("next_cursor")
             empty_parts: list[Json] = []
             differences: list[ProofError] = []
+            end_time = asyncio.get_running_loop().time() + COMPARISON_TIMEOUT_SECONDS
 
             async def compare_with_node(other: Node) -> Json:
                 try:
@@ -379,22 +416,26 @@ class Session:
                         # end only if no node confirms more, and `node` never does.
                         if common_part["next_cursor"] != end:
                             empty_parts.append(common_part)
+                            if not timeout.expired():
+                                timeout.reschedule(end_time)
+                        raise NodeError("its page ends at another height")
                 differences.append(
                     ProofError(f"the statement differs from that of {other.api_url}")
                 )
                 raise differences[-1]
 
-            others, started_at = self.pool.exclude_nodes([node]), monotonic()
-            with apply_deadline(COMPARISON_TIMEOUT_SECONDS) as deadline, suppress(UnavailableError):
-                part = await others.call_any(compare_with_node, COMPARISON_TIMEOUT_SECONDS, shard)
-                return part, True
+            try:
+                async with asyncio.timeout(None) as timeout:
+                    return await others.call_any(
+                        compare_with_node, self.read_timeout_seconds, shard
+                    )
+            except (TimeoutError, UnavailableError) as error:
+                detail = f"no second node has confirmed the statement: {error}"
             if empty_parts:
-                return empty_parts[0], True
+                return empty_parts[0]
             if differences:
                 raise differences[0]
-            # The end of the caller's time does not show that the other nodes are silent.
-            if deadline <= monotonic() and deadline < started_at + COMPARISON_TIMEOUT_SECONDS:
-                raise NodeError("no response: the deadline of the call passed", is_temporary=True)
-            return page, False
+            problem = {"code": "history_unavailable", "detail": detail, "retryable": True}
+            raise NodeError.from_problem(problem | {"retry_after_ms": 1000})
 
         return await self.call_any(fetch_and_compare, shard)

@@ -16,12 +16,11 @@ from .comparison import BOUNDARY_INDEXES, parse_cursor
 from .encoding import Json
 from .errors import SHAPE_ERRORS, ProofError, UnavailableError
 from .receipts import Period
-from .session import Session
+from .session import MissingHistoryError, Session
 from .transactions import parse_account_id
 
 Balances = dict[str, int]
 _SIGNS = {"credit": 1, "debit": -1}
-_MISSING_HISTORY_CODES = ("not_retained", "history_unavailable")
 
 
 def _check_condition(is_true: object, subject: str) -> None:
@@ -62,10 +61,6 @@ class StatementReader:
         self._session, self._run_read, self._bounds = session, run_read, bounds
         parse_account_id(account_id)
         self._account_id = account_id
-        # Whether a second node has listed every page so far.
-        self._is_confirmed = True
-        # The error of a proof that was waived only because of `_is_confirmed`.
-        self._waived_error: UnavailableError | None = None
 
     def iter_entries(self) -> Iterator[Json]:
         """Yield the entries, newest first, each once its height is verified."""
@@ -114,12 +109,7 @@ class StatementReader:
 
     def _fetch_page(self, bounds: Json, cursor: str | None) -> Json:
         fetch_page = self._session.fetch_statement_page
-        read = partial(fetch_page, self._account_id, bounds, cursor)
-        result: tuple[Json, bool] = self._run_read(read)
-        page, is_confirmed = result
-        self._is_confirmed &= is_confirmed
-        if self._waived_error and not is_confirmed:
-            raise self._waived_error
+        page: Json = self._run_read(partial(fetch_page, self._account_id, bounds, cursor))
         return page
 
     @staticmethod
@@ -158,7 +148,7 @@ class StatementReader:
         ):
             if is_claimed and time_ms is not None:
                 is_retained, header = self._read_retained(
-                    partial(self._session.fetch_block_header, height)
+                    partial(self._session.fetch_block_header, height, may_be_missing=True)
                 )
                 is_true = not is_retained or (header.timestamp_ms < time_ms) == is_earlier
                 _check_condition(is_true, subject)
@@ -174,25 +164,22 @@ class StatementReader:
         if height == 0 and not genesis.has_account(self._account_id):
             return unopened
         # The genesis has no header, but the first block normally leaves its state unchanged.
-        fetch_account = partial(self._session.fetch_account, self._account_id, max(1, height))
+        fetch_account = partial(
+            self._session.fetch_account, self._account_id, max(1, height), may_be_missing=True
+        )
         is_retained, account = self._read_retained(fetch_account)
         if not is_retained or (height == 0 and account.shard_summary.state_root != state_root):
             return None
         return unopened | account.balances if account else unopened
 
     def _read_retained(self, read: Callable[[], Awaitable[Any]]) -> tuple[bool, Any]:
-        """Return whether any node may retain the data of `read`, and that data.
+        """Return whether any available node retains the data of `read`, and that data.
 
-        If a second node has listed the pages, one faulty node cannot falsify them, and the nodes
-        that stay unavailable for the read timeout do not count.
+        If none does, the comparison of the pages replaces the proof.
         """
         try:
             return True, self._run_read(read)
-        except UnavailableError as error:
-            if error.code == "not_retained" and not error.is_temporary:
-                return False, None
-            proof_error = UnavailableError(f"no node gave a proof for the statement: {error}")
-            if not self._is_confirmed or error.code not in _MISSING_HISTORY_CODES:
-                raise proof_error from None
-            self._waived_error = proof_error
+        except MissingHistoryError:
             return False, None
+        except UnavailableError as error:
+            raise UnavailableError(f"no node gave a proof for the statement: {error}") from None

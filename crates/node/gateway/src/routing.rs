@@ -50,8 +50,6 @@ pub(crate) struct Route<'a> {
     queue: VecDeque<Source>,
     /// The sources that were silent at their turn. They follow the last stage.
     deferred: VecDeque<Source>,
-    /// While this is set, the route ends before `deferred`. It can continue once this is cleared.
-    pub skips_silent_sources: bool,
     source: Source,
     /// Whether `source` has answered `NotRetained`.
     is_source_confirmed: bool,
@@ -73,7 +71,6 @@ impl<'a> Route<'a> {
             stage: Stage::Local,
             queue: VecDeque::new(),
             deferred: VecDeque::new(),
-            skips_silent_sources: false,
             source: Source::Local,
             is_source_confirmed: true,
             unconfirmed_count: 0,
@@ -109,11 +106,16 @@ impl<'a> Route<'a> {
             } else {
                 let request = request.get_or_insert_with(|| encode_query(shard, query));
                 // A submission has a short timeout, and is not sent to one replica twice.
+                let is_last = !self.has_further_sources();
                 let may_defer = query.get_audience() != Audience::Mempools
-                    && (self.skips_silent_sources || self.has_further_sources());
+                    && (!is_last || self.stage == Stage::Complete);
+                let is_deferred = || match is_last {
+                    true => gateway.silent_peers.is_unresponsive(source),
+                    false => gateway.silent_peers.contains_source(source),
+                };
                 let wait_for_silence = async {
                     sleep(PING_DELAY).await;
-                    while !gateway.silent_peers.contains_source(source) {
+                    while !is_deferred() {
                         sleep(SILENCE_POLL_INTERVAL).await;
                     }
                 };
@@ -163,7 +165,27 @@ impl<'a> Route<'a> {
             }
             self.deferred.push_back(source);
         }
-        if self.skips_silent_sources { None } else { self.deferred.pop_front() }
+        // A search for missing history reaches every source, and a client must get its retryable
+        // error before its own timeout. So an unresponsive source counts as disconnected.
+        let silent_peers = &self.gateway.silent_peers;
+        self.deferred.retain(|&source| {
+            audience != Audience::Archives || !silent_peers.is_unresponsive(source)
+        });
+        self.deferred.pop_front()
+    }
+
+    /// Returns the number of nodes that could have the data and have not answered `NotRetained`,
+    /// once all are listed.
+    pub fn count_unconfirmed_sources(&self) -> Option<usize> {
+        (self.stage == Stage::Complete).then_some(self.unconfirmed_count)
+    }
+
+    /// Like [`Self::fetch_next_reply`] for the only source of this route, with its own error code.
+    pub async fn fetch_only_reply<Q: Query>(mut self, query: &Q) -> Result<Q::Reply, Problem> {
+        self.fetch_next_reply(query).await.ok_or_else(|| {
+            let problem = self.problem.unwrap_or_else(|| build_unavailable_problem(self.shard));
+            Problem { missing_heights: self.missing_heights.map(Box::new), ..problem }
+        })
     }
 
     async fn take_listed_source(&mut self, audience: Audience) -> Option<Source> {
@@ -300,8 +322,7 @@ impl<'a> Route<'a> {
     pub fn build_problem(&self) -> Problem {
         let shard = self.shard;
         let mut problem = self.problem.clone().unwrap_or_else(|| build_unavailable_problem(shard));
-        let is_confirmed = self.stage == Stage::Complete
-            && self.unconfirmed_count == 0
+        let is_confirmed = self.count_unconfirmed_sources() == Some(0)
             && self.missing_heights.is_none_or(|gap| gap.first <= gap.last);
         if problem.code == ErrorCode::NotRetained && !is_confirmed {
             let detail = format!(

@@ -1,34 +1,38 @@
 //! The comparison of a statement page with a second node's, for what [proofs](crate::statement) leave
-//! open.
+//! open. Silence confirms nothing, so only a client with one node accepts a page from one node.
 
 use std::time::Duration;
 
-use basalt_api::{Cursor, StatementEntry, StatementOrder, StatementQuery, StatementResponse};
+use basalt_api::{
+    Cursor, ErrorCode, Problem, StatementEntry, StatementOrder, StatementQuery, StatementResponse,
+};
 use basalt_types::{AccountId, ShardId};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     NodeClient, NodeError, NodePool,
     client::{HEDGE_DELAY, build_call_options},
 };
 
-/// A page rests on one node if no other answers within this time.
+/// Time in which another node may confirm more of a page than an empty part.
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns the part of `page` that another node of `pool` lists too, or all of it if none answers,
-/// and whether another node has listed it. `page` is the answer of `node` to `query`, and its height
-/// must be finalized.
+/// Returns the part of `page` that another node of `pool` lists too within `timeout`, or all of it if
+/// `pool` has no other. `page` is the answer of `node` to `query`, and its height must be finalized.
 pub(crate) async fn confirm_page(
     pool: &NodePool,
     node: &NodeClient,
     (shard, account): (ShardId, AccountId),
     query: StatementQuery,
     page: StatementResponse,
-) -> Result<(StatementResponse, bool), NodeError> {
-    let Some(others) = pool.exclude_node(node) else { return Ok((page, false)) };
+    timeout: Duration,
+) -> Result<StatementResponse, NodeError> {
+    let Some(others) = pool.exclude_node(node) else { return Ok(page) };
     let query = build_comparable_query(query, &page);
     let (difference, empty_part) = (Mutex::new(None), Mutex::new(None));
+    let empty_part_signal = Notify::new();
     let request = async |other: NodeClient| {
         // One pass suffices, so no error is temporary.
         let result = other.get_statement(account, query).await;
@@ -38,26 +42,38 @@ pub(crate) async fn confirm_page(
             Some(part) if page.next_cursor == other_page.next_cursor => return Ok(part),
             // One node could delay the listing with empty pages, so `other` sets the end only if no
             // node confirms more, and `node` never does.
-            Some(part) if part.next_cursor != page.next_cursor => *empty_part.lock() = Some(part),
-            _ => {}
+            Some(part) => {
+                if part.next_cursor != page.next_cursor {
+                    *empty_part.lock() = Some(part);
+                    empty_part_signal.notify_one();
+                }
+                return Err(NodeError::from_invalid_response("its page ends at another height"));
+            }
+            None => {}
         }
         let cause = format!("the statement differs from that of {}", other.api_url());
         Err(difference.lock().insert(NodeError::InvalidResponse(cause)).clone())
     };
-    let started_at = Instant::now();
-    let options = build_call_options(Some(shard), COMPARISON_TIMEOUT, HEDGE_DELAY);
-    let is_cut_short = options.deadline < started_at + COMPARISON_TIMEOUT;
-    match others.call_any(options, |other| request(other.clone())).await {
-        Ok(common_part) => Ok((common_part, true)),
-        // The end of the caller's time does not show that the other nodes are silent.
-        Err(_) if is_cut_short && options.deadline <= Instant::now() => {
-            Err(NodeError::Transport("the deadline of the call passed".into()))
-        }
-        Err(_) => match empty_part.into_inner() {
-            Some(part) => Ok((part, true)),
-            None => difference.into_inner().map_or(Ok((page, false)), Err),
+    let end_time = Instant::now() + COMPARISON_TIMEOUT;
+    let wait_for_empty_part = async {
+        empty_part_signal.notified().await;
+        sleep_until(end_time).await;
+    };
+    let options = build_call_options(Some(shard), timeout, HEDGE_DELAY);
+    let mut cause = String::new();
+    tokio::select! {
+        result = others.call_any(options, |other| request(other.clone())) => match result {
+            Ok(common_part) => return Ok(common_part),
+            Err(failures) => cause = failures.to_string(),
         },
+        () = wait_for_empty_part => {}
     }
+    empty_part.into_inner().ok_or_else(|| {
+        difference.into_inner().unwrap_or_else(|| {
+            let detail = format!("no second node has confirmed the statement: {cause}");
+            NodeError::Problem(Problem::new(ErrorCode::HistoryUnavailable, detail))
+        })
+    })
 }
 
 pub(crate) fn is_height_boundary(cursor: Cursor) -> bool {
@@ -192,14 +208,14 @@ mod tests {
             tokio::spawn(axum::serve(listener, router).into_future());
         }
         let endpoints = api_urls.iter().map(|api_url| api_url.as_str().into()).collect();
-        let pool = NodePool::new(endpoints, COMPARISON_TIMEOUT).unwrap();
+        let timeout = Duration::from_secs(60);
+        let pool = NodePool::new(endpoints, timeout).unwrap();
         let node = NodeClient::new(reqwest::Client::new(), &api_urls[0]);
         let query =
             StatementQuery { order: Some(StatementOrder::Descending), ..Default::default() };
-        confirm_page(&pool, &node, (ShardId(0), AccountId(1)), query, pages[0].clone())
+        confirm_page(&pool, &node, (ShardId(0), AccountId(1)), query, pages[0].clone(), timeout)
             .await
             .ok()
-            .map(|(page, _)| page)
     }
 
     #[tokio::test]

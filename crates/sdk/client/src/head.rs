@@ -26,6 +26,8 @@ const HEAD_CONFIRMATION_COUNT: usize = 2;
 pub(crate) const HEAD_WAIT_BLOCKS: u32 = 3;
 /// Maximum duration of a read barrier on a healthy network, in block intervals.
 const BARRIER_BLOCKS: u32 = 2;
+/// With longer blocks, a node queries a quorum after this time.
+const MAX_BARRIER_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct HeadCache {
@@ -56,12 +58,16 @@ impl Client {
         Height(self.head_cache.saved_height.load(Ordering::SeqCst)).max(self.get_verified_height())
     }
 
+    fn get_barrier_duration(&self) -> Duration {
+        (self.get_block_interval() * BARRIER_BLOCKS).min(MAX_BARRIER_DURATION)
+    }
+
     async fn check_saved_height(&self) -> Result<(), ClientError> {
         let saved_height = self.get_saved_height();
         if saved_height <= self.get_verified_height() {
             return Ok(());
         }
-        let hedge_delay = HEDGE_DELAY + self.get_block_interval() * BARRIER_BLOCKS;
+        let hedge_delay = HEDGE_DELAY + self.get_barrier_duration();
         let options = build_call_options(None, self.options.read_timeout, hedge_delay);
         let node_count = self.pool.get_node_count().min(MAX_COMPARED_NODES);
         let request = |node| self.fetch_head(node, None);
@@ -111,11 +117,8 @@ impl Client {
             // This also finds the silent nodes, which the requests for the head then avoid.
             apply_deadline(options.deadline - Instant::now(), self.renew_trust()).await?;
             let min_height = (!uses_barrier).then(|| self.verifier.get_min_height());
-            options.hedge_delay += if uses_barrier {
-                self.get_block_interval() * BARRIER_BLOCKS
-            } else {
-                Duration::ZERO
-            };
+            options.hedge_delay +=
+                if uses_barrier { self.get_barrier_duration() } else { Duration::ZERO };
             let request = |node| self.fetch_head(node, min_height);
             self.pool.call_several(HEAD_CONFIRMATION_COUNT, options, request).await?;
             has_passed_barrier.fetch_or(uses_barrier, Ordering::SeqCst);

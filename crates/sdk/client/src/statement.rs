@@ -6,10 +6,11 @@
 //! [comparison](crate::comparison). So is an end whose state no available node retains.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use basalt_api::{
-    Cursor, Direction, ErrorCode, ProofError, StatementEntry, StatementOrder, StatementQuery,
-    StatementResponse, describe_balances, limits::MAX_STATEMENT_ENTRIES,
+    Cursor, Direction, ErrorCode, Problem, ProofError, StatementEntry, StatementOrder,
+    StatementQuery, StatementResponse, describe_balances, limits::MAX_STATEMENT_ENTRIES,
 };
 use basalt_runtime::Balances;
 use basalt_types::{AccountId, Amount, Height, ShardId};
@@ -52,7 +53,7 @@ fn connects_balances<'a>(
 
 impl Client {
     /// Returns one page of a statement, whose entries connect the proved balances at its ends. A
-    /// second node must list the same, unless no other answers. To end with a whole height, a page
+    /// second node must list the same, unless the client has only one. To end with a whole height, a page
     /// can exceed 1,000 entries.
     pub async fn get_statement(
         &self,
@@ -79,8 +80,7 @@ impl Client {
             false => get_bounds(cursor.height).0,
         });
         let whole_query = StatementQuery { cursor: start, ..query };
-        let (node, (mut page, mut is_confirmed)) =
-            self.fetch_compared_page(pool, account, whole_query).await?;
+        let (node, mut page) = self.fetch_compared_page(pool, account, whole_query).await?;
         if let Some(Cursor { height, .. }) =
             page.next_cursor.filter(|end| !is_height_boundary(*end))
         {
@@ -93,9 +93,7 @@ impl Client {
                     limit: Some(MAX_STATEMENT_ENTRIES),
                     ..StatementQuery::default()
                 };
-                let (_, (rest, is_rest_confirmed)) =
-                    self.fetch_compared_page(pool, account, rest_query).await?;
-                is_confirmed &= is_rest_confirmed;
+                let (_, rest) = self.fetch_compared_page(pool, account, rest_query).await?;
                 page.entries.extend(rest.entries);
                 page.next_cursor = rest
                     .next_cursor
@@ -104,9 +102,7 @@ impl Client {
             let last_height = if is_descending { page.from_height } else { page.to_height };
             page.next_cursor = (height != last_height).then_some(get_bounds(height).1);
         }
-        if let Some(field) =
-            self.find_false_field(account, &whole_query, &page, is_confirmed).await?
-        {
+        if let Some(field) = self.find_false_field(account, &whole_query, &page).await? {
             pool.demote_node(node);
             let last_error = Box::new(ProofError::Mismatch { field }.into());
             return Err(ClientError::Unavailable { api_url: node.api_url().into(), last_error });
@@ -128,7 +124,7 @@ impl Client {
         pool: &'a NodePool,
         account: AccountId,
         query: StatementQuery,
-    ) -> Result<(&'a NodeClient, (StatementResponse, bool)), ClientError> {
+    ) -> Result<(&'a NodeClient, StatementResponse), ClientError> {
         let (shard, timeout) = (self.spec.get_shard(account), self.options.read_timeout);
         apply_deadline(timeout, async {
             let min_height = query.min_height.max(Some(self.get_head_height().await?));
@@ -144,7 +140,7 @@ impl Client {
                 {
                     return Err(NodeError::from_invalid_response("next_cursor does not advance"));
                 }
-                Ok((node, confirm_page(pool, node, (shard, account), query, page).await?))
+                Ok((node, confirm_page(pool, node, (shard, account), query, page, timeout).await?))
             });
             Ok(page.await?)
         })
@@ -158,9 +154,8 @@ impl Client {
         account: AccountId,
         query: &StatementQuery,
         page: &StatementResponse,
-        is_confirmed: bool,
     ) -> Result<Option<&'static str>, ClientError> {
-        if page.account != account || !self.check_period(query, page, is_confirmed).await? {
+        if page.account != account || !self.check_period(query, page).await? {
             return Ok(Some("the statement's period"));
         }
         let (mut ends, mut entries) =
@@ -187,7 +182,7 @@ impl Client {
         // A node replays a state forward from the one that it has cached.
         let mut proved = BTreeMap::from_iter(heights.into_iter().map(|height| (height, None)));
         for (&height, balances) in &mut proved {
-            let stored = self.find_proved_balances(account, height, is_confirmed).await?;
+            let stored = self.find_proved_balances(account, height).await?;
             *balances = stored
                 .map(|stored| describe_balances(&self.spec, account, page.to_height, &stored));
         }
@@ -212,7 +207,6 @@ impl Client {
         &self,
         query: &StatementQuery,
         page: &StatementResponse,
-        is_confirmed: bool,
     ) -> Result<bool, ClientError> {
         let (from_height, to_height) = (page.from_height, page.to_height);
         let min_height = query.from_height.unwrap_or_default().max(Height(1));
@@ -238,9 +232,7 @@ impl Client {
         ];
         for (is_claimed, height, time_ms, is_earlier) in claims {
             let Some(time_ms) = time_ms.filter(|_| is_claimed) else { continue };
-            let block = self
-                .read_retained(None, is_confirmed, |node| self.fetch_block(node, height))
-                .await?;
+            let block = self.read_retained(None, |node| self.fetch_block(node, height)).await?;
             if block.is_some_and(|block| (block.header.timestamp_ms < time_ms) != is_earlier) {
                 return Ok(false);
             }
@@ -253,7 +245,6 @@ impl Client {
         &self,
         account: AccountId,
         height: Height,
-        is_confirmed: bool,
     ) -> Result<Option<Balances>, ClientError> {
         let shard = self.spec.get_shard(account);
         let genesis = &self.spec.genesis().shards[shard.as_index()];
@@ -265,7 +256,7 @@ impl Client {
         }
         // The genesis has no header, but the first block normally leaves its state unchanged.
         let request = |node| self.fetch_account(node, account, Some(height.max(Height(1))));
-        Ok(match self.read_retained(Some(shard), is_confirmed, request).await? {
+        Ok(match self.read_retained(Some(shard), request).await? {
             None => None,
             Some(None) => Some(Balances::default()),
             Some(Some(response)) => (response.proof)
@@ -276,30 +267,39 @@ impl Client {
         })
     }
 
-    /// Returns `None` if the data is not retained, and no node is left that might yet have it. If
-    /// `is_confirmed`, a second node has listed the page, so one faulty node cannot falsify it, and the
-    /// nodes that stay unavailable for `read_timeout` do not count.
+    /// Returns `None` if a node calls the data missing, and no other supplies it when asked once. The
+    /// comparison of the page covers that case. Only a node that asks for a retry is waited for.
     async fn read_retained<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         shard: Option<ShardId>,
-        is_confirmed: bool,
         request: impl Fn(&'a NodeClient) -> F,
     ) -> Result<Option<T>, ClientError> {
+        let is_missing = AtomicBool::new(false);
+        let request_once = async |node| {
+            request(node).await.map_err(|error| match error.get_code() {
+                Some(code @ (ErrorCode::NotRetained | ErrorCode::HistoryUnavailable)) => {
+                    is_missing.store(true, Ordering::Relaxed);
+                    let problem = Problem::new(code, "the proof is missing");
+                    NodeError::Problem(Problem {
+                        retryable: false,
+                        retry_after_ms: None,
+                        ..problem
+                    })
+                }
+                None if is_missing.load(Ordering::Relaxed) => {
+                    NodeError::from_invalid_response(error)
+                }
+                _ => error,
+            })
+        };
         let options = build_call_options(shard, self.options.read_timeout, HEDGE_DELAY);
-        let failures = match self.pool.call_any(options, request).await {
-            Ok(value) => return Ok(Some(value)),
-            Err(failures) => failures,
-        };
-        let cause = format!("no node gave a proof for the statement: {failures}");
-        let is_temporary = failures.is_temporary();
-        let is_waived = match ClientError::from(failures).get_code() {
-            Some(ErrorCode::NotRetained) => is_confirmed || !is_temporary,
-            Some(ErrorCode::HistoryUnavailable) => is_confirmed,
-            _ => false,
-        };
-        if is_waived {
-            return Ok(None);
+        match self.pool.call_any(options, request_once).await {
+            Ok(value) => Ok(Some(value)),
+            Err(_) if is_missing.load(Ordering::Relaxed) => Ok(None),
+            Err(failures) => {
+                let cause = format!("no node gave a proof for the statement: {failures}");
+                Err(ClientError::from_several_nodes(NodeError::Transport(cause)))
+            }
         }
-        Err(ClientError::from_several_nodes(NodeError::Transport(cause)))
     }
 }

@@ -8,7 +8,7 @@ use basalt_api::{
 use basalt_types::{AccountId, ChainSpec, Effect, Height, ShardId};
 use tokio::time::{Instant, sleep};
 
-use super::cross_check::{Comparison, CrossCheck, build_conflict_problem};
+use super::cross_check::{Comparison, confirm_reply};
 use super::listing_proof::{Listing, get_next_cursor};
 use crate::replica::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
 use crate::{
@@ -132,64 +132,86 @@ impl EventSource {
     }
 
     async fn fetch_reply(&self, query: &EventsQuery) -> Result<EventsReply, Problem> {
-        let (after, chunk_end) = (query.after, Cursor::from_height_end(query.chunk_height));
-        let is_ordered = |reply: &EventsReply| {
-            let cursors = reply.events.iter().map(|event| event.cursor);
-            after < reply.through
-                && [after]
-                    .into_iter()
-                    .chain(cursors.clone())
-                    .is_sorted_by(|left, right| left < right)
-                && cursors.chain([reply.through, chunk_end]).is_sorted()
-        };
         let mut route = Route::new(&self.gateway, self.shard);
-        let mut cross_check = CrossCheck::default();
         while let Some(mut reply) = route.fetch_next_reply(query).await {
-            if !is_ordered(&reply) {
+            if !is_ordered(query, &reply) {
                 route.reject_reply();
                 continue;
             }
-            let listing = Listing {
-                account: self.account,
-                cursors: get_next_cursor(after)..=reply.through,
-                statement_order: None,
-                items: reply.events.iter().map(|event| (event, None)).collect(),
+            let Some(is_complete) = self.verify_reply(&mut route, query, &mut reply, false).await
+            else {
+                continue;
             };
-            if let Some(verified) =
-                self.gateway.verify_listing(&mut route, &mut cross_check, listing).await
+            let compare = |other| compare_pages(query, &mut reply, other);
+            if is_complete
+                || Box::pin(confirm_reply(&self.gateway, &route, query, compare)).await
+                || self.verify_reply(&mut route, query, &mut reply, true).await == Some(true)
             {
-                reply.events.truncate(verified.item_count);
-                reply.through = verified.early_end.unwrap_or(reply.through);
-                if verified.is_complete {
-                    return Ok(reply);
-                }
-                let compare = |other: EventsReply| {
-                    let through = reply.through.min(other.through);
-                    let is_shared = |event: &&ChunkEvent| event.cursor <= through;
-                    if !is_ordered(&other)
-                        || !reply
-                            .events
-                            .iter()
-                            .filter(is_shared)
-                            .eq(other.events.iter().filter(is_shared))
-                    {
-                        return Comparison::Different;
-                    }
-                    reply.events.retain(|event| event.cursor <= through);
-                    reply.through = through;
-                    Comparison::Equal
-                };
-                if Box::pin(cross_check.confirm_reply(&self.gateway, &route, query, compare)).await
-                {
-                    return Ok(reply);
-                }
-                route.record_problem(build_conflict_problem(self.shard));
+                return Ok(reply);
             }
         }
         Err(describe_gap(
             route.build_problem(),
             self.shard,
-            get_resume_height(after)..=query.chunk_height,
+            get_resume_height(query.after)..=query.chunk_height,
         ))
     }
+
+    /// Verifies `reply`, the latest one of `route`, and cuts it before an unavailable chunk. Returns
+    /// whether proofs cover all of it, or `None` after recording a failure.
+    async fn verify_reply(
+        &self,
+        route: &mut Route<'_>,
+        query: &EventsQuery,
+        reply: &mut EventsReply,
+        is_unconfirmed: bool,
+    ) -> Option<bool> {
+        let listing = Listing {
+            account: self.account,
+            cursors: get_next_cursor(query.after)..=reply.through,
+            statement_order: None,
+            items: reply.events.iter().map(|event| (event, None)).collect(),
+            is_unconfirmed,
+        };
+        let verified = self.gateway.verify_listing(route, listing).await?;
+        reply.events.truncate(verified.item_count);
+        reply.through = verified.early_end.unwrap_or(reply.through);
+        Some(verified.is_complete)
+    }
+}
+
+/// Returns whether `reply` advances, and stays within the heights of `query`.
+fn is_ordered(query: &EventsQuery, reply: &EventsReply) -> bool {
+    let cursors = reply.events.iter().map(|event| event.cursor);
+    query.after < reply.through
+        && [query.after].into_iter().chain(cursors.clone()).is_sorted_by(|left, right| left < right)
+        && cursors.chain([reply.through, Cursor::from_height_end(query.chunk_height)]).is_sorted()
+}
+
+/// Compares `reply` with another node's answer to `query`, which is a page or a gap.
+fn compare_pages(
+    query: &EventsQuery,
+    reply: &mut EventsReply,
+    other: Result<EventsReply, Option<HeightRange>>,
+) -> Comparison {
+    let (end, comparison) = match other {
+        Ok(other) => {
+            let through = reply.through.min(other.through);
+            let is_shared = |event: &&ChunkEvent| event.cursor <= through;
+            if !is_ordered(query, &other)
+                || !reply.events.iter().filter(is_shared).eq(other.events.iter().filter(is_shared))
+            {
+                return Comparison::Different;
+            }
+            (through, Comparison::Equal)
+        }
+        // The other node has the heights above its gap, so the next page can be compared.
+        Err(gap) => {
+            let end = gap.map(|gap| Cursor::from_height_end(gap.last));
+            (end.filter(|end| query.after < *end).unwrap_or(reply.through), Comparison::Unknown)
+        }
+    };
+    reply.through = reply.through.min(end);
+    reply.events.retain(|event| event.cursor <= end);
+    comparison
 }

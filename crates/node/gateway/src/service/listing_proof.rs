@@ -5,10 +5,11 @@
 //! of heights. They need only the chunks that they list, which must lead from the account's proved
 //! balances at one end to those at the other. That leaves two cases to the
 //! [comparison](super::cross_check): an omitted height whose balance changes cancel those of other
-//! omitted ones, and an end whose state no available node retains.
+//! omitted ones, and an end whose state no available node retains. A page that the comparison does not
+//! confirm is cut to a few heights, and proved by every chunk of those.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
+use std::{num::NonZeroUsize, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::{Cursor, ErrorCode, Problem, StatementOrder};
 use basalt_runtime::Balances;
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::blocks::find_chunk_header;
-use super::cross_check::CrossCheck;
+use super::cross_check::build_unconfirmed_problem;
 use super::remote_chunks::MAX_CONCURRENT_CHUNKS_PER_REQUEST;
 use crate::Gateway;
 use crate::replica::{AccountQuery, ChunkEvent};
@@ -27,6 +28,10 @@ use crate::routing::{Route, SLOW_PEER_DURATION};
 
 /// Maximum number of heights of a page that is proved by all its chunks.
 const MAX_SCANNED_HEIGHTS: u64 = 128;
+/// An unconfirmed page has up to this many heights, of which those beyond `MAX_SCANNED_HEIGHTS` must
+/// arrive within `UNCONFIRMED_SCAN_DURATION`.
+const MAX_UNCONFIRMED_HEIGHTS: u64 = 1024;
+const UNCONFIRMED_SCAN_DURATION: Duration = Duration::from_secs(1);
 /// Consecutive pages share an end.
 const CACHED_BALANCE_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
@@ -50,6 +55,8 @@ pub(super) struct Listing<'a> {
     pub statement_order: Option<StatementOrder>,
     /// In the order of the listing, and within `cursors`. A statement has the resulting balances.
     pub items: Vec<(&'a ChunkEvent, Option<Amount>)>,
+    /// Whether the comparison has failed, so that only every chunk can prove the listing.
+    pub is_unconfirmed: bool,
 }
 
 /// The verified start of a [`Listing`].
@@ -57,7 +64,7 @@ pub(super) struct VerifiedListing {
     pub item_count: usize,
     /// The end of the last verified height, if further heights follow.
     pub early_end: Option<Cursor>,
-    /// Whether no event can be missing.
+    /// Whether no event can be missing, and no balance false.
     pub is_complete: bool,
 }
 
@@ -93,50 +100,67 @@ impl Gateway {
     pub(super) async fn verify_listing(
         self: &Arc<Self>,
         route: &mut Route<'_>,
-        cross_check: &mut CrossCheck,
         listing: Listing<'_>,
     ) -> Option<VerifiedListing> {
         if route.is_local() {
             let item_count = listing.items.len();
             return Some(VerifiedListing { item_count, early_end: None, is_complete: true });
         }
-        let result =
-            Box::pin(self.check_listing(&route.repeat_source(), cross_check, &listing)).await;
-        route.record_verification(result)
+        let result = Box::pin(self.check_listing(&route.repeat_source(), &listing)).await;
+        // A confirmed page would not need the missing block or chunk.
+        route.record_verification(result.map_err(|problem| match problem.code {
+            ErrorCode::NotRetained if listing.is_unconfirmed => {
+                build_unconfirmed_problem(route.shard)
+            }
+            _ => problem,
+        }))
     }
 
-    /// Verifies that `account` has `balances` after `height`, like [`Self::verify_listing`].
+    /// Verifies that `account` has `balances` after `height`, like [`Self::verify_listing`]. Returns
+    /// whether they are proved, which needs an available node with that state.
     pub(super) async fn verify_balances(
         self: &Arc<Self>,
         route: &mut Route<'_>,
-        cross_check: &mut CrossCheck,
         account: AccountId,
         height: Height,
         balances: &Balances,
-    ) -> Option<()> {
-        let result = Box::pin(self.find_proved_balances(cross_check, account, height)).await;
-        let is_valid = result.map(|proved| proved.is_none_or(|proved| proved == *balances));
-        route.record_verification(is_valid.map(|is_valid| is_valid.then_some(())))
+    ) -> Option<bool> {
+        let result = Box::pin(self.find_proved_balances(account, height)).await;
+        route.record_verification(result.map(|proved| {
+            proved.as_ref().is_none_or(|proved| proved == balances).then_some(proved.is_some())
+        }))
     }
 
     /// Returns `None` if `listing` is false. The source of `route` must supply the chunks.
     async fn check_listing(
         self: &Arc<Self>,
         route: &Route<'_>,
-        cross_check: &mut CrossCheck,
         listing: &Listing<'_>,
     ) -> Result<Option<VerifiedListing>, Problem> {
         // No event has the lowest or the highest index of a height.
         let (first, last) = (*listing.cursors.start(), *listing.cursors.end());
         let mut first_height = get_next_cursor(first).height.max(Height(1));
         let mut last_height = get_previous_cursor(last).height;
+        if let Some(account) = listing.account.filter(|_| listing.is_unconfirmed) {
+            first_height = self.skip_unopened_heights(account, first_height..=last_height).await;
+            if listing.items.iter().any(|(event, _)| event.cursor.height < first_height) {
+                return Ok(None);
+            }
+        }
         let span = last_height.count_blocks_since(first_height);
+        let is_descending = listing.statement_order == Some(StatementOrder::Descending);
         let is_scan = listing.account.is_none()
+            || listing.is_unconfirmed
             || (listing.statement_order.is_none() && span < MAX_SCANNED_HEIGHTS);
+        let max_height_count =
+            if listing.is_unconfirmed { MAX_UNCONFIRMED_HEIGHTS } else { MAX_SCANNED_HEIGHTS };
         let mut heights = BTreeSet::new();
         if is_scan {
             let all_heights = (first_height.0..=last_height.0).map(Height);
-            heights.extend(all_heights.take(MAX_SCANNED_HEIGHTS as usize));
+            match is_descending {
+                true => heights.extend(all_heights.rev().take(max_height_count as usize)),
+                false => heights.extend(all_heights.take(max_height_count as usize)),
+            }
         } else {
             heights.extend(listing.items.iter().map(|(event, _)| event.cursor.height));
             // The balances also include the events of these heights that are on other pages.
@@ -144,13 +168,12 @@ impl Gateway {
             heights.extend((last.index < u32::MAX).then_some(last.height));
             heights.retain(|height| (first_height..=last_height).contains(height));
         }
-        let is_descending = listing.statement_order == Some(StatementOrder::Descending);
         let mut heights = Vec::from_iter(heights);
         if is_descending {
             heights.reverse();
         }
 
-        let mut is_cut = is_scan && span >= MAX_SCANNED_HEIGHTS;
+        let mut is_cut = is_scan && span >= max_height_count;
         let height_count = heights.len();
         let checks = heights.into_iter().map(|height| self.check_chunk(route, listing, height));
         let mut results =
@@ -162,8 +185,14 @@ impl Gateway {
                 Ok(Some((height, changes))) => {
                     chunks.insert(height, changes);
                     end_height = Some(height);
-                    if started_at.elapsed() > SLOW_PEER_DURATION && chunks.len() < height_count {
-                        route.penalize_source();
+                    let is_slow = started_at.elapsed() > SLOW_PEER_DURATION;
+                    let is_long_scan = is_scan
+                        && chunks.len() >= MAX_SCANNED_HEIGHTS as usize
+                        && started_at.elapsed() > UNCONFIRMED_SCAN_DURATION;
+                    if (is_slow || is_long_scan) && chunks.len() < height_count {
+                        if is_slow {
+                            route.penalize_source();
+                        }
                         is_cut = true;
                         break;
                     }
@@ -187,13 +216,44 @@ impl Gateway {
             }
         });
         let item_count = chunks.values().map(|chunk| chunk.item_count).sum();
-        let mut is_valid = is_cut || item_count == listing.items.len();
-        if let Some(account) = listing.account.filter(|_| !is_scan && first_height <= last_height) {
-            is_valid &= self
-                .check_balances(cross_check, account, first_height..=last_height, chunks)
-                .await?;
+        let is_valid = is_cut || item_count == listing.items.len();
+        let mut is_complete = is_scan;
+        // Chunks prove a stream, but not the balances of a statement.
+        let needs_balances = !is_scan || listing.statement_order.is_some();
+        if let Some(account) =
+            listing.account.filter(|_| needs_balances && first_height <= last_height)
+        {
+            match self.check_balances(account, first_height..=last_height, chunks).await? {
+                Some(has_proved_end) => is_complete &= has_proved_end,
+                None => return Ok(None),
+            }
         }
-        Ok(is_valid.then_some(VerifiedListing { item_count, early_end, is_complete: is_scan }))
+        Ok(is_valid.then_some(VerifiedListing { item_count, early_end, is_complete }))
+    }
+
+    /// Returns the first of `heights`, or a later one before which `account` is proved not to exist.
+    async fn skip_unopened_heights(
+        self: &Arc<Self>,
+        account: AccountId,
+        heights: RangeInclusive<Height>,
+    ) -> Height {
+        let (mut first_height, mut high) = heights.into_inner();
+        let genesis = &self.spec.genesis().shards[self.spec.get_shard(account).as_index()];
+        if account.get_leaf_index(self.spec.shard_count()) < genesis.account_count.into() {
+            return first_height;
+        }
+        let (mut low, mut middle) = (first_height, first_height);
+        while low < high {
+            let view = Box::pin(self.load_view(middle)).await;
+            match view.map(|view| self.check_account_exists(account, &view).is_ok()) {
+                Ok(true) => high = middle,
+                Ok(false) => (low, first_height) = (middle.next(), middle.next()),
+                // A missing block is probably pruned, so the search continues above it.
+                Err(_) => low = middle.next(),
+            }
+            middle = Height(low.0.midpoint(high.0));
+        }
+        first_height
     }
 
     /// Returns `None` unless `listing` has exactly the events at `height` that are within its cursors.
@@ -237,14 +297,14 @@ impl Gateway {
         Ok((is_valid && unmatched.next().is_none()).then_some((height, changes)))
     }
 
-    /// Returns whether `chunks` agree with the proved balances of `account` at both ends of `heights`.
+    /// Returns `None` unless `chunks` agree with the proved balances of `account` at both ends of
+    /// `heights`, and otherwise whether any end has a proof.
     async fn check_balances(
         self: &Arc<Self>,
-        cross_check: &mut CrossCheck,
         account: AccountId,
         heights: RangeInclusive<Height>,
         chunks: BTreeMap<Height, ChunkChanges>,
-    ) -> Result<bool, Problem> {
+    ) -> Result<Option<bool>, Problem> {
         // Each stated or proved balance implies the one before `heights`, and all must imply the same.
         let (mut totals, mut implied_balances) = (BalanceChanges::new(), BTreeSet::new());
         let mut imply_balance = |totals: &BalanceChanges, currency, balance: u64| {
@@ -262,11 +322,12 @@ impl Gateway {
         // A replica replays a state forward from the one that it has cached.
         let ends =
             [(heights.start().saturating_sub(1), BalanceChanges::new()), (*heights.end(), totals)];
+        let mut has_proved_end = false;
         for (height, totals) in ends {
-            let Some(balances) = self.find_proved_balances(cross_check, account, height).await?
-            else {
+            let Some(balances) = self.find_proved_balances(account, height).await? else {
                 continue;
             };
+            has_proved_end = true;
             for (currency, balance) in
                 balances.iter_unmasked(&self.spec, account, MAX_CURRENCY_COUNT)
             {
@@ -276,14 +337,14 @@ impl Gateway {
         Ok(implied_balances
             .iter()
             .map(|(currency, _)| currency)
-            .is_sorted_by(|left, right| left < right))
+            .is_sorted_by(|left, right| left < right)
+            .then_some(has_proved_end))
     }
 
     /// Returns the proved balances of `account` after `height`, unless no available node retains that
-    /// state. If an unavailable one may, `cross_check` then requires a second node's reply.
+    /// state.
     async fn find_proved_balances(
         self: &Arc<Self>,
-        cross_check: &mut CrossCheck,
         account: AccountId,
         height: Height,
     ) -> Result<Option<Balances>, Problem> {
@@ -296,10 +357,13 @@ impl Gateway {
                 cache.lock().put((account, height), balances.clone());
                 Ok(Some(balances))
             }
-            Err(problem) if problem.code == ErrorCode::NotRetained => Ok(None),
-            Err(Problem { code: ErrorCode::HistoryUnavailable, .. }) => {
-                cross_check.has_unavailable_proof = true;
-                Ok(None)
+            Err(Problem {
+                code: ErrorCode::NotRetained | ErrorCode::HistoryUnavailable, ..
+            }) => {
+                // An account has no balance before its opening, which a later block can show.
+                let head_height = self.chain.get_head().map_or(height, |head| head.view.height());
+                let first_height = self.skip_unopened_heights(account, height..=head_height).await;
+                Ok((first_height > height).then(Balances::default))
             }
             Err(problem) => Err(Problem { missing_heights: None, ..problem }),
         }

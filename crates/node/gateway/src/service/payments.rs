@@ -183,19 +183,11 @@ impl Gateway {
         // A replica that is ahead of `view` may have pruned once more.
         let bound_ms = view.summaries[shard.as_index()].payments.next_pruned_before_ms;
         let is_old = |key: &PaymentKey| key.payment_id.get_created_ms() < bound_ms;
-        // No source has an unused id, so the past sets precede the wait for silent sources.
-        route.skips_silent_sources = query.keys.iter().any(is_old);
         self.find_executions(&mut findings, &mut builder, &mut route, &mut query).await;
         let old_keys = query.keys.iter().copied().filter(is_old).collect();
         let past_failure =
             Box::pin(self.add_past_absences(&mut findings, shard, &keys, old_keys)).await.err();
-        let open_count = query.keys.len();
         query.keys.retain(|key| !findings.statuses.contains_key(key));
-        // A proved expiry is returned at once. The other keys then get a retryable error if a source
-        // was skipped, and a request for only those asks it.
-        if take(&mut route.skips_silent_sources) && query.keys.len() == open_count {
-            self.find_executions(&mut findings, &mut builder, &mut route, &mut query).await;
-        }
         findings.later_view = later_view.filter(|_| !query.keys.is_empty());
         let problem = match &findings.later_view {
             Some(later_view) => {

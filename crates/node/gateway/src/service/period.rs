@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use basalt_api::{ErrorCode, Problem, StatementQuery};
-use basalt_types::Height;
+use basalt_types::{AccountId, Height};
 
 use crate::{Gateway, chain_view::BlockView};
 
@@ -12,6 +12,7 @@ impl Gateway {
     /// The latter is at most that of `view`, and may be below the former.
     pub(super) async fn resolve_period(
         self: &Arc<Self>,
+        account: AccountId,
         query: &StatementQuery,
         view: &BlockView,
     ) -> Result<(Height, Option<Height>), Problem> {
@@ -20,10 +21,11 @@ impl Gateway {
         let mut from_height = query.from_height.unwrap_or_default().max(Height(1));
         let mut to_height = query.to_height.unwrap_or(view.height()).min(view.height());
         if let Some(time_ms) = query.from_time_ms {
-            from_height = from_height.max(self.find_height_before(time_ms, view).await?.next());
+            from_height =
+                from_height.max(self.find_height_before(account, time_ms, view).await?.next());
         }
         if let Some(time_ms) = query.until_time_ms {
-            to_height = to_height.min(self.find_height_before(time_ms, view).await?);
+            to_height = to_height.min(self.find_height_before(account, time_ms, view).await?);
         }
         let has_limit = query.to_height.is_some()
             || query.from_time_ms.or(query.until_time_ms).is_some()
@@ -31,9 +33,11 @@ impl Gateway {
         Ok((from_height, has_limit.then_some(to_height)))
     }
 
-    /// Returns the greatest height through `view` whose timestamp is below `time_ms`, or 0.
+    /// Returns the greatest height through `view` whose timestamp is below `time_ms`, or 0. If no
+    /// node retains the blocks of that time, and `account` is newer, it returns the last of those.
     async fn find_height_before(
         self: &Arc<Self>,
+        account: AccountId,
         time_ms: u64,
         view: &BlockView,
     ) -> Result<Height, Problem> {
@@ -43,7 +47,7 @@ impl Gateway {
         }
         let interval_ms = u64::from(self.spec.parameters().block_interval_ms);
         // A missing block is probably pruned, so the search continues above it. It is no result.
-        let (mut low, mut low_problem) = (Height(0), None);
+        let (mut low, mut low_problem) = (Height(0), None::<Problem>);
         loop {
             // Timestamps are at least one block interval apart.
             let min_height = high.saturating_sub((high_ms - time_ms) / interval_ms + 1);
@@ -51,6 +55,12 @@ impl Gateway {
                 (low, low_problem) = (min_height, None);
             }
             if low.next() == high {
+                if low_problem.as_ref().is_some_and(|problem| !problem.retryable)
+                    && let Ok(high_view) = self.load_view(high).await
+                    && self.check_account_exists(account, &high_view).is_err()
+                {
+                    return Ok(low);
+                }
                 return low_problem.map_or(Ok(low), Err);
             }
             let middle = Height(low.0.midpoint(high.0));

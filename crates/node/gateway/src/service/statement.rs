@@ -11,7 +11,7 @@ use basalt_api::{
 };
 use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation, Outcome};
 
-use super::cross_check::{Comparison, CrossCheck, build_conflict_problem};
+use super::cross_check::{Comparison, build_unconfirmed_problem, confirm_reply};
 use super::listing_proof::{Listing, get_next_cursor, get_previous_cursor};
 use super::{events::describe_gap, period::is_period_unfinished};
 use crate::replica::{Anchor, ChunkEvent, StatementQuery, StatementReply};
@@ -35,7 +35,8 @@ impl Gateway {
             None => view,
         };
         let _permit = self.limits.listings.acquire().await?;
-        let (from_height, to_height) = Box::pin(self.resolve_period(&parameters, &view)).await?;
+        let (from_height, to_height) =
+            Box::pin(self.resolve_period(account, &parameters, &view)).await?;
         let end = Cursor::from_height_end(to_height.unwrap_or(Height(u64::MAX)));
         let mut query = StatementQuery {
             account,
@@ -134,7 +135,6 @@ impl Gateway {
         query: &StatementQuery,
     ) -> Result<StatementReply, Problem> {
         let mut route = Route::new(self, self.spec.get_shard(query.account));
-        let mut cross_check = CrossCheck::default();
         while let Some(mut reply) = route.fetch_next_reply(query).await {
             // A false height would make the client's later requests fail.
             if self.select_head(Some(reply.last_height)).await.is_err() {
@@ -144,53 +144,62 @@ impl Gateway {
                 route.reject_reply();
                 continue;
             }
-            if Box::pin(self.verify_statement_reply(
-                &mut route,
-                &mut cross_check,
-                query,
-                &mut reply,
-            ))
-            .await
-            .is_some()
+            if Box::pin(self.accept_statement_reply(&mut route, query, &mut reply)).await.is_some()
             {
-                let other_query = build_comparable_query(query, &reply);
-                let compare = |other| compare_pages(&self.spec, &other_query, &mut reply, &other);
-                if Box::pin(cross_check.confirm_reply(self, &route, &other_query, compare)).await {
-                    return Ok(reply);
-                }
-                route.record_problem(build_conflict_problem(route.shard));
+                return Ok(reply);
             }
         }
         Err(route.build_problem())
     }
 
-    /// Verifies `reply`, the latest one of `route`, and cuts it before an unavailable chunk. Returns
-    /// `None` after recording a failure.
-    async fn verify_statement_reply(
+    /// Cuts `reply`, the latest one of `route`, to what is proved or confirmed. Returns `None` after
+    /// recording a failure.
+    async fn accept_statement_reply(
         self: &Arc<Self>,
         route: &mut Route<'_>,
-        cross_check: &mut CrossCheck,
         query: &StatementQuery,
         reply: &mut StatementReply,
     ) -> Option<()> {
-        if route.is_local() {
+        if route.is_local() || self.verify_statement_reply(route, query, reply, false).await? {
             return Some(());
         }
+        let other_query = build_comparable_query(query, reply);
+        let compare = |other| match other {
+            Ok(other) => compare_pages(&self.spec, &other_query, reply, &other),
+            Err(_) => Comparison::Unknown,
+        };
+        if confirm_reply(self, route, &other_query, compare).await
+            || self.verify_statement_reply(route, query, reply, true).await?
+        {
+            return Some(());
+        }
+        route.record_problem(build_unconfirmed_problem(route.shard));
+        None
+    }
+
+    /// Verifies `reply`, the latest one of `route`, and cuts it before an unavailable chunk. Returns
+    /// whether proofs cover all of it, or `None` after recording a failure.
+    async fn verify_statement_reply(
+        self: &Arc<Self>,
+        route: &mut Route<'_>,
+        query: &StatementQuery,
+        reply: &mut StatementReply,
+        is_unconfirmed: bool,
+    ) -> Option<bool> {
         let (account, first_height) = (query.account, query.get_first_height());
         let mut first = Cursor::from_height_start(first_height);
         let mut last = Cursor::from_height_end(reply.last_height);
+        let mut has_proved_anchor = true;
         if let Some(anchor) = &reply.lower_anchor {
-            self.verify_balances(route, cross_check, account, anchor.height, &anchor.balances)
-                .await?;
+            has_proved_anchor =
+                self.verify_balances(route, account, anchor.height, &anchor.balances).await?;
             if query.order == StatementOrder::Ascending {
-                return Some(());
+                return Some(has_proved_anchor);
             }
             first = Cursor::from_height_start(anchor.height.next());
         } else if query.limit == 0 {
             let height = first_height.saturating_sub(1).min(reply.last_height);
-            return self
-                .verify_balances(route, cross_check, account, height, &reply.opening_balances)
-                .await;
+            return self.verify_balances(route, account, height, &reply.opening_balances).await;
         }
         let end = reply.next_cursor.filter(|_| reply.lower_anchor.is_none());
         match query.order {
@@ -208,11 +217,14 @@ impl Gateway {
             cursors: first..=last,
             statement_order: Some(query.order),
             items: reply.entries.iter().map(|(event, balance)| (event, Some(*balance))).collect(),
+            is_unconfirmed,
         };
-        let verified = self.verify_listing(route, cross_check, listing).await?;
+        let verified = self.verify_listing(route, listing).await?;
         reply.entries.truncate(verified.item_count);
         reply.next_cursor = verified.early_end.or(reply.next_cursor);
-        Some(())
+        // The page now ends above its anchor.
+        reply.lower_anchor.take_if(|_| verified.early_end.is_some());
+        Some(verified.is_complete && (has_proved_anchor || reply.lower_anchor.is_none()))
     }
 
     /// Returns the proved balances just below the gap that `problem` names, if the page starts

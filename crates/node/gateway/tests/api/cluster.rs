@@ -47,6 +47,8 @@ pub struct Network {
     pub suspended_nodes: BTreeSet<usize>,
     /// The time that single nodes take for each reply but that to a ping.
     pub reply_delays: BTreeMap<usize, std::time::Duration>,
+    /// The time that single nodes take for the reply to a ping.
+    pub ping_delays: BTreeMap<usize, std::time::Duration>,
     /// Peers answer no query while this is locked for writing.
     pub reply_lock: Arc<tokio::sync::RwLock<()>>,
     pub queried_nodes: Vec<usize>,
@@ -116,7 +118,8 @@ impl Backend for TestBackend {
         );
         let gateway = gateway.filter(|_| !network.disconnected_nodes.contains(&peer.as_index()));
         let (reply_lock, sender) = (network.reply_lock.clone(), PeerId(self.node as u16));
-        let delay = network.reply_delays.get(&peer.as_index()).copied().filter(|_| !is_ping);
+        let delays = if is_ping { &network.ping_delays } else { &network.reply_delays };
+        let delay = delays.get(&peer.as_index()).copied();
         Box::pin(async move {
             drop(reply_lock.read().await);
             OptionFuture::from(delay.map(tokio::time::sleep)).await;

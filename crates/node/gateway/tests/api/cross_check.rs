@@ -2,13 +2,17 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use basalt_api::{Cursor, ErrorCode, Problem};
+use basalt_api::{Cursor, ErrorCode, Problem, StatementResponse, routes};
 use basalt_runtime::{Balances, testing::OPENING_BALANCE};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{AccountId, Amount, Height, Outcome, ShardId, Transaction};
+use basalt_types::{
+    AccountId, Amount, Height, Operation, Outcome, SecretKey, ShardId, Transaction,
+};
 
 use crate::cluster::ReplyFault;
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
+use crate::past_payments::retry_while_overloaded;
+use crate::pruned_blocks::prune_blocks;
 use crate::retention::{finalize_debits, prune_replicas};
 use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
 
@@ -58,7 +62,7 @@ fn set_faults(cluster: &Cluster, fault: &ReplyFault, faulty_count: usize, has_ho
     network.disconnected_nodes = honest.iter().copied().filter(|_| !has_honest).collect();
 }
 
-/// Finalizes a debit at height 2 and an equal credit at height 3.
+/// Finalizes a debit, and an equal credit at the next height.
 fn finalize_canceling_transfers(cluster: &mut Cluster) {
     for (from, to) in [(ACCOUNT, AccountId(4)), (AccountId(4), ACCOUNT)] {
         cluster.finalize_block(&[cluster.ledger.sign_transfer(from, to, 5, 0)], &[]);
@@ -114,10 +118,112 @@ async fn one_replica_cannot_omit_entries_that_cancel() {
     finalize_canceling_transfers(&mut cluster);
     set_faults(&cluster, &omit_heights(2..=3, 0), 1, true);
     assert_eq!(list_entries(&cluster, OBSERVER, "").await.len(), 2);
-    // Two replicas that differ give no answer.
+    // The chunks decide between two replicas that differ.
     cluster.network.lock().disconnected_nodes = [4].into();
-    let result = get_statement(&cluster, OBSERVER, "").await;
-    assert_eq!(get_error_code(result), ErrorCode::HistoryUnavailable);
+    assert_eq!(list_entries(&cluster, OBSERVER, "").await.len(), 2);
+}
+
+#[tokio::test]
+async fn one_replica_among_unavailable_ones_cannot_omit_entries_that_cancel() {
+    for is_suspended in [false, true] {
+        let mut cluster = start_gateways();
+        finalize_canceling_transfers(&mut cluster);
+        set_faults(&cluster, &omit_heights(2..=3, 0), 1, is_suspended);
+        cluster.network.lock().suspended_nodes.extend([2, 4].into_iter().filter(|_| is_suspended));
+        for query in ["", "order=descending"] {
+            let result = get_statement(&cluster, OBSERVER, query).await;
+            assert!(result.as_ref().is_err_and(|problem| problem.retryable), "{result:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_replica_among_stopped_ones_lists_a_long_period_in_short_pages() {
+    let mut cluster = start_gateways();
+    for height in [2, 200, 1300] {
+        cluster.finalize_blocks(height - 1 - cluster.history.len());
+        finalize_debits(&mut cluster, height as u64..=height as u64 + 1);
+    }
+    cluster.network.lock().disconnected_nodes = [2, 4].into();
+    for query in ["", "order=descending", "limit=3", "limit=3&order=descending"] {
+        let expected = list_entries(&cluster, 0, query).await;
+        let (mut pages, mut page_query) = (Vec::new(), Some(query.to_owned()));
+        while let Some(parameters) = page_query {
+            let read_page = async || get_statement(&cluster, OBSERVER, &parameters).await;
+            let page = retry_while_overloaded(read_page).await.unwrap();
+            page_query = page.next_cursor.map(|cursor| format!("{query}&cursor={cursor}"));
+            pages.push(page.entries);
+        }
+        assert!(pages.len() > 1, "query={query}");
+        assert_eq!((expected.len(), pages.concat()), (6, expected));
+    }
+    let request = request_events(&cluster, OBSERVER, &format!("account={ACCOUNT}&from_height=1"));
+    assert_eq!(read_events(request, 1301).await.unwrap().len(), 6);
+}
+
+#[tokio::test]
+async fn one_replica_among_stopped_ones_needs_no_block_before_the_opening_of_an_account() {
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(40);
+    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
+    let opening =
+        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
+    cluster.finalize_block(&[opening], &[]);
+    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+    prune_blocks(&cluster, 4);
+    cluster.network.lock().disconnected_nodes = [2, 4].into();
+    for query in ["order=ascending", "order=descending", "from_height=3&balances=true"] {
+        let path = format!("{}?{query}", routes::format_statement_path(AccountId(32)));
+        let page: StatementResponse = cluster.get_json(OBSERVER, &path).await.unwrap();
+        assert_eq!((page.entries.len(), page.next_cursor), (1, None));
+    }
+}
+
+/// Starts an archive that omits entries that cancel, at heights that the replicas have pruned.
+fn start_lying_archive() -> Cluster {
+    let mut cluster = start_gateways();
+    let archive = cluster.add_node(None, &[ShardId(0)]);
+    cluster.network.lock().allowed_observers = vec![archive];
+    finalize_canceling_transfers(&mut cluster);
+    finalize_debits(&mut cluster, 4..=12);
+    prune_replicas(&cluster, 6);
+    cluster.network.lock().reply_faults = [(archive, omit_heights(2..=3, 0))].into();
+    cluster
+}
+
+#[tokio::test]
+async fn one_archive_does_not_confirm_itself_through_two_relays() {
+    let cluster = start_lying_archive();
+    cluster.network.lock().disconnected_nodes = [4].into();
+    let result = get_statement(&cluster, OBSERVER, "from_height=2").await;
+    assert!(result.as_ref().is_err_and(|problem| problem.retryable), "{result:?}");
+    cluster.network.lock().reply_faults.clear();
+    assert_eq!(list_entries(&cluster, OBSERVER, "from_height=2").await.len(), 11);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn only_archive_cannot_omit_entries_that_cancel() {
+    let cluster = start_lying_archive();
+    // A late reply of any node makes the routing node read every chunk, which shows the omission.
+    for _ in 0..20 {
+        let page = get_statement(&cluster, 1, "from_height=2").await.ok();
+        assert!(page.is_none_or(|page| page.entries[0].height == Height(2)), "known issue");
+    }
+}
+
+#[tokio::test]
+async fn replica_with_the_longest_history_cannot_omit_events_that_the_others_retain() {
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(200);
+    finalize_canceling_transfers(&mut cluster);
+    for node in [2, 4] {
+        let chunks = cluster.nodes[node].store.get_shard(ShardId(0)).unwrap().chunks();
+        chunks.prune(|height| height.0 > 6).unwrap();
+    }
+    set_faults(&cluster, &omit_heights(202..=203, 0), 1, true);
+    let request = request_events(&cluster, OBSERVER, &format!("account={ACCOUNT}&from_height=1"));
+    assert_eq!(read_events(request, 203).await.unwrap().len(), 2);
 }
 
 #[tokio::test]

@@ -1,11 +1,14 @@
 //! Look-ups of payment ids that the current payment set has pruned.
 
+use std::time::Duration;
+
 use basalt_api::TransactionState::{Credited, Expired, Pending, Unknown};
 use basalt_api::{
     ErrorCode, PaymentKey, PaymentResponse, PaymentStatusRequest, PaymentStatusResponse, Problem,
     ProofVerifier, TransactionState, routes,
 };
 use basalt_types::{Height, PaymentId, ShardId};
+use tokio::time::{sleep, timeout};
 
 use crate::payments::{
     create_key, finalize_until_pruned, flip_reply_bit, get_proved_state, look_up_payments,
@@ -31,7 +34,7 @@ fn finalize_payments(cluster: &mut Cluster, last_height: u64) {
 }
 
 /// A busy machine may need several requests for one replay.
-async fn retry_while_overloaded<T>(
+pub async fn retry_while_overloaded<T>(
     request: impl AsyncFn() -> Result<T, Problem>,
 ) -> Result<T, Problem> {
     loop {
@@ -178,5 +181,33 @@ async fn proves_old_ids_expired_without_a_suspended_replica() {
     }
     let state = get_state(&cluster, OBSERVER, create_key_at(70, 0)).await;
     assert!(state.is_err_and(|code| code.is_retryable()), "state={state:?}");
-    assert!(cluster.network.lock().queried_nodes.contains(&4));
+    cluster.network.lock().suspended_nodes.clear();
+    let wait_for_credit = async {
+        while let Err(code) = get_state(&cluster, OBSERVER, create_key_at(70, 0)).await {
+            assert!(code.is_retryable(), "code={code}");
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), wait_for_credit).await.unwrap();
+    assert_eq!(get_state(&cluster, OBSERVER, create_key_at(70, 0)).await, Ok(Credited));
+}
+
+#[tokio::test]
+async fn fails_retryably_without_waiting_for_a_suspended_replica() {
+    let mut cluster = start_gateways();
+    finalize_payments(&mut cluster, 330);
+    for node in [0, 2] {
+        let chunks = cluster.nodes[node].store.get_shard(ShardId(0)).unwrap().chunks();
+        chunks.prune(|height| height.0 > 100).unwrap();
+    }
+    cluster.network.lock().suspended_nodes.insert(4);
+    // Both ids are used, and only the suspended replica has their transactions.
+    let keys = [9, 70].map(|height| create_key_at(height, 0));
+    for node in [0, OBSERVER] {
+        let look_up = async || look_up_payments(&cluster, node, &keys).await;
+        assert!(retry_while_overloaded(look_up).await.is_err_and(|problem| problem.retryable));
+        cluster.network.lock().queried_nodes.clear();
+        assert!(look_up().await.is_err_and(|problem| problem.retryable));
+        assert!(!cluster.network.lock().queried_nodes.contains(&4), "node={node}");
+    }
 }

@@ -9,10 +9,10 @@ use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId, encoding::e
 
 use crate::history::{ACCOUNT, get_statement, read_events, request_events};
 use crate::payments::{create_key, look_up_payments, sign_payment};
-use crate::retention::{finalize_debits, get_gap};
+use crate::retention::{finalize_debits, get_gap, prune_replicas};
 use crate::{Cluster, OBSERVER, send_request, start_gateways};
 
-fn prune_blocks(cluster: &Cluster, last_height: u64) {
+pub fn prune_blocks(cluster: &Cluster, last_height: u64) {
     for node in &cluster.nodes {
         node.store.blocks().prune(|height| height.0 > last_height).unwrap();
     }
@@ -109,6 +109,29 @@ async fn lists_an_account_that_was_opened_after_the_start_of_the_index() {
     let request =
         request_events(&cluster, synced_node, &format!("account={}&from_height=1", AccountId(32)));
     assert_eq!(read_events(request, 6).await.unwrap().last().unwrap().height, Height(6));
+}
+
+#[tokio::test]
+async fn lists_a_new_account_from_a_time_in_pruned_blocks() {
+    let mut cluster = start_gateways();
+    cluster.finalize_blocks(40);
+    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
+    let opening =
+        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
+    cluster.finalize_block(&[opening], &[]);
+    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+    prune_blocks(&cluster, 6);
+    prune_replicas(&cluster, 6);
+    for node in [0, OBSERVER] {
+        let path = routes::format_statement_path(AccountId(32));
+        let path = format!("{path}?from_time_ms=3000&balances=true");
+        let page: StatementResponse = cluster.get_json(node, &path).await.unwrap();
+        assert_eq!((page.from_height, page.entries.len()), (Height(7), 1));
+        assert_eq!(page.opening_balances.unwrap()["USD"].0, 0);
+        // An older account may have entries in those blocks.
+        let problem = get_statement(&cluster, node, "from_time_ms=3000").await.unwrap_err();
+        assert_eq!(problem.code, ErrorCode::NotRetained);
+    }
 }
 
 #[tokio::test]

@@ -1,8 +1,8 @@
 //! Routed listings with slow or suspended replicas. The observer asks node 0 first.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use basalt_api::{StatementResponse, routes};
+use basalt_api::{ChunkResponse, StatementResponse, routes};
 use basalt_types::{AccountId, ShardId};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -104,4 +104,24 @@ async fn waits_only_once_for_suspended_replicas() {
         };
         timeout(Duration::from_secs(60), wait_for_query).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn waits_for_the_only_replica_even_if_it_answers_every_ping_late() {
+    let mut cluster = start_gateways();
+    finalize_debits(&mut cluster, 2..=2);
+    let delays = BTreeMap::from([(0, Duration::from_millis(2500))]);
+    {
+        let network = &mut *cluster.network.lock();
+        (network.reply_delays, network.ping_delays) = (delays.clone(), delays);
+        network.disconnected_nodes = [2, 4].into();
+    }
+    let read_chunk = async {
+        let path = "/v1/shards/0/chunks/2";
+        while let Err(problem) = cluster.get_json::<ChunkResponse>(OBSERVER, path).await {
+            assert!(problem.retryable, "{problem:?}");
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), read_chunk).await.unwrap();
 }

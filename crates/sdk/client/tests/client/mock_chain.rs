@@ -70,6 +70,10 @@ impl MockChain {
             payment_id_window_ms: Some(1000 * PAYMENT_WINDOW_BLOCKS),
             ..Parameters::default()
         };
+        Self::with_parameters(accounts_per_shard, parameters)
+    }
+
+    pub fn with_parameters(accounts_per_shard: u32, parameters: Parameters) -> Self {
         let config =
             TestConfig { shard_count: 2, accounts_per_shard, parameters, ..TestConfig::default() };
         let ledger = TestLedger::new(&config);

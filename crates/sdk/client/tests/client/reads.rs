@@ -1,11 +1,12 @@
 use std::time::Duration;
 
 use basalt_api::TransactionState;
-use basalt_client::{ClientError, ClientOptions};
+use basalt_client::{Client, ClientError, ClientOptions};
 use basalt_runtime::testing::OPENING_BALANCE;
-use basalt_types::{AccountId, Height, TransactionId};
+use basalt_types::{AccountId, Height, Parameters, TransactionId};
 
-use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, SENDER};
+use crate::mock_chain::MockChain;
+use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, SENDER, start_server};
 
 /// Pays 7 to the recipient, which is credited at height 3.
 fn execute_transfer(network: &MockNetwork) -> TransactionId {
@@ -103,4 +104,18 @@ async fn finds_a_credit_that_one_node_withholds() {
     let client = network.create_client(&[WithholdsCredits, Honest]).await;
     let status = client.get_payment(SENDER, payment_id).await.unwrap();
     assert_eq!(status.get_state(), TransactionState::Credited);
+}
+
+#[tokio::test]
+async fn reads_beside_a_silent_node_with_the_longest_block_interval() {
+    let network = MockNetwork::new();
+    let parameters = Parameters { block_interval_ms: 60_000, ..Parameters::default() };
+    *network.chain.lock() = MockChain::with_parameters(11, parameters);
+    let mut api_urls = network.start_nodes(&[Honest]).await;
+    let silent_router = axum::Router::new().fallback(std::future::pending::<()>);
+    api_urls.push(start_server(silent_router).await);
+    let spec = network.chain.lock().ledger.spec().clone_without_epochs();
+    let options = ClientOptions { read_timeout: Duration::from_secs(30), ..Default::default() };
+    let client = Client::new(spec.into(), api_urls.iter().map(String::as_str), options).unwrap();
+    assert!(client.get_account(RECIPIENT).await.unwrap().is_some());
 }

@@ -8,6 +8,7 @@ use basalt_api::*;
 use basalt_client::{Client, ClientError, ClientOptions};
 use basalt_runtime::testing::OPENING_BALANCE;
 use basalt_types::{Amount, Height, encoding::encode};
+use parking_lot::Mutex;
 
 use crate::mock_chain::MockChain;
 use crate::mock_node::{MockNetwork, RECIPIENT, SENDER, start_server};
@@ -19,6 +20,8 @@ const AMOUNTS: [&[u64]; 3] = [&[1], &[2, 3, 4], &[5]];
 struct History {
     chains: Vec<MockChain>,
     entries: Vec<StatementEntry>,
+    /// The height of each request for a state that a node has refused.
+    refused_heights: Mutex<Vec<Option<Height>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -26,9 +29,19 @@ struct NodeOptions {
     edit_page: fn(&mut StatementResponse),
     /// Replaces every past state.
     state_error: Option<ErrorCode>,
+    listing: Listing,
 }
 
-const HONEST: NodeOptions = NodeOptions { edit_page: |_| {}, state_error: None };
+/// The answer of a node to a request for a statement.
+#[derive(Clone, Copy)]
+enum Listing {
+    Page,
+    Error(ErrorCode),
+    Silence,
+}
+
+const HONEST: NodeOptions =
+    NodeOptions { edit_page: |_| {}, state_error: None, listing: Listing::Page };
 
 type Node = State<(Arc<History>, NodeOptions)>;
 
@@ -57,7 +70,7 @@ fn build_history() -> Arc<History> {
         network.chain.lock().finalize_blocks(1);
         chains.push(network.chain.lock().clone());
     }
-    Arc::new(History { chains, entries })
+    Arc::new(History { chains, entries, refused_heights: Mutex::default() })
 }
 
 async fn get_account(
@@ -65,6 +78,7 @@ async fn get_account(
     Query(query): Query<AccountQuery>,
 ) -> Result<Json<AccountResponse>, (StatusCode, Json<Problem>)> {
     if let Some(code) = options.state_error {
+        history.refused_heights.lock().push(query.height);
         return Err((StatusCode::GONE, Json(Problem::new(code, "mock"))));
     }
     Ok(Json(history.chains[query.height.unwrap().0 as usize - 1].get_account(SENDER).unwrap()))
@@ -77,7 +91,12 @@ async fn get_block(State((history, _)): Node, Path(height): Path<usize>) -> Vec<
 async fn get_statement(
     State((history, options)): Node,
     Query(query): Query<StatementQuery>,
-) -> Json<StatementResponse> {
+) -> Result<Json<StatementResponse>, (StatusCode, Json<Problem>)> {
+    match options.listing {
+        Listing::Page => {}
+        Listing::Error(code) => return Err((StatusCode::GONE, Json(Problem::new(code, "mock")))),
+        Listing::Silence => std::future::pending().await,
+    }
     // The block at height `h` has the time `1000 * h`.
     let to_height = query.until_time_ms.map(|time_ms| Height((time_ms - 1) / 1000));
     let to_height = query.to_height.into_iter().chain(to_height).fold(Height(5), Ord::min);
@@ -109,7 +128,7 @@ async fn get_statement(
         page.entries.truncate(query.get_limit() as usize);
         page.next_cursor = page.entries.last().map(|entry| entry.cursor);
     }
-    Json(page)
+    Ok(Json(page))
 }
 
 async fn create_client(history: &Arc<History>, nodes: &[NodeOptions]) -> Client {
@@ -211,12 +230,13 @@ async fn refuses_a_false_page_on_which_two_nodes_agree() {
 async fn refuses_a_page_whose_proof_is_withheld() {
     let history = build_history();
     let edit_page = |page: &mut StatementResponse| page.entries.clear();
-    let liar = NodeOptions { edit_page, state_error: Some(ErrorCode::NotRetained) };
+    let liar = NodeOptions { edit_page, state_error: Some(ErrorCode::NotRetained), ..HONEST };
     let unavailable = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..liar };
     let retaining = NodeOptions { state_error: None, ..liar };
     // This node's page has another period, so it confirms nothing.
     let differing = NodeOptions { edit_page: |page| page.to_height = Height(4), ..unavailable };
-    for nodes in [&[unavailable][..], &[liar, differing], &[liar, unavailable, retaining]] {
+    let overloaded = NodeOptions { state_error: Some(ErrorCode::Overloaded), ..liar };
+    for nodes in [&[overloaded][..], &[liar, differing], &[liar, unavailable, retaining]] {
         let client = create_client_with_timeout(&history, nodes, Duration::from_secs(4)).await;
         let error = client.get_statement(SENDER, StatementQuery::default()).await.unwrap_err();
         assert_eq!(error.get_code(), None);
@@ -227,6 +247,34 @@ async fn refuses_a_page_whose_proof_is_withheld() {
 async fn accepts_a_confirmed_page_whose_proof_only_an_unavailable_node_may_have() {
     let history = build_history();
     let pruned = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..HONEST };
-    let client = create_client_with_timeout(&history, &[pruned; 2], Duration::from_secs(4)).await;
+    for node_count in [1, 2] {
+        let client = create_client(&history, &vec![pruned; node_count]).await;
+        let query = StatementQuery { from_height: Some(Height(2)), ..StatementQuery::default() };
+        assert_eq!(list_entries(&client, query).await.unwrap(), history.entries);
+        // Each node is asked once for each end.
+        let expected = [1, 5].map(|height| vec![Some(Height(height)); node_count]).concat();
+        assert_eq!(std::mem::take(&mut *history.refused_heights.lock()), expected);
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_page_that_no_second_node_lists() {
+    let history = build_history();
+    let edit_page = |page: &mut StatementResponse| page.entries[0].reference = "false".into();
+    let errors = [ErrorCode::ShardUnavailable, ErrorCode::NotRetained].map(Listing::Error);
+    for listing in errors.into_iter().chain([Listing::Silence]) {
+        let nodes = [NodeOptions { edit_page, ..HONEST }, NodeOptions { listing, ..HONEST }];
+        let client = create_client_with_timeout(&history, &nodes, Duration::from_secs(6)).await;
+        let result = client.get_statement(SENDER, StatementQuery::default()).await;
+        assert!(matches!(result, Err(ClientError::Unavailable { .. })), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn finds_a_second_node_behind_silent_ones() {
+    let history = build_history();
+    let silent = NodeOptions { listing: Listing::Silence, ..HONEST };
+    let nodes = [HONEST, silent, silent, silent, HONEST];
+    let client = create_client_with_timeout(&history, &nodes, Duration::from_secs(120)).await;
     assert_eq!(list_entries(&client, StatementQuery::default()).await.unwrap(), history.entries);
 }
