@@ -10,7 +10,8 @@
   either, and a start deletes its segments that are ahead of the stored chunks.
 - **Rejected:** Keeping the unwritten chunks in the replica. The state would be ahead of the logs, which each reader would take for missing history.
 - **Tests:** `shard_keeps_its_chunks_while_each_sync_of_its_replicas_is_slow`, which was an expected failure,
-  `replica_stores_no_credit_details_or_snapshot_before_its_block`, `serves_staged_records_and_writes_only_the_requested_ones` and
+  `replica_stores_no_record_or_snapshot_while_its_block_writes_lag`,
+  `replica_recovers_from_a_block_write_that_outlasts_its_limit_of_staged_chunks`, `serves_staged_records_and_writes_only_the_requested_ones` and
   `deletes_a_segment_that_is_ahead_of_the_stored_chunks`. With the tester's script, all 22 blocks had the chunk, at 350 ms and at 1.5 s.
 - **Cost:** One more thread. A replica stops applying once 32 chunks of a shard are not on disk, and holds at most 95 in memory. A crash can cost the
   rebuild of one more index segment.

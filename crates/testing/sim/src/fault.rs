@@ -81,6 +81,10 @@ pub enum FaultKind {
     SlowDisk {
         latency: Duration,
     },
+    /// Only the writes of blocks and votes take `latency`, so other writes can overtake them.
+    SlowConsensusDisk {
+        latency: Duration,
+    },
     SlowLink {
         bytes_per_second: u64,
     },
@@ -98,6 +102,7 @@ pub(crate) struct Conditions {
     pub clock_offset_ms: i64,
     pub cpu_factor: u32,
     pub disk_latency: Duration,
+    pub consensus_disk_latency: Option<Duration>,
     max_bytes_per_second: u64,
 }
 
@@ -113,6 +118,7 @@ impl Conditions {
             clock_offset_ms: 0,
             cpu_factor: 1,
             disk_latency: Duration::from_millis(3),
+            consensus_disk_latency: None,
             max_bytes_per_second: u64::MAX,
         };
         faults.into_iter().for_each(|fault| conditions.add_fault(fault));
@@ -138,6 +144,7 @@ impl Conditions {
             FaultKind::ClockSkew { offset_ms } => self.clock_offset_ms += offset_ms,
             FaultKind::SlowCpu { factor } => self.cpu_factor = factor,
             FaultKind::SlowDisk { latency } => self.disk_latency = latency,
+            FaultKind::SlowConsensusDisk { latency } => self.consensus_disk_latency = Some(latency),
             FaultKind::SlowLink { bytes_per_second } => {
                 self.max_bytes_per_second = bytes_per_second
             }

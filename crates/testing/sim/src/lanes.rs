@@ -23,7 +23,7 @@ pub(crate) struct JobCost {
     pub job_id: u64,
     pub class: SchedulingClass,
     pub cpu_time: Duration,
-    pub uses_disk: bool,
+    pub lane: Lane,
 }
 
 /// Returns the thread count and the class that a production node with 4 cores gives `lane`.
@@ -75,7 +75,7 @@ impl Lanes {
             job_id: self.started_count,
             class: get_lane_threads(job.lane).1,
             cpu_time: if is_expired { Duration::ZERO } else { compute_cpu_time(&job, hardware) },
-            uses_disk: job.lane > Lane::Background,
+            lane: job.lane,
         };
         self.started_jobs.insert(cost.job_id, job);
         Some(cost)

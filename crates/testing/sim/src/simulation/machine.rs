@@ -221,7 +221,11 @@ impl Simulation {
             && let Some(cost) = lanes.start_job(now, &hardware)
         {
             let factor = self.rng.random_range(0.5..1.5);
-            let disk_time = (conditions.disk_latency * cost.uses_disk.into()).mul_f64(factor);
+            let disk_latency = match (cost.lane, conditions.consensus_disk_latency) {
+                (Lane::ConsensusDisk, Some(latency)) => latency,
+                (lane, _) => conditions.disk_latency * (lane > Lane::Background).into(),
+            };
+            let disk_time = disk_latency.mul_f64(factor);
             let work = CpuWork::Job { job_id: cost.job_id, started_at: now, disk_time };
             self.start_cpu_work(node, cost.class, cost.cpu_time.mul_f64(factor), work);
         }

@@ -90,29 +90,56 @@ fn replica_stores_no_chunk_before_its_block() -> TestResult {
 }
 
 #[test]
-fn replica_stores_no_credit_details_or_snapshot_before_its_block() -> TestResult {
+fn replica_stores_no_record_or_snapshot_while_its_block_writes_lag() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 7, 2);
     scenario.config.snapshot_interval_blocks = std::num::NonZeroU64::new(2).unwrap();
     scenario.workload.requests_per_second = 10;
     let mut simulation = start_simulation(scenario)?;
-    let (shard, latency) = (basalt_types::ShardId(0), SECOND / 2);
+    let (shard, latency) = (basalt_types::ShardId(0), 3 * SECOND);
     let replica = list_replicas(&simulation, shard)[0];
-    simulation.inject_fault(FaultKind::SlowDisk { latency }, [replica], 60 * SECOND);
-    let mut snapshot_heights = std::collections::BTreeSet::new();
-    for _ in 0..400 {
+    simulation.inject_fault(FaultKind::SlowConsensusDisk { latency }, [replica], 30 * SECOND);
+    let (mut snapshot_heights, mut max_lead_blocks) = (std::collections::BTreeSet::new(), 0);
+    for _ in 0..300 {
         simulation.run_for(SECOND / 10)?;
         let store = simulation.copy_store(replica);
         let (stored, block_height) =
             (store.open_shard(shard).unwrap(), store.blocks().get_last_key());
+        let chunk_height = stored.chunks().get_last_key();
+        assert!(chunk_height <= block_height, "chunk_height {chunk_height:?}");
         let details_height = stored.credit_details().get_last_key();
         assert!(details_height <= block_height, "details_height {details_height:?}");
-        // A restart from the snapshot would leave a gap in the place of an unwritten chunk.
+        // A restart from the snapshot would leave a gap at the height of an unwritten chunk.
         let snapshot_height = stored.snapshots().list_heights().pop();
-        let max_height = stored.chunks().get_last_key().min(block_height).unwrap_or_default();
-        assert!(snapshot_height <= Some(max_height), "snapshot_height {snapshot_height:?}");
+        assert!(snapshot_height <= chunk_height, "snapshot_height {snapshot_height:?}");
         snapshot_heights.insert(snapshot_height);
+        let view_height = simulation.get_status(replica).unwrap().shards[0].height.unwrap();
+        max_lead_blocks =
+            max_lead_blocks.max(view_height.count_blocks_since(block_height.unwrap()));
     }
-    assert!(snapshot_heights.len() >= 5, "{snapshot_heights:?}");
+    assert!(snapshot_heights.len() >= 3, "{snapshot_heights:?}");
+    assert!(max_lead_blocks >= 3, "max_lead_blocks {max_lead_blocks}");
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn replica_recovers_from_a_block_write_that_outlasts_its_limit_of_staged_chunks() -> TestResult {
+    for outage in [None, Some(basalt_sim::Outage::PowerLoss)] {
+        let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
+        let replica = list_replicas(&simulation, basalt_types::ShardId(0))[0];
+        let first_height = simulation.head().height();
+        // The write that starts during the fault takes 50 to 150 s.
+        let kind = FaultKind::SlowConsensusDisk { latency: 100 * SECOND };
+        simulation.inject_fault(kind, [replica], 2 * SECOND);
+        simulation.run_for(45 * SECOND)?;
+        let view_height = simulation.get_status(replica).unwrap().shards[0].height.unwrap();
+        let block_count = view_height.count_blocks_since(first_height);
+        assert!((30..=36).contains(&block_count), "block_count {block_count}");
+        match outage {
+            Some(outage) => simulation.inject_fault(FaultKind::Outage(outage), [replica], SECOND),
+            None => simulation.run_for(110 * SECOND)?,
+        }
+        simulation.run_until_recovered()?;
+    }
     Ok(())
 }
 
