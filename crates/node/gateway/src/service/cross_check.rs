@@ -92,6 +92,8 @@ pub(super) async fn confirm_reply<Q: Query>(
 }
 
 pub(super) fn build_unconfirmed_problem(shard: ShardId) -> Problem {
-    let detail = format!("no two nodes gave the same listing for shard {shard}");
+    let detail = format!(
+        "no second node has confirmed the listing for shard {shard}, and no available node has its proof"
+    );
     Problem::new(ErrorCode::HistoryUnavailable, detail)
 }

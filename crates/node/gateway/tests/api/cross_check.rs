@@ -141,7 +141,11 @@ async fn one_replica_among_unavailable_ones_cannot_omit_entries_that_cancel() {
 async fn one_replica_among_stopped_ones_lists_a_long_period_in_short_pages() {
     let mut cluster = start_gateways();
     for height in [2, 200, 1300] {
-        cluster.finalize_blocks(height - 1 - cluster.history.len());
+        while cluster.history.len() + 1 < height {
+            cluster.finalize_blocks((height - 1 - cluster.history.len()).min(16));
+            // A statement waits for the index, whose queue would otherwise overflow.
+            get_statement(&cluster, 0, "").await.unwrap();
+        }
         finalize_debits(&mut cluster, height as u64..=height as u64 + 1);
     }
     cluster.network.lock().disconnected_nodes = [2, 4].into();

@@ -197,7 +197,7 @@ async fn rebuilds_an_index_segment_that_names_a_transaction_beyond_its_chunk() {
 
 impl Cluster {
     /// Finalizes blocks until the first index segment of shard 0 on `node` is a file, and returns it.
-    async fn seal_index_segment(&mut self, node: usize) -> std::path::PathBuf {
+    pub async fn seal_index_segment(&mut self, node: usize) -> std::path::PathBuf {
         for _ in 0..25 {
             self.finalize_blocks(16);
             // A statement waits for the index, whose queue would otherwise overflow.
