@@ -12,7 +12,10 @@ two queries, or 12 s with the longest one. An event stream also ended if no bloc
 quorum once a read has waited for 3 s. Longer timeouts would have been needed in every client, and would have made a
 read take minutes. A stream waits for at least 10 block intervals.
 
-**Test.** `barrier_is_not_slower_with_a_longer_block_interval` in the simulator, and
+A model that tested the fixes later pointed out that a lost query was still repeated only after half a block interval, while every read
+of that node waited. It is now repeated as with 1 s blocks.
+
+**Test.** `barrier_is_not_slower_with_a_longer_block_interval` and `barrier_repeats_a_lost_query_as_soon_with_a_longer_block_interval` in the simulator, and
 `keeps_a_stream_open_between_two_blocks` in the gateway's `api` tests.
 
 **Cost.** With blocks of over 1 s, a validator of a large network that serves such reads sends a query to every

@@ -143,7 +143,7 @@ impl ReadBarrier {
             self.probe_count += 1;
         }
         if let Some(probe) = &mut self.probe {
-            probe.poll(context);
+            probe.poll_for_client(context);
         }
     }
 

@@ -146,10 +146,20 @@ impl Probe {
     }
 
     pub fn poll(&mut self, context: &mut Context) {
+        self.poll_with_timeout(context, RESEND_TIMEOUT_MS);
+    }
+
+    /// Like [`Self::poll`], but repeats a query no later than with blocks of 1 s.
+    pub fn poll_for_client(&mut self, context: &mut Context) {
+        let interval_ms = context.timers.scale_ms(1000).as_millis().max(1000) as u32;
+        self.poll_with_timeout(context, RESEND_TIMEOUT_MS * 1000 / interval_ms);
+    }
+
+    fn poll_with_timeout(&mut self, context: &mut Context, timeout_ms: u32) {
         if context.chain.get_latest_validators().epoch() != self.validators.epoch() {
             *self = Self::new(context);
         }
-        let Some(attempt_index) = self.retry.poll(&mut context.timers, 0, RESEND_TIMEOUT_MS) else {
+        let Some(attempt_index) = self.retry.poll(&mut context.timers, 0, timeout_ms) else {
             return;
         };
         let query = Message::HeadQuery { nonce: self.nonce };

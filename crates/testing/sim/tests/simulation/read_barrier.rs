@@ -69,3 +69,23 @@ fn barrier_is_not_slower_with_a_longer_block_interval() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn barrier_repeats_a_lost_query_as_soon_with_a_longer_block_interval() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 16, 2);
+    scenario.parameters.block_interval_ms = 60_000;
+    scenario.parameters.endorsement_timeout_ms = 36_000;
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_until(3600 * SECOND, |state| state.blocks().len() >= 3)?;
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        (!matches!(message, Message::HeadQuery { .. })).then_some(Duration::ZERO)
+    }));
+    simulation.request_read_barrier(PeerId(0));
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.counters().get("client.read_answered"), 0);
+    simulation.set_interceptor(build_filter(|_, _, _| Some(Duration::ZERO)));
+    simulation.run_for(2 * SECOND)?;
+    assert_eq!(simulation.counters().get("client.read_answered"), 1);
+    Ok(())
+}
