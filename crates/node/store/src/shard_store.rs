@@ -226,28 +226,17 @@ impl ShardStore {
     ) -> Result<Option<T>> {
         // A payment set reports an unreadable page like a corrupt one, so the count decides.
         let error_count = self.volume.get_read_error_count();
+        let insertion_count = self.snapshots.get_insertion_count();
         let value = allow_read_error(read_snapshot())?.flatten();
         if value.is_none() && self.volume.get_read_error_count() == error_count {
-            self.quarantine_snapshot(height)?;
+            if self.snapshots.quarantine_snapshot(height, insertion_count)? {
+                tracing::warn!(shard = %self.shard, %height, "quarantining a corrupt snapshot");
+            }
         } else if value.is_none() {
             self.volume.count_corrupt_record();
             self.snapshots.suspend_snapshot(height, index);
         }
         Ok(value)
-    }
-
-    fn quarantine_snapshot(&self, height: Height) -> Result<()> {
-        // A load also fails if another thread has pruned its snapshot.
-        if self
-            .snapshots
-            .find_latest(height)
-            .is_none_or(|summary| summary.last_chunk.height != height)
-        {
-            return Ok(());
-        }
-        tracing::warn!(shard = %self.shard, %height, "quarantining a corrupt snapshot");
-        self.volume.count_corrupt_record();
-        self.snapshots.quarantine_snapshot(height)
     }
 
     /// Loads the newest valid snapshot at or below `through`, unlisting corrupt and unreadable ones,
@@ -328,5 +317,31 @@ impl ShardStore {
             state.commit(update);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_runtime::testing::TestLedger;
+
+    use super::*;
+    use crate::{MemoryFileSystem, Store};
+
+    #[test]
+    fn keeps_a_snapshot_that_is_written_again_during_a_failed_read() {
+        let (ledger, shard, height) = (TestLedger::default(), ShardId(0), Height(0));
+        let file_system = Arc::new(MemoryFileSystem::new());
+        let store = Store::open(file_system, ledger.spec().chain_id(), &[shard], <_>::default());
+        let (store, state) = (store.unwrap(), ledger.states[0].freeze());
+        let stored = store.get_shard(shard).unwrap();
+        stored.snapshots.write(&state).unwrap();
+        let read_removed_part = || {
+            stored.snapshots.remove(height)?;
+            let part = stored.snapshots.read_part(height, 0);
+            stored.snapshots.write(&state).and(part)
+        };
+        assert_eq!(stored.check_snapshot(height, 0, read_removed_part), Ok(None));
+        assert_eq!(stored.snapshots.list_heights(), [height]);
+        assert_eq!(store.get_corrupt_record_count(), 0);
     }
 }

@@ -13,6 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::ops::{Bound, Range};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use basalt_runtime::{
@@ -151,6 +152,8 @@ pub struct SnapshotStore {
     pages: PageFiles,
     /// The summary and the page files of each complete snapshot. Locked for one entry at a time.
     complete: RwLock<PagedMap<Height, (ShardSummary, FileSet)>>,
+    /// The number of insertions into `complete` since the store was opened.
+    insertion_count: AtomicU64,
     /// The page files that each suspended snapshot may refer to, and the part to read again.
     suspended: Mutex<BTreeMap<Height, (FileSet, u32)>>,
     /// The recently used complete snapshots. Never held during I/O.
@@ -204,6 +207,7 @@ impl SnapshotStore {
             directory: directory.into(),
             pages,
             complete: complete.into(),
+            insertion_count: AtomicU64::default(),
             suspended: suspended.into(),
             open: open.into(),
             download: Mutex::default(),
@@ -245,10 +249,26 @@ impl SnapshotStore {
         let summary = index.summary;
         // A replaced file is closed after the lock is released, because that frees its blocks.
         let _replaced = self.open.lock().push(height, OpenSnapshot::new(reader, index));
-        let replaced = self.complete.write().insert(height, (summary, FileSet::new(page_files)));
+        let replaced = self.insert_entry(height, (summary, FileSet::new(page_files)));
         let suspended = self.suspended.lock().remove(&height).map(|(files, _)| files);
         let released = replaced.map(|(_, files)| files).or(suspended);
         released.map_or(Ok(()), |files| self.discard_unused_pages(&files, Volume::remove_file))
+    }
+
+    /// Lists a snapshot, and returns the replaced entry. The caller must hold `write_lock`.
+    fn insert_entry(
+        &self,
+        height: Height,
+        entry: (ShardSummary, FileSet),
+    ) -> Option<(ShardSummary, FileSet)> {
+        let replaced = self.complete.write().insert(height, entry);
+        self.insertion_count.fetch_add(1, Ordering::SeqCst);
+        replaced
+    }
+
+    /// Returns a count that increases whenever a snapshot has been listed.
+    pub(crate) fn get_insertion_count(&self) -> u64 {
+        self.insertion_count.load(Ordering::SeqCst)
     }
 
     /// Iterates over the complete snapshots up to `end`, newest first, without holding a lock.
@@ -437,8 +457,12 @@ impl SnapshotStore {
         Ok(PaymentSet::from_parts(summary.payments, loaded.iter()))
     }
 
+    fn is_listed(&self, height: Height) -> bool {
+        self.find_latest(height).is_some_and(|summary| summary.last_chunk.height == height)
+    }
+
     fn open_snapshot(&self, height: Height) -> Result<Option<Arc<OpenSnapshot>>> {
-        if self.find_latest(height).is_none_or(|summary| summary.last_chunk.height != height) {
+        if !self.is_listed(height) {
             return Ok(None);
         }
         let mut snapshot = self.open.lock().get(&height).cloned();
@@ -481,7 +505,7 @@ impl SnapshotStore {
                 && let Some(entry) = result?
                 && self.suspended.lock().remove(&height).is_some()
             {
-                self.complete.write().insert(height, entry);
+                self.insert_entry(height, entry);
             }
         }
         Ok(())
@@ -489,16 +513,24 @@ impl SnapshotStore {
 
     /// Deletes the complete or suspended snapshot at `height`, if it exists.
     pub fn remove(&self, height: Height) -> Result<()> {
+        let _guard = self.write_lock.lock();
         self.discard_snapshot(height, Volume::remove_file)
     }
 
     /// Like [`Self::remove`], but keeps the snapshot and its unshared pages under other names.
-    pub(crate) fn quarantine_snapshot(&self, height: Height) -> Result<()> {
-        self.discard_snapshot(height, Volume::quarantine_file)
+    /// `insertion_count` is from before the read that failed. Returns `false` and changes nothing if
+    /// another thread may have caused that failure, by removing or replacing the snapshot.
+    pub(crate) fn quarantine_snapshot(&self, height: Height, insertion_count: u64) -> Result<bool> {
+        let _guard = self.write_lock.lock();
+        if !self.is_listed(height) || self.get_insertion_count() != insertion_count {
+            return Ok(false);
+        }
+        self.volume.count_corrupt_record();
+        self.discard_snapshot(height, Volume::quarantine_file).map(|()| true)
     }
 
+    /// The caller must hold `write_lock`.
     fn discard_snapshot(&self, height: Height, discard_file: DiscardFile) -> Result<()> {
-        let _guard = self.write_lock.lock();
         let released = self.complete.write().remove(height).map(|(_, files)| files);
         let released = released.or(self.suspended.lock().remove(&height).map(|(files, _)| files));
         let removed = self.open.lock().pop(&height);
