@@ -5,7 +5,7 @@
   blocks and chunks. It answered `credited` for a transaction that the chain calls `expired`.
 - **Cause:** Validators compare no head of an ended epoch, and the observer skipped to a checkpoint without linking it to its own head.
 - **Fix:** Before a node with blocks takes a checkpoint, it runs the check of a restored head (`recovery/restore_check.rs`), which asks all validators for
-  their block at that height. It also does if a block of an ended epoch contradicts its head, where it used to ban every sender. If it halts it stores
+  their block at that height. It also does if [a third of stake contradicts its head](bug-lost-change-hides-replaced-branch.md). If it halts it stores
   nothing, so it halts again after a restart.
 - **First attempt:** The node fetched the hash links from the checkpoint to its head. That repeated the logic of the restore check, and one sender that had
   pruned the path, or an empty answer to the backfill, let the checkpoint pass.

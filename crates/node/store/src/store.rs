@@ -190,9 +190,10 @@ impl Store {
     /// Returns the record of restores and vote resets. A corrupt or unreadable one may have stated a
     /// restore, and counts as one.
     pub fn read_branch_record(&self) -> Result<BranchRecord> {
-        let is_restored = self.volume.open_file(BRANCH_PATH)?.is_some();
+        let file = self.volume.open_file(BRANCH_PATH)?;
+        let restored_heights = BTreeSet::from_iter(file.map(|_| Height(u64::MAX)));
         let record = ValueFile::new(&self.volume, BRANCH_PATH, BRANCH_MAGIC).read_value()?;
-        Ok(record.unwrap_or(BranchRecord { is_restored, ..BranchRecord::default() }))
+        Ok(record.unwrap_or(BranchRecord { restored_heights, ..BranchRecord::default() }))
     }
 
     /// Durably replaces that record.

@@ -6,21 +6,22 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use basalt_store::{BranchRecord, Store};
+use basalt_store::Store;
 use basalt_types::{ChainSpec, Height};
 
 use crate::history::Source;
 use crate::{AuditError, Backup, NodePool, Result};
 
 /// Compares `store` and `source` at the highest of `heights` that both have. That suffices, because a
-/// block commits to all earlier ones. `names` describes the two in the error.
+/// block commits to all earlier ones. `names` describes the two in the error. Returns whether there is
+/// such a height.
 pub(crate) async fn compare_branches(
     spec: &ChainSpec,
     store: &Store,
     source: &Source,
     heights: RangeInclusive<Height>,
     names: [&'static str; 2],
-) -> Result<()> {
+) -> Result<bool> {
     for height in store.blocks().iter_keys_descending(heights) {
         let other = match source.fetch_final_block(spec, height).await {
             Err(AuditError::CorruptBackup { .. }) => continue,
@@ -31,29 +32,43 @@ pub(crate) async fn compare_branches(
         if hashes[0] != hashes[1] {
             return Err(AuditError::OtherBranch { height, names, hashes });
         }
-        break;
+        return Ok(true);
     }
-    Ok(())
+    Ok(false)
 }
 
-/// Checks that `backup` has no block that the nodes of `pool`, at `head_height`, have replaced. Fails
-/// with [`AuditError::Unavailable`] if they do not serve the highest height that both have reached.
+/// Checks that neither `backup` nor the store of a `home` has a block that the nodes of `pool`, at
+/// `head_height`, have replaced. Fails with [`AuditError::Unavailable`] if they do not serve the highest
+/// height that one of the two has reached too.
 pub(crate) async fn check_network_branch(
     pool: &Arc<NodePool>,
     backup: &Backup,
+    home: Option<&Store>,
     head_height: Height,
 ) -> Result<()> {
-    let last_height = head_height.min(backup.manifest.last_height);
-    let (source, names) = (Source::Network(pool.clone()), ["the backup", "the network"]);
-    compare_branches(&pool.spec, &backup.store, &source, Height(1)..=last_height, names).await
+    let source = Source::Network(pool.clone());
+    let compare_store = async |store, name, last_height| {
+        let (heights, names) = (Height(1)..=head_height.min(last_height), [name, "the network"]);
+        compare_branches(&pool.spec, store, &source, heights, names).await.map(drop)
+    };
+    compare_store(&backup.store, "the backup", backup.manifest.last_height).await?;
+    let Some(store) = home else { return Ok(()) };
+    compare_store(store, "the home", head_height).await
 }
 
 /// Makes the node of `store` confirm its branch with the validators, if a copy through `last_height`
-/// will raise its head. This must precede the copy.
-pub(crate) fn mark_restored_head(store: &Store, last_height: Height) -> Result<()> {
-    if last_height > store.blocks().get_last_key().unwrap_or_default() {
-        let record = BranchRecord { is_restored: true, ..store.read_branch_record()? };
-        store.write_branch_record(&record)?;
+/// will raise its head. Without a common block, the copy says nothing about the blocks in `store`, nor
+/// they about the copy, so the node confirms both. This must precede the copy.
+pub(crate) fn mark_restored_head(
+    store: &Store,
+    last_height: Height,
+    has_common_block: bool,
+) -> Result<()> {
+    let (head_height, mut record) = (store.blocks().get_last_key(), store.read_branch_record()?);
+    if has_common_block && Some(last_height) <= head_height {
+        return Ok(());
     }
-    Ok(())
+    let heights = head_height.filter(|_| !has_common_block).into_iter().chain([last_height]);
+    record.restored_heights.extend(heights.filter(|&height| height > Height(0)));
+    Ok(store.write_branch_record(&record)?)
 }

@@ -236,7 +236,7 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             let backup = Backup::open(&directory, home.spec.clone())?.limit_height(height)?;
             let network = network.or(backup.manifest.network_path.clone());
             if let Some(network) = network.clone().filter(|_| !offline) {
-                check_running_branch(&backup, network).await?;
+                check_running_branch(&backup, &home.store, network).await?;
             }
             if home.validator.is_some() {
                 home.open_assigned_shards(&*backup.load_last_head().await?)?;
@@ -266,9 +266,9 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
     }
 }
 
-/// Fails if the nodes of `network` have replaced a block of `backup`, or run a chain that cannot be
-/// verified. They may be stopped, or may have pruned the heights of `backup`.
-async fn check_running_branch(backup: &Backup, network: PathBuf) -> Result<()> {
+/// Fails if the nodes of `network` have replaced a block of `backup` or `home`, or run a chain that cannot be
+/// verified. They may be stopped, or may have pruned those heights.
+async fn check_running_branch(backup: &Backup, home: &Store, network: PathBuf) -> Result<()> {
     let mut arguments = NetworkArguments { network, retry_seconds: BRANCH_RETRY_SECONDS };
     let query_heights = async {
         let request =
@@ -284,13 +284,13 @@ async fn check_running_branch(backup: &Backup, network: PathBuf) -> Result<()> {
             let pool = arguments.build_pool(None).await?;
             let head = pool.fetch_head(Height(1)).await;
             let head = head.map_err(|error| AuditError::UnknownBranch(error.into()))?;
-            match check_network_branch(&pool, backup, head.height).await {
+            match check_network_branch(&pool, backup, Some(home), head.height).await {
                 Err(error @ AuditError::Unavailable { .. }) => error,
                 result => return result,
             }
         }
     };
-    eprintln!("warning: cannot check that the backup is of the running branch: {cause}");
+    eprintln!("warning: cannot check for blocks of a replaced branch: {cause}");
     Ok(())
 }
 

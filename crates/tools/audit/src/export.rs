@@ -95,7 +95,7 @@ impl Exporter {
         let first_height = backup.as_ref().and_then(|backup| backup.manifest.first_height);
         let (base_height, head) = match backup {
             Some(backup) => {
-                match check_network_branch(&pool, &backup, network_head.height).await {
+                match check_network_branch(&pool, &backup, None, network_head.height).await {
                     // The `parent_hash` of the next block is checked in any case.
                     Err(AuditError::Unavailable { .. }) => {}
                     result => result?,

@@ -20,7 +20,7 @@ use crate::history::{
     HeightRecord, Source, count_buffered_heights, get_shard_store, put_missing, sync_history,
 };
 use crate::tasks::{count_cores, run_blocking, spawn_task};
-use crate::{NodePool, Result};
+use crate::{AuditError, NodePool, Result};
 
 /// Copies the history from `first_height` to the head from `pool`, and returns the head's height.
 pub async fn import_history(
@@ -32,7 +32,12 @@ pub async fn import_history(
     let last_height = pool.fetch_head(first_height.max(Height(1))).await?.height;
     let source_shards: Vec<_> = pool.spec.iter_shards().collect();
     let (source, names) = (Source::Network(pool.clone()), ["the home", "the source"]);
-    compare_branches(&pool.spec, store, &source, first_height..=last_height, names).await?;
+    let compare_heights = |heights| compare_branches(&pool.spec, store, &source, heights, names);
+    let has_common_block = compare_heights(first_height..=last_height).await?
+        || match compare_heights(Height(1)..=first_height).await {
+            Err(AuditError::Unavailable { .. }) => false,
+            result => result?,
+        };
     let base = &download_base(pool, first_height, &source_shards).await?;
     // The state comes first, because the source may prune it during a long copy.
     let downloads = stream::iter(store.iter_shards().map(ShardStore::shard)).map(|shard| {
@@ -40,7 +45,7 @@ pub async fn import_history(
     });
     let states = downloads.buffered(count_cores()).try_collect().await?;
     let copy = HistoryCopy { source, source_shards: &source_shards, store, config, last_height };
-    mark_restored_head(store, last_height)?;
+    mark_restored_head(store, last_height, has_common_block)?;
     copy.copy_records(base).await?;
     copy.write_snapshots(base, states, last_height).await.map(|()| last_height)
 }

@@ -69,8 +69,9 @@ impl Restore<'_> {
         let (backup, copy) = (&self.backup, self.create_copy(self.shards));
         let heights = backup.store.blocks().get_first_key().unwrap_or_default()..=copy.last_height;
         let names = ["the home", "the backup"];
-        compare_branches(&backup.spec, self.store, &copy.source, heights, names).await?;
-        mark_restored_head(self.store, copy.last_height)?;
+        let has_common_block =
+            compare_branches(&backup.spec, self.store, &copy.source, heights, names).await?;
+        mark_restored_head(self.store, copy.last_height, has_common_block)?;
 
         // The node can run after this first copy, even if an older record is corrupt.
         let base = backup.load_base(backup.manifest.base_height).await?;

@@ -63,7 +63,10 @@ impl Node {
         match (message, sender) {
             (Message::AddressRequest(_) | Message::Addresses(_), _) => {}
             (Message::Change(signed), _) => context.handle_change(Some(peer), signed),
-            (Message::EpochProofs(proofs), _) => context.handle_epoch_proofs(peer, proofs),
+            (Message::EpochProofs(proofs), _) => {
+                let proofs = self.recovery.filter_epoch_proofs(context, peer, proofs);
+                context.handle_epoch_proofs(peer, proofs)
+            }
             (Message::Request(request), _) if self.recovery.must_withhold_answer(&request) => {
                 Recovery::decline_request(context, peer, &request)
             }

@@ -10,7 +10,7 @@
 //! [learn of it](super::reset_reports) from those that were.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -53,6 +53,8 @@ pub(super) struct CertifiedHeads {
     queue: VecDeque<(PeerId, FinalizedHeader)>,
     /// When the next header of each banned peer is accepted.
     ignored_until: BTreeMap<PeerId, Duration>,
+    /// The peers that have shown a header of an unknown epoch, and not yet its proofs.
+    pub unknown_epoch_senders: BTreeSet<PeerId>,
     is_comparing: bool,
     report_retry: Retry,
     pub branch: BranchRecord,
@@ -64,17 +66,17 @@ impl CertifiedHeads {
         Self { own_head, branch, ..Self::default() }
     }
 
-    /// Lets the node reveal its blocks, also after a restart.
-    pub fn confirm_restored_head(&mut self, context: &mut Context) {
-        if std::mem::take(&mut self.branch.is_restored) {
-            write_branch_record(context, self.branch);
+    /// Records that the highest restored block is confirmed, also for a restart.
+    pub fn confirm_restored_height(&mut self, context: &mut Context) {
+        if self.branch.restored_heights.pop_last().is_some() {
+            write_branch_record(context, self.branch.clone());
         }
     }
 
     /// Durably replaces the known reset of the votes.
     pub fn record_reset(&mut self, context: &mut Context, reset: VoteReset) {
         self.branch.reset = Some(reset);
-        write_branch_record(context, self.branch);
+        write_branch_record(context, self.branch.clone());
         self.higher_head = self.higher_head.take().filter(|(_, head)| !self.is_abandoned(head));
     }
 
@@ -100,7 +102,7 @@ impl CertifiedHeads {
         context: &mut Context,
         recipients: impl IntoIterator<Item: Into<PeerId>>,
     ) {
-        if let Some(head) = self.own_head.as_ref().filter(|_| !self.branch.is_restored) {
+        if let Some(head) = self.own_head.as_ref().filter(|_| !self.branch.is_restored()) {
             context.send(recipients, Message::Safety(SafetyMessage::Head(head.clone().into())));
         }
     }
@@ -136,7 +138,7 @@ impl CertifiedHeads {
             });
             if higher.header.height > self.branch.missing_height {
                 self.branch.missing_height = higher.header.height;
-                write_branch_record(context, self.branch);
+                write_branch_record(context, self.branch.clone());
             }
         }
     }
@@ -164,7 +166,7 @@ impl CertifiedHeads {
                 report_replaced_block(context, from, &head);
                 self.send_own_head(context, [from]);
             }
-            HeadComparison::Conflicting(heads) if self.branch.is_restored => {
+            HeadComparison::Conflicting(heads) if self.branch.is_restored() => {
                 return Some(HaltCause::ReplacedBackup { height: heads[0].header.height });
             }
             HeadComparison::Conflicting(heads) if self.is_replaced(&heads[1]) => {
@@ -176,6 +178,7 @@ impl CertifiedHeads {
             }
             HeadComparison::Consistent | HeadComparison::Higher(_) => {}
             HeadComparison::Invalid(CertificateError::UnknownEpoch { .. }) => {
+                self.unknown_epoch_senders.insert(from);
                 context.request_epoch_proofs(from)
             }
             HeadComparison::Invalid(error) => context.ban_peer(from, error),
@@ -217,7 +220,7 @@ impl CertifiedHeads {
     }
 
     /// Returns the known reset of the votes, if `head` is dated before it.
-    fn find_later_reset(&self, head: &FinalizedHeader) -> Option<VoteReset> {
+    pub fn find_later_reset(&self, head: &FinalizedHeader) -> Option<VoteReset> {
         self.branch.reset.filter(|reset| head.header.timestamp_ms <= reset.unix_ms)
     }
 

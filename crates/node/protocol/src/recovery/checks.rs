@@ -77,7 +77,13 @@ impl Recovery {
         let validator =
             context.chain.validator_id().and(context.chain.head.validators().find_validator(peer));
         match (message, validator) {
-            (SafetyMessage::Head(head), _) => self.heads.handle_head(context, peer, *head),
+            (SafetyMessage::Head(head), _) => {
+                // A validator sends its head to an observer only if it has given up that observer's.
+                if self.voting_state == VotingState::Observing {
+                    self.check_contradiction(context, peer, &head);
+                }
+                self.heads.handle_head(context, peer, *head)
+            }
             // The first header is the sender's. Its comparison does not occupy the event loop.
             (SafetyMessage::Conflict(heads), _)
                 if context.peers.is_banned(&context.timers, peer) =>
@@ -85,6 +91,7 @@ impl Recovery {
                 self.heads.handle_head(context, peer, heads[0].clone())
             }
             (SafetyMessage::Conflict(heads), _) => {
+                self.check_contradiction(context, peer, &heads[0]);
                 if let Some(cause) = self.heads.handle_conflict(context, peer, &heads) {
                     self.halt_node(context, cause);
                 }

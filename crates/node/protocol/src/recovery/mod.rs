@@ -12,18 +12,25 @@ mod broadcast;
 mod certified_heads;
 mod checks;
 mod duplicate;
+mod lost_epochs;
 mod probe;
 mod reset_reports;
 mod restore_check;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
 use basalt_store::{BranchRecord, VoteReset};
 use basalt_types::bls::AggregateClaim;
-use basalt_types::{FinalizedBlock, Height, PeerId, Round, SigningPayload, ValidatorId, VoteKind};
+use basalt_types::{
+    FinalizedBlock, Hash, Height, PeerId, Round, SigningPayload, ValidatorId, ValidatorSet,
+    VoteKind,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::checks::{HaltCause, SafetyMessage};
@@ -112,6 +119,10 @@ pub(crate) struct Recovery {
     confirmed_height: Height,
     /// The latest reset that each validator has reported while it had this node's head.
     reset_reports: BTreeMap<ValidatorId, VoteReset>,
+    /// The hashes of the epoch ends that each validator has sent and that a reset may have replaced.
+    reported_epoch_ends: BTreeMap<ValidatorId, Vec<Hash>>,
+    /// The validators that have contradicted the head with headers of an ended epoch.
+    contradicting_validators: BTreeSet<ValidatorId>,
     duplicates: DuplicateDetector,
     next_check_at: Duration,
 }
@@ -132,8 +143,10 @@ impl Recovery {
         let reconnect_time = Duration::from_millis(OBSERVER_RECONNECT_MS.into())
             .max(context.timers.scale_ms(OBSERVER_RECONNECT_MS));
         // A restore of the network covers every validator, but may have missed a stopped observer.
-        let needs_check =
-            branch.is_restored || (voting_state == VotingState::Observing && head_block.is_some());
+        let observer_height = head_block
+            .filter(|_| voting_state == VotingState::Observing)
+            .map(|_| context.chain.head.height());
+        let unconfirmed_height = branch.restored_heights.last().copied().or(observer_height);
         Self {
             voting_state,
             probe,
@@ -149,9 +162,11 @@ impl Recovery {
             is_halted: false,
             has_conflict: false,
             heads: CertifiedHeads::new(head_block, branch),
-            restore_check: needs_check.then(|| RestoreCheck::new(context)),
+            restore_check: unconfirmed_height.map(|height| RestoreCheck::new(context, height)),
             confirmed_height: Height(0),
             reset_reports: BTreeMap::new(),
+            reported_epoch_ends: BTreeMap::new(),
+            contradicting_validators: BTreeSet::new(),
             duplicates: DuplicateDetector::new(context),
             next_check_at: Duration::ZERO,
         }
@@ -189,11 +204,12 @@ impl Recovery {
 
     pub fn observe_block(&mut self, context: &mut Context, finalized: &FinalizedBlock) {
         self.heads.observe_block(context, finalized);
+        self.contradicting_validators.clear();
     }
 
     /// Examines a fetched block that names another parent than the head, and returns whether block sync
     /// may have it. Block sync only bans its sender, although a valid commit proves a fork. That of an
-    /// ended epoch proves nothing, so the validators must first confirm the head.
+    /// ended epoch proves nothing about either node.
     pub fn check_fetched_block(
         &mut self,
         context: &mut Context,
@@ -204,11 +220,10 @@ impl Recovery {
         if header.height != chain.height() || header.parent_hash == chain.head.hash() {
             return true;
         }
-        self.heads.handle_head(context, from, finalized.to_finalized_header());
-        if chain.head.validators().epoch() < chain.spec.get_latest_validators().epoch() {
-            return self.confirm_head(context);
-        }
-        self.restore_check.is_none()
+        let header = finalized.to_finalized_header();
+        let is_proof = self.check_contradiction(context, from, &header);
+        self.heads.handle_head(context, from, header);
+        is_proof && self.restore_check.is_none()
     }
 
     /// Keeps a vote so that its voter can recognize a rollback of its own disk.
@@ -410,6 +425,11 @@ impl Recovery {
         self.probe.get_or_insert_with(|| Probe::new(context));
         context.outbox.report_event(Event::RollbackDetected);
     }
+}
+
+/// Returns whether `stake` is at least a third of that of `validators`, and so includes an honest one.
+fn has_honest_stake(validators: &ValidatorSet, stake: u64) -> bool {
+    validators.total_stake().strict_sub(stake) < validators.quorum_stake()
 }
 
 /// Returns whether `height` belongs to the epoch of the current height, whatever blocks follow.

@@ -9,7 +9,7 @@
 use basalt_store::VoteReset;
 use basalt_types::{Hash, PeerId};
 
-use super::{Recovery, SafetyMessage};
+use super::{Recovery, SafetyMessage, has_honest_stake};
 use crate::{HistoryKind, HistoryRequest, Message, Request, context::Context};
 
 impl Recovery {
@@ -63,10 +63,10 @@ impl Recovery {
         );
         stakes.sort_unstable();
         // Each validator was reset at another time. This finds the latest that a third of stake reports.
-        let mut other_stake = validators.total_stake();
+        let mut later_stake = 0;
         let Some((unix_ms, _)) = stakes.into_iter().rfind(|&(_, stake)| {
-            other_stake -= stake;
-            other_stake < validators.quorum_stake()
+            later_stake += stake;
+            has_honest_stake(&validators, later_stake)
         }) else {
             return;
         };

@@ -1,10 +1,10 @@
 //! Asks the validators whether a disaster recovery has replaced the head.
 //!
-//! Replaced blocks have valid commits, so a node cannot tell. It checks a restored head, that of a
-//! starting observer, and one that it is about to leave for a checkpoint or that contradicts the blocks
-//! of an ended epoch. Until then it answers no read. Each validator shows its block at that height or,
-//! if it has pruned that, the hash of the first block after the latest reset of the votes. The node
-//! halts on another block from a third of stake, or with a commit of the latest epoch.
+//! Replaced blocks have valid commits, so a node cannot tell. It checks restored blocks and those below
+//! them, the head of a starting observer, a head that it is about to leave for a checkpoint, and one that
+//! a third of stake contradicts. Until then it answers no read. Each validator shows its block at that
+//! height or, if it has pruned that, the hash of the first block after the latest reset of the votes. The
+//! node halts on another block from a third of stake, or with a commit of the latest epoch.
 //!
 //! A restored block would halt the validators that see it, so its node also serves no block and does not
 //! vote, and needs the answers of a quorum. Any other node must work while a third of stake is down.
@@ -15,7 +15,7 @@ use basalt_store::VoteReset;
 use basalt_types::{FinalizedBlock, FinalizedHeader, Hash, Height, PeerId, ValidatorId};
 
 use super::certified_heads::{HeadComparison, is_comparable};
-use super::{HaltCause, Recovery, broadcast::sample_recipients, probe::Probe};
+use super::{HaltCause, Recovery, broadcast::sample_recipients, has_honest_stake, probe::Probe};
 use crate::context::{Context, job::JobResult};
 use crate::{
     HeadReply, HistoryKind, HistoryRecords, HistoryRequest, Lane, Message, Request,
@@ -68,9 +68,8 @@ enum RestoreVerdict {
 }
 
 pub(super) struct RestoreCheck {
-    /// The head when the check started.
     height: Height,
-    /// The latest known epoch then.
+    /// The latest known epoch when the check started.
     epoch: u32,
     probe: Probe,
     peers: BTreeMap<ValidatorId, PeerCheck>,
@@ -79,9 +78,10 @@ pub(super) struct RestoreCheck {
 }
 
 impl RestoreCheck {
-    pub fn new(context: &mut Context) -> Self {
+    /// Checks the block at `height`, or the head if that is lower: a restore may have been interrupted.
+    pub fn new(context: &mut Context, height: Height) -> Self {
         Self {
-            height: context.chain.head.height(),
+            height: height.min(context.chain.head.height()),
             epoch: context.chain.get_latest_validators().epoch(),
             probe: Probe::new(context),
             peers: BTreeMap::new(),
@@ -155,7 +155,7 @@ impl RestoreCheck {
         let validators = context.chain.get_latest_validators();
         // The keys that have answered may have retired and leaked.
         if validators.epoch() != self.epoch {
-            *self = Self::new(context);
+            *self = Self::new(context, self.height);
         }
         self.poll_requests(context);
         let (mut consistent_stake, mut lacking_stake, mut conflicting_stake) = (0, 0, 0);
@@ -167,7 +167,7 @@ impl RestoreCheck {
                 Some(PeerState::Lacking) => lacking_stake += stake,
                 Some(PeerState::Conflicting(height)) => {
                     conflicting_stake += stake;
-                    if validators.total_stake() - conflicting_stake < validators.quorum_stake() {
+                    if has_honest_stake(&validators, conflicting_stake) {
                         return Some(RestoreVerdict::Replaced(height));
                     }
                 }
@@ -194,14 +194,41 @@ impl Recovery {
     /// Returns whether the validators have confirmed the head. Otherwise it asks them to.
     pub fn confirm_head(&mut self, context: &mut Context) -> bool {
         if self.confirmed_height != context.chain.head.height() {
-            self.restore_check.get_or_insert_with(|| RestoreCheck::new(context));
+            self.start_head_check(context);
         }
         self.restore_check.is_none()
     }
 
+    fn start_head_check(&mut self, context: &mut Context) {
+        let height = context.chain.head.height();
+        self.restore_check.get_or_insert_with(|| RestoreCheck::new(context, height));
+    }
+
+    /// Returns whether a valid commit of `header`, with which `from` contradicts this node's chain, would
+    /// prove a fork. That of an ended epoch does not, but the change that ended it may be a replaced one.
+    /// The head is therefore checked once a third of stake has sent such headers.
+    pub(super) fn check_contradiction(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        header: &FinalizedHeader,
+    ) -> bool {
+        if is_comparable(context, header) {
+            return true;
+        }
+        let validators = context.chain.get_latest_validators();
+        self.contradicting_validators.extend(validators.find_validator(from));
+        let stake = validators.sum_stake(self.contradicting_validators.iter().copied());
+        if has_honest_stake(&validators, stake) {
+            self.contradicting_validators.clear();
+            self.start_head_check(context);
+        }
+        false
+    }
+
     /// Returns whether the answer to `request` could reveal an unconfirmed block.
     pub fn must_withhold_answer(&self, request: &Request) -> bool {
-        self.heads.branch.is_restored
+        self.heads.branch.is_restored()
             && matches!(
                 request,
                 Request::Blocks { .. }
@@ -262,10 +289,13 @@ impl Recovery {
 
     pub(super) fn poll_restore_check(&mut self, context: &mut Context) {
         let Some(check) = self.restore_check.as_mut().filter(|_| !self.is_halted) else { return };
-        match check.poll(context, self.heads.branch.is_restored) {
+        match check.poll(context, self.heads.branch.is_restored()) {
             Some(RestoreVerdict::Confirmed) => {
-                (self.confirmed_height, self.restore_check) = (check.height, None);
-                self.heads.confirm_restored_head(context);
+                self.confirmed_height = self.confirmed_height.max(check.height);
+                self.heads.confirm_restored_height(context);
+                let next_height = self.heads.branch.restored_heights.last();
+                self.restore_check = next_height.map(|&height| RestoreCheck::new(context, height));
+                self.poll_restore_check(context);
             }
             Some(RestoreVerdict::Replaced(height)) => {
                 self.halt_node(context, HaltCause::ReplacedBackup { height })

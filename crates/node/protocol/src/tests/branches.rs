@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use basalt_store::{BranchRecord, VoteReset};
-use basalt_types::{FinalizedBlock, Height, PeerId, ValidatorId};
+use basalt_types::{
+    BlockHeader, Change, Edit, EpochProof, FinalizedBlock, FinalizedHeader, Hash, Height, PeerId,
+    ValidatorId,
+};
 
 use super::fixture::*;
-use super::safety::{certify_block, find_halt_cause, list_answers};
+use super::safety::{certify_block, find_halt_cause, list_answers, sign_commit};
 use crate::*;
 
 const NODE: ValidatorId = ValidatorId(0);
@@ -22,11 +25,11 @@ fn start_node(head: Option<&FinalizedBlock>, branch: BranchRecord) -> TestNode {
 }
 
 fn restart_node(store: basalt_store::Store) -> TestNode {
-    TestNode::open_with_store(NODE, LEDGER.spec().clone(), store)
+    TestNode::open_with_store(NODE, LEDGER.spec().clone_without_epochs().into(), store)
 }
 
 fn start_restored_node(head: &FinalizedBlock) -> TestNode {
-    start_node(Some(head), BranchRecord { is_restored: true, ..Default::default() })
+    start_node(Some(head), BranchRecord { restored_heights: [HEIGHT].into(), ..Default::default() })
 }
 
 fn start_reset_node(head: Option<&FinalizedBlock>, reset: VoteReset) -> TestNode {
@@ -36,7 +39,7 @@ fn start_reset_node(head: Option<&FinalizedBlock>, reset: VoteReset) -> TestNode
 fn start_observer(head: &FinalizedBlock) -> TestNode {
     let store = start_node(Some(head), BranchRecord::default()).store;
     let role = Role::Observer { shards: Vec::new() };
-    TestNode::open_with_role(NODE, role, LEDGER.spec().clone(), store)
+    TestNode::open_with_role(NODE, role, LEDGER.spec().clone_without_epochs().into(), store)
 }
 
 fn build_reset_report(reset: VoteReset, head: &FinalizedBlock) -> Message {
@@ -365,5 +368,99 @@ fn skips_to_a_checkpoint_only_once_the_validators_have_confirmed_its_head() {
         node.advance_time(GRACE_PERIOD);
         node.receive_message(PEER, checkpoint.clone());
         assert_eq!((node.node.head().height(), node.node.recovery.is_halted), expected);
+    }
+}
+
+#[test]
+fn restored_node_also_confirms_the_blocks_that_its_home_had_before() {
+    let first = certify_block(&GENESIS, 1000);
+    let second = certify_block(&GENESIS.apply_block(&first.block).unwrap(), 2000);
+    for (timestamp_ms, expected) in [(1000, false), (1001, true)] {
+        let restored_heights = [HEIGHT, HEIGHT.next()].into();
+        let branch = BranchRecord { restored_heights, ..Default::default() };
+        let store = start_node(Some(&first), branch).store;
+        store.blocks().put(HEIGHT.next(), &second).unwrap();
+        let mut node = restart_node(store);
+        (1..8).for_each(|id| show_block(&mut node, id, None));
+        node.advance_time(GRACE_PERIOD);
+        assert!(node.node.may_have_replaced_blocks());
+        let block = certify_block(&GENESIS, timestamp_ms);
+        (1..8).for_each(|id| show_block(&mut node, id, Some(&block)));
+        assert_eq!(node.node.recovery.is_halted, expected);
+        assert_eq!(node.node.may_have_replaced_blocks(), expected);
+    }
+}
+
+const EPOCH_END: Height = Height(100);
+
+/// Returns the proof of a change whose previous epoch ends at [`EPOCH_END`] and `timestamp_ms`.
+fn build_epoch_proof(timestamp_ms: u64) -> EpochProof {
+    let edits = vec![Edit::SetRegion { validator: PEER, region: "north".into() }];
+    let (change, state_hash) =
+        (Change { epoch: 1, expiry_height: EPOCH_END, edits }, Hash::default());
+    let header = BlockHeader {
+        height: EPOCH_END,
+        chain_state_hash: EpochProof::compute_commitment(&state_hash, &change),
+        ..certify_block(&GENESIS, timestamp_ms).block.header.clone()
+    };
+    let last_header = FinalizedHeader { commit: sign_commit(&header), header };
+    EpochProof { last_header, state_hash, change }
+}
+
+fn get_latest_epoch(node: &TestNode) -> u32 {
+    node.node.head().spec().get_latest_validators().epoch()
+}
+
+#[test]
+fn reset_validator_takes_an_epoch_end_from_before_the_reset_only_from_a_third_of_stake() {
+    for (timestamp_ms, sender_count, expected) in [(5000, 2, 0), (5000, 3, 1), (5001, 1, 1)] {
+        let mut node = start_reset_node(None, RESET);
+        for id in (1..=sender_count).map(ValidatorId) {
+            node.node.context.request_epoch_proofs(id.into());
+            node.receive_message(id, Message::EpochProofs(vec![build_epoch_proof(timestamp_ms)]));
+        }
+        assert_eq!(get_latest_epoch(&node), expected, "sender_count {sender_count}");
+        node.advance_time(Duration::from_secs(11));
+        assert_eq!(node.store.read_branch_record().unwrap().missing_height, Height(0));
+    }
+}
+
+#[test]
+fn reset_validator_waits_for_the_blocks_of_a_lost_change_until_they_are_given_up() {
+    let proof = build_epoch_proof(5000);
+    let mut head = proof.last_header.clone();
+    (head.header.epoch, head.header.height) = (1, EPOCH_END.next());
+    for (abandoned_height, expected) in [(Height(0), EPOCH_END), (EPOCH_END, Height(0))] {
+        let branch = BranchRecord { abandoned_height, reset: Some(RESET), ..Default::default() };
+        let mut node = start_node(None, branch);
+        node.receive_message(PEER, Message::Safety(SafetyMessage::Head(head.clone().into())));
+        node.receive_message(PEER, Message::EpochProofs(vec![proof.clone()]));
+        node.advance_time(Duration::from_secs(11));
+        assert_eq!(node.store.read_branch_record().unwrap().missing_height, expected);
+        assert_eq!(get_latest_epoch(&node), 0);
+    }
+}
+
+#[test]
+fn running_observer_with_a_lost_change_halts_once_a_third_of_stake_contradicts_it() {
+    let [own, other] = [1000, 1001].map(|time| certify_block(&GENESIS, time));
+    let child = certify_block(&GENESIS.apply_block(&other.block).unwrap(), 3000);
+    let heads = [&other, &own].map(FinalizedBlock::to_finalized_header);
+    for contradiction in [
+        build_head_message(&other),
+        Message::Safety(SafetyMessage::Conflict(heads.into())),
+        Message::Blocks(vec![child]),
+    ] {
+        let mut node = start_observer(&own);
+        node.node.head().spec().add_epoch(build_epoch_proof(5000)).unwrap();
+        node.advance_time(Duration::from_secs(1));
+        (1..8).for_each(|id| show_block(&mut node, id, Some(&own)));
+        for id in (1..4).map(ValidatorId) {
+            assert!(!node.node.may_have_replaced_blocks(), "validator {id}");
+            node.receive_message(id, contradiction.clone());
+        }
+        assert!(node.node.may_have_replaced_blocks());
+        (1..4).for_each(|id| show_block(&mut node, id, Some(&other)));
+        assert_eq!(find_halt_cause(&node), Some(HaltCause::ReplacedBackup { height: HEIGHT }));
     }
 }

@@ -16,8 +16,13 @@ const PEER: ValidatorId = ValidatorId(1);
 pub(super) fn certify_block(parent: &ChainHead, timestamp_ms: u64) -> FinalizedBlock {
     let proposer = parent.duties().get_proposer(Round(1));
     let block = parent.build_block(proposer, timestamp_ms, BlockBody::default()).unwrap();
-    let kind = VoteKind::Precommit(block.header.compute_hash());
-    let vote = Vote { height: block.header.height, round: Round(1), kind };
+    FinalizedBlock { commit: sign_commit(&block.header), block: block.into() }
+}
+
+/// Returns a commit of all validators except [`NODE`].
+pub(super) fn sign_commit(header: &BlockHeader) -> Commit {
+    let kind = VoteKind::Precommit(header.compute_hash());
+    let vote = Vote { height: header.height, round: Round(1), kind };
     let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().chain_id());
     let shares = (1..8).map(|id| derive_consensus_key(ValidatorId(id)).sign_share(&digest));
     let signature = LEDGER
@@ -27,7 +32,7 @@ pub(super) fn certify_block(parent: &ChainHead, timestamp_ms: u64) -> FinalizedB
         .aggregate_shares(&Vec::from_iter(shares))
         .unwrap();
     let precommits = AggregateSignature { signers: Bitmap::from_indexes(8, 1..8), signature };
-    FinalizedBlock { block: block.into(), commit: Commit { round: vote.round, precommits } }
+    Commit { round: vote.round, precommits }
 }
 
 fn receive_head(voter: &mut TestNode, timestamp_ms: u64) -> Message {

@@ -143,6 +143,21 @@ async fn restore_and_import_replace_no_block_of_another_branch() {
 }
 
 #[tokio::test]
+async fn blocks_below_the_copied_heights_are_compared_or_left_for_the_node_to_confirm() {
+    let (mut setup, config) = (Setup::new().await, ProtocolConfig::default());
+    setup.options.skip_history = true;
+    setup.export_backup(Some(10)).await.unwrap();
+    let store = setup.open_node_store(&MemoryFileSystem::new(), ShardId(0));
+    for (&height, block) in &create_other_branch(5).blocks {
+        store.blocks().put(height, block).unwrap();
+    }
+    let error = import_history(&setup.pool, &store, &config, Height(6)).await.unwrap_err();
+    assert!(error.to_string().starts_with("block 5 is"), "{error}");
+    restore_backup(&setup.open_backup(), &store, &config).await.unwrap();
+    assert_eq!(store.read_branch_record().unwrap().restored_heights, [5, 10].map(Height).into());
+}
+
+#[tokio::test]
 async fn export_extends_no_backup_with_another_branch() {
     let setup = Setup::new().await;
     setup.export_backup(Some(10)).await.unwrap();
