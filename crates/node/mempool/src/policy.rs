@@ -10,10 +10,10 @@
 //! only one height of a full backlog.
 
 use basalt_runtime::TransactionError;
-use basalt_types::ShardId;
+use basalt_types::{Hash, ShardId, Transaction};
 
 use crate::backlog::Backlog;
-use crate::entry::{DECLINE_CLASS, Entry, Origin};
+use crate::entry::{DECLINE_CLASS, Entry, Origin, get_cost_class};
 use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
 use crate::refusals::{Refusals, Tick};
 use crate::{AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
@@ -102,6 +102,32 @@ impl Policy {
         }
         self.check_bytes(entry, stage)?;
         self.check_credits(entry, stage)
+    }
+
+    /// Refuses a retry that [`Self::check_bytes`] would refuse whatever the state of its sender is.
+    pub fn check_retry(
+        &self,
+        transaction: &Transaction,
+        hash: &Hash,
+    ) -> Result<(), AdmissionError> {
+        let Some(first_tick) = self.refusals.find_first_tick(hash) else { return Ok(()) };
+        if transaction.expiry_height <= self.limits.height
+            || (first_tick < self.byte_cutoff
+                && self.count_byte_heights(Origin::Client) < RETRY_HEIGHTS)
+        {
+            return Ok(());
+        }
+        let (from, sender) = (transaction.from, self.backlog.get_sender(transaction.from));
+        let open_bytes = OPEN_HEIGHTS * self.backlog.estimate_bytes_per_height(&self.limits);
+        let min_class = get_cost_class(sender.charged_bytes);
+        if sender.byte_count >= open_bytes {
+            let pending_count = sender.transaction_count as u32;
+            Err(AdmissionError::SenderBacklog { from, pending_count })
+        } else if self.backlog.bytes.by_class[..=min_class].iter().sum::<usize>() >= open_bytes {
+            Err(AdmissionError::ShardBacklog { shard: self.limits.shard })
+        } else {
+            Ok(())
+        }
     }
 
     fn check_bytes(&self, entry: &Entry, stage: Stage) -> Result<(), AdmissionError> {

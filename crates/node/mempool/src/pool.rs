@@ -99,6 +99,19 @@ impl Mempool {
         self.policy.missed_intervals = self.policy.missed_intervals.max(interval_count);
     }
 
+    /// Refuses a client's `transaction` without the shard's state, if [`Self::screen_batch`] has
+    /// refused it before and would do so again. The rate of such retries grows with the backlog.
+    pub fn screen_retry(&mut self, transaction: &Transaction) -> Result<(), AdmissionError> {
+        let policy = &mut self.policy;
+        if policy.refusals.is_empty() {
+            return Ok(());
+        }
+        let hash = transaction.compute_hash(self.spec.chain_id());
+        policy.check_retry(transaction, &hash).inspect_err(|_| {
+            policy.refusals.record_refusal(&hash, policy.limits.height, policy.get_tick());
+        })
+    }
+
     /// Refuses the transactions of `batch` that exceed a limit, counting the earlier ones of the
     /// batch. Neither they nor copies of pooled transactions need signature verification.
     pub fn screen_batch(&mut self, batch: &mut CheckedBatch, origin: Origin) {
@@ -193,10 +206,14 @@ impl Mempool {
         }
     }
 
-    /// Removes the transactions with `hashes`, ignoring absent ones.
+    /// Removes the transactions with `hashes`, or the records of their refusals.
     pub fn remove(&mut self, hashes: &[Hash]) {
         for hash in hashes {
-            let Some((from, key)) = self.locations.remove(hash) else { continue };
+            let Some((from, key)) = self.locations.remove(hash) else {
+                // Another replica has accepted it, and a retry should get its outcome.
+                self.policy.refusals.remove_record(hash);
+                continue;
+            };
             let (queue, position) = self.locate_entry(from, key);
             let entry = queue.remove(position).expect("the position is inside the queue");
             let other_count = queue.len();

@@ -32,6 +32,10 @@ fn get_record_key(hash: &Hash) -> [u8; 8] {
 }
 
 impl Refusals {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn record_refusal(&mut self, hash: &Hash, height: Height, tick: Tick) {
         let key = get_record_key(hash);
         if let Some(record) = self.0.get_mut(&key) {

@@ -1,7 +1,9 @@
 //! Limits and fairness of the pool, together with the chunk builder.
 
+mod currencies;
 mod fairness;
 mod payments;
+mod retries;
 
 use std::sync::Arc;
 
@@ -40,7 +42,11 @@ impl Producer {
             parameters,
             ..TestConfig::default()
         };
-        let fixture = TestLedger::new(&config);
+        Self::from_config(&config, byte_budget)
+    }
+
+    fn from_config(config: &TestConfig, byte_budget: usize) -> Self {
+        let fixture = TestLedger::new(config);
         let mut pool = Mempool::new(fixture.spec().clone(), SHARD);
         pool.advance(fixture.ledger(), byte_budget);
         Self { fixture, pool, byte_budget }
@@ -63,18 +69,22 @@ impl Producer {
         self.fixture.sign_with_key(transaction, &derive_account_key(from))
     }
 
-    /// Runs all steps of admission, and asserts that a refusal needs no signature verification.
+    /// Runs all steps of admission. Asserts that a refusal needs no signature verification, and that
+    /// the later steps agree with the refusal of an early retry.
     fn admit_transaction(
         &mut self,
         transaction: Arc<VerifiedTransaction>,
         origin: Origin,
     ) -> Result<(), AdmissionError> {
+        let is_early_retry = origin == Origin::Client
+            && self.pool.screen_retry(&transaction.signed.transaction).is_err();
         let mut batch = self.screen_batch(vec![transaction.signed.clone()], origin);
         let verified_count = batch.count_unverified();
         batch.verify_valid_prefix();
         let result =
             batch.into_results().remove(0).and_then(|checked| self.pool.insert(checked, origin));
         assert!(result.is_ok() || verified_count == 0, "{result:?} followed a verification");
+        assert!(result.is_err() || !is_early_retry, "screen_retry refused an admissible retry");
         result
     }
 

@@ -16,9 +16,9 @@ use basalt_runtime::VerifiedTransaction;
 use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
-use super::verification::{Sender, Verification, Verifier};
+use super::verification::{ClientRequest, Sender, Verification, Verifier, has_recent_state};
 use crate::context::timers::Timers;
-use crate::{Action, Message, MulticastContent, RequestId, context::Context};
+use crate::{Message, MulticastContent, RequestId, context::Context};
 
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;
@@ -95,15 +95,21 @@ impl Ingress {
         context: &mut Context,
         follower: &Follower,
         request: RequestId,
-        transactions: Vec<SignedTransaction>,
+        mut transactions: Vec<SignedTransaction>,
     ) {
-        let (sender, transaction_count) = (Sender::Client(request), transactions.len());
-        let chunk_count = self.applied_chunk_count;
+        let mut request = ClientRequest { id: request, early_refusals: Vec::new() };
+        // The backlog of a lagging replica is outdated. Its `Unavailable` makes a gateway ask another.
+        let is_recent = has_recent_state(context, follower);
+        transactions.retain(|signed| {
+            let result = is_recent.then(|| self.mempool.screen_retry(&signed.transaction));
+            let refusal = result.and_then(Result::err);
+            request.early_refusals.push_mut(refusal).is_none()
+        });
+        let (sender, chunk_count) = (Sender::Client(request.clone()), self.applied_chunk_count);
         if let Err(error) =
             self.verifier.start_batch(context, follower, sender, transactions, chunk_count)
         {
-            let results = vec![Err(error); transaction_count];
-            context.outbox.push_action(Action::Submitted { request, results });
+            context.outbox.push_action(request.build_response(std::iter::repeat(Err(error))));
         }
     }
 
@@ -195,9 +201,9 @@ impl Ingress {
             .into_results()
             .into_iter()
             .map(|result| self.accept_transaction(&context.timers, result?, sender.get_origin()));
-        let results = results.collect();
+        let results = Vec::from_iter(results);
         if let Sender::Client(request) = sender {
-            context.outbox.push_action(Action::Submitted { request, results });
+            context.outbox.push_action(request.build_response(results));
         }
         for hashes in self.recent_hashes.iter().take(self.applied_chunk_count - start_chunk_count) {
             self.mempool.remove(hashes);

@@ -12,7 +12,7 @@ use basalt_types::{PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
 use super::job::{ReplicaJobResult, spawn_replica_job};
-use crate::{Lane, RequestId, context::Context};
+use crate::{Action, Lane, RequestId, context::Context};
 
 /// Limit of the transactions under verification, for clients together and for each replica. A batch
 /// may take half of what is free, so large batches leave capacity for small ones.
@@ -24,9 +24,37 @@ const SEARCH_STEP_COUNT: usize = 32;
 /// A replica whose state is further behind its head refuses transactions.
 const MAX_LAG_BLOCKS: u64 = 3;
 
+/// Returns whether the state of `follower` is recent enough to admit transactions.
+pub(super) fn has_recent_state(context: &Context, follower: &Follower) -> bool {
+    let lag = |height| context.chain.head.height().count_blocks_since(height);
+    follower.get_view_height().is_some_and(|height| lag(height) <= MAX_LAG_BLOCKS)
+}
+
+/// A submission whose early retries have been refused.
+#[derive(Clone)]
+pub(super) struct ClientRequest {
+    pub id: RequestId,
+    /// For each transaction, its refusal, or `None` if it is in the batch.
+    pub early_refusals: Vec<Option<AdmissionError>>,
+}
+
+impl ClientRequest {
+    /// Returns the response, given the result of each transaction of the batch.
+    pub fn build_response(
+        self,
+        batch_results: impl IntoIterator<Item = Result<(), AdmissionError>>,
+    ) -> Action {
+        let mut batch_results = batch_results.into_iter();
+        let results = self.early_refusals.into_iter().map(|refusal| {
+            refusal.map_or_else(|| batch_results.next().expect("the batch has it"), Err)
+        });
+        Action::Submitted { request: self.id, results: results.collect() }
+    }
+}
+
 /// Who sent a list of transactions.
 pub(super) enum Sender {
-    Client(RequestId),
+    Client(ClientRequest),
     /// A validator that is removed or no replica, such as a [former one](super::handoff). It counts as a client.
     OtherValidator,
     /// `public_keys` has the key under which the replica verified each transaction.
@@ -86,10 +114,7 @@ impl Verifier {
         start_chunk_count: usize,
     ) -> Result<(), AdmissionError> {
         let (transaction_count, head_height) = (transactions.len(), context.chain.head.height());
-        if follower
-            .get_view_height()
-            .is_none_or(|height| head_height.count_blocks_since(height) > MAX_LAG_BLOCKS)
-        {
+        if !has_recent_state(context, follower) {
             return Err(AdmissionError::Unavailable);
         }
         let verifying_count = self.verifying_counts.entry(sender.get_origin()).or_default();
@@ -175,5 +200,22 @@ impl Verifier {
     ) {
         let work = move |_: &Store| Ok(ReplicaJobResult::TransactionsVerified(step()));
         spawn_replica_job(&mut context.outbox, self.shard, Lane::Background, name, work);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn response_has_early_refusals_and_batch_results_in_the_order_of_the_request() {
+        let refusal = AdmissionError::ShardBacklog { shard: ShardId(0) };
+        let early_refusals = vec![None, Some(refusal.clone()), None, Some(refusal.clone())];
+        let request = ClientRequest { id: RequestId(1), early_refusals };
+        let response = request.build_response([Ok(()), Err(AdmissionError::Overloaded)]);
+        let Action::Submitted { results, .. } = response else { panic!("unexpected action") };
+        let expected =
+            [Ok(()), Err(refusal.clone()), Err(AdmissionError::Overloaded), Err(refusal)];
+        assert_eq!(results, expected);
     }
 }

@@ -84,6 +84,28 @@ fn backlog_that_drains_is_rarely_resent() -> TestResult {
 }
 
 #[test]
+fn early_retry_is_refused_without_a_job() -> TestResult {
+    let mut simulation = start_small_chunk_simulation()?;
+    finalize_blocks(&mut simulation, 3)?;
+    let replica = list_replicas(&simulation, SHARD)[0];
+    let build_sender_transfer = |simulation: &Simulation, index: u64| {
+        build_transfer(simulation, [AccountId(2 * (100 + index)), AccountId(1)], 0, 1)
+    };
+    let transfers = Vec::from_iter((0..500).map(|index| build_sender_transfer(&simulation, index)));
+    for transfer in &transfers {
+        simulation.submit_transaction(replica, transfer.clone());
+        simulation.run_for(SECOND / 2000)?;
+    }
+    simulation.run_for(SECOND / 10)?;
+    let refused_count = simulation.counters().get("client.refused");
+    simulation.submit_transaction(replica, transfers[499].clone());
+    // The shortest job takes 50 microseconds.
+    simulation.run_for(Duration::from_micros(49))?;
+    assert_eq!(simulation.counters().get("client.refused"), refused_count + 1);
+    Ok(())
+}
+
+#[test]
 fn backlog_whose_copies_are_lost_is_resent() -> TestResult {
     let mut simulation = start_small_chunk_simulation()?;
     let replica = list_replicas(&simulation, SHARD)[0];

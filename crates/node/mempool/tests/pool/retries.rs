@@ -1,0 +1,84 @@
+//! The refusal of early retries without the shard's state.
+
+use super::*;
+
+const REFUSAL: Result<(), AdmissionError> = Err(AdmissionError::ShardBacklog { shard: SHARD });
+
+/// Returns a producer with a full backlog, and a transfer that it has refused.
+fn fill_backlog() -> (Producer, Arc<VerifiedTransaction>) {
+    let mut producer = Producer::new(1024, 2048, 10_000);
+    // Retries take the backlog to its highest limit, at which the cutoff stops.
+    for _ in 0..2 {
+        producer.advance();
+        for sender in 1..1024 {
+            _ = producer.submit_transfer(sender, AccountId(1), 0);
+        }
+    }
+    let transfer = producer.sign_transfer(0, AccountId(1), 0);
+    let transaction = &transfer.signed.transaction;
+    assert_eq!(producer.pool.screen_retry(transaction), Ok(()), "a first attempt reads the state");
+    assert_eq!(producer.admit_transaction(transfer.clone(), Origin::Client), REFUSAL);
+    (producer, transfer)
+}
+
+#[test]
+fn early_retry_is_refused_without_the_state() {
+    let (mut producer, transfer) = fill_backlog();
+    assert_eq!(producer.pool.screen_retry(&transfer.signed.transaction), REFUSAL);
+}
+
+#[test]
+fn retry_of_an_executed_transaction_reads_the_state() {
+    let (mut producer, transfer) = fill_backlog();
+    producer.pool.remove(&[transfer.hash]);
+    assert_eq!(producer.pool.screen_retry(&transfer.signed.transaction), Ok(()));
+}
+
+#[test]
+fn early_retries_keep_their_record_until_the_transaction_expires() {
+    let (Producer { mut fixture, mut pool, byte_budget }, _) = fill_backlog();
+    let from = get_account(0, 0);
+    let template = fixture.build_transaction(from, 0, build_transfer(AccountId(1), 1));
+    let transaction = Transaction { expiry_height: Height(40), ..template };
+    let signed =
+        fixture.sign_with_key(transaction.clone(), &derive_account_key(from)).signed.clone();
+    let mut batch = check_transactions(fixture.spec(), &fixture.states[0], Height(2), vec![signed]);
+    pool.screen_batch(&mut batch, Origin::Client);
+    for height in 3..=40 {
+        fixture.advance(&[]);
+        pool.advance(fixture.ledger(), byte_budget);
+        let expected = if height < 40 { REFUSAL } else { Ok(()) };
+        assert_eq!(pool.screen_retry(&transaction), expected, "height {height}");
+    }
+}
+
+/// Drains `transfer_count` transfers that clients repeat at each height. Returns the number of attempts,
+/// and the number of those that read the state.
+fn count_attempts(transfer_count: u64) -> (u64, u64) {
+    let mut producer = Producer::new(4096, 2048, 14_000);
+    let sign_transfer = |sender| producer.sign_transfer(sender, get_account(1, sender), 0);
+    let mut refused = Vec::from_iter((0..transfer_count).map(sign_transfer));
+    let (mut attempt_count, mut read_count) = (0, 0);
+    for _ in 0..99 {
+        refused.retain(|transfer| {
+            attempt_count += 1;
+            producer.pool.screen_retry(&transfer.signed.transaction).is_err() || {
+                read_count += 1;
+                producer.admit_transaction(transfer.clone(), Origin::Client).is_err()
+            }
+        });
+        producer.advance();
+    }
+    assert!(refused.is_empty(), "{} transfers were never admitted", refused.len());
+    (attempt_count, read_count)
+}
+
+#[test]
+fn state_reads_of_a_transfer_do_not_grow_with_the_backlog() {
+    for transfer_count in [1000, 4000] {
+        let (attempt_count, read_count) = count_attempts(transfer_count);
+        println!("{transfer_count} transfers, {attempt_count} attempts, {read_count} reads");
+        // One is for the first refusal, and one for the admission.
+        assert!(read_count <= 2 * transfer_count, "{read_count} of {attempt_count} attempts");
+    }
+}
