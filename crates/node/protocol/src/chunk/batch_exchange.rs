@@ -10,7 +10,7 @@
 //! destination's, all credits of that destination wait for its next chunk. Producers therefore skip
 //! the offers of a shard that the last block lacks or includes later than their own.
 //!
-//! While the network is congested, waiting for batches would only make more chunks late. A shard
+//! After congestion or an omission, waiting for batches would only make more chunks late. A shard
 //! whose own certificate was slow then takes none, until a certificate arrives within 400 ms again.
 
 use std::collections::{BTreeMap, btree_map::Entry};

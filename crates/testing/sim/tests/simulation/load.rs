@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use basalt_sim::{BlockRecord, LoadCase, LoadGenerator, LoadReport, Scenario, Violation};
-use basalt_types::Height;
+use basalt_types::{AccountId, Height, ShardId};
 
 use crate::support::*;
 
@@ -134,7 +134,7 @@ fn overload_gives_steady_blocks() -> TestResult {
 /// Only a load that one block's cycle cannot carry may make full and empty blocks alternate.
 #[test]
 fn load_below_the_capacity_of_one_block_gives_steady_full_blocks() -> TestResult {
-    for (case, rate) in [(LoadCase::Healthy, 30_000.0), (LoadCase::SlowHostLinks, 16_000.0)] {
+    for (case, rate) in [(LoadCase::Healthy, 36_000.0), (LoadCase::SlowHostLinks, 16_000.0)] {
         let report = measure_case(case, rate, None)?;
         assert!(report.transfers_per_second > 0.95 * rate);
         assert!(report.compute_included_share() > 0.97);
@@ -156,4 +156,33 @@ fn overload_gives_steady_full_blocks() {
         let is_steady = *sizes.iter().max().unwrap() < 2 * sizes.iter().min().unwrap();
         assert!(share > 0.97 && is_steady, "known issue: included share {share}, sizes {sizes:?}");
     }
+}
+
+/// The strict limit of `basalt-faults abuse` on latency, for validators without spare CPU time.
+#[test]
+#[should_panic(expected = "known issue")]
+fn flood_of_declines_delays_honest_credits_by_at_most_one_second() {
+    const FLOOD_SENDER_COUNT: u64 = 400;
+    let mut scenario = Scenario { account_count: 4000, ..Scenario::new(get_seed(), 8, 2) };
+    scenario.workload.requests_per_second = 0;
+    scenario.hardware.validation_byte_time = Duration::from_micros(20);
+    // This gives the two shards 5 honest transfers a second.
+    let mut generator = LoadGenerator::start(scenario, 160.0).unwrap();
+    let usual_latency = generator.run_for(8).unwrap().get_credit_latency(99);
+    assert!(usual_latency < 3 * SECOND, "usual_latency {usual_latency:?}");
+    let replica = list_replicas(&generator.simulation, ShardId(0))[0];
+    let mut max_latency = Duration::ZERO;
+    for nonce in 0..12 {
+        for index in 0..FLOOD_SENDER_COUNT {
+            // The generator does not use these senders.
+            let accounts = [AccountId(3000 + 2 * index), AccountId(1)];
+            let decline = build_transfer(&generator.simulation, accounts, nonce, 1 << 50);
+            generator.simulation.submit_transaction(replica, decline);
+        }
+        max_latency = max_latency.max(generator.run_for(1).unwrap().get_credit_latency(99));
+    }
+    assert!(
+        max_latency <= usual_latency + SECOND,
+        "known issue: {usual_latency:?}, {max_latency:?}"
+    );
 }

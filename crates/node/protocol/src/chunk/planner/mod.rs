@@ -106,6 +106,9 @@ const MIN_TIMELY_SHARE: f64 = 0.875;
 /// A certificate within this time leaves room for the exchange of batches, and for one chunk with
 /// the credits of two blocks.
 const EXCHANGE_CERTIFICATE_LIMIT_MS: u32 = 400;
+/// One omitted source makes all its destinations fall back. After a certificate that is later than
+/// this, their next chunks would all be late, because they would have the credits of two blocks.
+const FALLBACK_CERTIFICATE_LIMIT_MS: u32 = 450;
 
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 const MIN_REPAIR_DELAY_MS: u32 = 30;
@@ -149,6 +152,8 @@ pub(super) struct Observation {
     has_late_chunk: bool,
     /// Whether the block's timely chunks are fewer than [`MIN_TIMELY_SHARE`] of the running shards.
     is_congested: bool,
+    /// Whether the block has fewer chunks than running shards.
+    has_omitted_chunk: bool,
     /// Whether the network has one region, and the block has a timely chunk of every other shard.
     is_network_fast: bool,
     proposal_delay: Option<Duration>,
@@ -183,6 +188,7 @@ impl Observation {
             is_network_fast: head.topology().region_count() == 1
                 && timely_count + usize::from(!is_timely) == usize::from(head.spec().shard_count()),
             is_congested: timely_count < (MIN_TIMELY_SHARE * running_count as f64) as usize,
+            has_omitted_chunk: body.chunks.len() < running_count,
             operation_count: own_chunk.map(|chunk| {
                 chunk.header.transaction_count as usize + count_applied_credits(heads, shard, body)
             }),
@@ -333,14 +339,17 @@ impl Planner {
     }
 
     fn should_defer_credits(&self, timers: &Timers, observation: Observation) -> bool {
-        let limit = timers.scale_ms(EXCHANGE_CERTIFICATE_LIMIT_MS);
         if self.plan.defers_credits {
-            return self.latency > limit;
+            return self.latency > timers.scale_ms(EXCHANGE_CERTIFICATE_LIMIT_MS);
         }
         // A proposer can make a block look congested, but cannot delay a certificate.
-        observation.is_congested
-            && (observation.certificate_time)
-                .is_some_and(|time| time.received_at > time.height_start + limit)
+        let is_certified_after = |limit_ms| {
+            (observation.certificate_time).is_some_and(|time| {
+                time.received_at > time.height_start + timers.scale_ms(limit_ms)
+            })
+        };
+        (observation.is_congested && is_certified_after(EXCHANGE_CERTIFICATE_LIMIT_MS))
+            || (observation.has_omitted_chunk && is_certified_after(FALLBACK_CERTIFICATE_LIMIT_MS))
     }
 
     fn update_budget(

@@ -422,3 +422,11 @@ fn defers_credits_from_a_congested_block_until_a_certificate_is_early() {
         assert_eq!(planner.observe_block(observation).defers_credits, expected, "step {index}");
     }
 }
+
+#[test]
+fn defers_credits_after_one_omitted_chunk_if_its_own_certificate_was_near_the_timeout() {
+    for (delay_ms, expected) in [(450, false), (451, true)] {
+        let block = Observation { has_omitted_chunk: true, ..build_block(10, delay_ms) };
+        assert_eq!(TestPlanner::new().observe_block(block).defers_credits, expected, "{delay_ms}");
+    }
+}
