@@ -26,8 +26,13 @@ An overloaded shard has a chunk in every second block, by [design](late-inclusio
 | A target of 500 ms, so that chunks aim at their own block | 37,400 to 44,900/s, which is below the test's 50,000. One seed had 95% of chunks |
 | After a block of late chunks, half of the shards build one small chunk, to shift their cycle | 63,000 to 70,200/s and 2 s more latency. Five of six seeds still had an empty or nearly empty block |
 
-`load_below_the_capacity_of_one_block_gives_steady_full_blocks` has both checks of 0.2.0, at 30,000/s, and at 16,000/s with slow links. Alternating
-blocks fail it. It first offered 36,000/s, failed, and was lowered to 30,000/s. 36,000/s gave 92 to 100% of chunks, and 95 and 100% on two seeds before the fix. `overload_gives_steady_blocks` now allows a gap of 2 blocks instead of 3, and requires a mean cycle under 2.23 blocks. A first
+`load_below_the_capacity_of_one_block_gives_steady_full_blocks` has both checks of 0.2.0, at 36,000/s, and at 16,000/s with slow links. Alternating
+blocks fail it. It was once lowered to 30,000/s after it failed; [that failure is fixed](bug-one-omission-empties-next-block.md) and the rate is restored. `overload_gives_steady_blocks` now allows a gap of 2 blocks instead of 3, and requires a mean cycle under 2.23 blocks. A first
 form of that, 45% of the chunks in its interval, failed on seed 11 with 44.4%.
 
 The test of 0.2.0, with its rates under overload, is the expected failure `overload_gives_steady_full_blocks`.
+
+## 32 currencies under overload
+
+A tester's lead, and no bug so far. The credit limits are fitted to the largest leaves, and `the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit` builds that chunk.
+`backlog_in_all_currencies_drains_and_credits_each_transfer_once` overloads a mempool by bytes and by grants, and passed without a change. No real processes ran with 32 currencies.

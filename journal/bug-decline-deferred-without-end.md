@@ -15,3 +15,17 @@ sender can still invalidate at most every second one.
 **Test.** `the_chunk_after_an_omission_declines_an_unknown_recipient_if_no_account_was_opened` in the runtime's `late.rs`.
 
 **Cost.** None. If each omitted block also opens an account, such a transfer still waits, and expires instead of being declined. It moves no money either way.
+
+## The remaining case (open)
+
+`declines_an_unknown_recipient_although_each_block_without_its_shard_opens_an_account` is expected to fail. After an omission with an opening, a producer cannot know whether its own chunk
+will be late, nor which accounts the next two blocks open. If it always selects the transfer, a sender who names the next account invalidates every late chunk and stalls the shard. If it does not,
+faulty producers can repeat the omission. Each rule between those only moves the case:
+
+| Select the transfer also if | What remains |
+|---|---|
+| Two full chunks of openings cannot reach its recipient | Every recipient within many thousands of the last account |
+| No announced chunk was invalidated | A faulty producer announces such a chunk instead of staying silent |
+| The shard's last chunk was timely, and only one block lacks it | Loaded shards, and two faulty turns in a row. A sender could invalidate two consecutive chunks |
+
+None was built. A complete fix needs a chunk form without its declines, which is a new validity rule and a second state root. The transfer moves no money in either outcome.
