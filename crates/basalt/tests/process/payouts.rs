@@ -417,7 +417,9 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     assert_failure(workspace, &copy, "cannot show what payout \"a\" has paid");
     assert_eq!(run_payout(workspace, &format!("{copy},{archive_url}")), [0, 1]);
     assert_failure(workspace, &format!("statement 0 --csv {pruned}"), "not_retained");
-    let statement = run_json(workspace, &format!("statement 0 {pruned},{archive_url}"));
+    // A second node must confirm the page.
+    let archive_urls = format!("{archive_url},{}", network.ledger.nodes[1].api_url());
+    let statement = run_json(workspace, &format!("statement 0 {pruned},{archive_urls}"));
     assert_eq!(statement["entries"][0]["amount"], "100");
     assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 
