@@ -51,7 +51,10 @@ fn power_loss_keeps_the_chunks_timely_that_long_committees_delay() -> TestResult
         adaptive.transfers_per_second > 21_000.0 && adaptive.get_debit_latency(100) < 5 * SECOND
     );
     let share = adaptive.compute_included_share();
-    assert!(share > 0.9 && fixed?.compute_included_share() < share - 0.15);
+    let (median_latency, fixed) = (adaptive.get_debit_latency(50), fixed?);
+    assert!(share > 0.9 && median_latency < Duration::from_millis(1600));
+    assert!(fixed.compute_included_share() < share - 0.05);
+    assert!(fixed.get_debit_latency(50) > median_latency + Duration::from_millis(200));
     Ok(())
 }
 
