@@ -4,5 +4,6 @@
 - **Symptom:** All clocks were 130 s slow and the chain halted for as long. Payments then executed with the chain time 129 s behind.
 - **Cause:** The first block had been proposed before the halt, and agreed with the slow clocks. [A fix](bug-held-lead-stops-shard.md) dropped the held time on that evidence.
 - **Fix:** [Only 8 consecutive blocks drop it](bug-held-lead-of-a-minority.md).
-- **Test:** `block_from_before_a_halt_does_not_hide_it_while_the_clocks_are_slow` in the simulator, seen failing.
+- **Failed attempt:** Every block counted, so a validator that caught up during the halt forgot it (third-core-2). A block now counts only if its proposal was seen, at least half an interval after its parent.
+- **Test:** `block_from_before_a_halt_does_not_hide_it_while_the_clocks_are_slow` and `validator_that_catches_up_during_a_halt_does_not_hide_it_while_the_clocks_are_slow` in the simulator, seen failing.
 - **Cost:** None.

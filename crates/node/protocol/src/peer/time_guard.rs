@@ -52,7 +52,7 @@ pub(crate) struct TimeGuard {
     held_origin_ms: i128,
     /// The lowest timestamp that this validator would have proposed when it reached the latest head.
     min_proposed_ms: u64,
-    /// Number of consecutive blocks through the head that were dated below their `min_proposed_ms`.
+    /// Number of consecutive new blocks that were dated below their `min_proposed_ms`.
     lagging_block_count: u32,
     /// The monotonic time of the latest head, in whole seconds.
     observed_seconds: u64,
@@ -237,6 +237,19 @@ impl Context {
         }
     }
 
+    /// A validator that catches up gets old blocks, whose proposals may have been buffered. Those
+    /// arrive in quick succession, and show nothing about the quorum's present time.
+    fn count_lagging_blocks(&mut self, is_live: bool) {
+        let TimeGuard { min_proposed_ms, lagging_block_count, .. } = self.time_guard;
+        let elapsed_ms = self.compute_held_time_ms().saturating_sub(min_proposed_ms);
+        let interval_ms = u64::from(self.chain.spec.parameters().block_interval_ms);
+        let is_new = is_live && elapsed_ms >= interval_ms / 2;
+        let is_lagging =
+            self.chain.head.timestamp_ms().saturating_add(HELD_TOLERANCE_MS) < min_proposed_ms;
+        self.time_guard.lagging_block_count =
+            if is_lagging { lagging_block_count.saturating_add(is_new.into()) } else { 0 };
+    }
+
     /// Must follow each new head. `is_live` tells whether the node has seen that block's proposal.
     pub fn observe_chain_time(&mut self, is_live: bool) {
         // The next timestamp is up to a block interval in the future, which can exceed every margin.
@@ -252,10 +265,8 @@ impl Context {
         self.time_guard.observed_seconds = self.timers.now().as_secs();
         let [chain_origin_ms, network_origin_ms] =
             [chain_time_ms, time_ms].map(|time_ms| self.compute_origin_ms(time_ms));
+        self.count_lagging_blocks(is_live);
         let guard = &mut self.time_guard;
-        let is_lagging = chain_time_ms.saturating_add(HELD_TOLERANCE_MS) < guard.min_proposed_ms;
-        guard.lagging_block_count =
-            if is_lagging { guard.lagging_block_count.saturating_add(1) } else { 0 };
         if !is_held {
             let elapsed_seconds = i128::from(guard.observed_seconds - observed_seconds);
             // The two clocks may drift apart by a millisecond each second.

@@ -731,3 +731,19 @@ fn block_from_before_a_halt_does_not_hide_it_while_the_clocks_are_slow() -> Test
     assert!((-40_000..=0).contains(&lead_ms), "lead_ms {lead_ms}");
     Ok(())
 }
+
+#[test]
+fn validator_that_catches_up_during_a_halt_does_not_hide_it_while_the_clocks_are_slow() -> TestResult
+{
+    let (mut simulation, halt) = (start_idle_network(Duration::MAX)?, 150 * SECOND);
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: -150_000 }, WHOLE_RUN);
+    finalize_blocks(&mut simulation, 5)?;
+    simulation.inject_fault(FaultKind::Pause, [PeerId(0)], 30 * SECOND + halt);
+    simulation.run_for(30 * SECOND)?;
+    simulation.inject_fault(FaultKind::Pause, [PeerId(1), PeerId(2)], WHOLE_RUN);
+    simulation.run_for(halt)?;
+    finalize_blocks(&mut simulation, 15)?;
+    let lead_ms = get_chain_lead_ms(&simulation);
+    assert!((-40_000..=0).contains(&lead_ms), "lead_ms {lead_ms}");
+    Ok(())
+}
