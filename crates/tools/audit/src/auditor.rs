@@ -96,11 +96,11 @@ pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
     let replay_backup = |backup: Backup| async move {
         let shards = &backup.manifest.shards;
         let base = backup.load_base(backup.manifest.base_height).await?;
-        backup.check_saved_epochs(&base)?;
         if backup.manifest.get_first_height() < backup.manifest.base_height {
             backup.load_states(&base, shards).await?;
         }
         let auditor = Auditor::replay_backup(backup.clone()).await?;
+        backup.check_saved_epochs().await?;
         for pending in list_pending_chunks(&auditor.head, shards) {
             if pending.find_batches(&auditor.head, &base.in_flight).is_none() {
                 pending.read_chunk(&backup.get_source()).await?;

@@ -148,17 +148,19 @@ impl Backup {
         self.get_source().advance_head(base, self.manifest.last_height).await
     }
 
-    /// Fails if the backup's own epochs file lacks the epoch of `base`, which a restore then cannot verify.
-    pub(crate) fn check_saved_epochs(&self, base: &Base) -> Result<()> {
-        let spec = self.spec.clone_without_epochs();
+    /// Fails if the backup's own epochs file lacks the epoch of the last block, which a restore needs.
+    pub(crate) async fn check_saved_epochs(&self) -> Result<()> {
+        let (spec, height) = (self.spec.clone_without_epochs(), self.manifest.last_height);
         let saved_count = load_epochs(&self.directory.join(GENESIS_FILE_NAME), &spec)?;
-        match base.finalized.as_ref().map(|finalized| &finalized.block.header) {
-            Some(header) if header.epoch as usize > saved_count => Err(AuditError::CorruptBackup {
-                record: Record::Checkpoint(header.height),
-                cause: format!("its genesis.epochs.json lacks epoch {}", header.epoch),
-            }),
-            _ => Ok(()),
+        let epoch = match height {
+            Height(0) => 0,
+            _ => self.get_source().fetch_block(&self.spec, height).await?.block.header.epoch,
+        };
+        if epoch as usize <= saved_count {
+            return Ok(());
         }
+        let cause = format!("its genesis.epochs.json lacks epoch {epoch}");
+        Err(AuditError::CorruptBackup { record: Record::Block(height), cause })
     }
 
     /// Fails if the manifest is lost and one of `expected` is absent. An empty list means all shards.

@@ -242,13 +242,17 @@ async fn verification_needs_the_epoch_proofs_of_the_backup_itself() {
         (chain.get_head().height(), chain.clone(), chain.into_shared());
     let nodes = serve_nodes(&[MockNode::new(&chain)]).await;
     let setup = Setup { chain, fork, spec, nodes, directory: TempDir::new().unwrap() };
-    for height in [first_height, last_height] {
+    setup.export_backup(first_height).await.unwrap();
+    // The newest base precedes the second epoch only at first.
+    for height in [first_height.next(), last_height] {
         setup.export_backup(height).await.unwrap();
+        let backup = setup.open_backup();
+        assert_eq!(backup.manifest.base_height > first_height, height == last_height);
+        verify_backup(backup).await.unwrap();
+        std::fs::remove_file(setup.directory.path().join("genesis.epochs.json")).unwrap();
+        let message = verify_backup(setup.open_backup()).await.unwrap_err().to_string();
+        assert!(message.contains("genesis.epochs.json"), "{message}");
     }
-    verify_backup(setup.open_backup()).await.unwrap();
-    std::fs::remove_file(setup.directory.path().join("genesis.epochs.json")).unwrap();
-    let message = verify_backup(setup.open_backup()).await.unwrap_err().to_string();
-    assert!(message.contains("genesis.epochs.json"), "{message}");
 }
 
 #[tokio::test]
