@@ -162,6 +162,22 @@ async fn resumes_below_a_lost_change_and_refuses_the_backup_of_the_replaced_bran
 }
 
 #[tokio::test]
+async fn restore_and_import_first_delete_the_index_segments_that_are_ahead_of_the_chunks() {
+    let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1 --observer-shards all";
+    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
+    let (mut network, observer_index) = (Network::start(options).await, 4);
+    network.stop_node(observer_index).await;
+    network.workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
+    let home = network.get_home(observer_index);
+    let segment = format!("{home}/data/index/shard-0/{:020}.index", 1_000_000);
+    for command in ["restore --dir backup".to_owned(), format!("import {NETWORK}")] {
+        network.workspace.write_file(&segment, "");
+        network.workspace.run_command(&format!("snapshot {command} --home {home}"));
+        assert!(!network.workspace.resolve_path(&segment).exists(), "{command}");
+    }
+}
+
+#[tokio::test]
 async fn restores_a_validator_whose_keys_a_lost_change_has_revoked() {
     let options = NetworkOptions { init_arguments: FAST_BLOCKS, ..Default::default() };
     let mut network = Network::start(options).await;

@@ -124,6 +124,11 @@ impl Home {
         self.path.join("data")
     }
 
+    /// Returns the directory of the history index, which the node derives from its store.
+    pub fn index_directory(&self) -> PathBuf {
+        self.data_directory().join("index")
+    }
+
     /// Returns the path of the log of a node that `localnet` or `testnet start` runs.
     pub fn log_path(&self) -> PathBuf {
         self.path.join("node.log")

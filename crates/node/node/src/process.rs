@@ -265,7 +265,7 @@ fn start_gateway(
     backend: &Arc<NodeBackend>,
     api_runtime: &Handle,
 ) -> Result<Arc<Gateway>, NodeError> {
-    let path = home.home.data_directory().join("index");
+    let path = home.home.index_directory();
     let validator = home.role.find_validator_id();
     let setup = GatewaySetup {
         spec: spec.clone(),

@@ -10,7 +10,8 @@ use basalt_api::routes::LOCAL_PREFIX;
 use basalt_chain::ChainHead;
 use basalt_client::NodeClient;
 use basalt_config::{GENESIS_FILE_NAME, Home};
-use basalt_files::{NetworkFile, NetworkNode, read_spec};
+use basalt_files::{NetworkFile, NetworkNode, WithPath, read_spec};
+use basalt_gateway::truncate_indexes;
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
 use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{ChainSpec, Height, ShardId, ValidatorId};
@@ -317,6 +318,8 @@ impl StoppedHome {
             // It may have become a replica of shards that the genesis does not list.
             store.open_existing_shards(spec.iter_shards())?;
         }
+        let index_directory = loaded.home.index_directory();
+        truncate_indexes(&spec, &store, &index_directory).with_path(&index_directory)?;
         let config = loaded.config.protocol.try_into::<ProtocolConfig>();
         let mut config = config.map_err(|error| AuditError::ProtocolConfig(error.to_string()))?;
         config.archive |= store.is_archive()?;

@@ -17,9 +17,10 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::{fs, io, ops::RangeInclusive, path::PathBuf, sync::Arc};
+use std::path::{Path, PathBuf};
+use std::{fs, io, ops::RangeInclusive, sync::Arc};
 
-use basalt_store::RecordLog;
+use basalt_store::{RecordLog, Store};
 use basalt_types::encoding::build_invalid_data;
 use basalt_types::{ChainSpec, Chunk, Hash, Height, ShardId, TransactionId};
 use parking_lot::RwLock;
@@ -97,6 +98,43 @@ pub(crate) fn compute_transaction_hashes(chunk: &Chunk, chain_id: &Hash) -> Arc<
     chunk.body.transactions.iter().map(|signed| signed.transaction.compute_hash(chain_id)).collect()
 }
 
+pub(crate) fn build_shard_directory(index_directory: &Path, shard: ShardId) -> PathBuf {
+    index_directory.join(format!("shard-{shard}"))
+}
+
+/// Deletes the segments with chunks above `last_stored_height`, because a recovery may have replaced
+/// their blocks. Returns the first heights of the others.
+fn delete_later_segments(
+    spec: &ChainSpec,
+    directory: &Path,
+    last_stored_height: Height,
+) -> io::Result<Vec<Height>> {
+    let mut first_heights = list_segment_files(directory, &(Height(0)..=Height(u64::MAX)))?;
+    let is_stored = |first_height| {
+        SealedSegment::open(directory, first_height, spec.chain_id())
+            .is_ok_and(|segment| *segment.header.get_heights().end() <= last_stored_height)
+    };
+    while let Some(first_height) = first_heights.pop_if(|height| !is_stored(*height)) {
+        tracing::info!(?directory, %first_height, "deleting an index segment that is unreadable or ahead of the chunks");
+        fs::remove_file(build_segment_path(directory, first_height))?;
+        fs::File::open(directory)?.sync_all()?;
+    }
+    Ok(first_heights)
+}
+
+/// Deletes the index segments in `index_directory` whose chunks `store` lacks. This must precede any
+/// write of chunks to the store of a stopped node, after which they would pass for those chunks' index.
+pub fn truncate_indexes(spec: &ChainSpec, store: &Store, index_directory: &Path) -> io::Result<()> {
+    for stored in store.iter_shards() {
+        let directory = build_shard_directory(index_directory, stored.shard());
+        if directory.try_exists()? {
+            let last_height = stored.chunks().get_last_key().unwrap_or_default();
+            delete_later_segments(spec, &directory, last_height)?;
+        }
+    }
+    Ok(())
+}
+
 pub(crate) struct ShardIndex {
     pub shard: ShardId,
     spec: Arc<ChainSpec>,
@@ -109,24 +147,13 @@ pub(crate) struct ShardIndex {
 impl ShardIndex {
     /// Reads the newest segment headers in `directory`, and leaves the others to
     /// [`Self::synchronize`]. Appending continues after `last_stored_height`.
-    ///
-    /// A segment with later chunks is deleted: a recovery may have replaced their blocks.
     pub fn open(
         spec: Arc<ChainSpec>,
         shard: ShardId,
         directory: PathBuf,
         last_stored_height: Height,
     ) -> io::Result<Self> {
-        let mut unloaded = list_segment_files(&directory, &(Height(0)..=Height(u64::MAX)))?;
-        let is_stored = |first_height| {
-            SealedSegment::open(&directory, first_height, spec.chain_id())
-                .is_ok_and(|segment| *segment.header.get_heights().end() <= last_stored_height)
-        };
-        while let Some(first_height) = unloaded.pop_if(|height| !is_stored(*height)) {
-            tracing::info!(?directory, %first_height, "deleting an index segment that is unreadable or ahead of the chunks");
-            fs::remove_file(build_segment_path(&directory, first_height))?;
-            fs::File::open(&directory)?.sync_all()?;
-        }
+        let unloaded = delete_later_segments(&spec, &directory, last_stored_height)?;
         let open = OpenSegment::new(*spec.chain_id(), last_stored_height);
         let segments = RwLock::new(Segments {
             sealed: SpanList::default(),

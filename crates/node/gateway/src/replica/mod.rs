@@ -48,7 +48,7 @@ use table::Assignment;
 pub(crate) use table::ReplicaTable;
 
 use crate::concurrency::report_internal_error;
-use crate::index::{ShardIndex, compute_transaction_hashes};
+use crate::index::{ShardIndex, build_shard_directory, compute_transaction_hashes};
 use crate::{Backend, Gateway};
 
 /// Time that a replica waits for a chunk that is finalized and not yet applied.
@@ -174,7 +174,7 @@ impl Replica {
     fn open(table: &ReplicaTable, shard: ShardId) -> io::Result<Self> {
         let last_height =
             table.store.get_shard(shard).and_then(|store| store.chunks().get_last_key());
-        let directory = table.index_directory.join(format!("shard-{shard}"));
+        let directory = build_shard_directory(&table.index_directory, shard);
         let index = ShardIndex::open(
             table.spec.clone(),
             shard,
