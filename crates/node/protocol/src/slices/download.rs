@@ -242,6 +242,8 @@ impl SliceDownload {
         self.phase = Phase::Working;
         let slice = self.slice;
         let work = move |store: &Store| Ok(JobResult::Slice(slice, work(store)?));
-        context.outbox.spawn_job(Lane::Maintenance, name, work);
+        // A recovery replaces the blocks that no disk has, and a later cycle would find their parts.
+        let height = self.summary.last_chunk.height;
+        context.outbox.spawn_job_after_sync(height, Lane::Maintenance, name, work);
     }
 }

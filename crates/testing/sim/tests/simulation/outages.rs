@@ -122,6 +122,26 @@ fn replica_stores_no_record_or_snapshot_while_its_block_writes_lag() -> TestResu
 }
 
 #[test]
+fn holder_stores_no_slice_part_while_its_block_writes_lag() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
+    let (holder, kind) = (PeerId(0), FaultKind::SlowConsensusDisk { latency: 30 * SECOND });
+    simulation.inject_fault(kind, [holder], 120 * SECOND);
+    let mut part_heights = std::collections::BTreeSet::new();
+    // Holders are drawn, and the others certify some slices before this one has a part.
+    while simulation.now() < 180 * SECOND || part_heights.len() < 3 {
+        assert!(simulation.now() < 900 * SECOND, "{part_heights:?}");
+        simulation.run_for(SECOND)?;
+        let store = simulation.copy_store(holder);
+        let block_height = store.blocks().get_last_key().unwrap();
+        for (_, height, _) in store.slice_parts().list_keys(..) {
+            assert!(height <= block_height, "part_height {height}, block_height {block_height}");
+            part_heights.insert(height);
+        }
+    }
+    simulation.run_until_recovered()
+}
+
+#[test]
 fn replica_recovers_from_a_block_write_that_outlasts_its_limit_of_staged_chunks() -> TestResult {
     for outage in [None, Some(basalt_sim::Outage::PowerLoss)] {
         let mut simulation = start_simulation(Scenario::new(get_seed(), 7, 2))?;
