@@ -11,6 +11,7 @@ use basalt_runtime::MAX_CREDIT_DELAY_BLOCKS;
 use basalt_types::{AccountId, Height, PaymentId, TransactionId};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     Client, ClientError, NodeClient, NodeError, Receipt,
@@ -249,6 +250,8 @@ impl Client {
             max_key_counts: HashMap::new(),
         });
         let shard = keys.first().map(|key| self.spec.get_shard(key.from));
+        // A suspension of this process can use up one timeout, which must not end a batch.
+        let mut can_repeat = accepts_part;
         loop {
             let progress = lookup.lock().measure_progress();
             let options =
@@ -257,11 +260,14 @@ impl Client {
             match self.pool.call_any(options, request).await.map_err(ClientError::from) {
                 Err(_) if lookup.lock().measure_progress() > progress => {}
                 Err(error) if error.get_code() != Some(ErrorCode::NotRetained) => {
-                    let mut statuses = lookup.into_inner().statuses;
-                    let indexes = list_unknown_indexes(&statuses);
+                    let indexes = list_unknown_indexes(&lookup.lock().statuses);
                     if !accepts_part || indexes.len() == keys.len() {
+                        if std::mem::take(&mut can_repeat) && options.deadline <= Instant::now() {
+                            continue;
+                        }
                         return Err(error);
                     }
+                    let mut statuses = lookup.into_inner().statuses;
                     for index in indexes {
                         statuses[index] = PaymentStatus::Pending { height: Height(0) };
                     }

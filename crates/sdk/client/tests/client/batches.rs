@@ -234,3 +234,15 @@ async fn records_the_other_receipts_if_the_history_of_one_id_is_unavailable() {
     client.execute_batch(&create_sender(), &entries, &mut journal).await.unwrap_err();
     assert_eq!(journal.0, [0]);
 }
+
+#[tokio::test]
+async fn continues_after_one_look_up_that_passes_its_deadline() {
+    let network = MockNetwork::new();
+    let [read_timeout, request_timeout] = [10, 3600].map(Duration::from_secs);
+    let options = ClientOptions { read_timeout, request_timeout, ..Default::default() };
+    let client = network.create_client_with(&[HangsOnFirstLookup], options).await;
+    let entries = [BatchEntry::New(build_transfer(RECIPIENT, 7))];
+    let mut journal = MockJournal { is_full: false };
+    client.execute_batch(&create_sender(), &entries, &mut journal).await.unwrap();
+    assert_eq!(network.get_received_amount(), 7);
+}

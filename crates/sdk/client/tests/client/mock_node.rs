@@ -80,6 +80,8 @@ pub enum Behavior {
     WithholdsCredits,
     /// Never responds to a look-up of more than this many payments.
     HangsOnLargeLookups(usize),
+    /// Never responds to the network's first look-up.
+    HangsOnFirstLookup,
     /// Cannot decide this payment id, because a node that may have its history is unavailable.
     LacksHistoryOf(PaymentId),
     /// Reports release 0.3.0, and accepts every change.
@@ -371,7 +373,10 @@ async fn submit_batch(State((network, behavior)): Node, body: Bytes) -> Vec<u8> 
 async fn get_payment_statuses(State((network, behavior)): Node, body: Bytes) -> Reply<Vec<u8>> {
     let keys: Vec<PaymentKey> = decode(&body).unwrap();
     network.lookup_sizes.lock().push(keys.len());
-    if matches!(behavior, Behavior::HangsOnLargeLookups(max_count) if keys.len() > max_count) {
+    let is_first = network.lookup_sizes.lock().len() == 1;
+    if matches!(behavior, Behavior::HangsOnLargeLookups(max_count) if keys.len() > max_count)
+        || (behavior == Behavior::HangsOnFirstLookup && is_first)
+    {
         return std::future::pending().await;
     }
     let chain = network.chain.lock();
