@@ -257,7 +257,7 @@ fn reset_votes(home: &Home) -> Result<()> {
     store.write_branch_record(&branch)?;
     if abandons_blocks {
         print_line!(
-            "Validator {id} gives up blocks {} to {abandoned_height}, which a peer has proved final. Their transfers will be lost",
+            "Validator {id} gives up blocks {} to {abandoned_height}, which a peer has proved final, and all later blocks of that peer. Their transfers will be lost",
             head_height.next()
         );
     }

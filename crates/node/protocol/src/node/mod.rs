@@ -357,7 +357,7 @@ impl Node {
         }
         let context = &mut self.context;
         if !self.write_ahead.is_full() {
-            self.block_sync.poll(context);
+            self.block_sync.poll(context, self.recovery.must_replay_blocks(context));
         }
         context.poll_delayed_messages();
         let is_voting = self.recovery.get_voting_state(&context.chain) == VotingState::Voting;

@@ -6,10 +6,20 @@
 
 use basalt_types::{EpochProof, FinalizedHeader, PeerId};
 
-use super::{Recovery, has_honest_stake};
+use super::{Recovery, certified_heads::is_comparable, has_honest_stake};
 use crate::context::{Context, epochs::MAX_EPOCH_PROOFS};
 
 impl Recovery {
+    /// Returns whether the node waits for an epoch end whose proof it has refused. It cannot verify a
+    /// checkpoint of the next epoch, so it reaches that end only by a replay.
+    pub fn must_replay_blocks(&self, context: &Context) -> bool {
+        self.heads.higher_head.as_ref().is_some_and(|(_, higher)| {
+            let hash = higher.header.compute_hash();
+            is_comparable(context, higher)
+                && self.reported_epoch_ends.values().any(|ends| ends.contains(&hash))
+        })
+    }
+
     /// Returns the `proofs` of `from` before the first that may be replaced.
     pub fn filter_epoch_proofs(
         &mut self,

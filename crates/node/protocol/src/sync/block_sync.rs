@@ -107,7 +107,8 @@ impl BlockSync {
         (self.asked_claim, self.unlinked, self.link_attempt_count) = (None, None, 0);
     }
 
-    pub fn poll(&mut self, context: &mut Context) {
+    /// With `must_replay`, requests ask for a checkpoint only if the peer has pruned the next block.
+    pub fn poll(&mut self, context: &mut Context, must_replay: bool) {
         if self.is_verifying {
             return;
         }
@@ -120,7 +121,7 @@ impl BlockSync {
             }
             let peer = self.choose_claimant(context, attempt_index);
             self.asked_claim = peer.map(|peer| (peer, self.claimed_heights[&peer]));
-            self.send_request(context, peer);
+            self.send_request(context, peer, must_replay);
         }
         let (first_delay_ms, timeout_ms, peer_count) = match context.chain.validator_id() {
             Some(_) => (STALLED_DELAY_MS, REQUEST_TIMEOUT_MS, 1),
@@ -134,7 +135,7 @@ impl BlockSync {
                     context.chain.get_latest_validators().iter_validators(),
                     attempt_index,
                 );
-                self.send_request(context, peer);
+                self.send_request(context, peer, must_replay);
             }
         }
     }
@@ -220,7 +221,12 @@ impl BlockSync {
         }
     }
 
-    fn send_request(&mut self, context: &mut Context, peer: Option<ValidatorId>) {
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        peer: Option<ValidatorId>,
+        must_replay: bool,
+    ) {
         let Some(peer) = peer else { return };
         let is_replay_failing = self.behind_retry.attempt_count > MAX_REPLAY_ATTEMPTS;
         // Peers that have the next blocks may all lack those that link them to the latest epoch.
@@ -238,7 +244,7 @@ impl BlockSync {
         }
         let request = Request::Blocks {
             first_height: context.chain.height(),
-            min_skipped_blocks: self.min_skipped_blocks,
+            min_skipped_blocks: if must_replay { u64::MAX } else { self.min_skipped_blocks },
         };
         context.send([peer], Message::Request(request));
         // A peer that has pruned the requested blocks offers a nearer checkpoint. Taking it leaves

@@ -427,18 +427,66 @@ fn reset_validator_takes_an_epoch_end_from_before_the_reset_only_from_a_third_of
 
 #[test]
 fn reset_validator_waits_for_the_blocks_of_a_lost_change_until_they_are_given_up() {
-    let proof = build_epoch_proof(5000);
-    let mut head = proof.last_header.clone();
-    (head.header.epoch, head.header.height) = (1, EPOCH_END.next());
     for (abandoned_height, expected) in [(Height(0), EPOCH_END), (EPOCH_END, Height(0))] {
-        let branch = BranchRecord { abandoned_height, reset: Some(RESET), ..Default::default() };
-        let mut node = start_node(None, branch);
-        node.receive_message(PEER, Message::Safety(SafetyMessage::Head(head.clone().into())));
-        node.receive_message(PEER, Message::EpochProofs(vec![proof.clone()]));
+        let mut node = start_node_beside_survivor(abandoned_height);
         node.advance_time(Duration::from_secs(11));
         assert_eq!(node.store.read_branch_record().unwrap().missing_height, expected);
         assert_eq!(get_latest_epoch(&node), 0);
     }
+}
+
+/// Returns a reset validator to which [`PEER`] has shown a lost change and a block of the next epoch.
+fn start_node_beside_survivor(abandoned_height: Height) -> TestNode {
+    let proof = build_epoch_proof(5000);
+    let mut head = proof.last_header.clone();
+    (head.header.epoch, head.header.height) = (1, EPOCH_END.next());
+    let branch = BranchRecord { abandoned_height, reset: Some(RESET), ..Default::default() };
+    let mut node = start_node(None, branch);
+    node.receive_message(PEER, Message::Safety(SafetyMessage::Head(head.into())));
+    node.receive_message(PEER, Message::EpochProofs(vec![proof]));
+    node
+}
+
+#[test]
+fn reset_validator_requests_a_replay_while_it_refuses_the_proof_of_the_missing_epoch_end() {
+    for (abandoned_height, is_proof_known, expected) in
+        [(Height(0), false, true), (EPOCH_END, false, false), (Height(0), true, false)]
+    {
+        let mut node = start_node_beside_survivor(abandoned_height);
+        if is_proof_known {
+            node.node.head().spec().add_epoch(build_epoch_proof(5000)).unwrap();
+        }
+        node.actions.clear();
+        node.receive_message(PEER, Message::Head(EPOCH_END.next()));
+        (0..20).for_each(|_| node.advance_time(Duration::from_millis(100)));
+        let is_replay = node.actions.iter().find_map(|action| match action {
+            Action::Send {
+                message: Message::Request(Request::Blocks { min_skipped_blocks, .. }),
+                ..
+            } => Some(*min_skipped_blocks == u64::MAX),
+            _ => None,
+        });
+        assert_eq!(
+            is_replay,
+            Some(expected),
+            "{abandoned_height}, is_proof_known {is_proof_known}"
+        );
+    }
+}
+
+/// A survivor that has pruned the requested blocks has only a checkpoint of the next epoch.
+#[test]
+#[should_panic(expected = "known issue")]
+fn reset_validator_learns_the_epoch_of_a_survivor_that_has_pruned_the_missing_blocks() {
+    let mut node = start_node_beside_survivor(Height(0));
+    node.receive_message(PEER, Message::Head(EPOCH_END.next()));
+    (0..200).for_each(|_| node.advance_time(Duration::from_millis(100)));
+    let mut block = certify_block(&GENESIS, 5000);
+    let header = &mut std::sync::Arc::make_mut(&mut block.block).header;
+    (header.epoch, header.height) = (1, EPOCH_END.next());
+    node.receive_message(PEER, Message::Checkpoint { block, state: Vec::new() });
+    node.receive_message(PEER, Message::EpochProofs(vec![build_epoch_proof(5000)]));
+    assert_eq!(get_latest_epoch(&node), 1, "known issue");
 }
 
 #[test]
