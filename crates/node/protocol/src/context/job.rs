@@ -129,6 +129,8 @@ pub(crate) enum JobResult {
     RestoredBlockCompared {
         peer: ValidatorId,
         conflict: Option<BlockConflict>,
+        /// Whether the peer's head is a lower block that this node lacks.
+        is_behind: bool,
     },
     BranchRecordWritten,
     ConflictWritten,

@@ -40,8 +40,8 @@ impl Node {
             JobResult::HeadCompared { from, comparison } => {
                 self.recovery.finish_comparison(context, from, comparison)
             }
-            JobResult::RestoredBlockCompared { peer, conflict } => {
-                self.recovery.finish_restore_comparison(context, peer, conflict)
+            JobResult::RestoredBlockCompared { peer, conflict, is_behind } => {
+                self.recovery.finish_restore_comparison(context, peer, conflict, is_behind)
             }
             JobResult::BranchRecordWritten
             | JobResult::ConflictWritten

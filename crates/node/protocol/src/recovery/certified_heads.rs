@@ -194,6 +194,13 @@ impl CertifiedHeads {
         None
     }
 
+    /// Stops waiting for the head of `from` if that peer calls its own `block` a replaced one.
+    pub fn withdraw_replaced_head(&mut self, from: PeerId, block: &FinalizedHeader) {
+        if self.is_replaced(block) {
+            self.higher_head.take_if(|(peer, _)| *peer == from);
+        }
+    }
+
     /// Handles a peer's claim that `heads` are certified and conflict. One such claim either halts
     /// the node or bans its sender, so the event loop can verify it.
     pub fn handle_conflict(

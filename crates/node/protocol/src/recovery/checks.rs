@@ -76,6 +76,9 @@ impl Recovery {
     ) {
         let validator =
             context.chain.validator_id().and(context.chain.head.validators().find_validator(peer));
+        if let SafetyMessage::Conflict(heads) = &message {
+            self.heads.withdraw_replaced_head(peer, &heads[0]);
+        }
         match (message, validator) {
             (SafetyMessage::Head(head), _) => {
                 // A validator sends its head to an observer only if it has given up that observer's.

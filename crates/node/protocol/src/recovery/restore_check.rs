@@ -25,6 +25,8 @@ use crate::{
 const REQUEST_TIMEOUT_MS: u32 = 500;
 /// Time that further answers get, unless a quorum has shown this node's block.
 const GRACE_PERIOD_MS: u32 = 2000;
+/// Time after which validators that were too far behind for a comparison are asked for their heads again.
+const PROBE_INTERVAL_MS: u32 = 5000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PeerState {
@@ -33,7 +35,10 @@ enum PeerState {
     /// It has sent no block. It is asked again, because its empty answer may belong to a request of the
     /// backfill or of block sync.
     Lacking,
-    /// It has this node's block, or one that this node lacks.
+    /// Its head is a block that this node lacks, below the checked one. It may be catching up, or running
+    /// the branch that has replaced that block.
+    Behind,
+    /// It has this node's block, or the first one after a reset, which this node lacks.
     Consistent,
     /// It has another block at this height.
     Conflicting(Height),
@@ -94,12 +99,15 @@ impl RestoreCheck {
     /// its parent is requested too, because a validator reports its head before that is on disk.
     pub fn handle_reply(&mut self, context: &mut Context, peer: ValidatorId, reply: &HeadReply) {
         self.probe.handle_reply(peer, reply);
-        self.peers.entry(peer).or_insert_with(|| {
-            let heights =
-                reply.height.saturating_sub(1).min(self.height)..=reply.height.min(self.height);
-            request_blocks(context, peer, &heights);
-            PeerCheck { heights, reset_block: None, state: PeerState::Requested }
-        });
+        let state = match self.peers.get(&peer).map(|check| check.state) {
+            Some(PeerState::Behind) if reply.height < self.height => PeerState::Behind,
+            Some(PeerState::Behind) | None => PeerState::Requested,
+            Some(_) => return,
+        };
+        let heights =
+            reply.height.saturating_sub(1).min(self.height)..=reply.height.min(self.height);
+        request_blocks(context, peer, &heights);
+        self.peers.insert(peer, PeerCheck { heights, reset_block: None, state });
     }
 
     pub fn handle_reset(&mut self, peer: ValidatorId, reset: VoteReset) {
@@ -117,7 +125,11 @@ impl RestoreCheck {
         let Some(check) = self.peers.get_mut(&peer) else { return };
         let other = blocks.range(check.heights.clone()).next_back();
         let other = other.map(|(_, other)| other.to_finalized_header());
-        if !check.is_open() || (other.is_none() && !blocks.is_empty()) {
+        let is_answer = match other {
+            Some(_) => check.is_open() || check.state == PeerState::Behind,
+            None => check.is_open() && blocks.is_empty(),
+        };
+        if !is_answer {
             return;
         }
         let block = other.as_ref().map(|other| (other.header.height, other.header.compute_hash()));
@@ -126,19 +138,26 @@ impl RestoreCheck {
             return;
         };
         check.state = PeerState::Comparing;
-        let spec = context.chain.spec.clone();
+        let (spec, is_lower) =
+            (context.chain.spec.clone(), other.is_some() && height < self.height);
         context.outbox.spawn_job(Lane::Background, "compare_restored_block", move |store| {
             let own = store.blocks().get(&height)?.map(|own| own.to_finalized_header());
+            let is_behind = is_lower && own.is_none();
             let conflict = own.filter(|own| own.header.compute_hash() != hash).map(|own| {
                 let other =
                     other.filter(|other| spec.verify_commit(&other.header, &other.commit).is_ok());
                 BlockConflict { height, proof: other.map(|other| [own, other].into()) }
             });
-            Ok(JobResult::RestoredBlockCompared { peer, conflict })
+            Ok(JobResult::RestoredBlockCompared { peer, conflict, is_behind })
         });
     }
 
     fn poll_requests(&mut self, context: &mut Context) {
+        if self.peers.values().any(|check| check.state == PeerState::Behind)
+            && context.timers.poll_delay(self.probe.started_at, PROBE_INTERVAL_MS).is_ready()
+        {
+            self.probe = Probe::new(context);
+        }
         self.probe.poll(context);
         if self.retry.poll(&mut context.timers, REQUEST_TIMEOUT_MS, REQUEST_TIMEOUT_MS).is_none() {
             return;
@@ -159,7 +178,7 @@ impl RestoreCheck {
         }
         self.poll_requests(context);
         let (mut consistent_stake, mut lacking_stake, mut conflicting_stake) = (0, 0, 0);
-        let (mut is_comparing, mut has_other_answer) = (false, false);
+        let (mut behind_stake, mut is_comparing, mut has_other_answer) = (0, false, false);
         for id in validators.iter_validators() {
             let stake = validators.get_validator(id).stake;
             match self.peers.get(&id).map(|check| check.state) {
@@ -172,6 +191,10 @@ impl RestoreCheck {
                     }
                 }
                 Some(PeerState::Comparing) => is_comparing = true,
+                Some(PeerState::Behind) => {
+                    behind_stake += stake;
+                    continue;
+                }
                 Some(PeerState::Requested) | None => continue,
             }
             has_other_answer |= Some(id) != context.chain.find_own_id();
@@ -179,8 +202,9 @@ impl RestoreCheck {
         if consistent_stake >= validators.quorum_stake() {
             return Some(RestoreVerdict::Confirmed);
         }
+        let has_doubt = conflicting_stake > 0 || has_honest_stake(&validators, behind_stake);
         let is_sufficient = consistent_stake + lacking_stake >= validators.quorum_stake()
-            || (!is_restored && has_other_answer && conflicting_stake == 0);
+            || (!is_restored && has_other_answer && !has_doubt);
         if !is_sufficient || is_comparing {
             return None;
         }
@@ -268,11 +292,15 @@ impl Recovery {
         context: &mut Context,
         peer: ValidatorId,
         conflict: Option<BlockConflict>,
+        is_behind: bool,
     ) {
         let check = self.restore_check.as_mut().and_then(|check| check.peers.get_mut(&peer));
         if let Some(check) = check.filter(|check| check.state == PeerState::Comparing) {
-            check.state = (conflict.as_ref())
-                .map_or(PeerState::Consistent, |conflict| PeerState::Conflicting(conflict.height));
+            check.state = match &conflict {
+                Some(conflict) => PeerState::Conflicting(conflict.height),
+                None if is_behind => PeerState::Behind,
+                None => PeerState::Consistent,
+            };
         }
         // One valid commit suffices, because the other validators may have pruned that height.
         let proof = conflict.and_then(|conflict| conflict.proof);

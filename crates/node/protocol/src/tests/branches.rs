@@ -180,13 +180,7 @@ fn reset_validator_waits_for_a_higher_block_unless_it_is_given_up_or_cannot_foll
         let higher = certify_block(&GENESIS, timestamp_ms);
         assert_eq!(is_waiting_for(&mut start_node(None, branch), &higher), expected);
     }
-    let mut head = basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone());
-    let mut extend_branch = |timestamp_ms| {
-        let finalized = certify_block(&head, timestamp_ms);
-        head = head.apply_block(&finalized.block).unwrap();
-        finalized
-    };
-    let [_, _, higher] = [1000, 2000, 3000].map(&mut extend_branch);
+    let [_, _, higher] = build_branch();
     for (own_timestamp_ms, expected) in [(3000, true), (3001, false)] {
         let mut node = start_reset_node(Some(&certify_block(&GENESIS, own_timestamp_ms)), RESET);
         assert_eq!(is_waiting_for(&mut node, &higher), expected);
@@ -511,4 +505,104 @@ fn running_observer_with_a_lost_change_halts_once_a_third_of_stake_contradicts_i
         (1..4).for_each(|id| show_block(&mut node, id, Some(&other)));
         assert_eq!(find_halt_cause(&node), Some(HaltCause::ReplacedBackup { height: HEIGHT }));
     }
+}
+
+/// Returns three blocks of one branch.
+fn build_branch() -> [FinalizedBlock; 3] {
+    let mut head = basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone());
+    [1000, 2000, 3000].map(|timestamp_ms| {
+        let finalized = certify_block(&head, timestamp_ms);
+        head = head.apply_block(&finalized.block).unwrap();
+        finalized
+    })
+}
+
+/// Answers the check of `node` as validator `id`, whose head is `block`.
+fn show_head(node: &mut TestNode, id: u16, block: &FinalizedBlock) {
+    let height = block.block.header.height;
+    let reply = HeadReply {
+        nonce: 0,
+        height,
+        has_precommit: false,
+        voting_state: VotingState::Voting,
+        allows_observers: false,
+        latest_vote: None,
+    };
+    node.receive_message(ValidatorId(id), Message::HeadReply(reply));
+    let records = HistoryRecords::Blocks([(height, block.clone())].into());
+    node.receive_message(ValidatorId(id), Message::History { shard: None, records });
+}
+
+#[test]
+fn validators_below_the_first_stored_block_confirm_no_head() {
+    let [first, second, head] = build_branch();
+    let state = [&first, &second, &head]
+        .iter()
+        .fold(basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone()), |parent, finalized| {
+            parent.apply_block(&finalized.block).unwrap()
+        });
+    let store = TestNode::open(NODE).store;
+    store.blocks().put(state.height(), &head).unwrap();
+    store
+        .checkpoints()
+        .put(state.height(), &basalt_types::encoding::encode(state.state()))
+        .unwrap();
+    let role = Role::Observer { shards: Vec::new() };
+    let spec = LEDGER.spec().clone_without_epochs().into();
+    let mut node = TestNode::open_with_role(NODE, role, spec, store);
+    assert_eq!(node.node.head().height(), state.height());
+
+    show_block(&mut node, 0, None);
+    (1..8).for_each(|id| show_head(&mut node, id, &certify_block(&GENESIS, 1001)));
+    node.actions.clear();
+    node.advance_time(100 * GRACE_PERIOD);
+    assert!(node.node.may_have_replaced_blocks());
+    // It keeps asking for their heads, since they may only be catching up.
+    let is_probe = |action: &&Action| {
+        matches!(action, Action::Send { message: Message::HeadQuery { .. }, .. })
+    };
+    assert!(node.actions.iter().filter(is_probe).count() > 10);
+    (1..8).for_each(|id| show_head(&mut node, id, &head));
+    assert!(!node.node.may_have_replaced_blocks());
+}
+
+/// While the chain time is behind, blocks of the continued chain are dated before the reset too.
+fn receive_higher_replaced_head() -> (TestNode, [FinalizedHeader; 2]) {
+    let ([replaced, _, higher], own) = (build_branch(), certify_block(&GENESIS, 1001));
+    let mut node = start_reset_node(Some(&own), RESET);
+    node.receive_message(PEER, build_head_message(&higher));
+    (node, [&replaced, &own].map(FinalizedBlock::to_finalized_header))
+}
+
+fn is_missing_blocks(node: &mut TestNode) -> bool {
+    node.advance_time(Duration::from_secs(11));
+    node.store.read_branch_record().unwrap().missing_height > HEIGHT
+}
+
+#[test]
+fn stops_waiting_for_a_higher_head_once_its_sender_shows_a_replaced_block() {
+    for (sender, expected) in [(PEER, false), (ValidatorId(2), true)] {
+        let (mut node, heads) = receive_higher_replaced_head();
+        node.receive_message(sender, Message::Safety(SafetyMessage::Conflict(heads.into())));
+        assert_eq!(is_missing_blocks(&mut node), expected);
+        assert!(!node.node.recovery.is_halted);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn higher_replaced_head_stops_no_validator_while_the_chain_time_is_behind() {
+    assert!(!is_missing_blocks(&mut receive_higher_replaced_head().0), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn fork_after_a_reset_halts_the_minority_while_the_chain_time_is_behind() {
+    let [own, other] = [1000, 1001].map(|time| certify_block(&GENESIS, time));
+    let mut node = start_reset_node(Some(&own), RESET);
+    for id in 1..8 {
+        node.receive_message(ValidatorId(id), build_head_message(&other));
+        show_head(&mut node, id, &other);
+    }
+    assert!(node.node.recovery.is_halted, "known issue");
 }
