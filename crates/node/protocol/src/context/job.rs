@@ -129,7 +129,7 @@ pub(crate) enum JobResult {
     RestoredBlockCompared {
         peer: ValidatorId,
         conflict: Option<BlockConflict>,
-        /// Whether the peer's head is a lower block that this node lacks.
+        /// Whether a gap separates the peer's head from the checked block.
         is_behind: bool,
     },
     BranchRecordWritten,

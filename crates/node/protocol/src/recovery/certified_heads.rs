@@ -55,6 +55,8 @@ pub(super) struct CertifiedHeads {
     ignored_until: BTreeMap<PeerId, Duration>,
     /// The peers that have shown a header of an unknown epoch, and not yet its proofs.
     pub unknown_epoch_senders: BTreeSet<PeerId>,
+    /// The peers that have called a block of their own replaced. Their heads may still be queued.
+    replaced_peers: BTreeSet<PeerId>,
     is_comparing: bool,
     report_retry: Retry,
     pub branch: BranchRecord,
@@ -162,7 +164,10 @@ impl CertifiedHeads {
         comparison: HeadComparison,
     ) -> Option<HaltCause> {
         match comparison {
-            HeadComparison::Higher(head) if self.is_abandoned(&head) => {
+            HeadComparison::Higher(head)
+                if self.is_abandoned(&head)
+                    || (self.replaced_peers.contains(&from) && self.is_replaced(&head)) =>
+            {
                 report_replaced_block(context, from, &head);
                 self.send_own_head(context, [from]);
             }
@@ -198,6 +203,7 @@ impl CertifiedHeads {
     pub fn withdraw_replaced_head(&mut self, from: PeerId, block: &FinalizedHeader) {
         if self.is_replaced(block) {
             self.higher_head.take_if(|(peer, _)| *peer == from);
+            self.replaced_peers.insert(from);
         }
     }
 

@@ -35,8 +35,8 @@ enum PeerState {
     /// It has sent no block. It is asked again, because its empty answer may belong to a request of the
     /// backfill or of block sync.
     Lacking,
-    /// Its head is a block that this node lacks, below the checked one. It may be catching up, or running
-    /// the branch that has replaced that block.
+    /// This node lacks some blocks from its head through the checked one. It may be catching up, or running
+    /// the branch that has replaced the checked block.
     Behind,
     /// It has this node's block, or the first one after a reset, which this node lacks.
     Consistent,
@@ -138,11 +138,13 @@ impl RestoreCheck {
             return;
         };
         check.state = PeerState::Comparing;
-        let (spec, is_lower) =
-            (context.chain.spec.clone(), other.is_some() && height < self.height);
+        let (spec, checked_height) = (context.chain.spec.clone(), self.height);
         context.outbox.spawn_job(Lane::Background, "compare_restored_block", move |store| {
             let own = store.blocks().get(&height)?.map(|own| own.to_finalized_header());
-            let is_behind = is_lower && own.is_none();
+            // Below a gap, the backfill may have stored the blocks of another branch.
+            let is_behind = other.is_some()
+                && height < checked_height
+                && store.blocks().iter_gaps(height..=checked_height).next().is_some();
             let conflict = own.filter(|own| own.header.compute_hash() != hash).map(|own| {
                 let other =
                     other.filter(|other| spec.verify_commit(&other.header, &other.commit).is_ok());

@@ -562,6 +562,11 @@ fn validators_below_the_first_stored_block_confirm_no_head() {
         matches!(action, Action::Send { message: Message::HeadQuery { .. }, .. })
     };
     assert!(node.actions.iter().filter(is_probe).count() > 10);
+    // The backfill stores their blocks, which do not link to the head.
+    node.store.blocks().put(HEIGHT, &certify_block(&GENESIS, 1001)).unwrap();
+    (1..8).for_each(|id| show_head(&mut node, id, &certify_block(&GENESIS, 1001)));
+    node.advance_time(100 * GRACE_PERIOD);
+    assert!(node.node.may_have_replaced_blocks());
     (1..8).for_each(|id| show_head(&mut node, id, &head));
     assert!(!node.node.may_have_replaced_blocks());
 }
@@ -584,6 +589,8 @@ fn stops_waiting_for_a_higher_head_once_its_sender_shows_a_replaced_block() {
     for (sender, expected) in [(PEER, false), (ValidatorId(2), true)] {
         let (mut node, heads) = receive_higher_replaced_head();
         node.receive_message(sender, Message::Safety(SafetyMessage::Conflict(heads.into())));
+        assert_eq!(is_missing_blocks(&mut node), expected);
+        node.receive_message(PEER, build_head_message(&build_branch()[2]));
         assert_eq!(is_missing_blocks(&mut node), expected);
         assert!(!node.node.recovery.is_halted);
     }
