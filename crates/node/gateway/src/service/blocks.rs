@@ -17,11 +17,14 @@ use crate::replica::{BlockReply, ChunkQuery, read_block};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
 const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+/// A listing needs the timestamps of all blocks that its proof has read, up to 1,024 for a page.
+const CACHED_TIMESTAMP_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
 /// Recently requested blocks that are older than those of the chain view.
 pub(crate) struct BlockCache {
     blocks: Mutex<LruCache<Height, FinalizedBlock>>,
+    timestamps_ms: Mutex<LruCache<Height, u64>>,
     pub(super) views: Mutex<LruCache<Height, Arc<BlockView>>>,
     /// Verifies the blocks of peers.
     pub(super) proofs: ProofVerifier,
@@ -35,6 +38,7 @@ impl BlockCache {
         Self {
             proofs: ProofVerifier::new(spec),
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
+            timestamps_ms: Mutex::new(LruCache::new(CACHED_TIMESTAMP_COUNT)),
             views: Mutex::new(LruCache::new(CACHED_VIEW_COUNT)),
             missing_ranges: MissingRanges::default(),
             remote_chunks: RemoteChunks::default(),
@@ -75,14 +79,18 @@ impl Gateway {
             BlockReply::Missing(_) => Box::pin(self.search_block(height)).await?,
         };
         self.block_cache.blocks.lock().put(height, block.clone());
+        self.block_cache.timestamps_ms.lock().put(height, block.block.header.timestamp_ms);
         Ok(block)
     }
 
-    /// Returns the timestamp of the block at `height`, unless no available node retains that block.
+    /// Returns the timestamp of the block at `height`, if it is cached or an available node retains that block.
     pub(super) async fn find_timestamp_ms(
         self: &Arc<Self>,
         height: Height,
     ) -> Result<Option<u64>, Problem> {
+        if let Some(&timestamp_ms) = self.block_cache.timestamps_ms.lock().get(&height) {
+            return Ok(Some(timestamp_ms));
+        }
         match self.load_block(height).await {
             Ok(finalized) => Ok(Some(finalized.block.header.timestamp_ms)),
             Err(Problem {

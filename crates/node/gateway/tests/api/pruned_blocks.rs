@@ -2,12 +2,12 @@
 
 use basalt_api::TransactionState::{Credited, Expired, Unknown};
 use basalt_api::{
-    AccountResponse, ChunkResponse, ErrorCode, ProofVerifier, StatementResponse, StatusResponse,
-    StoredHistory, routes,
+    AccountResponse, BlockResponse, ChunkResponse, ErrorCode, ProofVerifier, StatementResponse,
+    StatusResponse, StoredHistory, routes,
 };
 use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId, encoding::encode};
 
-use crate::history::{ACCOUNT, get_statement, read_events, request_events};
+use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::payments::{create_key, look_up_payments, sign_payment};
 use crate::retention::{finalize_debits, get_gap, prune_replicas};
 use crate::{Cluster, OBSERVER, send_request, start_gateways};
@@ -186,4 +186,22 @@ async fn describes_a_chunk_whose_credits_were_debited_in_a_pruned_block() {
     let chunk: ChunkResponse = cluster.get_json(0, "/v1/shards/0/chunks/3").await.unwrap();
     let batch = &chunk.applied_batches[0];
     assert_eq!((batch.execution_height, batch.debit_height), (Height(2), None));
+}
+
+#[tokio::test]
+async fn fetches_no_block_again_for_its_timestamp() {
+    let mut cluster = start_gateways();
+    for first_height in (2..=146).step_by(16) {
+        finalize_debits(&mut cluster, first_height..=first_height + 15);
+        // A statement waits for the index, whose queue would otherwise overflow.
+        get_statement(&cluster, 0, "").await.unwrap();
+    }
+    let expected = list_entries(&cluster, 0, "").await;
+    cluster.nodes[0].store.blocks().prune(|height| height.0 > 120).unwrap();
+    // Like the check of a routed page, this fetches more blocks than the block cache holds.
+    for height in 2..=120 {
+        cluster.get_json::<BlockResponse>(0, &format!("/v1/blocks/{height}")).await.unwrap();
+    }
+    cluster.network.lock().disconnected_nodes.extend(1..cluster.nodes.len());
+    assert_eq!(list_entries(&cluster, 0, "").await, expected);
 }
