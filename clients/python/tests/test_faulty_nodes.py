@@ -535,6 +535,20 @@ def test_one_node_cannot_falsify_a_listing_that_no_other_node_serves(
         is_finished.set()
 
 
+@pytest.mark.parametrize("read_amounts", [read_statement_amounts, read_event_amounts])
+def test_heights_that_one_node_lists_are_not_reported_as_pruned(
+    start_mock_node, create_client, read_amounts
+):
+    problem = build_problem("not_retained") | {"missing_heights": {"first": 1, "last": 2}}
+    pruned = start_statement_node(start_mock_node, problem, {"events": problem})
+    correct = start_listing_node(start_mock_node, {1: 5, 2: 7})
+    with pytest.raises(UnavailableError, match="no second node") as caught:
+        read_amounts(create_client(pruned, correct))
+    error = caught.value
+    assert (error.code, error.missing_heights) == ("history_unavailable", None)
+    assert error.is_temporary
+
+
 def test_events_continue_once_another_node_answers(start_mock_node, create_client):
     liar = start_listing_node(start_mock_node, {1: 5, 2: 900})
     correct = start_listing_node(start_mock_node, {1: 5, 2: 7})

@@ -88,6 +88,13 @@ def test_asks_each_node_once_for_an_unavailable_proof(
         assert list(client.iter_statement(SENDER)) == entries
     assert set(Counter(paths).values()) == {proxy_count}
 
+    # A node that asks for a retry has not called the state missing, so the proof is not waived.
+    routes = {f"accounts/{SENDER}?": problem | {"code": "overloaded"}}
+    client = connect_through_proxies(proxy_count, lambda _page: None, routes)
+    with client, pytest.raises(UnavailableError, match="no node gave a proof") as caught:
+        list(client.iter_statement(SENDER))
+    assert caught.value.code is None
+
 
 @pytest.mark.parametrize("name", ["opening_balances", "closing_balances"])
 def test_refuses_a_false_balance_of_a_period(connect_through_proxies, name):
@@ -113,3 +120,13 @@ def test_two_nodes_cannot_falsify_a_reference(connect_through_proxies, entries):
     client = connect_through_proxies(2, lambda page: page["entries"][0].update(reference="false"))
     with client, suppress(UnavailableError):
         assert list(client.iter_statement(SENDER)) == entries
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in the README")
+def test_only_node_cannot_falsify_a_balance_whose_proof_it_withholds(connect_through_proxies):
+    routes = {f"accounts/{SENDER}?": NOT_RETAINED}
+    client = connect_through_proxies(
+        1, lambda page: page["closing_balances"].update(USD="77"), routes
+    )
+    with client, suppress(UnavailableError):
+        assert client.get_period(SENDER).closing_balances["USD"] != 77

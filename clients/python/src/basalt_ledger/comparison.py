@@ -4,6 +4,7 @@ Silence confirms nothing, so only a client with one node accepts a listing from 
 """
 
 from .encoding import Json
+from .errors import UnavailableError
 
 # The time in which another node may confirm more of a page than an empty part.
 COMPARISON_TIMEOUT_SECONDS = 3.0
@@ -14,6 +15,13 @@ BOUNDARY_INDEXES = (0, 2**32 - 1)
 def parse_cursor(cursor: str) -> tuple[int, int]:
     height, index = cursor.split("-")
     return int(height), int(index)
+
+
+def build_unconfirmed_error(subject: str, cause: UnavailableError) -> UnavailableError:
+    """Return the temporary error for heights that one node has listed, whatever others claim."""
+    error = UnavailableError(f"no second node has confirmed the {subject}: {cause}")
+    error.code = "history_unavailable"
+    return error
 
 
 def are_equal_items(items: list[Json], others: list[Json]) -> bool:

@@ -11,7 +11,7 @@ from functools import partial
 from time import monotonic
 from typing import Any
 
-from .comparison import are_equal_items, parse_cursor
+from .comparison import are_equal_items, build_unconfirmed_error, parse_cursor
 from .encoding import Json
 from .errors import SHAPE_ERRORS, ProofError, UnavailableError
 from .event_loop import PendingResult
@@ -164,8 +164,7 @@ class ComparedStream:
                 block = await stream.peek_block(from_height, timeout_seconds, nodes)
             except UnavailableError as error:
                 if len(blocks) == 1:
-                    error.args = (f"no second node has confirmed the events: {error}",)
-                    raise
+                    raise build_unconfirmed_error("events", error) from None
                 break
             for other_stream, other in blocks.items():
                 if common_block := _find_common_block(other, block):

@@ -14,6 +14,7 @@ from .commits import BlockHeader
 from .comparison import (
     COMPARISON_TIMEOUT_SECONDS,
     build_comparable_bounds,
+    build_unconfirmed_error,
     find_common_part,
     parse_cursor,
 )
@@ -374,6 +375,8 @@ class Session:
         A second node must list it too, unless the pool has only one.
         """
         shard = self.genesis.get_shard(account_id)
+        # The nodes that have listed the page, and have not pruned its heights since.
+        listing_nodes: set[Node] = set()
 
         async def fetch_from_node(node: Node, min_height: int, bounds: Json) -> Json:
             page: Json = await node.fetch_json(
@@ -394,8 +397,14 @@ class Session:
             return page | {"entries": list(page["entries"])}
 
         async def fetch_and_compare(node: Node) -> Json:
-            page = await fetch_from_node(node, self.min_height, bounds)
+            try:
+                page = await fetch_from_node(node, self.min_height, bounds)
+            except NodeError as error:
+                if error.code == "not_retained":
+                    listing_nodes.discard(node)
+                raise
             await self.confirm_height(node, height := int(page["height"]))
+            listing_nodes.add(node)
             if not (others := self.pool.exclude_nodes([node])).nodes:
                 return page
             other_bounds, end = build_comparable_bounds(bounds, page), page.get("next_cursor")
@@ -438,4 +447,9 @@ class Session:
             problem = {"code": "history_unavailable", "detail": detail, "retryable": True}
             raise NodeError.from_problem(problem | {"retry_after_ms": 1000})
 
-        return await self.call_any(fetch_and_compare, shard)
+        try:
+            return await self.call_any(fetch_and_compare, shard)
+        except UnavailableError as error:
+            if listing_nodes and error.code == "not_retained":
+                raise build_unconfirmed_error("statement", error) from None
+            raise

@@ -68,12 +68,15 @@ pub(crate) async fn confirm_page(
         },
         () = wait_for_empty_part => {}
     }
-    empty_part.into_inner().ok_or_else(|| {
-        difference.into_inner().unwrap_or_else(|| {
-            let detail = format!("no second node has confirmed the statement: {cause}");
-            NodeError::Problem(Problem::new(ErrorCode::HistoryUnavailable, detail))
-        })
-    })
+    empty_part
+        .into_inner()
+        .ok_or_else(|| difference.into_inner().unwrap_or_else(|| build_unconfirmed_error(&cause)))
+}
+
+/// Returns the temporary error for a page that one node has listed, whatever the others claim.
+pub(crate) fn build_unconfirmed_error(cause: &str) -> NodeError {
+    let detail = format!("no second node has confirmed the statement: {cause}");
+    NodeError::Problem(Problem::new(ErrorCode::HistoryUnavailable, detail))
 }
 
 pub(crate) fn is_height_boundary(cursor: Cursor) -> bool {

@@ -5,7 +5,7 @@
 //! false entries that cancel, and false counterparties or references, so those are left to the
 //! [comparison](crate::comparison). So is an end whose state no available node retains.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use basalt_api::{
@@ -14,9 +14,10 @@ use basalt_api::{
 };
 use basalt_runtime::Balances;
 use basalt_types::{AccountId, Amount, Height, ShardId};
+use parking_lot::Mutex;
 
 use crate::client::{HEDGE_DELAY, build_call_options};
-use crate::comparison::{confirm_page, is_height_boundary};
+use crate::comparison::{build_unconfirmed_error, confirm_page, is_height_boundary};
 use crate::deadline::apply_deadline;
 use crate::{Client, ClientError, NodeClient, NodeError, NodePool};
 
@@ -130,8 +131,14 @@ impl Client {
             let min_height = query.min_height.max(Some(self.get_head_height().await?));
             let query = StatementQuery { min_height, ..query };
             let options = build_call_options(Some(shard), timeout, HEDGE_DELAY);
+            // The nodes that have listed the page, and have not pruned its heights since.
+            let listing_urls = &Mutex::new(BTreeSet::new());
             let page = pool.call_any(options, |node| async move {
-                let page = node.get_statement(account, query).await?;
+                let page = node.get_statement(account, query).await.inspect_err(|error| {
+                    if error.get_code() == Some(ErrorCode::NotRetained) {
+                        listing_urls.lock().remove(node.api_url());
+                    }
+                })?;
                 self.confirm_height(node, page.height, min_height).await?;
                 if query
                     .cursor
@@ -140,9 +147,19 @@ impl Client {
                 {
                     return Err(NodeError::from_invalid_response("next_cursor does not advance"));
                 }
+                listing_urls.lock().insert(node.api_url());
                 Ok((node, confirm_page(pool, node, (shard, account), query, page, timeout).await?))
             });
-            Ok(page.await?)
+            page.await.map_err(|failures| {
+                let (cause, error) = (failures.to_string(), ClientError::from(failures));
+                match listing_urls.lock().first() {
+                    Some(&api_url) if error.get_code() == Some(ErrorCode::NotRetained) => {
+                        let last_error = Box::new(build_unconfirmed_error(&cause));
+                        ClientError::Unavailable { api_url: api_url.into(), last_error }
+                    }
+                    _ => error,
+                }
+            })
         })
         .await
     }

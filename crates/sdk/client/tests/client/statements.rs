@@ -271,6 +271,22 @@ async fn refuses_a_page_that_no_second_node_lists() {
 }
 
 #[tokio::test]
+async fn does_not_report_a_page_that_one_node_lists_as_pruned() {
+    let history = build_history();
+    let pruned = NodeOptions { listing: Listing::Error(ErrorCode::NotRetained), ..HONEST };
+    for (nodes, expected) in [
+        ([HONEST, pruned], ErrorCode::HistoryUnavailable),
+        ([pruned, HONEST], ErrorCode::HistoryUnavailable),
+        ([pruned, pruned], ErrorCode::NotRetained),
+    ] {
+        let client = create_client(&history, &nodes).await;
+        let error = client.get_statement(SENDER, StatementQuery::default()).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(expected), "{error}");
+        assert_eq!(error.to_string().contains("no second node"), expected.is_retryable());
+    }
+}
+
+#[tokio::test]
 async fn finds_a_second_node_behind_silent_ones() {
     let history = build_history();
     let silent = NodeOptions { listing: Listing::Silence, ..HONEST };
