@@ -2,7 +2,7 @@
 //!
 //! A page from another node is [verified](super::listing_proof).
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_api::limits::MAX_STATEMENT_ENTRIES;
 use basalt_api::{
@@ -10,15 +10,20 @@ use basalt_api::{
     describe_balances, get_currency_code,
 };
 use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation, Outcome};
+use futures::future::try_join_all;
+use tokio::time::Instant;
 
 use super::cross_check::{Comparison, build_unconfirmed_problem, confirm_reply};
 use super::listing_proof::{Listing, get_next_cursor, get_previous_cursor};
 use super::{events::describe_gap, period::is_period_unfinished};
-use crate::replica::{Anchor, ChunkEvent, StatementQuery, StatementReply};
+use crate::replica::{Anchor, BlockReply, ChunkEvent, StatementQuery, StatementReply, read_block};
 use crate::{Gateway, routing::Route};
 
 /// Maximum number of replicas' ranges and gaps between the head and a page.
 const MAX_HISTORY_RANGES: usize = 32;
+const MAX_CONCURRENT_BLOCKS: usize = 8;
+/// Time after which a page ends before a block that only a peer can supply.
+const TIMESTAMP_FETCH_DURATION: Duration = Duration::from_secs(2);
 
 impl Gateway {
     pub(crate) async fn read_statement(
@@ -65,8 +70,22 @@ impl Gateway {
             entries: Vec::with_capacity(reply.entries.len()),
             next_cursor: reply.next_cursor.filter(|cursor| *cursor < end),
         };
-        for (event, balance) in reply.entries.into_iter().filter(|(event, _)| event.cursor < end) {
-            let timestamp_ms = self.find_timestamp_ms(event.cursor.height).await?;
+        let entries =
+            Vec::from_iter(reply.entries.into_iter().filter(|(event, _)| event.cursor < end));
+        let heights = Vec::from_iter(entries.iter().map(|(event, _)| event.cursor.height));
+        let timestamps_ms = Box::pin(self.find_page_timestamps_ms(heights)).await?;
+        for (event, balance) in entries {
+            let Some(&timestamp_ms) = timestamps_ms.get(&event.cursor.height) else {
+                response.next_cursor = Some(match query.order {
+                    StatementOrder::Ascending => {
+                        Cursor::from_height_end(event.cursor.height.saturating_sub(1))
+                    }
+                    StatementOrder::Descending => {
+                        Cursor::from_height_start(event.cursor.height.next())
+                    }
+                });
+                break;
+            };
             response.entries.extend(build_statement_entry(
                 &self.spec,
                 &event,
@@ -93,6 +112,27 @@ impl Gateway {
             }
         }
         Ok(response)
+    }
+
+    /// Returns the timestamps of `heights`, or of a prefix if peers supply the blocks slowly.
+    async fn find_page_timestamps_ms(
+        self: &Arc<Self>,
+        mut heights: Vec<Height>,
+    ) -> Result<BTreeMap<Height, Option<u64>>, Problem> {
+        heights.dedup();
+        let (mut timestamps_ms, started_at) = (BTreeMap::new(), Instant::now());
+        for group in heights.chunks(MAX_CONCURRENT_BLOCKS) {
+            if !timestamps_ms.is_empty()
+                && started_at.elapsed() > TIMESTAMP_FETCH_DURATION
+                && matches!(read_block(self, group[0]).await?, BlockReply::Missing(_))
+            {
+                break;
+            }
+            let reads = Vec::from_iter(group.iter().map(|&height| self.find_timestamp_ms(height)));
+            let results = try_join_all(reads).await?;
+            timestamps_ms.extend(group.iter().copied().zip(results));
+        }
+        Ok(timestamps_ms)
     }
 
     /// Follows the anchors from the head down to the node that has the page. The result's

@@ -1,9 +1,11 @@
 //! Answers when blocks, chunks, credit details and the index are pruned at different heights.
 
+use std::time::Duration;
+
 use basalt_api::TransactionState::{Credited, Expired, Unknown};
 use basalt_api::{
-    AccountResponse, BlockResponse, ChunkResponse, ErrorCode, ProofVerifier, StatementResponse,
-    StatusResponse, StoredHistory, routes,
+    AccountResponse, BlockResponse, ChunkResponse, ErrorCode, ProofVerifier, StatementEntry,
+    StatementResponse, StatusResponse, StoredHistory, routes,
 };
 use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId, encoding::encode};
 
@@ -188,16 +190,41 @@ async fn describes_a_chunk_whose_credits_were_debited_in_a_pruned_block() {
     assert_eq!((batch.execution_height, batch.debit_height), (Height(2), None));
 }
 
-#[tokio::test]
-async fn fetches_no_block_again_for_its_timestamp() {
+/// Prunes the blocks of node 0 through height 120, and returns the statement that it still indexes.
+async fn start_replica_without_blocks() -> (Cluster, Vec<StatementEntry>) {
     let mut cluster = start_gateways();
     for first_height in (2..=146).step_by(16) {
         finalize_debits(&mut cluster, first_height..=first_height + 15);
         // A statement waits for the index, whose queue would otherwise overflow.
-        get_statement(&cluster, 0, "").await.unwrap();
+        for node in [0, 2] {
+            get_statement(&cluster, node, "order=descending&limit=1").await.unwrap();
+        }
     }
-    let expected = list_entries(&cluster, 0, "").await;
+    let entries = list_entries(&cluster, 2, "").await;
     cluster.nodes[0].store.blocks().prune(|height| height.0 > 120).unwrap();
+    (cluster, entries)
+}
+
+#[tokio::test]
+async fn page_ends_early_if_its_blocks_arrive_slowly() {
+    for query in ["limit=1000", "limit=1000&order=descending"] {
+        let (cluster, expected) = start_replica_without_blocks().await;
+        let delays = (1..cluster.nodes.len()).map(|node| (node, Duration::from_millis(400)));
+        cluster.network.lock().reply_delays = delays.collect();
+        let page = get_statement(&cluster, 0, query).await.unwrap();
+        cluster.network.lock().reply_delays.clear();
+        let query = format!("{query}&cursor={}", page.next_cursor.unwrap());
+        let next_page = get_statement(&cluster, 2, &query).await.unwrap();
+        let entries = page.entries.iter().chain(&next_page.entries);
+        let mut cursors = Vec::from_iter(entries.map(|entry| entry.cursor));
+        cursors.sort();
+        assert_eq!(cursors, Vec::from_iter(expected.iter().map(|entry| entry.cursor)));
+    }
+}
+
+#[tokio::test]
+async fn fetches_no_block_again_for_its_timestamp() {
+    let (cluster, expected) = start_replica_without_blocks().await;
     // Like the check of a routed page, this fetches more blocks than the block cache holds.
     for height in 2..=120 {
         cluster.get_json::<BlockResponse>(0, &format!("/v1/blocks/{height}")).await.unwrap();
