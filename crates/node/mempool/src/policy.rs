@@ -112,6 +112,7 @@ impl Policy {
     ) -> Result<(), AdmissionError> {
         let Some(first_tick) = self.refusals.find_first_tick(hash) else { return Ok(()) };
         if transaction.expiry_height <= self.limits.height
+            || !self.refusals.has_replay_key(transaction)
             || (first_tick < self.byte_cutoff
                 && self.count_byte_heights(Origin::Client) < RETRY_HEIGHTS)
         {

@@ -25,10 +25,9 @@ const RECIPIENT_LEAF_BYTES: usize = 40;
 
 type PaymentKey = (PaymentId, AccountId, Hash);
 
-/// Returns the key of `entry` in [`Mempool::heavy_payments`], if it belongs there.
+/// Returns the key of `entry` in [`Mempool::payments`], if it belongs there.
 fn find_payment_key(entry: &Entry) -> Option<PaymentKey> {
-    let VerifiedTransaction { signed, hash, .. } =
-        (!entry.has_light_sender).then_some(&*entry.transaction)?;
+    let VerifiedTransaction { signed, hash, .. } = &*entry.transaction;
     Some((signed.transaction.replay_key.get_payment_id()?, signed.transaction.from, *hash))
 }
 
@@ -44,9 +43,8 @@ pub struct Mempool {
     locations: HashMap<Hash, (AccountId, EntryKey)>,
     /// The senders that are not light.
     heavy_senders: HashSet<AccountId>,
-    /// The payments that arrived while their sender was heavy, oldest id first. A light sender's
-    /// unusable ones delay nobody, and leave with the next chunk that this replica builds.
-    heavy_payments: BTreeSet<PaymentKey>,
+    /// The transactions with a payment id, oldest id first.
+    payments: BTreeSet<PaymentKey>,
 }
 
 impl Mempool {
@@ -60,7 +58,7 @@ impl Mempool {
             queues: HashMap::default(),
             locations: HashMap::default(),
             heavy_senders: HashSet::default(),
-            heavy_payments: BTreeSet::new(),
+            payments: BTreeSet::new(),
         }
     }
 
@@ -108,7 +106,8 @@ impl Mempool {
         }
         let hash = transaction.compute_hash(self.spec.chain_id());
         policy.check_retry(transaction, &hash).inspect_err(|_| {
-            policy.refusals.record_refusal(&hash, policy.limits.height, policy.get_tick());
+            let (height, tick) = (policy.limits.height, policy.get_tick());
+            policy.refusals.record_refusal(transaction, &hash, height, tick);
         })
     }
 
@@ -125,7 +124,9 @@ impl Mempool {
             let (entry, policy) = (self.build_entry(checked.clone(), origin), &mut self.policy);
             if let Err(error) = policy.check_entry(&entry, stage) {
                 if stage == Stage::Submitted {
-                    policy.refusals.record_refusal(hash, policy.limits.height, policy.get_tick());
+                    let transaction = &checked.transaction.signed.transaction;
+                    let (height, tick) = (policy.limits.height, policy.get_tick());
+                    policy.refusals.record_refusal(transaction, hash, height, tick);
                 }
                 return Err(error);
             }
@@ -158,7 +159,7 @@ impl Mempool {
         self.next_sequence_number += 1;
         let from = entry.get_sender();
         self.locations.insert(hash, (from, entry.key));
-        self.heavy_payments.extend(find_payment_key(&entry));
+        self.payments.extend(find_payment_key(&entry));
         let queue = self.queues.entry(from).or_insert_with(|| VecDeque::with_capacity(1));
         queue.insert(queue.partition_point(|other| other.key < entry.key), entry);
         if queue.len() == LIGHT_SENDER_TRANSACTIONS {
@@ -227,20 +228,22 @@ impl Mempool {
                 self.heavy_senders.remove(&from);
             }
             if let Some(key) = find_payment_key(&entry) {
-                self.heavy_payments.remove(&key);
+                self.payments.remove(&key);
             }
             self.policy.backlog.remove_entry(&entry);
         }
     }
 
-    /// Removes the transactions with the same sender and replay key as `executed`.
+    /// Removes the transactions with the same sender and replay key as `executed`. Retries of
+    /// refused ones then pass [`Self::screen_retry`], so that they get the outcome of `executed`.
     pub fn remove_conflicting(&mut self, executed: &Transaction) {
+        self.policy.refusals.remove_replay_key(executed);
         let Some(queue) = self.queues.get(&executed.from) else {
             return;
         };
         if let Some(id) = executed.replay_key.get_payment_id() {
             let [first, last] = [0, u8::MAX].map(|byte| (id, executed.from, Hash([byte; 32])));
-            let repeats = self.heavy_payments.range(first..=last).map(|&(.., hash)| hash);
+            let repeats = self.payments.range(first..=last).map(|&(.., hash)| hash);
             return self.remove(&Vec::from_iter(repeats));
         }
         let nonce = executed.replay_key.get_nonce();
@@ -250,8 +253,8 @@ impl Mempool {
     }
 
     /// Removes what cannot execute on `state`: the transactions of a key that one of `executed` has
-    /// replaced, and those of a heavy sender whose nonces need too many gaps or whose ids have left
-    /// their window. It scans each queue at most once.
+    /// replaced, those whose ids have left their window, and those of a heavy sender whose nonces
+    /// need too many gaps. It scans each queue at most once.
     pub fn remove_unusable(&mut self, executed: &[SignedTransaction], state: &ShardState) {
         let mut has_rotation =
             HashMap::from_iter(self.heavy_senders.iter().map(|&from| (from, false)));
@@ -265,7 +268,7 @@ impl Mempool {
         let (height, max_expiry_blocks) =
             (state.summary().last_chunk.height.next(), self.spec.parameters().max_expiry_blocks);
         let timestamp_ms = state.payments().summary().timestamp_ms;
-        let expired = self.heavy_payments.iter().take_while(|&&(id, ..)| {
+        let expired = self.payments.iter().take_while(|&&(id, ..)| {
             let result = validate_payment_time(&self.spec, id, timestamp_ms);
             matches!(result, Err(TransactionError::PaymentExpired { .. }))
         });

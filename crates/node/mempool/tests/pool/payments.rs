@@ -166,8 +166,7 @@ fn repeats_of_an_id_leave_the_pool_when_another_producer_executes_it() {
         producer.pool.remove_conflicting(&executed.signed.transaction);
         producer.pool.len()
     };
-    // The first 16 arrived while their sender was light.
-    assert_eq!([count_remaining(2), count_remaining(1)], [3000, 16 + 100]);
+    assert_eq!([count_remaining(2), count_remaining(1)], [3000, 100]);
 }
 
 #[test]
@@ -177,5 +176,25 @@ fn ids_leave_the_pool_when_they_leave_their_window() {
     producer.fixture.context.parent_timestamp_ms = NOW_MS + WINDOW_MS + 2000;
     producer.fixture.advance(&[]);
     producer.pool.remove_unusable(&[], &producer.fixture.states[0]);
-    assert_eq!(producer.pool.len(), 16 + 1000);
+    assert_eq!(producer.pool.len(), 1000);
+}
+
+#[test]
+fn expired_ids_of_light_senders_do_not_delay_a_new_payment() {
+    const LATER_MS: u64 = NOW_MS + 3_600_000 + 2000;
+    let mut producer = Producer::new(1024, 8, 10_000);
+    let admit_payment = |producer: &mut Producer, sender, created_ms, origin| {
+        let (id, transfer) = (PaymentId::new(created_ms, [0; 10]), build_transfer(AccountId(0), 1));
+        let payment = producer.fixture.sign_payment(get_account(0, sender), id, transfer);
+        producer.admit_transaction(payment, origin)
+    };
+    producer.fixture.context.parent_timestamp_ms = NOW_MS;
+    for sender in 1..200 {
+        admit_payment(&mut producer, sender, NOW_MS, FORWARDER).unwrap();
+    }
+    producer.fixture.context.parent_timestamp_ms = LATER_MS;
+    producer.fixture.advance(&[]);
+    producer.pool.remove_unusable(&[], &producer.fixture.states[0]);
+    admit_payment(&mut producer, 1000, LATER_MS, FORWARDER).unwrap();
+    assert_eq!(producer.advance(), [(1000, 0)]);
 }

@@ -82,3 +82,21 @@ fn state_reads_of_a_transfer_do_not_grow_with_the_backlog() {
         assert!(read_count <= 2 * transfer_count, "{read_count} of {attempt_count} attempts");
     }
 }
+
+#[test]
+fn retry_reads_the_state_after_another_signature_of_its_payment_executes() {
+    let (mut producer, transfer) = fill_backlog();
+    let id = basalt_types::PaymentId::new(0, [0; 10]);
+    let payment =
+        producer.fixture.sign_payment(get_account(0, 0), id, build_transfer(AccountId(1), 1));
+    assert_eq!(producer.admit_transaction(payment.clone(), Origin::Client), REFUSAL);
+    for refused in [payment, transfer] {
+        let refused = &refused.signed.transaction;
+        let executed = Transaction { expiry_height: Height(50), ..refused.clone() };
+        let other_sender = Transaction { from: get_account(0, 2000), ..executed.clone() };
+        producer.pool.remove_conflicting(&other_sender);
+        assert_eq!(producer.pool.screen_retry(refused), REFUSAL);
+        producer.pool.remove_conflicting(&executed);
+        assert_eq!(producer.pool.screen_retry(refused), Ok(()), "{:?}", refused.replay_key);
+    }
+}
