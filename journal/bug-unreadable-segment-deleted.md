@@ -8,5 +8,6 @@
 - **Fix:** Pruning counts unlisted keys like listed ones. The scrubber and every read try them again, and list them
   after a success. An unreadable index file is replaced by a scan of its segment.
 - **Test:** `keeps_an_unreadable_segment_and_lists_it_again`, `serves_a_segment_whose_index_file_is_unreadable`,
-  `archive_keeps_its_only_copy_through_read_errors`.
+  `archive_keeps_its_only_copy_through_read_errors`. The seeded `history_stays_readable_and_its_gaps_are_listed_after_each_operation`,
+  ported to 0.3.0 with that release's rule for released validators, fails there on all three seeds: two nodes stop on a read error, and one run loses blocks.
 - **Cost:** One further read in each step of the scrubber while a record is damaged.
