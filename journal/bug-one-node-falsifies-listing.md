@@ -12,7 +12,7 @@ Found by a model that tested the clients (known-11).
   needs two equal listings, and fails as unavailable otherwise. `not_retained` from the others confirms nothing either, because they
   would have routed the request to a node that has the heights. Python's background search for a second stream is gone.
 - **Open.** Two nodes that agree, or a client's only node, can falsify what has no proof: errors whose amounts cancel, counterparties,
-  references and ids, an end without a retained state, and Python's events. No header commits to the history of one account: two
+  references and ids, and Python's events. Two nodes can also falsify [an end without a retained state](bug-only-node-withholds-balance-proof.md). No header commits to the history of one account: two
   periods with equal balances at both ends differ only in the chunks between. A proof of completeness is therefore every
   chunk of the period, which is what a replica stores. A shorter one needs a history hash in each account, which is a new state
   format, and would cover no earlier height.

@@ -30,6 +30,7 @@ from basalt_ledger.event_loop import get_event_loop
 from basalt_ledger.payment_ids import format_payment_id, get_created_ms
 
 SENDER = "BP98-0"
+CURRENT_BALANCE = 1_000_000
 TRANSFER = Transfer("BP95-1", "USD", 1)
 STATEMENT_PATH = f"accounts/{SENDER}/statement"
 EMPTY_LOOKUP = {"proof": {"chunks": [], "credits": [], "absences": []}}
@@ -41,16 +42,20 @@ def build_problem(code, detail="mock"):
 
 def start_statement_node(start_mock_node, get_page, routes=None):
     """Start a node without past states, whose statement only a comparison can check."""
-    pruned_states = {f"accounts/{SENDER}?": build_problem("not_retained")}
+    pruned_states = {
+        f"accounts/{SENDER}?proof=true&height={height}": build_problem("not_retained")
+        for height in (1, 2, 3)
+    }
     return start_mock_node({STATEMENT_PATH: get_page} | pruned_states | (routes or {}))
 
 
 def build_credits(amounts):
-    """Return one entry for each height in `amounts`, newest first."""
+    """Return one entry for each height in `amounts`, newest first, up to the current balance."""
+    opening_balance = CURRENT_BALANCE - sum(amounts.values())
     return [
-        {"height": height, "cursor": f"{height}-1", "amount": amount, "balance": balance}
-        | {"direction": "credit", "currency": "USD"}
-        for (height, amount), balance in zip(
+        {"height": height, "cursor": f"{height}-1", "amount": amount}
+        | {"balance": opening_balance + total, "direction": "credit", "currency": "USD"}
+        for (height, amount), total in zip(
             amounts.items(), accumulate(amounts.values()), strict=True
         )
     ][::-1]
@@ -466,8 +471,10 @@ def test_one_node_cannot_falsify_a_listing(
     expected = {1: 5, 2: 7}
     listings = (false_amounts, expected, expected)
     liar, first, second = (start_listing_node(start_mock_node, item) for item in listings)
-    for nodes in ([liar, first, second], [first, liar, second], [first]):
+    for nodes in ([liar, first, second], [first, liar, second]):
         assert read_amounts(create_client(*nodes)) == expected
+    # The statement of a client's only node needs past states, as in test_statements.py.
+    assert read_event_amounts(create_client(first)) == expected
     with pytest.raises(UnavailableError, match="differ"):
         read_amounts(create_client(liar, first))
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from contextlib import suppress
+from urllib.parse import parse_qsl
 
 import httpx
 import pytest
@@ -10,6 +11,7 @@ from basalt_ledger import Client, SigningKey, Transfer, UnavailableError, sessio
 
 SENDER = "BP10-870"
 NOT_RETAINED = {"status": 410, "code": "not_retained", "detail": "mock", "retryable": False}
+UNAVAILABLE = {"status": 503, "code": "history_unavailable", "detail": "mock", "retryable": True}
 
 
 @pytest.fixture(scope="module")
@@ -26,17 +28,28 @@ def entries(client, localnet):
 
 @pytest.fixture
 def connect_through_proxies(client, localnet, start_mock_node, entries):
-    """Return a function that creates a client of proxies, which apply `edit_page` to statements."""
+    """Return a function that creates a client of proxies, which apply `edit_page` to statements.
 
-    def connect(proxy_count, edit_page, routes=None, **options):
+    `refuse_read` gets the height of a state or block and the lowest of any page, and may return a
+    problem.
+    """
+
+    def connect(proxy_count, edit_page, refuse_read=lambda _height, _head_height: None, **options):
+        head_heights = []
+
         def forward_request(handler):
+            path, _, query = handler.path.partition("?")
+            height = path.partition("/blocks/")[2] or dict(parse_qsl(query)).get("height")
+            if height and (problem := refuse_read(int(height), min(head_heights))):
+                return problem
             response = httpx.get(localnet.api_urls[0] + handler.path, trust_env=False, timeout=60)
             document = response.json()
             if "entries" in document:
+                head_heights.append(document["height"])
                 edit_page(document)
             return document
 
-        all_routes = (routes or {}) | dict.fromkeys(("", "head", "epochs"), forward_request)
+        all_routes = dict.fromkeys(("", "head", "epochs"), forward_request)
         urls = [start_mock_node(all_routes).url for _ in range(proxy_count)]
         proxied_client = Client(client.genesis, urls, **options)
         proxied_client.wait_for_height(entries[0]["height"])
@@ -49,6 +62,10 @@ def omit_amount(amount):
     return lambda page: page.update(entries=[e for e in page["entries"] if e["amount"] != amount])
 
 
+def prune_past_heights(height, head_height):
+    return NOT_RETAINED if height < head_height else None
+
+
 def raise_balances(page):
     for entry in page["entries"]:
         entry["balance"] = str(int(entry["balance"]) + 1)
@@ -57,10 +74,10 @@ def raise_balances(page):
 @pytest.mark.parametrize("limit", [1, 2, 1000])
 def test_lists_each_entry_once_with_any_limit(connect_through_proxies, entries, limit, monkeypatch):
     monkeypatch.setattr(session, "MAX_STATEMENT_ENTRIES", limit)
-    pruned_states = {f"accounts/{SENDER}?": NOT_RETAINED}
-    for routes in (None, pruned_states):
-        with connect_through_proxies(1, lambda _page: None, routes) as client:
-            assert list(client.iter_statement(SENDER)) == entries
+    with connect_through_proxies(1, lambda _page: None) as client:
+        assert list(client.iter_statement(SENDER)) == entries
+    with connect_through_proxies(2, lambda _page: None, prune_past_heights) as client:
+        assert list(client.iter_statement(SENDER)) == entries
 
 
 @pytest.mark.parametrize("limit", [2, 1000])
@@ -77,20 +94,26 @@ def test_refuses_entries_on_which_two_nodes_agree(
         assert listed == entries[: len(listed)]
 
 
-@pytest.mark.parametrize("proxy_count", [1, 2])
-def test_asks_each_node_once_for_an_unavailable_proof(
-    connect_through_proxies, entries, proxy_count
-):
-    problem = {"status": 503, "code": "history_unavailable", "detail": "mock", "retryable": True}
-    paths = []
-    routes = {f"accounts/{SENDER}?": lambda handler: paths.append(handler.path) or problem}
-    with connect_through_proxies(proxy_count, lambda _page: None, routes) as client:
-        assert list(client.iter_statement(SENDER)) == entries
-    assert set(Counter(paths).values()) == {proxy_count}
+def test_asks_each_node_once_for_an_unavailable_proof(connect_through_proxies, entries):
+    heights = []
 
-    # A node that asks for a retry has not called the state missing, so the proof is not waived.
-    routes = {f"accounts/{SENDER}?": problem | {"code": "overloaded"}}
-    client = connect_through_proxies(proxy_count, lambda _page: None, routes)
+    def refuse_read(height, head_height):
+        heights.extend([height] * (height < head_height))
+        return UNAVAILABLE if height < head_height else None
+
+    with connect_through_proxies(2, lambda _page: None, refuse_read) as client:
+        assert list(client.iter_statement(SENDER)) == entries
+    assert set(Counter(heights).values()) == {2}
+
+
+@pytest.mark.parametrize("proxy_count", [1, 2])
+def test_waives_no_proof_for_a_node_that_asks_for_a_retry(connect_through_proxies, proxy_count):
+    problem = UNAVAILABLE | {"code": "overloaded"}
+    client = connect_through_proxies(
+        proxy_count,
+        lambda _page: None,
+        lambda height, head_height: height < head_height and problem,
+    )
     with client, pytest.raises(UnavailableError, match="no node gave a proof") as caught:
         list(client.iter_statement(SENDER))
     assert caught.value.code is None
@@ -122,11 +145,68 @@ def test_two_nodes_cannot_falsify_a_reference(connect_through_proxies, entries):
         assert list(client.iter_statement(SENDER)) == entries
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in the README")
-def test_only_node_cannot_falsify_a_balance_whose_proof_it_withholds(connect_through_proxies):
-    routes = {f"accounts/{SENDER}?": NOT_RETAINED}
+@pytest.mark.parametrize("proxy_count", [1, 2])
+def test_nodes_cannot_falsify_the_current_balance_by_withholding_its_proof(
+    connect_through_proxies, proxy_count
+):
     client = connect_through_proxies(
-        1, lambda page: page["closing_balances"].update(USD="77"), routes
+        proxy_count, lambda page: page["closing_balances"].update(USD="77"), lambda *_: NOT_RETAINED
     )
-    with client, suppress(UnavailableError):
-        assert client.get_period(SENDER).closing_balances["USD"] != 77
+    with client, pytest.raises(UnavailableError, match="no node gave a proof") as caught:
+        client.get_period(SENDER)
+    assert caught.value.code is None
+
+
+def test_only_node_cannot_falsify_a_balance_whose_proof_it_withholds(connect_through_proxies):
+    client = connect_through_proxies(
+        1, lambda page: page["opening_balances"].update(USD="77"), prune_past_heights
+    )
+    with client, pytest.raises(UnavailableError, match="only node gives no proof"):
+        client.get_period(SENDER)
+
+
+def test_only_node_cannot_move_the_start_of_a_period(connect_through_proxies, entries):
+    def omit_entries(page):
+        page.update(from_height=page["height"], entries=[])
+
+    def refuse_block(height, head_height):
+        # The block is requested before the state of the same height.
+        return height < head_height and next(problems, None)
+
+    problems = iter([NOT_RETAINED])
+    client = connect_through_proxies(1, omit_entries, refuse_block)
+    client.wait_for_height(entries[0]["height"] + 1)
+    with client, pytest.raises(UnavailableError, match="only node gives no proof"):
+        list(client.iter_statement(SENDER, from_time_ms=entries[0]["timestamp_ms"]))
+
+
+@pytest.mark.parametrize("problem", [NOT_RETAINED, UNAVAILABLE])
+def test_only_node_lists_the_heights_that_it_proves_and_names_the_others(
+    connect_through_proxies, entries, problem
+):
+    start, listed = entries[1]["height"], []
+    client = connect_through_proxies(
+        1, lambda _page: None, lambda height, _head_height: height < start and problem
+    )
+    with client:
+        with pytest.raises(UnavailableError, match=f"from_height {start + 1} starts") as caught:
+            listed.extend(client.iter_statement(SENDER))
+        assert listed == list(client.iter_statement(SENDER, start + 1)) == entries[:1]
+    missing_heights = None if problem["retryable"] else range(1, start + 1)
+    assert (caught.value.code, caught.value.missing_heights) == (problem["code"], missing_heights)
+
+
+def test_only_node_lists_a_new_account_from_a_time_in_pruned_blocks(
+    client, connect_through_proxies, entries, localnet
+):
+    key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
+    attempt = client.prepare_opening(key, key.public_key, payment_id=client.generate_payment_id())
+    opening = client.submit_attempt(attempt)
+    start = entries[0]["height"]
+    with connect_through_proxies(
+        1, lambda _page: None, lambda height, _head_height: height < start and NOT_RETAINED
+    ) as proxied_client:
+        proxied_client.wait_for_height(opening.debit_height)
+        from_time_ms = entries[0]["timestamp_ms"]
+        period = proxied_client.get_period(opening.opened_account, from_time_ms=from_time_ms)
+    assert (period.from_height, period.opening_balances["USD"]) == (start, 0)

@@ -222,12 +222,12 @@ class Client:
 
         They connect proved balances, and two nodes must agree on them unless the client has one.
         `to_height` is inclusive and `until_time_ms` is exclusive.
-        Raises `UnavailableError`, which names the heights, at a range that no node retains.
+        Raises `UnavailableError`, which names the heights, at a range that no node retains, or
+        whose balances the client's only node does not prove.
         """
         bounds = {"from_height": from_height, "to_height": to_height}
         bounds |= {"from_time_ms": from_time_ms, "until_time_ms": until_time_ms}
-        reader = StatementReader(self._session, self._read_at_head, account_id, bounds)
-        yield from reader.iter_entries()
+        yield from self._create_statement_reader(account_id, bounds).iter_entries()
 
     def get_period(
         self,
@@ -241,7 +241,7 @@ class Client:
         """Return the proved heights and balances of a period of `iter_statement`."""
         bounds = {"from_height": from_height, "to_height": to_height}
         bounds |= {"from_time_ms": from_time_ms, "until_time_ms": until_time_ms}
-        return StatementReader(self._session, self._read_at_head, account_id, bounds).get_period()
+        return self._create_statement_reader(account_id, bounds).get_period()
 
     def list_replicas(self, shard: int) -> list[int]:
         """Return the ids of the validators that a majority of up to 12 nodes lists for `shard`.
@@ -347,6 +347,13 @@ class Client:
             session = Session(self.genesis, self._verifier, pool, self._read_timeout_seconds)
             sessions.setdefault(loop, session)
         return sessions[loop]
+
+    def _compares_statements(self) -> bool:
+        return len({node.api_url for node in self._session.pool.nodes}) > 1
+
+    def _create_statement_reader(self, account_id: str, bounds: Json) -> StatementReader:
+        is_compared = self._compares_statements()
+        return StatementReader(self._session, self._read_at_head, account_id, bounds, is_compared)
 
     def _read_at_head(self, read: Callable[[], Awaitable[T]]) -> T:
         async def refresh_and_read() -> T:

@@ -62,6 +62,9 @@ class _ReplicaClient(Client):
 
     deadline = math.inf
 
+    def _compares_statements(self) -> bool:
+        return True  # `DebitReader` reads every replica.
+
     def _read_at_head(self, read: Callable[[], Awaitable[T]]) -> T:
         if monotonic() > self.deadline:
             raise UnavailableError("a node is much slower than the others")

@@ -98,22 +98,27 @@ class Session:
 
         Each other node is then asked once. Only one that asks for a retry is waited for.
         """
-        is_missing = False
+        missing_code: str | None = None
 
         async def request_once(node: Node) -> T:
-            nonlocal is_missing
+            nonlocal missing_code
             try:
                 return await request(node)
             except NodeError as error:
-                is_missing |= error.code in MISSING_HISTORY_CODES
-                if is_missing and error.code in (None, *MISSING_HISTORY_CODES):
+                if error.code in MISSING_HISTORY_CODES:
+                    missing_code = error.code
+                if missing_code and error.code in (None, *MISSING_HISTORY_CODES):
                     error.is_temporary, error.retry_after_seconds = False, None
                 raise
 
         try:
             return await self.call_any(request_once, shard)
         except UnavailableError as error:
-            raise (MissingHistoryError(str(error)) if is_missing else error) from None
+            if missing_code is None:
+                raise
+            missing = MissingHistoryError(str(error))
+            missing.code = missing_code
+            raise missing from None
 
     async def refresh_head(self, *, requires_barrier: bool) -> int:
         """Return the finalized height, after asking two nodes unless that was done recently."""

@@ -3,7 +3,7 @@
 A page is completed to whole heights, and its entries must lead from the account's proved balances
 at one end to those at the other. Only every chunk of its heights could also exclude false entries
 that cancel, and false counterparties or references, so those are left to the comparison of two
-nodes. So is an end whose state no available node retains.
+nodes. So is an end whose proof is missing.
 """
 
 from collections.abc import Awaitable, Callable, Iterator
@@ -16,10 +16,10 @@ from .comparison import BOUNDARY_INDEXES, parse_cursor
 from .encoding import Json
 from .errors import SHAPE_ERRORS, ProofError, UnavailableError
 from .receipts import Period
-from .session import MissingHistoryError, Session
+from .session import Session
+from .statement_proofs import Balances, PageProofs, ProofGapError
 from .transactions import parse_account_id
 
-Balances = dict[str, int]
 _SIGNS = {"credit": 1, "debit": -1}
 
 
@@ -49,7 +49,10 @@ def _check_entries(opening: Balances | None, entries: list[Json], closing: Balan
 
 
 class StatementReader:
-    """One period of one account. `run_read` runs a read within the client's read timeout."""
+    """One period of one account. `run_read` runs a read within the client's read timeout.
+
+    `is_compared` is whether a second node confirms each page, or the caller reads every replica.
+    """
 
     def __init__(
         self,
@@ -57,23 +60,25 @@ class StatementReader:
         run_read: Callable[[Callable[[], Awaitable[Any]]], Any],
         account_id: str,
         bounds: Json,
+        is_compared: bool,
     ) -> None:
         self._session, self._run_read, self._bounds = session, run_read, bounds
         parse_account_id(account_id)
-        self._account_id = account_id
+        self._account_id, self._is_compared = account_id, is_compared
 
     def iter_entries(self) -> Iterator[Json]:
         """Yield the entries, newest first, each once its height is verified."""
         with _report_false_statement():
             page = self._fetch_page(self._bounds, None)
-            self._check_period(page)
+            proofs = self._create_proofs(page)
+            self._check_period(page, proofs)
             from_height, to_height = page["from_height"], page["to_height"]
             if from_height > to_height:
                 _check_condition(not page["entries"], "the position of a statement entry")
                 return
             bounds = dict.fromkeys(self._bounds) | {"from_height": from_height}
             # `entries` are the unverified ones, which lead to `closing` after the height `high`.
-            entries, high, closing = [], to_height, self._find_balances(to_height, to_height)
+            entries, high, closing = [], to_height, proofs.find_balances(to_height)
             while True:
                 entries += page["entries"]
                 low = from_height - 1
@@ -84,7 +89,15 @@ class StatementReader:
                     whole_entries = [entry for entry in entries if entry["height"] > low]
                     entries = [entry for entry in entries if entry["height"] <= low]
                     self._check_positions(whole_entries, high)
-                    opening = self._find_balances(low, to_height)
+                    try:
+                        opening = proofs.find_balances(low)
+                    except ProofGapError as gap:
+                        # The entries above the gap remain readable.
+                        if gap.last_height < high:
+                            proved = [e for e in whole_entries if e["height"] > gap.last_height]
+                            _check_entries(proofs.find_balances(gap.last_height), proved, closing)
+                            yield from proved
+                        raise
                     _check_entries(opening, whole_entries, closing)
                     high, closing = low, opening
                     yield from whole_entries
@@ -96,16 +109,20 @@ class StatementReader:
     def get_period(self) -> Period:
         with _report_false_statement():
             page = self._fetch_page(self._bounds | {"balances": True, "limit": 1}, None)
-            self._check_period(page)
+            proofs = self._create_proofs(page)
+            self._check_period(page, proofs)
             from_height, to_height = page["from_height"], page["to_height"]
             opening, closing = (
                 {code: int(amount) for code, amount in page[name].items()}
                 for name in ("opening_balances", "closing_balances")
             )
             for height, stated in (min(from_height - 1, to_height), opening), (to_height, closing):
-                proved = self._find_balances(height, to_height)
+                proved = proofs.find_balances(height)
                 _check_condition(proved in (None, stated), "an opening or closing balance")
             return Period(from_height, to_height, page["is_unfinished"], opening, closing)
+
+    def _create_proofs(self, page: Json) -> PageProofs:
+        return PageProofs(self._session, self._run_read, self._account_id, page, self._is_compared)
 
     def _fetch_page(self, bounds: Json, cursor: str | None) -> Json:
         fetch_page = self._session.fetch_statement_page
@@ -122,7 +139,7 @@ class StatementReader:
         is_valid = is_ordered and heights == [height for height, _ in cursors]
         _check_condition(is_valid, "the position of a statement entry")
 
-    def _check_period(self, page: Json) -> None:
+    def _check_period(self, page: Json, proofs: PageProofs) -> None:
         """Check that `page` has the period that the bounds select at the height of `page`."""
         bounds, subject = self._bounds, "the statement's period"
         head, from_height, to_height = page["height"], page["from_height"], page["to_height"]
@@ -147,39 +164,4 @@ class StatementReader:
             (is_finished, head, from_ms if until_ms is None else until_ms, False),
         ):
             if is_claimed and time_ms is not None:
-                is_retained, header = self._read_retained(
-                    partial(self._session.fetch_block_header, height, may_be_missing=True)
-                )
-                is_true = not is_retained or (header.timestamp_ms < time_ms) == is_earlier
-                _check_condition(is_true, subject)
-
-    def _find_balances(self, height: int, currency_height: int) -> Balances | None:
-        """Return the balances after `height` in the currencies of `currency_height`.
-
-        Returns None if `_read_retained` waives their proof.
-        """
-        genesis = self._session.genesis
-        unopened = genesis.decode_balances(self._account_id, currency_height, [])
-        state_root = genesis.state_roots[genesis.get_shard(self._account_id)]
-        if height == 0 and not genesis.has_account(self._account_id):
-            return unopened
-        # The genesis has no header, but the first block normally leaves its state unchanged.
-        fetch_account = partial(
-            self._session.fetch_account, self._account_id, max(1, height), may_be_missing=True
-        )
-        is_retained, account = self._read_retained(fetch_account)
-        if not is_retained or (height == 0 and account.shard_summary.state_root != state_root):
-            return None
-        return unopened | account.balances if account else unopened
-
-    def _read_retained(self, read: Callable[[], Awaitable[Any]]) -> tuple[bool, Any]:
-        """Return whether any available node retains the data of `read`, and that data.
-
-        If none does, the comparison of the pages replaces the proof.
-        """
-        try:
-            return True, self._run_read(read)
-        except MissingHistoryError:
-            return False, None
-        except UnavailableError as error:
-            raise UnavailableError(f"no node gave a proof for the statement: {error}") from None
+                _check_condition(proofs.check_time(height, time_ms, is_earlier), subject)

@@ -19,13 +19,17 @@ const MAX_SLOWDOWN_FACTOR: u32 = 4;
 #[derive(Clone, Copy)]
 pub struct StatementSource<'a> {
     client: &'a Client,
-    pool: &'a NodePool,
+    pub(crate) pool: &'a NodePool,
+    /// Whether a second node confirms each page, or the caller reads every replica.
+    pub(crate) is_compared: bool,
 }
 
 /// Any node of the client, with failover.
 impl<'a> From<&'a Client> for StatementSource<'a> {
     fn from(client: &'a Client) -> Self {
-        Self { client, pool: &client.pool }
+        let pool = &client.pool;
+        let is_compared = pool.exclude_node(pool.get_preferred_node(ShardId(0))).is_some();
+        Self { client, pool, is_compared }
     }
 }
 
@@ -36,7 +40,7 @@ impl StatementSource<'_> {
         account: AccountId,
         query: StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
-        self.client.fetch_statement(self.pool, account, query).await
+        self.client.fetch_statement(self, account, query).await
     }
 }
 
@@ -103,7 +107,8 @@ impl Client {
             let options = build_call_options(None, REPLICA_TIMEOUT, REPLICA_TIMEOUT);
             let head = pool.call_any(options, |node| self.fetch_head(node, min_height)).await;
             head.map_err(|error| error.to_string())?;
-            let result = read_statement(StatementSource { client: self, pool }).await;
+            let source = StatementSource { client: self, pool, is_compared: true };
+            let result = read_statement(source).await;
             result.map_err(|error| format!("{error:#}"))
         }));
         let (node_count, mut answer_count, mut deadline) = (pools.len(), 0, None);

@@ -46,6 +46,7 @@ mod past_accounts;
 mod receipt;
 mod sender;
 mod statement;
+mod statement_proofs;
 mod submission;
 mod tracker;
 mod transport;

@@ -3,23 +3,22 @@
 //! A page is completed to whole heights, and its entries must lead from the account's proved
 //! balances at one end to those at the other. Only every chunk of its heights could also exclude
 //! false entries that cancel, and false counterparties or references, so those are left to the
-//! [comparison](crate::comparison). So is an end whose state no available node retains.
+//! [comparison](crate::comparison). So is an end whose [proof](crate::statement_proofs) is missing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use basalt_api::{
-    Cursor, Direction, ErrorCode, Problem, ProofError, StatementEntry, StatementOrder,
-    StatementQuery, StatementResponse, describe_balances, limits::MAX_STATEMENT_ENTRIES,
+    Cursor, Direction, ErrorCode, ProofError, StatementEntry, StatementOrder, StatementQuery,
+    StatementResponse, describe_balances, limits::MAX_STATEMENT_ENTRIES,
 };
-use basalt_runtime::Balances;
-use basalt_types::{AccountId, Amount, Height, ShardId};
+use basalt_types::{AccountId, Amount, Height};
 use parking_lot::Mutex;
 
 use crate::client::{HEDGE_DELAY, build_call_options};
 use crate::comparison::{build_unconfirmed_error, confirm_page, is_height_boundary};
 use crate::deadline::apply_deadline;
-use crate::{Client, ClientError, NodeClient, NodeError, NodePool};
+use crate::statement_proofs::{PageProofs, ProofFailure};
+use crate::{Client, ClientError, NodeClient, NodeError, NodePool, StatementSource};
 
 type BalancesByCode = BTreeMap<String, Amount>;
 
@@ -54,19 +53,19 @@ fn connects_balances<'a>(
 
 impl Client {
     /// Returns one page of a statement, whose entries connect the proved balances at its ends. A
-    /// second node must list the same, unless the client has only one. To end with a whole height, a page
-    /// can exceed 1,000 entries.
+    /// second node must list the same. A client with only one node instead refuses the heights whose
+    /// balances that node does not prove. To end with a whole height, a page can exceed 1,000 entries.
     pub async fn get_statement(
         &self,
         account: AccountId,
         query: StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
-        self.fetch_statement(&self.pool, account, query).await
+        self.fetch_statement(self.into(), account, query).await
     }
 
     pub(crate) async fn fetch_statement(
         &self,
-        pool: &NodePool,
+        StatementSource { pool, is_compared, .. }: StatementSource<'_>,
         account: AccountId,
         query: StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
@@ -103,7 +102,19 @@ impl Client {
             let last_height = if is_descending { page.from_height } else { page.to_height };
             page.next_cursor = (height != last_height).then_some(get_bounds(height).1);
         }
-        if let Some(field) = self.find_false_field(account, &whole_query, &page).await? {
+        let proofs = PageProofs { client: self, account, head_height: page.height, is_compared };
+        let mut result = self.find_false_field(proofs, &whole_query, &page).await;
+        // The entries above a gap remain readable, and the next page reports the gap.
+        if let Err(ProofFailure::Gap { last_height, .. }) = result
+            && is_descending
+            && query.balances != Some(true)
+            && last_height < start.map_or(page.to_height, get_height_below).min(page.to_height)
+        {
+            page.entries.retain(|entry| entry.height > last_height);
+            page.next_cursor = Some(Cursor::from_height_start(last_height.next()));
+            result = self.find_false_field(proofs, &whole_query, &page).await;
+        }
+        if let Some(field) = result.map_err(|failure| failure.into_error(node, page.from_height))? {
             pool.demote_node(node);
             let last_error = Box::new(ProofError::Mismatch { field }.into());
             return Err(ClientError::Unavailable { api_url: node.api_url().into(), last_error });
@@ -168,11 +179,12 @@ impl Client {
     /// and end between two heights.
     async fn find_false_field(
         &self,
-        account: AccountId,
+        proofs: PageProofs<'_>,
         query: &StatementQuery,
         page: &StatementResponse,
-    ) -> Result<Option<&'static str>, ClientError> {
-        if page.account != account || !self.check_period(query, page).await? {
+    ) -> Result<Option<&'static str>, ProofFailure> {
+        let account = proofs.account;
+        if page.account != account || !Self::check_period(proofs, query, page).await? {
             return Ok(Some("the statement's period"));
         }
         let (mut ends, mut entries) =
@@ -199,7 +211,7 @@ impl Client {
         // A node replays a state forward from the one that it has cached.
         let mut proved = BTreeMap::from_iter(heights.into_iter().map(|height| (height, None)));
         for (&height, balances) in &mut proved {
-            let stored = self.find_proved_balances(account, height).await?;
+            let stored = proofs.find_balances(height).await?;
             *balances = stored
                 .map(|stored| describe_balances(&self.spec, account, page.to_height, &stored));
         }
@@ -221,10 +233,10 @@ impl Client {
 
     /// Returns whether `page` has the period that `query` selects at the height of `page`.
     async fn check_period(
-        &self,
+        proofs: PageProofs<'_>,
         query: &StatementQuery,
         page: &StatementResponse,
-    ) -> Result<bool, ClientError> {
+    ) -> Result<bool, ProofFailure> {
         let (from_height, to_height) = (page.from_height, page.to_height);
         let min_height = query.from_height.unwrap_or_default().max(Height(1));
         let max_height = query.to_height.unwrap_or(page.height).min(page.height);
@@ -249,74 +261,10 @@ impl Client {
         ];
         for (is_claimed, height, time_ms, is_earlier) in claims {
             let Some(time_ms) = time_ms.filter(|_| is_claimed) else { continue };
-            let block = self.read_retained(None, |node| self.fetch_block(node, height)).await?;
-            if block.is_some_and(|block| (block.header.timestamp_ms < time_ms) != is_earlier) {
+            if !proofs.check_time(height, time_ms, is_earlier).await? {
                 return Ok(false);
             }
         }
         Ok(true)
-    }
-
-    /// Returns the balances of `account` after `height`, unless [`Self::read_retained`] waives their proof.
-    async fn find_proved_balances(
-        &self,
-        account: AccountId,
-        height: Height,
-    ) -> Result<Option<Balances>, ClientError> {
-        let shard = self.spec.get_shard(account);
-        let genesis = &self.spec.genesis().shards[shard.as_index()];
-        let is_genesis = height == Height(0);
-        if is_genesis
-            && account.get_leaf_index(self.spec.shard_count()) >= genesis.account_count.into()
-        {
-            return Ok(Some(Balances::default()));
-        }
-        // The genesis has no header, but the first block normally leaves its state unchanged.
-        let request = |node| self.fetch_account(node, account, Some(height.max(Height(1))));
-        Ok(match self.read_retained(Some(shard), request).await? {
-            None => None,
-            Some(None) => Some(Balances::default()),
-            Some(Some(response)) => (response.proof)
-                .filter(|proof| {
-                    !is_genesis || proof.shard.summary.0.state_root == genesis.state_root
-                })
-                .map(|proof| proof.account.0.balances),
-        })
-    }
-
-    /// Returns `None` if a node calls the data missing, and no other supplies it when asked once. The
-    /// comparison of the page covers that case. Only a node that asks for a retry is waited for.
-    async fn read_retained<'a, T, F: Future<Output = Result<T, NodeError>>>(
-        &'a self,
-        shard: Option<ShardId>,
-        request: impl Fn(&'a NodeClient) -> F,
-    ) -> Result<Option<T>, ClientError> {
-        let is_missing = AtomicBool::new(false);
-        let request_once = async |node| {
-            request(node).await.map_err(|error| match error.get_code() {
-                Some(code @ (ErrorCode::NotRetained | ErrorCode::HistoryUnavailable)) => {
-                    is_missing.store(true, Ordering::Relaxed);
-                    let problem = Problem::new(code, "the proof is missing");
-                    NodeError::Problem(Problem {
-                        retryable: false,
-                        retry_after_ms: None,
-                        ..problem
-                    })
-                }
-                None if is_missing.load(Ordering::Relaxed) => {
-                    NodeError::from_invalid_response(error)
-                }
-                _ => error,
-            })
-        };
-        let options = build_call_options(shard, self.options.read_timeout, HEDGE_DELAY);
-        match self.pool.call_any(options, request_once).await {
-            Ok(value) => Ok(Some(value)),
-            Err(_) if is_missing.load(Ordering::Relaxed) => Ok(None),
-            Err(failures) => {
-                let cause = format!("no node gave a proof for the statement: {failures}");
-                Err(ClientError::from_several_nodes(NodeError::Transport(cause)))
-            }
-        }
     }
 }

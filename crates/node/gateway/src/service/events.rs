@@ -171,6 +171,7 @@ impl EventSource {
             cursors: get_next_cursor(query.after)..=reply.through,
             statement_order: None,
             items: reply.events.iter().map(|event| (event, None)).collect(),
+            current_height: query.chunk_height,
             is_unconfirmed,
         };
         let verified = self.gateway.verify_listing(route, listing).await?;

@@ -5,7 +5,7 @@
 //! of heights. They need only the chunks that they list, which must lead from the account's proved
 //! balances at one end to those at the other. That leaves two cases to the
 //! [comparison](super::cross_check): an omitted height whose balance changes cancel those of other
-//! omitted ones, and an end whose state no available node retains. A page that the comparison does not
+//! omitted ones, and an end whose past state no available node retains. A page that the comparison does not
 //! confirm is cut to a few heights, and proved by every chunk of those.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,8 +23,8 @@ use super::blocks::find_chunk_header;
 use super::cross_check::build_unconfirmed_problem;
 use super::remote_chunks::MAX_CONCURRENT_CHUNKS_PER_REQUEST;
 use crate::Gateway;
-use crate::replica::{AccountQuery, ChunkEvent};
-use crate::routing::{Route, SLOW_PEER_DURATION};
+use crate::replica::{AccountQuery, ChunkEvent, StatementQuery};
+use crate::routing::{Route, SLOW_PEER_DURATION, build_unavailable_problem};
 
 /// Maximum number of heights of a page that is proved by all its chunks.
 const MAX_SCANNED_HEIGHTS: u64 = 128;
@@ -55,6 +55,8 @@ pub(super) struct Listing<'a> {
     pub statement_order: Option<StatementOrder>,
     /// In the order of the listing, and within `cursors`. A statement has the resulting balances.
     pub items: Vec<(&'a ChunkEvent, Option<Amount>)>,
+    /// The shard's latest chunk at the time of the request. Every replica has the states from there on.
+    pub current_height: Height,
     /// Whether the comparison has failed, so that only every chunk can prove the listing.
     pub is_unconfirmed: bool,
 }
@@ -116,16 +118,17 @@ impl Gateway {
         }))
     }
 
-    /// Verifies that `account` has `balances` after `height`, like [`Self::verify_listing`]. Returns
+    /// Verifies that the account of `query` has `balances` after `height`, like [`Self::verify_listing`]. Returns
     /// whether they are proved, which needs an available node with that state.
     pub(super) async fn verify_balances(
         self: &Arc<Self>,
         route: &mut Route<'_>,
-        account: AccountId,
+        query: &StatementQuery,
         height: Height,
         balances: &Balances,
     ) -> Option<bool> {
-        let result = Box::pin(self.find_proved_balances(account, height)).await;
+        let result = self.find_proved_balances(query.account, height, query.min_chunk_height);
+        let result = Box::pin(result).await;
         route.record_verification(result.map(|proved| {
             proved.as_ref().is_none_or(|proved| proved == balances).then_some(proved.is_some())
         }))
@@ -223,7 +226,8 @@ impl Gateway {
         if let Some(account) =
             listing.account.filter(|_| needs_balances && first_height <= last_height)
         {
-            match self.check_balances(account, first_height..=last_height, chunks).await? {
+            let heights = first_height..=last_height;
+            match self.check_balances(account, heights, listing.current_height, chunks).await? {
                 Some(has_proved_end) => is_complete &= has_proved_end,
                 None => return Ok(None),
             }
@@ -303,6 +307,7 @@ impl Gateway {
         self: &Arc<Self>,
         account: AccountId,
         heights: RangeInclusive<Height>,
+        current_height: Height,
         chunks: BTreeMap<Height, ChunkChanges>,
     ) -> Result<Option<bool>, Problem> {
         // Each stated or proved balance implies the one before `heights`, and all must imply the same.
@@ -324,7 +329,8 @@ impl Gateway {
             [(heights.start().saturating_sub(1), BalanceChanges::new()), (*heights.end(), totals)];
         let mut has_proved_end = false;
         for (height, totals) in ends {
-            let Some(balances) = self.find_proved_balances(account, height).await? else {
+            let Some(balances) = self.find_proved_balances(account, height, current_height).await?
+            else {
                 continue;
             };
             has_proved_end = true;
@@ -341,12 +347,13 @@ impl Gateway {
             .then_some(has_proved_end))
     }
 
-    /// Returns the proved balances of `account` after `height`, unless no available node retains that
-    /// state.
+    /// Returns the proved balances of `account` after `height`, unless that is below `current_height`
+    /// and no available node retains its state.
     async fn find_proved_balances(
         self: &Arc<Self>,
         account: AccountId,
         height: Height,
+        current_height: Height,
     ) -> Result<Option<Balances>, Problem> {
         let cache = &self.block_cache.proved_balances.0;
         if let Some(balances) = cache.lock().get(&(account, height)) {
@@ -360,6 +367,9 @@ impl Gateway {
             Err(Problem {
                 code: ErrorCode::NotRetained | ErrorCode::HistoryUnavailable, ..
             }) => {
+                if height >= current_height {
+                    return Err(build_unavailable_problem(self.spec.get_shard(account)));
+                }
                 // An account has no balance before its opening, which a later block can show.
                 let head_height = self.chain.get_head().map_or(height, |head| head.view.height());
                 let first_height = self.skip_unopened_heights(account, height..=head_height).await;

@@ -232,14 +232,14 @@ impl Gateway {
         let mut has_proved_anchor = true;
         if let Some(anchor) = &reply.lower_anchor {
             has_proved_anchor =
-                self.verify_balances(route, account, anchor.height, &anchor.balances).await?;
+                self.verify_balances(route, query, anchor.height, &anchor.balances).await?;
             if query.order == StatementOrder::Ascending {
                 return Some(has_proved_anchor);
             }
             first = Cursor::from_height_start(anchor.height.next());
         } else if query.limit == 0 {
             let height = first_height.saturating_sub(1).min(reply.last_height);
-            return self.verify_balances(route, account, height, &reply.opening_balances).await;
+            return self.verify_balances(route, query, height, &reply.opening_balances).await;
         }
         let end = reply.next_cursor.filter(|_| reply.lower_anchor.is_none());
         match query.order {
@@ -257,6 +257,7 @@ impl Gateway {
             cursors: first..=last,
             statement_order: Some(query.order),
             items: reply.entries.iter().map(|(event, balance)| (event, Some(*balance))).collect(),
+            current_height: query.min_chunk_height,
             is_unconfirmed,
         };
         let verified = self.verify_listing(route, listing).await?;

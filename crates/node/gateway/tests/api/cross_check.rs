@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::{Cursor, ErrorCode, Problem, StatementResponse, routes};
-use basalt_runtime::{Balances, testing::OPENING_BALANCE};
+use basalt_runtime::{AccountProof, Balances, testing::OPENING_BALANCE};
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{
     AccountId, Amount, Height, Operation, Outcome, SecretKey, ShardId, Transaction,
@@ -54,6 +54,14 @@ fn omit_heights(heights: RangeInclusive<u64>, balance_change: u64) -> ReplyFault
     })
 }
 
+/// Calls every state pruned, and applies `fault` to the other replies.
+fn withhold_states(fault: ReplyFault) -> ReplyFault {
+    Arc::new(move |reply| match decode::<Result<(Height, AccountProof), Problem>>(&reply) {
+        Ok(Ok(_)) => Some(encode(&Err::<(), _>(Problem::new(ErrorCode::NotRetained, "mock")))),
+        _ => fault(reply),
+    })
+}
+
 /// Makes the first `faulty_count` replicas of shard 0 faulty, and disconnects the others or not.
 fn set_faults(cluster: &Cluster, fault: &ReplyFault, faulty_count: usize, has_honest: bool) {
     let (network, nodes) = (&mut *cluster.network.lock(), [0, 2, 4]);
@@ -83,6 +91,19 @@ async fn replicas_cannot_falsify_a_balance_or_omit_an_entry() {
             }
             set_faults(&cluster, &fault, 1, true);
             assert_eq!(get_statement(&cluster, OBSERVER, query).await, expected, "query={query}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn replicas_cannot_falsify_the_current_balance_by_withholding_its_proof() {
+    let mut cluster = start_gateways();
+    finalize_debits(&mut cluster, 2..=12);
+    for (faulty_count, has_honest) in [(2, false), (3, true)] {
+        set_faults(&cluster, &withhold_states(raise_balances()), faulty_count, has_honest);
+        for query in ["from_height=2", "order=descending&limit=1", "from_height=13&balances=true"] {
+            let result = get_statement(&cluster, OBSERVER, query).await;
+            assert_eq!(get_error_code(result), ErrorCode::ShardUnavailable, "query={query}");
         }
     }
 }
@@ -209,6 +230,20 @@ async fn one_archive_does_not_confirm_itself_through_two_relays() {
 #[should_panic(expected = "known issue")]
 async fn only_archive_cannot_omit_entries_that_cancel() {
     let cluster = start_lying_archive();
+    // A late reply of any node makes the routing node read every chunk, which shows the omission.
+    for _ in 0..20 {
+        let page = get_statement(&cluster, 1, "from_height=2").await.ok();
+        assert!(page.is_none_or(|page| page.entries[0].height == Height(2)), "known issue");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn only_archive_cannot_omit_an_entry_by_withholding_its_states() {
+    let cluster = start_lying_archive();
+    let archive = cluster.network.lock().allowed_observers[0];
+    cluster.network.lock().reply_faults =
+        [(archive, withhold_states(omit_heights(2..=2, 0)))].into();
     // A late reply of any node makes the routing node read every chunk, which shows the omission.
     for _ in 0..20 {
         let page = get_statement(&cluster, 1, "from_height=2").await.ok();

@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use axum::extract::{Path, Query, State};
 use axum::{Json, Router, http::StatusCode, routing::get};
 use basalt_api::*;
-use basalt_client::{Client, ClientError, ClientOptions};
+use basalt_client::{Client, ClientError, ClientOptions, StatementSource};
 use basalt_runtime::testing::OPENING_BALANCE;
 use basalt_types::{Amount, Height, encoding::encode};
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::mock_chain::MockChain;
@@ -27,8 +28,10 @@ struct History {
 #[derive(Clone, Copy)]
 struct NodeOptions {
     edit_page: fn(&mut StatementResponse),
-    /// Replaces every past state.
+    /// Replaces every state below `retention_start`.
     state_error: Option<ErrorCode>,
+    retention_start: Height,
+    first_block_height: Height,
     listing: Listing,
 }
 
@@ -40,8 +43,16 @@ enum Listing {
     Silence,
 }
 
-const HONEST: NodeOptions =
-    NodeOptions { edit_page: |_| {}, state_error: None, listing: Listing::Page };
+const HONEST: NodeOptions = NodeOptions {
+    edit_page: |_| {},
+    state_error: None,
+    retention_start: Height(6),
+    first_block_height: Height(1),
+    listing: Listing::Page,
+};
+/// Has only the state of the head.
+const PRUNED: NodeOptions =
+    NodeOptions { state_error: Some(ErrorCode::NotRetained), retention_start: Height(5), ..HONEST };
 
 type Node = State<(Arc<History>, NodeOptions)>;
 
@@ -77,15 +88,22 @@ async fn get_account(
     State((history, options)): Node,
     Query(query): Query<AccountQuery>,
 ) -> Result<Json<AccountResponse>, (StatusCode, Json<Problem>)> {
-    if let Some(code) = options.state_error {
+    if let Some(code) = options.state_error.filter(|_| query.height < Some(options.retention_start))
+    {
         history.refused_heights.lock().push(query.height);
         return Err((StatusCode::GONE, Json(Problem::new(code, "mock"))));
     }
     Ok(Json(history.chains[query.height.unwrap().0 as usize - 1].get_account(SENDER).unwrap()))
 }
 
-async fn get_block(State((history, _)): Node, Path(height): Path<usize>) -> Vec<u8> {
-    encode(&history.chains[4].heights[height - 1].block)
+async fn get_block(
+    State((history, options)): Node,
+    Path(height): Path<u64>,
+) -> Result<Vec<u8>, (StatusCode, Json<Problem>)> {
+    if Height(height) < options.first_block_height {
+        return Err((StatusCode::GONE, Json(Problem::new(ErrorCode::NotRetained, "mock"))));
+    }
+    Ok(encode(&history.chains[4].heights[height as usize - 1].block))
 }
 
 async fn get_statement(
@@ -189,7 +207,7 @@ fn iter_queries() -> impl Iterator<Item = StatementQuery> {
 async fn lists_each_entry_once_with_any_limit() {
     let history = build_history();
     let pruned = NodeOptions { state_error: Some(ErrorCode::NotRetained), ..HONEST };
-    for nodes in [&[HONEST][..], &[pruned, HONEST], &[pruned]] {
+    for nodes in [&[HONEST][..], &[pruned, HONEST], &[PRUNED, PRUNED]] {
         let client = create_client(&history, nodes).await;
         for query in iter_queries() {
             assert_eq!(list_entries(&client, query).await.unwrap(), history.entries, "{query:?}");
@@ -236,23 +254,95 @@ async fn refuses_a_page_whose_proof_is_withheld() {
     // This node's page has another period, so it confirms nothing.
     let differing = NodeOptions { edit_page: |page| page.to_height = Height(4), ..unavailable };
     let overloaded = NodeOptions { state_error: Some(ErrorCode::Overloaded), ..liar };
-    for nodes in [&[overloaded][..], &[liar, differing], &[liar, unavailable, retaining]] {
+    let check_nodes = async |nodes: &[NodeOptions]| {
         let client = create_client_with_timeout(&history, nodes, Duration::from_secs(4)).await;
         let error = client.get_statement(SENDER, StatementQuery::default()).await.unwrap_err();
         assert_eq!(error.get_code(), None);
+    };
+    let node_lists: [&[_]; 7] = [
+        &[liar],
+        &[unavailable],
+        &[overloaded],
+        &[liar, liar],
+        &[liar, unavailable],
+        &[liar, differing],
+        &[liar, unavailable, retaining],
+    ];
+    join_all(node_lists.map(check_nodes)).await;
+}
+
+#[tokio::test]
+async fn only_node_cannot_falsify_a_page_by_calling_past_states_pruned() {
+    let history = build_history();
+    let edits: [fn(&mut StatementResponse); 3] = [
+        |page| page.entries.clear(),
+        |page| page.entries.retain(|entry| entry.amount.0 != 1),
+        |page| page.opening_balances.iter_mut().for_each(BTreeMap::clear),
+    ];
+    for edit_page in edits {
+        let client = create_client(&history, &[NodeOptions { edit_page, ..PRUNED }]).await;
+        for query in iter_queries().map(|query| StatementQuery { until_time_ms: None, ..query }) {
+            let error = client.get_statement(SENDER, query).await.unwrap_err();
+            let expected = HeightRange { first: Height(1), last: Height(5) };
+            assert_eq!(error.get_missing_heights(), Some(expected), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_node_cannot_move_the_start_of_a_period_by_calling_a_block_pruned() {
+    let history = build_history();
+    let edit_page = |page: &mut StatementResponse| {
+        page.from_height = Height(5);
+        page.entries.clear();
+    };
+    let liar = NodeOptions { edit_page, first_block_height: Height(5), ..HONEST };
+    let query = StatementQuery { from_time_ms: Some(3000), ..StatementQuery::default() };
+    let error = create_client(&history, &[liar]).await.get_statement(SENDER, query).await;
+    assert!(error.unwrap_err().to_string().contains("the only node gives no proof"));
+}
+
+#[tokio::test]
+async fn only_node_lists_the_heights_that_it_proves_and_names_the_others() {
+    let history = build_history();
+    for code in [ErrorCode::NotRetained, ErrorCode::HistoryUnavailable] {
+        let pruned = NodeOptions { state_error: Some(code), retention_start: Height(3), ..HONEST };
+        let client = create_client(&history, &[pruned]).await;
+        let order = Some(StatementOrder::Descending);
+        let query = StatementQuery { order, ..StatementQuery::default() };
+        let page = client.get_statement(SENDER, query).await.unwrap();
+        assert_eq!(page.entries, history.entries[4..]);
+        let next_query = StatementQuery { cursor: page.next_cursor, ..query };
+        for query in [next_query, StatementQuery::default()] {
+            let error = client.get_statement(SENDER, query).await.unwrap_err();
+            assert!(error.to_string().contains("from_height 4 starts after them"), "{error}");
+            let gap = HeightRange { first: Height(1), last: Height(3) };
+            let expected = (Some(code), (code == ErrorCode::NotRetained).then_some(gap));
+            assert_eq!((error.get_code(), error.get_missing_heights()), expected);
+        }
+        for query in iter_queries() {
+            let query = StatementQuery { from_height: Some(Height(4)), ..query };
+            assert_eq!(list_entries(&client, query).await.unwrap(), history.entries[4..]);
+        }
+        // A payout reads each replica alone, and counts the entries of all.
+        let read_statement = async |source: StatementSource<'_>| {
+            let page = source.get_statement(SENDER, StatementQuery::default()).await;
+            page.map(|page| assert_eq!(page.entries, history.entries))
+        };
+        client.confirm_statement(SENDER, read_statement).await.unwrap();
     }
 }
 
 #[tokio::test]
 async fn accepts_a_confirmed_page_whose_proof_only_an_unavailable_node_may_have() {
     let history = build_history();
-    let pruned = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..HONEST };
-    for node_count in [1, 2] {
+    let pruned = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..PRUNED };
+    for node_count in [2, 3] {
         let client = create_client(&history, &vec![pruned; node_count]).await;
         let query = StatementQuery { from_height: Some(Height(2)), ..StatementQuery::default() };
         assert_eq!(list_entries(&client, query).await.unwrap(), history.entries);
-        // Each node is asked once for each end.
-        let expected = [1, 5].map(|height| vec![Some(Height(height)); node_count]).concat();
+        // Each node is asked once.
+        let expected = vec![Some(Height(1)); node_count];
         assert_eq!(std::mem::take(&mut *history.refused_heights.lock()), expected);
     }
 }
