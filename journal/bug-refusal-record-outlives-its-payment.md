@@ -7,4 +7,6 @@
 - **Failed attempt:** With a plain set of digests, an expiring record deleted the digest of a live one. The index holds the height of the latest refusal.
 - **Test:** `retry_reads_the_state_after_another_signature_of_its_payment_executes`, for ids and nonces.
 - **Cost:** One hash map operation for each refusal and executed transaction, and an estimated 13 MB more at the limit of records.
-- **Remaining race (from reading the code):** If the first signature executes between the second's state read and its refusal, that refusal restores the digest. The error is retryable, and the outcome follows with the retry's turn.
+- **A race in that fix**, found by reading it: If the first signature executed between the second's state read and its refusal, the refusal restored the digest.
+  A batch now carries the last chunk of the state that it read. If the pool has seen a later one, the refusal keeps its tick but no digest, which costs its retry one state read.
+  `retry_reads_the_state_if_its_payment_executed_between_its_state_read_and_its_refusal` was seen failing.

@@ -125,7 +125,8 @@ pub fn check_transactions(
             }),
         })
     };
-    CheckedBatch::new(transactions.into_iter().map(check_transaction).collect())
+    let results = transactions.into_iter().map(check_transaction).collect();
+    CheckedBatch::new(results, state.summary().last_chunk.height)
 }
 
 /// Checks that `payment_id` is in its window and has no `record`, and returns its estimated proof.

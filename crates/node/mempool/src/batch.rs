@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use basalt_runtime::{TransactionError, VerifiedTransaction};
+use basalt_types::Height;
 use basalt_types::ed25519::{SignatureClaim, find_invalid_indexes, verify_batch};
 
 use crate::{AdmissionError, CheckedTransaction};
@@ -16,13 +17,18 @@ const FIRST_GROUP_COUNT: usize = 32;
 pub struct CheckedBatch {
     results: Vec<Result<CheckedTransaction, AdmissionError>>,
     unverified_indexes: VecDeque<usize>,
+    /// The last chunk of the state against which the transactions were checked.
+    pub(crate) chunk_height: Height,
 }
 
 impl CheckedBatch {
-    pub(crate) fn new(results: Vec<Result<CheckedTransaction, AdmissionError>>) -> Self {
+    pub(crate) fn new(
+        results: Vec<Result<CheckedTransaction, AdmissionError>>,
+        chunk_height: Height,
+    ) -> Self {
         let unverified_indexes =
             (0..results.len()).filter(|&index| results[index].is_ok()).collect();
-        Self { results, unverified_indexes }
+        Self { results, unverified_indexes, chunk_height }
     }
 
     /// Returns the number of signatures that remain to be verified.

@@ -8,7 +8,7 @@ use basalt_runtime::{
     validate_payment_time,
 };
 use basalt_types::{
-    AccountId, ChainSpec, Credit, Hash, PaymentId, ShardId, SignedTransaction, Transaction,
+    AccountId, ChainSpec, Credit, Hash, Height, PaymentId, ShardId, SignedTransaction, Transaction,
 };
 use foldhash::{HashMap, HashSet};
 
@@ -45,6 +45,8 @@ pub struct Mempool {
     heavy_senders: HashSet<AccountId>,
     /// The transactions with a payment id, oldest id first.
     payments: BTreeSet<PaymentKey>,
+    /// The last chunk of the state that [`Self::remove_unusable`] has seen.
+    chunk_height: Height,
 }
 
 impl Mempool {
@@ -59,6 +61,7 @@ impl Mempool {
             locations: HashMap::default(),
             heavy_senders: HashSet::default(),
             payments: BTreeSet::new(),
+            chunk_height: Height(0),
         }
     }
 
@@ -115,6 +118,7 @@ impl Mempool {
     /// batch. Neither they nor copies of pooled transactions need signature verification.
     pub fn screen_batch(&mut self, batch: &mut CheckedBatch, origin: Origin) {
         let stage = if origin == Origin::Client { Stage::Submitted } else { Stage::Accepted };
+        let has_outdated_state = batch.chunk_height < self.chunk_height;
         let mut admitted = Vec::with_capacity(batch.count_unverified());
         batch.filter_unverified(|_, checked| {
             let hash = &checked.transaction.hash;
@@ -127,6 +131,10 @@ impl Mempool {
                     let transaction = &checked.transaction.signed.transaction;
                     let (height, tick) = (policy.limits.height, policy.get_tick());
                     policy.refusals.record_refusal(transaction, hash, height, tick);
+                    if has_outdated_state {
+                        // A later chunk may have used its replay key, so a retry must read the state.
+                        policy.refusals.remove_replay_key(transaction);
+                    }
                 }
                 return Err(error);
             }
@@ -256,6 +264,7 @@ impl Mempool {
     /// replaced, those whose ids have left their window, and those of a heavy sender whose nonces
     /// need too many gaps. It scans each queue at most once.
     pub fn remove_unusable(&mut self, executed: &[SignedTransaction], state: &ShardState) {
+        self.chunk_height = state.summary().last_chunk.height;
         let mut has_rotation =
             HashMap::from_iter(self.heavy_senders.iter().map(|&from| (from, false)));
         for SignedTransaction { transaction, .. } in executed {
@@ -266,7 +275,7 @@ impl Mempool {
             }
         }
         let (height, max_expiry_blocks) =
-            (state.summary().last_chunk.height.next(), self.spec.parameters().max_expiry_blocks);
+            (self.chunk_height.next(), self.spec.parameters().max_expiry_blocks);
         let timestamp_ms = state.payments().summary().timestamp_ms;
         let expired = self.payments.iter().take_while(|&&(id, ..)| {
             let result = validate_payment_time(&self.spec, id, timestamp_ms);

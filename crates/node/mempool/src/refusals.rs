@@ -71,8 +71,8 @@ impl Refusals {
         self.replay_digests.contains_key(&compute_replay_digest(transaction))
     }
 
-    pub fn remove_replay_key(&mut self, executed: &Transaction) {
-        self.replay_digests.remove(&compute_replay_digest(executed));
+    pub fn remove_replay_key(&mut self, transaction: &Transaction) {
+        self.replay_digests.remove(&compute_replay_digest(transaction));
     }
 
     pub fn find_first_tick(&self, hash: &Hash) -> Option<Tick> {

@@ -100,3 +100,42 @@ fn retry_reads_the_state_after_another_signature_of_its_payment_executes() {
         assert_eq!(producer.pool.screen_retry(refused), Ok(()), "{:?}", refused.replay_key);
     }
 }
+
+#[test]
+fn retry_reads_the_state_if_its_payment_executed_between_its_state_read_and_its_refusal() {
+    let from = get_account(0, 0);
+    let payment_key = basalt_types::ReplayKey::Payment(basalt_types::PaymentId::new(0, [0; 10]));
+    for replay_key in [None, Some(payment_key)] {
+        let (Producer { mut fixture, mut pool, .. }, _) = fill_backlog();
+        let template = fixture.build_transaction(from, 1, build_transfer(AccountId(1), 1));
+        let replay_key = replay_key.unwrap_or(template.replay_key);
+        let [first, second] = [50, 60].map(Height).map(|expiry_height| {
+            let transaction = Transaction { expiry_height, replay_key, ..template.clone() };
+            fixture.sign_with_key(transaction, &derive_account_key(from))
+        });
+        let read_state = |fixture: &TestLedger| {
+            let (state, head) = (&fixture.states[0], fixture.ledger().height());
+            check_transactions(fixture.spec(), state, head, vec![second.signed.clone()])
+        };
+        let mut batch = read_state(&fixture);
+
+        fixture.advance(std::slice::from_ref(&first));
+        pool.remove(&[first.hash]);
+        pool.remove_conflicting(&first.signed.transaction);
+        pool.remove_unusable(std::slice::from_ref(&first.signed), &fixture.states[0]);
+
+        pool.screen_batch(&mut batch, Origin::Client);
+        assert_eq!(batch.into_results().remove(0).map(drop), REFUSAL, "{replay_key:?}");
+        assert_eq!(pool.screen_retry(&second.signed.transaction), Ok(()), "{replay_key:?}");
+        let error = read_state(&fixture).into_results().remove(0).unwrap_err();
+        assert!(!error.is_retryable(), "{error}");
+
+        let unused = fixture.build_transaction(from, 2, build_transfer(AccountId(1), 1));
+        let signed =
+            fixture.sign_with_key(unused.clone(), &derive_account_key(from)).signed.clone();
+        let (state, head) = (&fixture.states[0], fixture.ledger().height());
+        let mut batch = check_transactions(fixture.spec(), state, head, vec![signed]);
+        pool.screen_batch(&mut batch, Origin::Client);
+        assert_eq!(pool.screen_retry(&unused), REFUSAL, "a refusal on the latest state is reused");
+    }
+}
