@@ -71,11 +71,13 @@ impl SliceDownload {
             large_part: LargePart::default(),
         };
         let (height, indexes) = (cycle.snapshot_height(), cycle.get_slice_parts(slice.index));
+        let summary = cycle.summary;
         download.spawn_job(context, "list_slice_parts", move |store| {
-            // A read finds a corrupt record, which an earlier cycle may have left.
+            // An earlier cycle may have left a corrupt record, or a part of another state.
             let mut missing_indexes = Vec::new();
             for index in indexes.rev() {
-                if store.slice_parts().get(&(slice.shard, height, index))?.is_none() {
+                let part = store.slice_parts().get(&(slice.shard, height, index))?;
+                if part.is_none_or(|bytes| verify_snapshot_part(&summary, index, &bytes).is_err()) {
                     missing_indexes.push(index);
                 }
             }

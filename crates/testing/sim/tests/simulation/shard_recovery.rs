@@ -386,6 +386,26 @@ fn holders_in_a_region_without_replicas_store_their_slices() -> TestResult {
 }
 
 #[test]
+fn holders_replace_stored_parts_that_do_not_match_the_snapshot() -> TestResult {
+    let mut simulation = Simulation::new(build_scenario());
+    let find_running = |state: &Simulation| {
+        state.head().state().snapshot_cycles().find_running(SHARD).map(|one| one.snapshot_height())
+    };
+    simulation.run_until(60 * SECOND, |state| find_running(state).is_some())?;
+    let (height, replicas) =
+        (find_running(&simulation).unwrap(), list_replicas(&simulation, SHARD));
+    // The records have valid checksums.
+    for node in (0..VALIDATOR_COUNT).map(PeerId).filter(|node| !replicas.contains(node)) {
+        let parts = simulation.get_store(node).unwrap().slice_parts();
+        parts.put((SHARD, height, 0), &vec![1; 100]).unwrap();
+    }
+    simulation
+        .run_until(2 * MIN_CYCLE_BLOCKS as u32 * SECOND, |state| find_certified(state).is_some())?;
+    assert_eq!(find_certified(&simulation).unwrap().snapshot_height(), height);
+    recover_shard(&mut simulation)
+}
+
+#[test]
 fn next_cycle_restores_the_copies_of_wiped_holders() -> TestResult {
     let mut simulation = start_simulation(build_scenario())?;
     // Every cycle of a stopped shard has the same parts, which a holder must not assume it has.
