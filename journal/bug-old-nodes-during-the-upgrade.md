@@ -7,6 +7,15 @@
 - **Fix:** Each message has the blocks of one version.
 - **Test:** `sends_the_blocks_of_each_protocol_version_in_a_message_of_their_own`.
 - **Cost:** A node that catches up across an activation may send one more request.
-- **Still open:** A node that is over four snapshot intervals behind asks for a checkpoint, and cannot decode one of version 4. Withholding that
-  would make every new node replay all earlier blocks, since the protocol does not know a peer's release. No test shows this, because it
-  needs the binary of 0.3.0.
+
+## A node that is far behind
+
+- **Cause:** A node that is over four snapshot intervals behind asks for a checkpoint, and 0.3.0 cannot decode one of version 4.
+- **Fix:** The transport reports each peer's wire version. From version 4 on, a peer of wire version 4 gets blocks instead, replays up to the activation and halts there.
+- **Tests:** `serves_blocks_instead_of_a_checkpoint_of_version_4_only_to_the_previous_release`, `serves_the_previous_release_its_next_block` and
+  `reports_the_wire_version_of_the_latest_connection`. The tester's script, with a snapshot interval of 8 and a wait of 70 blocks, left the binary of 0.3.0 syncing
+  before the fix. With it, the node halted over TCP and over QUIC.
+- **Cost:** That node replays every block before the activation. Nothing changes between upgraded nodes.
+- **Still open:** If all validators have pruned its next block, it gets a checkpoint of version 4 and stays syncing
+  (`serves_the_previous_release_a_decodable_answer_after_pruning_its_next_block` is expected to fail). It halts only once its own head is the last block
+  of version 3, so no answer can help after that block is pruned. Until then an older checkpoint could, which was not built.

@@ -326,6 +326,11 @@ impl Network {
         is_connected.then(|| peer.connection_count.load(Ordering::SeqCst))
     }
 
+    /// Returns the wire version of the latest connection to `peer`, if there has been one.
+    pub fn get_wire_version(&self, peer: PeerId) -> Option<u16> {
+        *self.mesh.peers.get(peer)?.wire_version.lock()
+    }
+
     /// Returns the number of established connections.
     pub fn count_connected_peers(&self) -> usize {
         self.mesh.metrics.connected_peers.get() as usize

@@ -75,6 +75,8 @@ pub(crate) struct Peer {
     pub is_connected: AtomicBool,
     /// The number of connections so far.
     pub connection_count: AtomicU64,
+    /// The wire version of the latest connection.
+    pub wire_version: Mutex<Option<u16>>,
     /// Ends the current connection.
     pub eviction: Notify,
     /// Dialed in turn. Empty for an observer, and for a validator that is excluded or has no known
@@ -99,6 +101,7 @@ impl Peer {
             handshake_limit: RateLimit::new(PEER_HANDSHAKES).into(),
             is_connected: AtomicBool::new(false),
             connection_count: AtomicU64::new(0),
+            wire_version: Mutex::default(),
             eviction: Notify::new(),
             dial_targets: Mutex::default(),
             revoked_at: watch::Sender::new(None),
@@ -204,6 +207,7 @@ impl Peer {
         for target in self.dial_targets.lock().iter() {
             target.handshake_count.store(0, Ordering::Relaxed);
         }
+        *self.wire_version.lock() = session.get_wire_version();
         self.connection_count.fetch_add(1, Ordering::SeqCst);
         self.is_connected.store(true, Ordering::SeqCst);
         mesh.metrics.connected_peers.inc();

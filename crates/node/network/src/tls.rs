@@ -294,6 +294,11 @@ pub(crate) fn list_protocol_names(versions: RangeInclusive<u16>, chain_id: &Hash
     versions.rev().map(|version| format!("basalt/{version}/{chain_id}").into_bytes()).collect()
 }
 
+/// Returns the wire version in a name of [`list_protocol_names`].
+pub(crate) fn parse_wire_version(protocol_name: &[u8]) -> Option<u16> {
+    str::from_utf8(protocol_name).ok()?.split('/').nth(1)?.parse().ok()
+}
+
 pub(crate) fn check_peer(peer: PeerId, expected_peer: PeerId) -> io::Result<()> {
     if peer == expected_peer {
         return Ok(());

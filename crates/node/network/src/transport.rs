@@ -165,6 +165,13 @@ impl Session {
         }
     }
 
+    pub fn get_wire_version(&self) -> Option<u16> {
+        match self {
+            Self::Tcp(stream) => tls::parse_wire_version(stream.get_ref().1.alpn_protocol()?),
+            Self::Quic { connection, .. } => connection.wire_version,
+        }
+    }
+
     /// Tells the dialer of an inbound session that it now carries the pair's messages.
     pub async fn confirm(&mut self) -> io::Result<()> {
         match self {

@@ -13,9 +13,9 @@ use std::{
 
 use basalt_mempool::AdmissionError;
 use basalt_network::{InboundMessage, Network};
-use basalt_protocol::{Action, Event, Input, Message, Node, Priority, RequestId};
+use basalt_protocol::{Action, Event, Input, Message, Node, Priority, Request, RequestId};
 use basalt_store::StoreError;
-use basalt_types::{Height, PeerId, ShardId, SignedTransaction, encoding};
+use basalt_types::{Height, PeerId, ProtocolVersion, ShardId, SignedTransaction, encoding};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Interval, Sleep};
 
@@ -30,6 +30,8 @@ const MAX_UNANSWERED_REQUESTS: usize = 16_384;
 /// and a turn for each message would answer a burst of requests far slower than it arrives.
 const MAX_SEND_DELAY: Duration = Duration::from_micros(500);
 const PHASE_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// The wire version of release 0.3.0, which cannot decode a block of protocol version 4.
+const OLD_WIRE_VERSION: u16 = 4;
 
 pub(crate) type AdmissionResults = Vec<Result<(), AdmissionError>>;
 
@@ -176,9 +178,19 @@ impl EventLoop {
                 }
                 None
             }
-            Ok(message) => (self.filter.as_mut())
-                .is_none_or(|filter| filter.admit_message(&self.node, &message))
-                .then_some(Input::Message { from, message }),
+            Ok(mut message) => {
+                if let Message::Request(request) = &mut message {
+                    let version = self.node.head().state().version();
+                    avoid_undecodable_checkpoint(
+                        request,
+                        self.network.get_wire_version(from),
+                        version,
+                    );
+                }
+                (self.filter.as_mut())
+                    .is_none_or(|filter| filter.admit_message(&self.node, &message))
+                    .then_some(Input::Message { from, message })
+            }
             Err(error) => {
                 self.reporter.metrics.record_undecodable_message();
                 tracing::debug!(peer = %from, %error, "cannot decode a message");
@@ -259,6 +271,21 @@ impl EventLoop {
     }
 }
 
+/// Makes `request` ask for blocks if its sender would drop a checkpoint of `version`. That peer then
+/// replays up to the activation, where it halts and asks for a newer release.
+fn avoid_undecodable_checkpoint(
+    request: &mut Request,
+    wire_version: Option<u16>,
+    version: ProtocolVersion,
+) {
+    if let Request::Blocks { min_skipped_blocks, .. } = request
+        && wire_version == Some(OLD_WIRE_VERSION)
+        && version >= ProtocolVersion::V4
+    {
+        *min_skipped_blocks = u64::MAX;
+    }
+}
+
 fn send_reply<T>(sender: Option<oneshot::Sender<T>>, reply: T) {
     if let Some(sender) = sender {
         // The gateway drops the receiver after its timeout.
@@ -272,5 +299,24 @@ fn convert_priority(priority: Priority) -> basalt_network::Priority {
         Priority::Witness => basalt_network::Priority::Witness,
         Priority::Transactions => basalt_network::Priority::Transactions,
         Priority::Sync => basalt_network::Priority::Sync,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn serves_blocks_instead_of_a_checkpoint_of_version_4_only_to_the_previous_release() {
+        use ProtocolVersion::{V3, V4};
+        let build_request =
+            |min_skipped_blocks| Request::Blocks { first_height: Height(7), min_skipped_blocks };
+        for (wire_version, version, expected) in
+            [(Some(4), V4, u64::MAX), (Some(4), V3, 256), (Some(5), V4, 256), (None, V4, 256)]
+        {
+            let mut request = build_request(256);
+            avoid_undecodable_checkpoint(&mut request, wire_version, version);
+            assert_eq!(request, build_request(expected), "{wire_version:?}, {version:?}");
+        }
     }
 }

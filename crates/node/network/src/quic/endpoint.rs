@@ -194,6 +194,7 @@ impl Drop for ConnectionGuard {
 /// A connection whose handshake has proved the key of `peer`. Dropping it closes the connection.
 pub(crate) struct Connection {
     pub peer: PeerId,
+    pub wire_version: Option<u16>,
     guard: ConnectionGuard,
     events: mpsc::UnboundedReceiver<LinkEvent>,
 }
@@ -205,7 +206,9 @@ impl Connection {
     ) -> io::Result<Self> {
         let guard = ConnectionGuard { shared, handle };
         match events.recv().await {
-            Some(LinkEvent::Authenticated(peer)) => Ok(Self { peer, guard, events }),
+            Some(LinkEvent::Authenticated { peer, wire_version }) => {
+                Ok(Self { peer, wire_version, guard, events })
+            }
             event => Err(convert_handshake_failure(event)),
         }
     }

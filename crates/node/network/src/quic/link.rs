@@ -7,7 +7,7 @@ use std::{
 };
 
 use basalt_types::PeerId;
-use quinn_proto::{Connection, Dir, Event, StreamEvent, StreamId};
+use quinn_proto::{Connection, Dir, Event, StreamEvent, StreamId, crypto::rustls::HandshakeData};
 use tokio::sync::mpsc;
 
 use super::{
@@ -23,6 +23,7 @@ use crate::{
     connection::ConnectionError,
     network::Mesh,
     rate_limit::{HANDSHAKE_INPUT, RateLimit, count_input_units},
+    tls::parse_wire_version,
 };
 
 /// Timers fire at multiples of this interval, so that many connections share one wake-up.
@@ -33,8 +34,11 @@ const ACCEPTOR_KEEPALIVE_DELAY: Duration = Duration::from_secs(2);
 /// What the owner of a connection learns, each at most once and in this order.
 #[derive(Debug)]
 pub(super) enum LinkEvent {
-    /// The handshake has proved the key of this peer.
-    Authenticated(PeerId),
+    /// The handshake has proved the key of `peer`.
+    Authenticated {
+        peer: PeerId,
+        wire_version: Option<u16>,
+    },
     /// The peer has committed itself to the connection.
     Signalled,
     Failed(ConnectionError),
@@ -293,7 +297,11 @@ impl Link {
             let result = self.connection.send_stream(id).set_priority(-index);
             result.map_err(|_| ConnectionError::Closed)?;
         }
-        self.report_event(LinkEvent::Authenticated(peer));
+        let handshake = self.connection.crypto_session().handshake_data();
+        let wire_version = handshake.and_then(|data| {
+            parse_wire_version(data.downcast_ref::<HandshakeData>()?.protocol.as_ref()?)
+        });
+        self.report_event(LinkEvent::Authenticated { peer, wire_version });
         Ok(())
     }
 

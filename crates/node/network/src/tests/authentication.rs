@@ -178,13 +178,41 @@ async fn connects_only_if_the_version_ranges_overlap() {
     let cases =
         [(1..=first - 1, false), (last + 1..=last + 2, false), (first - 1..=last + 1, true)];
     for (versions, expected) in cases {
-        let mut authenticator = build_authenticator(&config, 1);
-        let mut client = authenticator.connector.config().as_ref().clone();
-        client.alpn_protocols = crate::tls::list_protocol_names(versions.clone(), &config.chain_id);
-        authenticator.connector = std::sync::Arc::new(client).into();
-        let stream = TcpStream::connect(&config.validators[0].addresses[0]).await.unwrap();
-        let dial_config = authenticator.build_dial_config(&derive_public_key(0), 0);
-        let result = authenticator.authenticate_outbound(stream, dial_config, PeerId(0)).await;
+        let result = dial_with_versions(&config, versions.clone()).await;
         assert_eq!(result.is_ok(), expected, "versions {versions:?}");
     }
+}
+
+/// Dials validator 0 as validator 1, and offers the wire `versions`.
+async fn dial_with_versions(
+    config: &NetworkConfig,
+    versions: std::ops::RangeInclusive<u16>,
+) -> io::Result<Box<TlsStream>> {
+    let mut authenticator = build_authenticator(config, 1);
+    let mut client = authenticator.connector.config().as_ref().clone();
+    client.alpn_protocols = crate::tls::list_protocol_names(versions, &config.chain_id);
+    authenticator.connector = std::sync::Arc::new(client).into();
+    let stream = TcpStream::connect(&config.validators[0].addresses[0]).await.unwrap();
+    let dial_config = authenticator.build_dial_config(&derive_public_key(0), 0);
+    authenticator.authenticate_outbound(stream, dial_config, PeerId(0)).await
+}
+
+#[tokio::test]
+async fn reports_the_wire_version_of_the_latest_connection() {
+    let (mesh, node) = start_first_validator();
+    assert_eq!(node.network.get_wire_version(PeerId(1)), None);
+    for version in crate::WIRE_VERSIONS {
+        let _stream = dial_with_versions(&mesh.build_config(1), version..=version).await.unwrap();
+        wait_until(|| node.network.get_wire_version(PeerId(1)) == Some(version)).await;
+    }
+}
+
+#[rstest]
+#[tokio::test]
+async fn both_ends_report_the_highest_wire_version(#[values(Tcp, Quic)] transport: Transport) {
+    let (_mesh, [first, second]) = TestMesh::start_connected(transport).await;
+    let versions = [(first, 1), (second, 0)]
+        .each_ref()
+        .map(|(node, peer)| node.network.get_wire_version(PeerId(*peer)));
+    assert_eq!(versions, [Some(*crate::WIRE_VERSIONS.end()); 2]);
 }

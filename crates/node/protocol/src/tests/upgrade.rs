@@ -43,6 +43,50 @@ fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
     }
 }
 
+/// Returns the version of the first block that a peer gets for a request that avoids checkpoints.
+/// Version 4 starts at height 4, and the server stores the blocks from `first_stored_height` on.
+fn get_first_served_version(first_stored_height: u64) -> ProtocolVersion {
+    let mut server = TestNode::open(ValidatorId(0));
+    let mut head = server.node.head().clone();
+    for height in 1..=5 {
+        let mut finalized = certify_block(&head, START_UNIX_MS + 1000 * height);
+        head = head.apply_block(&finalized.block).unwrap().into();
+        let version = if height < 4 { ProtocolVersion::V3 } else { ProtocolVersion::V4 };
+        let block = Arc::make_mut(&mut finalized.block);
+        (block.header.version, block.body.version) = (version, version);
+        if height >= first_stored_height {
+            server.store.blocks().put(Height(height), &finalized).unwrap();
+        }
+        if height == 5 {
+            server
+                .store
+                .checkpoints()
+                .put(Height(height), &encoding::encode(head.state()))
+                .unwrap();
+            server.node.advance_head(finalized, head.clone());
+        }
+    }
+    let request = Request::Blocks { first_height: HEIGHT, min_skipped_blocks: u64::MAX };
+    server.receive_message(ValidatorId(1), Message::Request(request));
+    let first = server.actions.iter().find_map(|action| match action {
+        Action::Send { message: Message::Blocks(blocks), .. } => blocks.first(),
+        Action::Send { message: Message::Checkpoint { block, .. }, .. } => Some(block),
+        _ => None,
+    });
+    first.expect("the server answers").block.header.version
+}
+
+#[test]
+fn serves_the_previous_release_its_next_block() {
+    assert_eq!(get_first_served_version(1), ProtocolVersion::V3);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn serves_the_previous_release_a_decodable_answer_after_pruning_its_next_block() {
+    assert_eq!(get_first_served_version(2), ProtocolVersion::V3, "known issue");
+}
+
 /// An earlier release drops a whole message if it cannot decode one block.
 #[test]
 fn sends_the_blocks_of_each_protocol_version_in_a_message_of_their_own() {

@@ -216,7 +216,7 @@ impl Simulation {
         let Node { mesh, engine, connections, latencies_ms, .. } = &mut self.nodes[index];
         for (handle, events) in connections {
             match events.try_recv() {
-                Ok(LinkEvent::Authenticated(peer)) => {
+                Ok(LinkEvent::Authenticated { peer, .. }) => {
                     engine.attach_peer(mesh, *handle, peer, self.now)
                 }
                 Ok(LinkEvent::Failed(error)) => {
