@@ -11,6 +11,7 @@ The fuzz targets bounded heap growth, but no seed had a change and no mutation m
 
 **Tests.** `decodes_at_most_the_permitted_number_of_edits` in `change.rs`. The mutation test of the fuzz targets now replaces
 every list in each peer and API seed by an endless list of minimal elements, and fails above 64 heap bytes for each input byte.
-No other type failed it.
+No other type failed it. `floods_of_the_largest_valid_requests_stay_within_the_documented_memory` floods a gateway with the largest batch, status
+request, look-up and change, in both formats. Their heap peaked at 165 MiB while they waited, and at 354 MiB with their unread responses.
 
 **Cost.** None: such a change was never valid.
