@@ -444,7 +444,8 @@ def start_listing_node(start_mock_node, amounts):
 
     def encode_stream(handler):
         from_height = int(handler.path.split("from_height=")[1])
-        messages = [("transaction", item) for item in items if item["height"] >= from_height]
+        listed = [item | {"balance": None} for item in items if item["height"] >= from_height]
+        messages = [("transaction", item) for item in listed]
         messages.append(("height", {"height": 4}))
         return "".join(
             f"event: {name}\ndata: {json.dumps(data)}\n\n" for name, data in messages
