@@ -18,6 +18,7 @@ use futures::{StreamExt, future::try_join_all};
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 
+use crate::backup::Base;
 use crate::credits::CreditTracker;
 use crate::download::{download_base, download_snapshot, download_state_to_memory};
 use crate::history::{HeightRecord, Source, count_buffered_heights};
@@ -99,17 +100,28 @@ pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
         if backup.manifest.get_first_height() < backup.manifest.base_height {
             backup.load_states(&base, shards).await?;
         }
+        // A restore may end at any height, whose other pending chunks follow the first base.
+        let first_base = backup.load_base(backup.manifest.get_first_height()).await?;
+        if first_base.requires_pending_chunks() {
+            check_pending_chunks(&backup, &first_base, &first_base.head).await?;
+        }
         let auditor = Auditor::replay_backup(backup.clone()).await?;
         backup.check_saved_epochs().await?;
-        for pending in list_pending_chunks(&auditor.head, shards) {
-            if pending.find_batches(&auditor.head, &base.in_flight).is_none() {
-                pending.read_chunk(&backup.get_source()).await?;
-            }
-        }
+        check_pending_chunks(&backup, &base, &auditor.head).await?;
         Ok(auditor)
     };
     let auditor = backup.read_with_restarts(replay_backup).await?;
     run_blocking(move || auditor.finish()).await
+}
+
+/// Fails if `backup` cannot supply a batch that is in flight at `head` to a restore from `base`.
+async fn check_pending_chunks(backup: &Backup, base: &Base, head: &ChainHead) -> Result<()> {
+    for pending in list_pending_chunks(head, &backup.manifest.shards) {
+        if pending.find_batches(head, &base.in_flight).is_none() {
+            pending.read_chunk(&backup.get_source()).await?;
+        }
+    }
+    Ok(())
 }
 
 struct Auditor {

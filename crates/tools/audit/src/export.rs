@@ -242,7 +242,7 @@ impl Exporter {
     }
 
     /// Switches to the written `base`. With `retention_blocks`, the previous base becomes the first,
-    /// and of the history before it only the chunks with credits in flight stay.
+    /// and of the history before it only the chunks with credits in flight at that base stay.
     async fn move_base(&mut self, base: &ChainHead) -> Result<()> {
         let has_retention = self.options.retention_blocks.is_some();
         let first_height = if has_retention {
@@ -267,7 +267,14 @@ impl Exporter {
         if !has_retention {
             return Ok(());
         }
-        let pending_chunks = BTreeSet::from_iter(base.ledger().iter_pending_chunks());
+        let (directory, spec) = (self.directory.clone(), self.writer.pool.spec.clone());
+        let backup = run_blocking(move || Backup::open(&directory, spec)).await?;
+        let first_head = match backup.load_base(first_height).await {
+            // The next base deletes these heights.
+            Err(error) if error.is_backup_damage() => return Ok(()),
+            result => result?.head,
+        };
+        let pending_chunks = BTreeSet::from_iter(first_head.ledger().iter_pending_chunks());
         for stored in store.iter_shards() {
             let is_pending = |height| pending_chunks.contains(&(height, stored.shard()));
             stored.chunks().prune(|&height| height >= first_height || is_pending(height))?;

@@ -92,6 +92,9 @@ impl BackupRepairer {
             return self.writer.clone().write_base(head).await.map(drop);
         };
         let mut result = Ok(());
+        if base.requires_pending_chunks() {
+            result = self.writer.write_pending_chunks(&base.head).await;
+        }
         for &shard in &backup.manifest.shards {
             if backup.load_states(&base, &[shard]).await.is_err() {
                 eprintln!("warning: repairing the state of shard {shard} at height {height}");

@@ -309,3 +309,32 @@ async fn restores_through_a_height_on_either_side_of_the_newest_base() {
     let error = setup.open_backup().limit_height(Some(Height(11))).err().unwrap();
     assert_eq!(error.to_string(), "height 11 is outside the backup's heights 0 to 10");
 }
+
+#[tokio::test]
+async fn keeps_verifies_and_repairs_the_pending_chunks_of_the_first_base() {
+    let shard = ShardId(0);
+    let options =
+        ExportOptions { retention_blocks: Some(3), shards: vec![shard], ..Default::default() };
+    let (setup, batch_count) = create_stalled_setup(options, true).await;
+    let stalled_chain = setup.chain.read().unwrap().clone();
+    let stalled_height = stalled_chain.get_head().height();
+    setup.add_blocks(3);
+    setup.export_backup(None).await.unwrap();
+    assert_eq!(setup.open_backup().manifest.get_first_height(), stalled_height);
+    let count_restored_batches = async || {
+        verify_backup(setup.open_backup()).await.unwrap();
+        let backup = setup.open_backup().limit_height(Some(stalled_height)).unwrap();
+        let store = setup.open_node_store(&MemoryFileSystem::new(), shard);
+        restore_backup(&backup, &store, &ProtocolConfig::default()).await.unwrap();
+        read_pending_batches(&stalled_chain, &store).len()
+    };
+    assert_eq!(count_restored_batches().await, batch_count);
+
+    let height = stalled_chain.ledger.ledger().get_inbox(ShardId(1))[0].debit_height;
+    setup.corrupt_chunk(shard, height.0);
+    let message = verify_backup(setup.open_backup()).await.unwrap_err().to_string();
+    assert!(message.contains(&format!("cannot supply chunk {height} of shard 0")), "{message}");
+    let repairer = setup.export_backup(None).await.unwrap().create_repairer();
+    repairer.repair_backup(Height(0)).await.unwrap();
+    assert_eq!(count_restored_batches().await, batch_count);
+}

@@ -89,13 +89,18 @@ pub async fn run_export(
     }
 }
 
-/// Flips a bit in the stored record with `header` in the first segment of the log `directory`.
+/// Flips a bit in the stored record with `header` in the log `directory`.
 pub fn corrupt_record(directory: &Path, header: &impl BorshSerialize) {
-    let (path, header) = (directory.join("0000000000.log"), encode(header));
-    let mut bytes = std::fs::read(&path).unwrap();
-    let offset = bytes.windows(header.len()).position(|window| window == header).unwrap();
-    bytes[offset] ^= 1;
-    std::fs::write(path, bytes).unwrap();
+    let (mut paths, header) = (crate::backup::list_files(directory), encode(header));
+    paths.sort();
+    for path in paths.iter().filter(|path| path.extension().is_some_and(|name| name == "log")) {
+        let mut bytes = std::fs::read(path).unwrap();
+        if let Some(offset) = bytes.windows(header.len()).position(|window| window == header) {
+            bytes[offset] ^= 1;
+            return std::fs::write(path, bytes).unwrap();
+        }
+    }
+    panic!("{directory:?} has no such record");
 }
 
 fn falsify_response(_path: &str, mut body: Vec<u8>) -> Result<Vec<u8>, ErrorCode> {
