@@ -5,5 +5,7 @@
 - **Cause:** The first block had been proposed before the halt, and agreed with the slow clocks. [A fix](bug-held-lead-stops-shard.md) dropped the held time on that evidence.
 - **Fix:** [Only 8 consecutive blocks drop it](bug-held-lead-of-a-minority.md).
 - **Failed attempt:** Every block counted, so a validator that caught up during the halt forgot it (third-core-2). A block now counts only if its proposal was seen, at least half an interval after its parent.
+- **Second failed attempt:** A restarted validator took one fetched block as a measurement of the time, and then refused the others' held time (fourth-core-1). A validator now
+  measures only from a block whose proposal it has seen: `validator_that_restarts_during_a_halt_does_not_hide_it_while_the_clocks_are_slow`, seen failing.
 - **Test:** `block_from_before_a_halt_does_not_hide_it_while_the_clocks_are_slow` and `validator_that_catches_up_during_a_halt_does_not_hide_it_while_the_clocks_are_slow` in the simulator, seen failing.
 - **Cost:** None.

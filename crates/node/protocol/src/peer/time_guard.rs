@@ -26,7 +26,7 @@ const VOTER_MARGIN_MS: u64 = 10_000;
 const MIN_CONFIRMED_STEP_MS: u64 = MAX_STEP_MS + 2 * VOTER_MARGIN_MS;
 /// The chain time may lag the held time by this much before a proposer makes up for lost time.
 const HELD_MARGIN_MS: u64 = MAX_STEP_MS / 2;
-/// The held time approaches a network time far before the chain's as fast as the schedule removes a lead.
+/// The held time approaches an earlier network time as fast as the schedule removes a lead.
 pub(crate) const SLEW_MS_PER_SECOND: u32 = 20;
 /// A validator gives up its held time once this many consecutive blocks were dated below what it would
 /// have proposed: the quorum lacks that time. A faulty proposer or a block from before a halt dates fewer.
@@ -266,6 +266,8 @@ impl Context {
         let [chain_origin_ms, network_origin_ms] =
             [chain_time_ms, time_ms].map(|time_ms| self.compute_origin_ms(time_ms));
         self.count_lagging_blocks(is_live);
+        // A fetched block may precede a halt that slow clocks hide. An observer sees no proposals.
+        let is_current = is_live || self.chain.validator_id().is_none();
         let guard = &mut self.time_guard;
         if !is_held {
             let elapsed_seconds = i128::from(guard.observed_seconds - observed_seconds);
@@ -278,7 +280,7 @@ impl Context {
             let min_held_ms = if is_given_up { i128::MIN } else { slewed_ms };
             guard.held_origin_ms = network_origin_ms.clamp(min_held_ms, guard.held_origin_ms);
             // Clocks that are far behind the chain say nothing about a halt or a downtime.
-            guard.is_measured |= chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
+            guard.is_measured |= is_current && chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
             if guard.is_measured {
                 guard.claims.clear();
             }

@@ -732,13 +732,12 @@ fn block_from_before_a_halt_does_not_hide_it_while_the_clocks_are_slow() -> Test
     Ok(())
 }
 
-#[test]
-fn validator_that_catches_up_during_a_halt_does_not_hide_it_while_the_clocks_are_slow() -> TestResult
-{
+/// `outage` keeps one validator away from 30 s before a halt until its end.
+fn check_halt_after_catching_up(outage: FaultKind) -> TestResult {
     let (mut simulation, halt) = (start_idle_network(Duration::MAX)?, 150 * SECOND);
     inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: -150_000 }, WHOLE_RUN);
     finalize_blocks(&mut simulation, 5)?;
-    simulation.inject_fault(FaultKind::Pause, [PeerId(0)], 30 * SECOND + halt);
+    simulation.inject_fault(outage, [PeerId(0)], 30 * SECOND + halt);
     simulation.run_for(30 * SECOND)?;
     simulation.inject_fault(FaultKind::Pause, [PeerId(1), PeerId(2)], WHOLE_RUN);
     simulation.run_for(halt)?;
@@ -746,4 +745,16 @@ fn validator_that_catches_up_during_a_halt_does_not_hide_it_while_the_clocks_are
     let lead_ms = get_chain_lead_ms(&simulation);
     assert!((-40_000..=0).contains(&lead_ms), "lead_ms {lead_ms}");
     Ok(())
+}
+
+#[test]
+fn validator_that_catches_up_during_a_halt_does_not_hide_it_while_the_clocks_are_slow() -> TestResult
+{
+    check_halt_after_catching_up(FaultKind::Pause)
+}
+
+#[test]
+fn validator_that_restarts_during_a_halt_does_not_hide_it_while_the_clocks_are_slow() -> TestResult
+{
+    check_halt_after_catching_up(FaultKind::Outage(Outage::Kill))
 }
