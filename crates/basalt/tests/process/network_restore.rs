@@ -310,6 +310,11 @@ async fn restores_the_shard_of_an_added_validator_to_an_empty_disk() {
     workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
     joiner.terminate().await;
     delete_data(&network, "joiner");
+    // The index can outlast the directory of its shard.
+    let segment = format!("joiner/data/index/shard-{shard}/{:020}.index", 1_000_000);
+    fs::create_dir_all(workspace.resolve_path(&segment).parent().unwrap()).unwrap();
+    workspace.write_file(&segment, "");
     let output = workspace.run_command("snapshot restore --dir backup --home joiner --offline");
     assert!(output.starts_with(&format!("restored shards {shard}:")), "{output}");
+    assert!(!workspace.resolve_path(&segment).exists());
 }

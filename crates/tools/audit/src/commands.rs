@@ -300,6 +300,7 @@ struct StoppedHome {
     spec: Arc<ChainSpec>,
     store: Arc<Store>,
     config: ProtocolConfig,
+    index_directory: PathBuf,
     /// `None` for an observer.
     validator: Option<ValidatorId>,
 }
@@ -323,7 +324,7 @@ impl StoppedHome {
         let config = loaded.config.protocol.try_into::<ProtocolConfig>();
         let mut config = config.map_err(|error| AuditError::ProtocolConfig(error.to_string()))?;
         config.archive |= store.is_archive()?;
-        Ok(Self { spec, store, config, validator })
+        Ok(Self { spec, store, config, index_directory, validator })
     }
 
     /// Adds the shards that the validator follows at `head`, which a lost disk no longer shows.
@@ -334,7 +335,9 @@ impl StoppedHome {
                 self.store.open_shard(shard)?;
             }
         }
-        Ok(())
+        // The index of such a shard may have outlasted its chunks.
+        let directory = &self.index_directory;
+        Ok(truncate_indexes(&self.spec, &self.store, directory).with_path(directory)?)
     }
 
     async fn check_backup_age(
