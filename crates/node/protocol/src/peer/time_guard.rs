@@ -208,7 +208,8 @@ impl Context {
     /// Accepts the time of the stored head, and records the time that the operator has confirmed.
     pub fn start_time_guard(&mut self) {
         self.accept_time(self.chain.head.get_next_timestamp_ms());
-        self.time_guard.held_origin_ms = self.time_guard.origin_ms;
+        // The next timestamp can still be in the future, which proposers would take for lost time.
+        self.time_guard.held_origin_ms = self.compute_origin_ms(self.chain.head.timestamp_ms());
         let confirmed_seconds = self.chain.config.confirmed_unix_seconds.unwrap_or(0);
         self.time_guard.confirmed_origin_ms =
             self.compute_origin_ms(confirmed_seconds.saturating_mul(1000));

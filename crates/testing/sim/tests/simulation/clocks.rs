@@ -676,6 +676,25 @@ fn chain_time_of_long_blocks_stays_true_through_a_halt_and_a_restart() -> TestRe
 }
 
 #[test]
+fn quick_restart_after_a_long_block_does_not_move_the_chain_time_ahead() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 8, 2);
+    scenario.parameters.block_interval_ms = 60_000;
+    scenario.parameters.endorsement_timeout_ms = 36_000;
+    scenario.workload.requests_per_second = 0;
+    scenario.time_confirmation_start = Duration::MAX;
+    let (mut simulation, interval) = (Simulation::new(scenario), 60 * SECOND);
+    simulation.run_until(10 * interval, |state| state.blocks().len() >= 5)?;
+    simulation.run_for(SECOND)?;
+    inject_everywhere(&mut simulation, FaultKind::Outage(Outage::Kill), SECOND);
+    for block_count in 6..=15 {
+        simulation.run_until(20 * interval, |state| state.blocks().len() >= block_count)?;
+        let lead_ms = get_chain_lead_ms(&simulation);
+        assert!(lead_ms <= 1000, "block_count {block_count}, lead_ms {lead_ms}");
+    }
+    Ok(())
+}
+
+#[test]
 fn chain_with_long_blocks_starts_and_executes_transfers() -> TestResult {
     for interval_seconds in [30, 60] {
         let mut scenario = Scenario::new(get_seed(), 8, 2);
