@@ -438,9 +438,9 @@ def test_events_survive_exceptions_from_frequent_signals(start_mock_node, create
 FALSE_AMOUNTS = [{1: 5}, {1: 5, 2: 900}, {1: 5, 2: 7, 3: 900}]
 
 
-def start_listing_node(start_mock_node, amounts):
+def start_listing_node(start_mock_node, amounts, **fields):
     """Start a node whose statement and events have one item for each height in `amounts`."""
-    items = build_credits(amounts)[::-1]
+    items = [item | fields for item in build_credits(amounts)[::-1]]
 
     def encode_stream(handler):
         from_height = int(handler.path.split("from_height=")[1])
@@ -555,6 +555,30 @@ def test_heights_that_one_node_lists_are_not_reported_as_pruned(
     error = caught.value
     assert (error.code, error.missing_heights) == ("history_unavailable", None)
     assert error.is_temporary
+
+
+def test_events_name_the_heights_that_were_pruned_since_one_node_listed_them(
+    start_mock_node, create_client
+):
+    problem = build_problem("not_retained") | {"missing_heights": {"first": 1, "last": 2}}
+    pruned = start_statement_node(start_mock_node, problem, {"events": problem})
+    node = start_listing_node(start_mock_node, {1: 5, 2: 7})
+    blocks = create_client(node, pruned).iter_events(1, SENDER)
+    with pytest.raises(UnavailableError, match="no second node"):
+        next(blocks)
+    node.routes["events"] = problem
+    with pytest.raises(UnavailableError) as caught:
+        next(blocks)
+    assert (caught.value.code, caught.value.missing_heights) == ("not_retained", range(1, 3))
+
+
+def test_one_node_cannot_omit_the_time_of_an_entry_or_event(start_mock_node, create_client):
+    liar = start_listing_node(start_mock_node, {1: 5})
+    correct = start_listing_node(start_mock_node, {1: 5}, timestamp_ms=1000)
+    for nodes in permutations([liar, correct]):
+        client = create_client(*nodes)
+        items = [*client.iter_statement(SENDER), *next(client.iter_events(1, SENDER)).events]
+        assert [item.get("timestamp_ms") for item in items] == [1000, 1000]
 
 
 def test_events_continue_once_another_node_answers(start_mock_node, create_client):

@@ -126,6 +126,21 @@ def test_refuses_a_false_balance_of_a_period(connect_through_proxies, name):
         client.get_period(SENDER)
 
 
+@pytest.mark.parametrize("is_claimed", [False, True])
+def test_proves_whether_a_period_is_unfinished(connect_through_proxies, entries, is_claimed):
+    height, time_ms, future = entries[0]["height"], entries[0]["timestamp_ms"], 1 << 47
+    with connect_through_proxies(1, lambda page: page.update(is_unfinished=is_claimed)) as client:
+        for bounds, expected in [
+            ({}, False),
+            ({"to_height": height, "until_time_ms": future}, False),
+            ({"to_height": future, "until_time_ms": time_ms}, False),
+            ({"to_height": future}, True),
+            ({"until_time_ms": future}, True),
+            ({"from_time_ms": future}, True),
+        ]:
+            assert client.get_period(SENDER, **bounds).is_unfinished == expected, bounds
+
+
 def test_refuses_a_period_that_ends_too_early(connect_through_proxies, entries):
     last = entries[0]
 

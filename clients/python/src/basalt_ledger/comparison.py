@@ -24,13 +24,24 @@ def build_unconfirmed_error(subject: str, cause: UnavailableError) -> Unavailabl
     return error
 
 
-def are_equal_items(items: list[Json], others: list[Json]) -> bool:
-    """Compare entries or events. A node omits `timestamp_ms` if it lacks the block."""
-    return len(items) == len(others) and all(
-        {"timestamp_ms": other.get("timestamp_ms")} | item
-        == {"timestamp_ms": item.get("timestamp_ms")} | other
-        for item, other in zip(items, others, strict=True)
-    )
+def merge_equal_items(items: list[Json], others: list[Json]) -> list[Json] | None:
+    """Return the entries or events with the `timestamp_ms` of either list, or None if they differ.
+
+    A node omits `timestamp_ms` if it lacks the block.
+    """
+
+    def add_times(items: list[Json], others: list[Json]) -> list[Json]:
+        return [
+            item | {"timestamp_ms": other["timestamp_ms"]}
+            if "timestamp_ms" in other and "timestamp_ms" not in item
+            else item
+            for item, other in zip(items, others, strict=True)
+        ]
+
+    if len(items) != len(others):
+        return None
+    merged = add_times(items, others)
+    return merged if merged == add_times(others, items) else None
 
 
 def build_comparable_bounds(bounds: Json, page: Json) -> Json:
@@ -62,11 +73,11 @@ def find_common_part(page: Json, other: Json) -> Json | None:
         balances = page.get("opening_balances"), page.get("closing_balances")
         return heights[0] <= heights[1] and heights, balances
 
+    entries = merge_equal_items(list_entries(page), list_entries(other))
     is_equal = (
         describe_period(page) == describe_period(other)
-        and (page.get("is_unfinished") or not other.get("is_unfinished"))
         # A correct page ends at an entry or between two heights.
-        and (list_entries(page) or not end or parse_cursor(end)[1] in BOUNDARY_INDEXES)
-        and are_equal_items(list_entries(page), list_entries(other))
+        and (entries or not end or parse_cursor(end)[1] in BOUNDARY_INDEXES)
+        and entries is not None
     )
-    return page | {"entries": list_entries(page), "next_cursor": end} if is_equal else None
+    return page | {"entries": entries, "next_cursor": end} if is_equal else None

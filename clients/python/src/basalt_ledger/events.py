@@ -11,7 +11,7 @@ from functools import partial
 from time import monotonic
 from typing import Any
 
-from .comparison import are_equal_items, build_unconfirmed_error, parse_cursor
+from .comparison import build_unconfirmed_error, merge_equal_items, parse_cursor
 from .encoding import Json
 from .errors import SHAPE_ERRORS, ProofError, UnavailableError
 from .event_loop import PendingResult
@@ -164,6 +164,9 @@ class ComparedStream:
                 block = await stream.peek_block(from_height, timeout_seconds, nodes)
             except UnavailableError as error:
                 if len(blocks) == 1:
+                    if error.code == "not_retained":
+                        # The first node may have pruned the block too since it sent it.
+                        first.close_connection()
                     raise build_unconfirmed_error("events", error) from None
                 break
             for other_stream, other in blocks.items():
@@ -188,7 +191,8 @@ def _find_common_block(block: BlockEvents, other: BlockEvents) -> BlockEvents | 
     """Return the lower block, if both streams have the same events through its height."""
     lower, upper = sorted((block, other), key=lambda item: item.height)
     expected = upper.events if upper.height == lower.height else []
-    return lower if are_equal_items(lower.events, expected) else None
+    events = merge_equal_items(lower.events, expected)
+    return None if events is None else BlockEvents(lower.height, events)
 
 
 class EventIterator(Iterator[BlockEvents]):

@@ -140,19 +140,27 @@ class StatementReader:
         _check_condition(is_valid, "the position of a statement entry")
 
     def _check_period(self, page: Json, proofs: PageProofs) -> None:
-        """Check that `page` has the period that the bounds select at the height of `page`."""
+        """Check that `page` has the period that the bounds select at the height of `page`.
+
+        It replaces `is_unfinished` by the proved value.
+        """
         bounds, subject = self._bounds, "the statement's period"
         head, from_height, to_height = page["height"], page["from_height"], page["to_height"]
         from_ms, until_ms = bounds["from_time_ms"], bounds["until_time_ms"]
         min_height = max(1, bounds["from_height"] or 0)
         max_height = head if bounds["to_height"] is None else min(head, bounds["to_height"])
-        is_finished = not page.get("is_unfinished")
+        # Only a period that no upper bound has ended can have a bound after the head.
+        times_ms = [time_ms for time_ms in (from_ms, until_ms) if time_ms is not None]
+        is_future_time = bool(times_ms) and proofs.check_time(head, max(times_ms), True)
+        has_ended = bounds["to_height"] == max_height or not (until_ms is None or is_future_time)
+        is_future_height = max(min_height, bounds["to_height"] or 0) > head
+        page["is_unfinished"] = not has_ended and (is_future_height or is_future_time)
         _check_condition(
             min_height
             <= from_height
             <= (min_height if from_ms is None else max(min_height, head + 1))
             and (max_height if until_ms is None else 0) <= to_height <= max_height
-            and not (is_finished and max(min_height, bounds["to_height"] or 0) > head),
+            and (to_height == head or not page["is_unfinished"]),
             subject,
         )
         # Each claim is whether the block at a height precedes a time.
@@ -161,7 +169,6 @@ class StatementReader:
             (from_height <= head, from_height, from_ms, False),
             (to_height > 0, to_height, until_ms, True),
             (to_height < max_height, to_height + 1, until_ms, False),
-            (is_finished, head, from_ms if until_ms is None else until_ms, False),
         ):
             if is_claimed and time_ms is not None:
                 _check_condition(proofs.check_time(height, time_ms, is_earlier), subject)

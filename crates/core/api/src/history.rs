@@ -126,8 +126,8 @@ pub struct StatementResponse {
     /// The end of the requested range, or `height` if that is lower.
     #[schema(value_type = u64)]
     pub to_height: Height,
-    /// Whether a requested height or time is after the block at `height`. The period then lacks
-    /// later entries, and `closing_balances` are not those at its end.
+    /// Whether a requested height or time is after the block at `height`, and no other bound has
+    /// ended the period. It then lacks later entries, and `closing_balances` are not those at its end.
     #[serde(default)]
     pub is_unfinished: bool,
     /// On request, minor units by currency code before `from_height`.

@@ -231,6 +231,14 @@ impl StatementQuery {
         self.limit.unwrap_or(DEFAULT_STATEMENT_ENTRIES).clamp(1, MAX_STATEMENT_ENTRIES)
     }
 
+    /// Returns whether the period has a bound after the block at `height`, and no upper bound that ends it
+    /// sooner. `is_future_time` is whether the later of its times is after that block.
+    pub fn is_unfinished(&self, height: Height, is_future_time: bool) -> bool {
+        let has_ended = self.to_height.is_some_and(|to_height| to_height <= height)
+            || (self.until_time_ms.is_some() && !is_future_time);
+        !has_ended && (is_future_time || self.from_height.max(self.to_height) > Some(height))
+    }
+
     /// Returns whether `left` comes before `right` in the requested order.
     pub fn precedes(&self, left: Cursor, right: Cursor) -> bool {
         if self.order == Some(StatementOrder::Descending) { left > right } else { left < right }

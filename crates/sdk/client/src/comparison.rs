@@ -3,9 +3,7 @@
 
 use std::time::Duration;
 
-use basalt_api::{
-    Cursor, ErrorCode, Problem, StatementEntry, StatementOrder, StatementQuery, StatementResponse,
-};
+use basalt_api::{Cursor, ErrorCode, Problem, StatementOrder, StatementQuery, StatementResponse};
 use basalt_types::{AccountId, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -114,26 +112,25 @@ fn find_common_part(
     let get_period = |page: &StatementResponse| {
         (page.from_height <= page.to_height).then_some((page.from_height, page.to_height))
     };
-    let (entries, other_entries) = (list_entries(page), list_entries(other));
-    let is_equal_entry = |(left, right): (&StatementEntry, &StatementEntry)| {
-        let timestamp_ms = left.timestamp_ms.and(right.timestamp_ms.or(left.timestamp_ms));
-        *left == StatementEntry { timestamp_ms, ..right.clone() }
-    };
+    let (mut entries, mut other_entries) = (list_entries(page), list_entries(other));
+    // A node omits `timestamp_ms` if it lacks the block.
+    for (left, right) in entries.iter_mut().zip(&mut other_entries) {
+        left.timestamp_ms = left.timestamp_ms.or(right.timestamp_ms);
+        right.timestamp_ms = right.timestamp_ms.or(left.timestamp_ms);
+    }
     let is_equal = get_period(page) == get_period(other)
-        && (page.is_unfinished || !other.is_unfinished)
         && page.opening_balances == other.opening_balances
         && page.closing_balances == other.closing_balances
         && query.cursor.zip(end).is_none_or(|(start, end)| query.precedes(start, end))
         // A correct page ends at an entry or between two heights.
         && (!entries.is_empty() || end.is_none_or(is_height_boundary))
-        && entries.len() == other_entries.len()
-        && entries.iter().zip(&other_entries).all(is_equal_entry);
+        && entries == other_entries;
     is_equal.then(|| StatementResponse { entries, next_cursor: end, ..page.clone() })
 }
 
 #[cfg(test)]
 mod tests {
-    use basalt_api::Direction;
+    use basalt_api::{Direction, StatementEntry};
     use basalt_types::{Amount, Hash, Height, TransactionId};
 
     use super::*;

@@ -103,6 +103,14 @@ impl Client {
             page.next_cursor = (height != last_height).then_some(get_bounds(height).1);
         }
         let proofs = PageProofs { client: self, account, head_height: page.height, is_compared };
+        let last_time_ms = query.from_time_ms.max(query.until_time_ms);
+        let is_future_time = match last_time_ms {
+            Some(time_ms) => proofs.check_time(page.height, time_ms, true).await,
+            None => Ok(false),
+        };
+        let is_future_time =
+            is_future_time.map_err(|failure| failure.into_error(node, page.from_height))?;
+        page.is_unfinished = query.is_unfinished(page.height, is_future_time);
         let mut result = self.find_false_field(proofs, &whole_query, &page).await;
         // The entries above a gap remain readable, and the next page reports the gap.
         if let Err(ProofFailure::Gap { last_height, .. }) = result
@@ -240,14 +248,12 @@ impl Client {
         let (from_height, to_height) = (page.from_height, page.to_height);
         let min_height = query.from_height.unwrap_or_default().max(Height(1));
         let max_height = query.to_height.unwrap_or(page.height).min(page.height);
-        let is_past_head = query.from_height.max(query.to_height) > Some(page.height);
-        let last_time_ms = query.from_time_ms.max(query.until_time_ms);
         if from_height < min_height
             || from_height > min_height.max(page.height.next())
             || to_height > max_height
             || (query.from_time_ms.is_none() && from_height != min_height)
             || (query.until_time_ms.is_none() && to_height != max_height)
-            || (is_past_head && !page.is_unfinished)
+            || (page.is_unfinished && to_height != page.height)
         {
             return Ok(false);
         }
@@ -257,7 +263,6 @@ impl Client {
             (from_height <= page.height, from_height, query.from_time_ms, false),
             (to_height > Height(0), to_height, query.until_time_ms, true),
             (to_height < max_height, to_height.next(), query.until_time_ms, false),
-            (!page.is_unfinished, page.height, last_time_ms, false),
         ];
         for (is_claimed, height, time_ms, is_earlier) in claims {
             let Some(time_ms) = time_ms.filter(|_| is_claimed) else { continue };

@@ -72,15 +72,14 @@ impl Gateway {
     }
 }
 
-/// Returns whether `query` names a height above `height`, or a time after the block of `view`.
+/// Returns whether the period of `query` continues after `height`, and after the time of `view`.
 pub(super) fn is_period_unfinished(
     query: &StatementQuery,
     view: &BlockView,
     height: Height,
 ) -> bool {
-    query.from_height.max(query.to_height) > Some(height)
-        || query.from_time_ms.max(query.until_time_ms)
-            > Some(view.finalized.block.header.timestamp_ms)
+    let last_time_ms = query.from_time_ms.max(query.until_time_ms);
+    query.is_unfinished(height, last_time_ms > Some(view.finalized.block.header.timestamp_ms))
 }
 
 fn check_order<T: Ord + std::fmt::Display>(

@@ -82,6 +82,9 @@ async fn marks_a_period_that_has_not_ended() {
         ("until_time_ms=68000", false),
         ("until_time_ms=68001", true),
         ("from_time_ms=68001", true),
+        ("to_height=9&until_time_ms=68001", true),
+        ("to_height=8&until_time_ms=68001", false),
+        ("to_height=9&until_time_ms=68000", false),
     ] {
         let page = get_statement(&cluster, OBSERVER, period).await.unwrap();
         assert_eq!(page.is_unfinished, expected, "{period}");

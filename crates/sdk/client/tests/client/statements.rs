@@ -245,6 +245,39 @@ async fn refuses_a_false_page_on_which_two_nodes_agree() {
 }
 
 #[tokio::test]
+async fn proves_whether_a_period_is_unfinished() {
+    let history = build_history();
+    let liar = NodeOptions { edit_page: |page| page.is_unfinished = true, ..HONEST };
+    for nodes in [[liar, HONEST], [HONEST, liar]] {
+        let client = create_client(&history, &nodes).await;
+        for (to_height, until_time_ms, expected) in [
+            (None, None, false),
+            (Some(5), Some(5001), false),
+            (Some(6), Some(5000), false),
+            (Some(6), None, true),
+            (None, Some(5001), true),
+        ] {
+            let to_height = to_height.map(Height);
+            let query = StatementQuery { to_height, until_time_ms, ..StatementQuery::default() };
+            let page = client.get_statement(SENDER, query).await.unwrap();
+            assert_eq!(page.is_unfinished, expected, "{query:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_node_cannot_omit_the_time_of_an_entry() {
+    let history = build_history();
+    let edit_page = |page: &mut StatementResponse| page.entries[0].timestamp_ms = Some(2000);
+    let correct = NodeOptions { edit_page, ..HONEST };
+    for nodes in [[HONEST, correct], [correct, HONEST]] {
+        let client = create_client(&history, &nodes).await;
+        let page = client.get_statement(SENDER, StatementQuery::default()).await.unwrap();
+        assert_eq!(page.entries[0].timestamp_ms, Some(2000));
+    }
+}
+
+#[tokio::test]
 async fn refuses_a_page_whose_proof_is_withheld() {
     let history = build_history();
     let edit_page = |page: &mut StatementResponse| page.entries.clear();
