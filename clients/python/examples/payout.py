@@ -11,9 +11,10 @@ from datetime import UTC, date, datetime, time
 from pathlib import Path
 from typing import NoReturn
 
-from basalt_ledger import BasaltError, Client, Receipt, SigningKey, Transfer
+from basalt_ledger import BasaltError, Receipt, SigningKey, Transfer
 from basalt_ledger.keys import has_secret_key_prefix, redact_secret_keys
 from basalt_ledger.payout_files import read_rows
+from basalt_ledger.payout_history import ChunkClient
 from basalt_ledger.payout_ids import DERIVED_NAME_PREFIX, Row, fold_name
 from basalt_ledger.payout_journals import settle_journal
 from basalt_ledger.payouts import Payout
@@ -94,8 +95,8 @@ def main() -> int:
     arguments = parse_arguments()
     sender, payout_id = arguments.sender, arguments.payout_id
     key = SigningKey.from_file(arguments.key)
-    with Client.from_network_file(arguments.network) as client:
-        client.get_head_height()  # Learns the currencies that were added after the genesis.
+    with ChunkClient.from_network_file(arguments.network) as client:
+        client.track_branch()  # Also learns the currencies that were added after the genesis.
         rows = all_rows = read_rows(
             client.genesis, arguments.file, allow_hex_text=arguments.allow_hex_text
         )
@@ -108,18 +109,20 @@ def main() -> int:
                 arguments.date or 0,
                 accept_earlier_run=arguments.accept_earlier_run,
             )
-    receipts: list[Receipt | None] = []
-    with Payout(
-        arguments.network,
-        sender,
-        payout_id,
-        rows,
-        new_payments=arguments.new_payments,
-        accept_changed_references=arguments.accept_changed_references,
-        accept_earlier_run=arguments.accept_earlier_run,
-        trust_statement=arguments.trust_statement,
-    ) as payout:
-        receipts += payout.pay_rows(key) if rows else []
+        receipts: list[Receipt | None] = []
+        with Payout(
+            arguments.network,
+            sender,
+            payout_id,
+            rows,
+            new_payments=arguments.new_payments,
+            accept_changed_references=arguments.accept_changed_references,
+            accept_earlier_run=arguments.accept_earlier_run,
+            trust_statement=arguments.trust_statement,
+        ) as payout:
+            receipts += payout.pay_rows(key) if rows else []
+        if arguments.journal:
+            client.check_branch()  # A restore may have undone the journal's payments meanwhile.
     results = dict(zip(map(id, rows), map(describe_result, rows, receipts), strict=True))
     for row in all_rows:
         print(f"{row.id or row.transfer.reference!r} {results.get(id(row), 'credited')}")

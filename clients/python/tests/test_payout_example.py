@@ -259,6 +259,52 @@ def test_rerun_pays_nothing_although_every_node_omits_the_debit(start_localnet, 
     assert list_new_states(paid, added) == []
 
 
+def find_open_round(client, prefix, number):
+    """Return a payout name whose id window is in its first half, and the round `number` of it."""
+    time_ms = client.get_block_timestamp_ms(client.get_head_height())
+    window_ms = client.genesis.payment_id_window_ms
+    return next(
+        (name, Round(start_ms, number))
+        for name in (f"{prefix}-{index}" for index in itertools.count())
+        if (
+            start_ms := PayoutIds(client.genesis, SENDER, name, []).compute_window_start_ms(time_ms)
+        )
+        and window_ms // 10 < time_ms - start_ms < window_ms // 2
+    )
+
+
+@pytest.mark.parametrize("program", ["python", "wallet"])
+def test_sends_the_first_lock_although_a_later_one_has_survived_a_restore(
+    localnet, client, check_run, wallet_command, program
+):
+    name, payout_round = find_open_round(client, f"late-lock-{program}", 1)
+    write_rows(761, ["rent"])
+    with Payout(
+        localnet.network_file, SENDER, name, read_rows(client.genesis, Path("rows.csv"))
+    ) as payout:
+        payout._send_lock(KEY, payout_round, payout.ids.compute_lock("sorted"))
+    if program == "python":
+        check_run(0, "1 paid during this run", f"--payout-id={name}")
+    else:
+        subprocess.check_call([*wallet_command, "rows.csv", f"--payout-id={name}"])
+    first_lock_id = payout.ids.get_lock_id(payout_round._replace(number=0))
+    with Client.from_network_file(localnet.network_file) as new_client:
+        assert new_client.get_payment(SENDER, first_lock_id).state == "declined"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it needs no lock")
+@pytest.mark.usefixtures("start_example")
+def test_row_in_flight_across_a_restore_is_not_paid_again(localnet, client, get_received_amount):
+    """The restored chain has neither lock of the run that has signed the row for round 1."""
+    name, payout_round = find_open_round(client, "late-row", 1)
+    rows = [Row(Transfer(recipient := format_account_id(762), "USD", 2, "rent"))]
+    with Payout(localnet.network_file, SENDER, name, rows) as payout:
+        payout._send_round(KEY, payout_round, "sorted")
+    with Payout(localnet.network_file, SENDER, name, rows) as payout:
+        payout.pay_rows(KEY)
+    assert get_received_amount(recipient) == 2
+
+
 def test_needs_no_history_from_before_the_opening(localnet, client, derive_sender, monkeypatch):
     first_retained_height = client.wait_for_height(client.get_head_height() + 1)
     seed = localnet.network["test_accounts"]["seed"]

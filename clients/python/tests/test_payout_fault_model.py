@@ -28,8 +28,19 @@ from typing import NamedTuple
 from urllib.parse import parse_qs, urlsplit
 
 import httpx
+import pytest
 
-from basalt_ledger import Client, RotateKey, SigningKey, UnavailableError, format_account_id
+from basalt_ledger import (
+    BasaltError,
+    Client,
+    RotateKey,
+    SigningKey,
+    Transfer,
+    UnavailableError,
+    format_account_id,
+)
+from basalt_ledger.payout_ids import Row
+from basalt_ledger.payouts import Payout
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 SEEDS = range(*map(int, os.environ.get("PAYOUT_MODEL_SEEDS", "0:4").split(":")))
@@ -51,12 +62,15 @@ TIMEOUT_SECONDS = 180
 NODE_COUNT = 4
 # The ports of the process tests, where binding the port below a range reserves it.
 GUARD_PORTS = range(28_000, 32_600, 100)
+SENDER = format_account_id(100)
+SENDER_KEY = SigningKey.from_test_seed(1, SENDER)
+NAMED_ROWS = [Row(Transfer(format_account_id(to), "USD", 2, f"row {to}")) for to in (1, 2)]
 
 
 class Cluster:
     """The validators of a test network, which can all return to a copy of their disks."""
 
-    def __init__(self, binary, release, directory, stack):
+    def __init__(self, binary, release, directory, stack, window_ms=8000):
         self.binary, self.release, self.directory = binary, release, directory
         self.network_file, self.processes = directory / "net/network.json", []
         directory.mkdir()
@@ -69,7 +83,7 @@ class Cluster:
             (directory / "hosts.csv").write_text("host,region\n127.0.0.1,local\n")
             command = "testnet init --dir net --hosts hosts.csv --host 127.0.0.1 --seed 1"
             command += f" --listen-ip 127.0.0.1 --validators {NODE_COUNT} --shards 2 --accounts 200"
-            command += " --block-interval-ms 500 --payment-id-window-ms 8000"
+            command += f" --block-interval-ms 500 --payment-id-window-ms {window_ms}"
             subprocess.check_output([binary, *command.split()], cwd=directory)
         self.homes = sorted(directory.glob("net/nodes/validator-*"))
         self.replace_ports(reserve_ports(stack))
@@ -378,3 +392,40 @@ def test_pays_each_row_once_or_refuses_under_faults(basalt_binary, tmp_path):
 
     with ThreadPoolExecutor(len(RELEASES)) as executor:
         print(dict(zip(RELEASES, executor.map(run_release, RELEASES), strict=True)))
+
+
+def pay_rows(network_file, rows):
+    with Payout(network_file, SENDER, "restored", rows) as payout:
+        return payout.pay_rows(SENDER_KEY)
+
+
+def list_references(network_file):
+    with Client.from_network_file(network_file) as client:
+        return sorted(entry["reference"] for entry in client.iter_statement(SENDER))
+
+
+def test_run_sends_no_row_and_reports_no_payment_after_a_restore(
+    basalt_binary, tmp_path, monkeypatch
+):
+    with ExitStack() as stack:
+        cluster = Cluster(basalt_binary, None, tmp_path / "cluster", stack, window_ms=3_600_000)
+        network_file, send_round = cluster.network_file, Payout._send_round
+        cluster.start_nodes()
+        cluster.copy_disks("data", "backup")
+        pay_rows(network_file, NAMED_ROWS[:1])
+        finished = stack.enter_context(Payout(network_file, SENDER, "restored", NAMED_ROWS[:1]))
+        assert finished.pay_rows(SENDER_KEY)[0].state == "credited"
+
+        def restore_and_send_round(payout, *arguments):
+            monkeypatch.undo()
+            cluster.copy_disks("backup", "data")
+            with Client.from_network_file(network_file) as client:
+                client.wait_for_height(payout._client.verified_height + 1)
+            return send_round(payout, *arguments)
+
+        monkeypatch.setattr(Payout, "_send_round", restore_and_send_round)
+        with pytest.raises(BasaltError, match="the chain has replaced block"):
+            pay_rows(network_file, NAMED_ROWS)
+        with pytest.raises(BasaltError, match="the chain has replaced block"):
+            finished.pay_rows(SENDER_KEY)
+        assert list_references(network_file) == []

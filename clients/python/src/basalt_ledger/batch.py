@@ -7,6 +7,7 @@ from collections import defaultdict
 from dataclasses import replace
 from time import monotonic
 
+from .branch import check_branch
 from .encoding import encode_list
 from .errors import UnavailableError
 from .node import MAX_BULK_BYTES, Node, NodeError
@@ -104,6 +105,7 @@ class _Group:
         body = session.genesis.chain_id + encode_list([item.signed_bytes for item in due])
 
         async def post_to_node(node: Node) -> tuple[Node, list[tuple[bool, NodeError | None]]]:
+            await check_branch(session)  # A restore can precede any retry.
             path = "transactions/batch"
             response = await node.fetch_json(path, body, MAX_BULK_BYTES, min_height=height)
             return node, [

@@ -102,6 +102,9 @@ class CommitVerifier:
         self._verify_cached_commit = lru_cache(MAX_CACHED_COMMITS)(self._verify_encoded_commit)
         self.latest_header = BlockHeader()
         """The highest header that this verifier has accepted."""
+        self.branch_headers: list[BlockHeader] = []
+        """Unless it is empty, this gets each new `latest_header`, which replaces its parent. A
+        chain that has all of them has every header that was accepted since the first."""
         self.epoch_proofs: list[str] = []
         """The proof of each known epoch after the first, in hexadecimal."""
         for proof in genesis.epoch_proofs:
@@ -225,6 +228,10 @@ class CommitVerifier:
         )
         if header.epoch < self._sets[-1].epoch:
             self._check_link(header)
+        if (headers := self.branch_headers) and headers[-1].height < header.height:
+            if headers[-1].block_hash == header.parent_hash:
+                headers.pop()
+            headers.append(header)
         self.latest_header = max(self.latest_header, header)
         return header
 

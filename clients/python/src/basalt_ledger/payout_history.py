@@ -15,9 +15,11 @@ from time import monotonic
 from typing import NamedTuple, TypeVar
 from uuid import UUID
 
+from .branch import check_branch
 from .client import Client
 from .encoding import Json, encode_varint
 from .errors import UnavailableError
+from .event_loop import run_coroutine
 from .nonce_attempts import fetch_chunk
 from .receipts import Receipt
 from .transactions import PAYMENT_ID_TAG, Transfer, parse_account_id
@@ -33,7 +35,19 @@ T = TypeVar("T")
 
 
 class ChunkClient(Client):
-    """Also reads the chunks of a sender's shard."""
+    """Also reads the chunks of a sender's shard, and detects a restore of the network."""
+
+    def track_branch(self) -> None:
+        """Make `check_branch` cover the head and every later answer.
+
+        `submit_attempts` then makes that check before it sends anything.
+        """
+        self.get_head_height()
+        self._verifier.branch_headers[:] = [self._verifier.latest_header]
+
+    def check_branch(self) -> None:
+        """Raise `UnavailableError` unless the chain still has the blocks since `track_branch`."""
+        run_coroutine(check_branch(self._session))
 
     def find_payment_ids(self, sender: str, prefix: bytes, heights: range) -> list[UUID]:
         """Return a superset of the ids with `prefix` that `sender` has used in `heights`."""

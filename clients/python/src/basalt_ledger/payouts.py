@@ -70,7 +70,7 @@ class Payout:
         self._stack = ExitStack()
         client = self._stack.enter_context(ChunkClient.from_network_file(network_file))
         self._client, self._trusts_statement = client, trust_statement
-        client.get_head_height()  # Learns the currencies that were added after the genesis.
+        client.track_branch()  # Also learns the currencies that were added after the genesis.
         self._sender, self._payout_id, self._rows = sender.upper(), payout_id, rows
         self._are_payments_new, self._accepts_references = new_payments, accept_changed_references
         self._accepts_earlier_run = accept_earlier_run
@@ -94,7 +94,7 @@ class Payout:
         """Send the unpaid rows. Return the credit or decline of each row, or None if it is unsent.
 
         Raises `ValueError` if the payout has other rows or its history is unavailable, and
-        `BasaltError` if the network fails. Running the payout again is always safe.
+        `BasaltError` if the network fails or is restored. Running a new `Payout` is always safe.
         """
         self.start_height = self._client.get_head_height()
         bounds = find_history_bounds(self._client, self._sender, self.ids.is_migrated)
@@ -110,6 +110,7 @@ class Payout:
                 self._send_lock(key, payout_round, lock)
             elif self._send_round(key, payout_round, positions):
                 break
+        self._client.check_branch()
         receipts = [receipt for _, receipt in self._paid.values()]
         return [
             self._declines.get(row_index) if index is None else receipts[index]
@@ -128,8 +129,10 @@ class Payout:
         client.get_head_height()
         window_start_ms = self._get_window_start_ms()
         locks = fetch_locks(client, self._sender, self.ids, window_start_ms)
+        # A lock from before a restore can execute alone, but a proof needs the window's first.
+        has_first_lock = bool(locks) and locks[0].payout_round.number == 0
         payout_round, lock, lock_height = (
-            locks[-1] if locks else UsedLock(Round(window_start_ms, -1), Lock(), 0)
+            locks[-1] if has_first_lock else UsedLock(Round(window_start_ms, -1), Lock(), 0)
         )
         # The payments through the lock's height include all those of earlier rounds.
         height = client.wait_for_height(lock_height)

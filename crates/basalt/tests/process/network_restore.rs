@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::epochs::NETWORK;
 use crate::harness::{Network, NetworkOptions, wait_for_value, wait_until};
 
-const FAST_BLOCKS: &str = "--block-interval-ms 250";
+pub const FAST_BLOCKS: &str = "--block-interval-ms 250";
 
 fn delete_data(network: &Network, home: &str) {
     fs::remove_dir_all(network.workspace.resolve_path(home).join("data")).unwrap();
@@ -21,7 +21,7 @@ fn list_validators(network: &Network) -> std::ops::Range<usize> {
 }
 
 /// Replaces the data of all validators, which are stopped, by `backup`.
-fn restore_validators(network: &Network, backup: &str) {
+pub fn restore_validators(network: &Network, backup: &str) {
     network.workspace.run_command(&format!("snapshot verify --dir {backup}"));
     for home in list_validators(network).map(|index| network.get_home(index)) {
         delete_data(network, &home);

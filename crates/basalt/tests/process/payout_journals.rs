@@ -13,8 +13,8 @@ use serde_json::{Value, json};
 
 use crate::{
     harness::{Network, NetworkOptions},
-    payouts::run_payout,
-    wallet::assert_failure,
+    payouts::{Fault, run_payout, start_faulty_node},
+    wallet::{NETWORK, assert_failure},
 };
 
 /// Moves the recorded journal `name` to the chain of `network`, and writes it with its payout file.
@@ -154,6 +154,25 @@ async fn refuses_an_unnamed_payout_whose_row_another_run_may_have_paid() {
     network.ledger.send_transfer(0, 4, 400).await;
     assert_failure(&network.workspace, &payout, "an earlier release may have paid that row");
     assert_eq!(network.ledger.get_balance_changes([3, 4]).await, [300, 400]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn repeats_no_payment_of_an_earlier_release_although_every_node_omits_the_debit() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let payout = install_journal(&network, "version-2-interrupted", false).await;
+    // Release 0.1.0 paid with a nonce, like this transfer.
+    network.ledger.send_transfer(0, 4, 400).await;
+    // The proved balances reveal omitted debits, unless an omitted credit cancels them.
+    let spent_amount = -network.ledger.get_balance_changes([0]).await[0];
+    network.ledger.send_transfer(9, 0, spent_amount.try_into().unwrap()).await;
+    let lying = start_faulty_node(network.ledger.nodes[0].api_url(), Fault::OmitsEntries).await;
+    // A run whose statement times out is refused, and pays nothing.
+    for log_name in ["first", "second", "third"] {
+        let arguments = format!("{payout} {NETWORK} --node {lying}");
+        network.workspace.spawn_command(log_name, &arguments).wait_for_exit().await;
+        assert_eq!(network.ledger.get_balance_changes([4]).await, [400], "known issue: paid twice");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,11 +1,13 @@
 //! `basalt payout` reports only what the chain proves, and refuses whatever it cannot check.
 
 use basalt_types::Height;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::{
     harness::{Network, NetworkOptions, Workspace, wait_until},
+    network_restore::{FAST_BLOCKS, restore_validators},
     payouts::{Fault, read_checked_height, run_payout, start_faulty_node},
     wallet::{NETWORK, assert_failure, run_json},
 };
@@ -78,6 +80,58 @@ async fn complete_journal_does_not_replace_the_chain() {
     let other_machine = "payout added.csv --from 0 --currency USD --payout-id a";
     assert_eq!(run_payout(workspace, other_machine), [1, 1]);
     assert_failure(workspace, payout, "the file has no such row");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn run_that_is_paused_across_a_restore_reports_no_undone_payment() {
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(0);
+    let options =
+        NetworkOptions { validator_count: 4, init_arguments: FAST_BLOCKS, ..Default::default() };
+    let (mut network, payout) = (Network::start(options).await, &format!("{PAYOUT} --payout-id a"));
+    let workspace = &network.workspace;
+    workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    assert_eq!(run_payout(workspace, payout), [1, 0]);
+    let journal = workspace.read_file("rows.payout-journal");
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
+    let fault = Fault::DelaysBatches(&SUBMISSION_GATE);
+    let url = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    let mut paused = workspace.spawn_command("paused", &format!("{payout} {NETWORK} --node {url}"));
+    let has_checked = async || workspace.read_file("rows.payout-journal").len() > journal.len();
+    wait_until("the run has checked the first row", has_checked).await;
+    paused.send_signal(Signal::STOP);
+
+    let replaced_height = network.ledger.wait_for_blocks(2).await;
+    network.stop_all_nodes().await;
+    restore_validators(&network, "backup");
+    network.start_nodes(network.list_node_indexes()).await;
+    network.ledger.wait_for_height(replaced_height).await;
+    SUBMISSION_GATE.close();
+    paused.send_signal(Signal::CONT);
+    assert_eq!(paused.wait_for_exit().await.code(), Some(3), "{}", paused.read_output());
+    let workspace = &network.workspace;
+    assert_eq!(list_result_states(workspace), ["unknown"; 2]);
+    assert_failure(workspace, payout, "the chain lacks its block");
+    assert_eq!(run_json(workspace, &format!("{payout} --journal new"))["credited"], 2);
+    assert_eq!(network.ledger.get_balance_changes([1, 2]).await, [100, 100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruned_node_and_one_archive_pay_once_but_list_no_statement() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, archive) = (&network.workspace, network.ledger.nodes[0].api_url());
+    let fault = Fault::Pruned(network.ledger.wait_for_blocks(1).await);
+    let nodes = format!("--node {},{archive}", start_faulty_node(archive, fault).await);
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    let payout = format!("{PAYOUT} --payout-id a {nodes} --journal");
+    assert_eq!(run_payout(workspace, &format!("{payout} first")), [1, 0]);
+    for options in ["second", "third --trust-statement"] {
+        assert_eq!(run_payout(workspace, &format!("{payout} {options}")), [0, 1], "{options}");
+    }
+    assert_failure(workspace, &format!("statement 0 {nodes}"), "or name only one archive");
+    let statement = run_json(workspace, &format!("statement 0 --node {archive}"));
+    assert_eq!(statement["entries"][0]["amount"], "100");
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

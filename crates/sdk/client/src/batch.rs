@@ -234,6 +234,8 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
             .zip(transactions.chunks(TRANSACTIONS_PER_REQUEST))
         {
             let request = |node: &'a NodeClient| async move {
+                // A restore can precede any retry.
+                client.check_branch().await.map_err(NodeError::from_invalid_response)?;
                 Ok((node, node.submit_batch(client.spec.chain_id(), transactions, query).await?))
             };
             match client.pool.call_any(options, request).await {
@@ -272,7 +274,9 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
 
     async fn collect_receipts(&mut self) -> Result<(), Interruption> {
         let mut final_receipts = Vec::new();
-        for (index, receipt) in self.open.poll_receipts(self.client).await? {
+        let receipts = self.open.poll_receipts(self.client).await?;
+        self.client.check_branch_within(self.client.options.transaction_timeout).await?;
+        for (index, receipt) in receipts {
             let (state, was_pending) =
                 (receipt.status.state, self.pending.remove(&index).is_some());
             if state.is_executed() && (was_pending || state.is_final()) {

@@ -106,6 +106,38 @@ impl Client {
         Ok(self.get_verified_height())
     }
 
+    /// Makes [`Self::check_branch`] cover the highest verified block and every later answer.
+    /// [`Self::execute_batch`] then makes that check before it records or sends anything.
+    pub fn track_branch(&self) {
+        self.verifier.proofs.track_branch();
+    }
+
+    /// Fails unless the chain still has the blocks since [`Self::track_branch`]. A restore of the
+    /// whole network replaces blocks, and valid answers from before and after it contradict each
+    /// other.
+    pub async fn check_branch(&self) -> Result<(), ClientError> {
+        self.check_branch_within(self.options.read_timeout).await
+    }
+
+    /// `timeout` applies to each block.
+    pub(crate) async fn check_branch_within(&self, timeout: Duration) -> Result<(), ClientError> {
+        let proofs = &self.verifier.proofs;
+        while let Some((height, hash)) = proofs.get_first_branch_block() {
+            let options = build_call_options(None, timeout, HEDGE_DELAY);
+            let block = self.pool.call_any(options, |node| self.fetch_block(node, height)).await?;
+            if block.header.compute_hash() != hash {
+                return Err(ClientError::from_several_nodes(NodeError::InvalidResponse(format!(
+                    "the chain has replaced block {height}, as after a restore from a backup, so \
+                     earlier answers may be untrue"
+                ))));
+            }
+            if !proofs.confirm_branch_block(height) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     async fn refresh_head(&self, requires_barrier: bool) -> Result<Height, ClientError> {
         let HeadCache { refreshed_at, has_passed_barrier, .. } = &self.head_cache;
         let called_at = Instant::now();

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use basalt_api::{
-    Cursor, Direction, StatementOrder, StatementQuery, StatementResponse,
+    Cursor, Direction, ErrorCode, StatementOrder, StatementQuery, StatementResponse,
     limits::MAX_STATEMENT_ENTRIES,
 };
-use basalt_client::StatementSource;
+use basalt_client::{ClientError, StatementSource};
 use basalt_types::{AccountId, Amount, Height};
 use clap::Args;
 use jiff::{SignedDuration, civil::Date};
@@ -99,12 +99,23 @@ fn format_balances(
     format!("{name} balance {}\n", Vec::from_iter(amounts).join(", "))
 }
 
+fn add_history_advice(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref().and_then(ClientError::get_code) {
+        Some(ErrorCode::NotRetained | ErrorCode::HistoryUnavailable) => error.context(
+            "the statement needs two nodes that retain its period. Name them with --node, or name \
+             only one archive that you trust",
+        ),
+        _ => error,
+    }
+}
+
 pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
     let pages = StatementPages::new((&wallet.client).into(), account, arguments.build_query()?);
     wallet.get_opened_account(account).await?;
-    let statement = fetch_pages(pages, arguments.last.unwrap_or(usize::MAX)).await?;
+    let statement = fetch_pages(pages, arguments.last.unwrap_or(usize::MAX)).await;
+    let statement = statement.map_err(add_history_advice)?;
     let notice = format!(
         "UNFINISHED: the period has not ended, and the latest height is {}\n",
         statement.height

@@ -31,6 +31,12 @@ pub(super) struct VerifiedHeaders {
     linked_hashes: BTreeMap<(u32, Height), Hash>,
     /// The highest such descendant before version 3. Blocks up to it have only parent links.
     max_legacy_height: Height,
+    /// See [`ProofVerifier::track_branch`]. The heights ascend.
+    branch_blocks: Option<Vec<(Height, Hash)>>,
+}
+
+fn find_highest_block(final_headers: &BTreeSet<(u32, Height, Hash)>) -> Option<(Height, Hash)> {
+    final_headers.iter().map(|&(_, height, hash)| (height, hash)).max()
 }
 
 impl ProofVerifier {
@@ -45,7 +51,13 @@ impl ProofVerifier {
         }
         self.spec.verify_commit(header, commit)?;
         self.check_finality(header)?;
-        let final_headers = &mut self.headers.lock().final_headers;
+        let VerifiedHeaders { final_headers, branch_blocks, .. } = &mut *self.headers.lock();
+        if let Some(blocks) = branch_blocks
+            && blocks.last().is_none_or(|&(height, _)| height < header.height)
+        {
+            blocks.pop_if(|(_, hash)| *hash == header.parent_hash);
+            blocks.push((header.height, cache_key.2));
+        }
         if final_headers.len() >= MAX_CACHED_HEADERS {
             *final_headers = final_headers.iter().skip(MAX_CACHED_HEADERS / 2).copied().collect();
         }
@@ -61,7 +73,28 @@ impl ProofVerifier {
 
     /// Returns the height and hash of the highest header that [`Self::verify_header`] has accepted.
     pub fn get_highest_block(&self) -> Option<(Height, Hash)> {
-        self.headers.lock().final_headers.iter().map(|&(_, height, hash)| (height, hash)).max()
+        find_highest_block(&self.headers.lock().final_headers)
+    }
+
+    /// Records the highest block, and from now on each higher one, which replaces its parent's
+    /// record. A chain that has all recorded blocks has every header that was accepted since.
+    pub fn track_branch(&self) {
+        let VerifiedHeaders { final_headers, branch_blocks, .. } = &mut *self.headers.lock();
+        branch_blocks.get_or_insert_with(|| Vec::from_iter(find_highest_block(final_headers)));
+    }
+
+    /// Returns the lowest block that [`Self::track_branch`] has recorded.
+    pub fn get_first_branch_block(&self) -> Option<(Height, Hash)> {
+        self.headers.lock().branch_blocks.as_ref()?.first().copied()
+    }
+
+    /// Removes the record of the block at `height`, which the chain still has. The highest record
+    /// stays. Returns whether a higher one exists.
+    pub fn confirm_branch_block(&self, height: Height) -> bool {
+        let Some(blocks) = &mut self.headers.lock().branch_blocks else { return false };
+        let has_higher_block = blocks.last().is_some_and(|&(highest, _)| highest > height);
+        blocks.retain(|&(recorded, _)| !has_higher_block || recorded != height);
+        has_higher_block
     }
 
     /// Checks that the ancestors of `descendant` are final, and links the two that it names.

@@ -84,7 +84,9 @@ async fn check_header(
     );
     ensure!(header.sender == sender, "its sender is {}, expected {sender}", header.sender);
     let context = "the chain is unavailable, so keep the journal and run the command again";
-    let is_same_chain = client.get_head_height().await.context(context)? >= header.height
+    let head_height = client.get_head_height().await.context(context)?;
+    client.track_branch();
+    let is_same_chain = head_height >= header.height
         && match client.get_block(header.height).await {
             Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => bail!(
                 "no node retains its block {}, so a restore from a backup may have undone its \

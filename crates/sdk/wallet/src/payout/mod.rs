@@ -99,6 +99,7 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     input::check_recipients(&wallet, file, &content.rows).await?;
     // The balance precedes the reconciliation, so that a concurrent run's debits do not count twice.
     let account = wallet.client.get_sender_account(&sender).await?;
+    wallet.client.track_branch();
     let window_ms = wallet.spec().parameters().get_payment_id_window_ms();
     let bounds = history::find_history_bounds(&wallet, &state).await?;
     let is_recorded = state.is_latest_record || state.saved_count > 0;
@@ -122,7 +123,10 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     run.match_rows()?;
     let step = run.reconcile_rows().await;
     // A refused run has checked the statement too, which may be pruned before the next one.
-    if is_recorded && !arguments.dry_run {
+    if is_recorded
+        && !arguments.dry_run
+        && (step.is_ok() || wallet.client.check_branch().await.is_ok())
+    {
         run.save_state().with_context(describe_journal)?;
     }
     let step = step?;
@@ -133,6 +137,9 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     content.skipped_lines.iter().for_each(|line| print_progress(format_args!("{line}")));
     run.journal.create_file(&journal_path).with_context(describe_journal)?;
     let error = run.send_rows(step).await?;
+    if error.is_some() {
+        run.discard_replaced_outcomes().await;
+    }
     Ok(report::report_results(&run, &results_file, error.map(|error| format!("{error:#}"))))
 }
 

@@ -6,12 +6,13 @@
 //! - A run sends rows only after it has proved the payments through the height of the round's lock,
 //!   so it knows all those of earlier rounds.
 //! - All runs of a round have the same row keys, and therefore the same ids.
+//! - A run checks that no restore has replaced the blocks of its proofs before it acts on them.
 
 use std::{collections::HashSet, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use basalt_api::TransactionState::{Credited, Declined, Expired, Unknown};
-use basalt_client::{Attempt, BatchEntry, BatchJournal, Receipt, Sender};
+use basalt_client::{Attempt, BatchEntry, BatchJournal, ClientError, NodeError, Receipt, Sender};
 use basalt_types::{Height, TransactionId};
 use clap::Args;
 
@@ -100,6 +101,7 @@ impl PayoutRun<'_> {
         self.state.paid.push(credit);
     }
 
+    /// The caller must have checked the client's branch since its last read.
     pub fn save_state(&mut self) -> io::Result<()> {
         let block = self.wallet.client.get_verified_block();
         (self.state.height, self.state.block_hash) = block.expect("the sender's account is proved");
@@ -164,11 +166,30 @@ impl PayoutRun<'_> {
 
     /// Adopts the payments that the journal lacks, and returns the next step.
     pub async fn reconcile_rows(&mut self) -> anyhow::Result<Step> {
+        let step = self.select_step().await?;
+        self.wallet.client.check_branch().await?;
+        Ok(step)
+    }
+
+    /// Makes every row unknown if nodes answer, but none confirms the blocks of the run's proofs.
+    pub async fn discard_replaced_outcomes(&mut self) {
+        if let Err(ClientError::Unavailable { last_error, .. }) =
+            self.wallet.client.check_branch().await
+            && matches!(*last_error, NodeError::Problem(_) | NodeError::InvalidResponse(_))
+        {
+            self.outcomes.fill(None);
+        }
+    }
+
+    async fn select_step(&mut self) -> anyhow::Result<Step> {
         let client = &self.wallet.client;
         client.get_head_height().await?;
         let round = Round { window_start_ms: self.get_window_start_ms(), index: 0 };
         let (sender, ids) = (self.state.sender, &self.matcher.ids);
-        let last_lock = fetch_locks(self.wallet, sender, ids, round.window_start_ms).await?.pop();
+        let mut locks = fetch_locks(self.wallet, sender, ids, round.window_start_ms).await?;
+        // A lock from before a restore can execute alone, but a proof needs the window's first.
+        let has_first_lock = locks.first().is_some_and(|lock| lock.round == round);
+        let last_lock = locks.pop().filter(|_| has_first_lock);
         let lock_height = last_lock.as_ref().map(|lock| lock.height).unwrap_or_default();
         let height = client.wait_for_height(lock_height).await?;
         self.adopt_payments(height).await?;
