@@ -21,3 +21,8 @@ one only by requiring more in both:
 |---|---|
 | A signature by the new key | Every program that opens accounts or rotates keys breaks. A registrar receives only its user's public key, and could no longer open the account alone |
 | Check digits in the JSON field | Every such program breaks too, and then computes them from whichever bytes it has signed, so it catches nothing. Binary bodies have no text |
+| A public key from a small subset, such as those whose hash starts with zeros | Existing keys, hardware modules and other libraries give none, so their owners could open no account |
+
+A node could refuse the secret of a key that it already knows, such as the sender's. But the mistake is made with a new key pair, whose public key no node
+has seen. No check in a node undoes the disclosure either, since the request has carried the secret there. The checks therefore precede the signature, in
+`parse_public_key` and the key generators.
