@@ -276,8 +276,19 @@ impl Consensus {
         }
     }
 
+    /// Takes the commit of the current height from the proof of the next epoch, if that ends here. A crash
+    /// can leave the block only in locks, and the proof revokes keys that another vote on it may need.
+    fn adopt_epoch_end(&mut self, context: &mut Context) {
+        let epoch = context.chain.head.validators().epoch();
+        if let Some(proof) = context.chain.spec.list_epoch_proofs(epoch, 1).pop() {
+            let certificate = proof.last_header.commit.to_certificate(&proof.last_header.header);
+            self.handle_certificate(context, context.chain.identity().id, certificate);
+        }
+    }
+
     /// Fetches and verifies the blocks that the node needs in order to precommit or to finalize.
     pub fn poll_candidates(&mut self, context: &mut Context) {
+        self.adopt_epoch_end(context);
         let is_late_round = self.round() > Round(0);
         self.standby.take_if(|standby| is_late_round || standby.poll_timeout(&mut context.timers));
         if self.standby.is_none() {

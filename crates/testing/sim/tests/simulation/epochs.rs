@@ -1,7 +1,9 @@
 //! Changes of the validator set.
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
-use basalt_protocol::{HaltCause, HistoryRecords, Message, SafetyMessage, VotingState};
+use basalt_protocol::{
+    HaltCause, HeightMessage, HistoryRecords, Message, SafetyMessage, VotingState,
+};
 use basalt_sim::{
     FaultKind, Outage, Recipients, Scenario, Simulation, Violation, build_currency_addition,
     build_rotation,
@@ -78,6 +80,50 @@ fn survives_a_loss_of_all_power_at_each_height_around_an_activation() -> TestRes
         }
         assert_eq!(simulation.head().validators().epoch(), epoch);
     }
+    simulation.run_until_recovered()
+}
+
+#[test]
+fn finalizes_the_last_block_of_an_epoch_from_its_stored_proof_without_a_quorum() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 5, 2);
+    scenario.plan_change(vec![build_rotation(LEAVING)]);
+    let mut simulation = start_simulation(scenario)?;
+    approach_epoch(&mut simulation, 1, 2)?;
+    let (stopped, survivors) = ([PeerId(0), LEAVING.into()], [2, 3, 4].map(PeerId));
+    let pending = simulation.head().state().epochs().pending().unwrap();
+    let last_height = pending.find_first_height().unwrap().saturating_sub(1);
+    simulation.set_interceptor(Some(Box::new(move |_, to, message| {
+        let vote = match message {
+            Message::AtHeight(_, HeightMessage::Vote(signed)) => Some(signed.vote),
+            Message::AtHeight(_, HeightMessage::Certificate(certificate)) => Some(certificate.vote),
+            _ => None,
+        };
+        let is_last_precommit = vote.is_some_and(|vote| {
+            vote.height == last_height && matches!(vote.kind, VoteKind::Precommit(_))
+        });
+        let is_delivered = !is_last_precommit || !survivors.contains(&to);
+        Vec::from_iter(is_delivered.then(|| (std::time::Duration::ZERO, message.clone())))
+    })));
+    simulation.run_until(60 * SECOND, |state| state.head().height() == last_height)?;
+
+    // A power loss between the sync of the proof and that of its block leaves the block only in locks.
+    let proof = simulation.head().spec().list_epoch_proofs(0, 1).remove(0);
+    for node in survivors {
+        let proofs = simulation.get_store(node).unwrap().epoch_proofs();
+        proofs.put(last_height, &proof).and_then(|()| proofs.sync()).unwrap();
+    }
+    simulation.inject_fault(POWER_LOSS, stopped, 300 * SECOND);
+    simulation.inject_fault(POWER_LOSS, survivors, SECOND);
+    simulation.run_for(SECOND / 100)?;
+    simulation.set_interceptor(None);
+    for node in survivors {
+        assert!(!simulation.copy_store(node).blocks().contains(&last_height), "node {node}");
+    }
+    simulation.run_until(60 * SECOND, |state| {
+        survivors
+            .iter()
+            .all(|&node| state.get_status(node).is_some_and(|one| one.height == last_height))
+    })?;
     simulation.run_until_recovered()
 }
 
