@@ -37,4 +37,4 @@ chain by accident looks the same, and must halt all (`every_node_halts_once_two_
 `false_reset_excuses_no_fork_that_happens_while_the_validator_runs`, and the tester's script.
 
 **Cost.** After a reset, a message of 83 bytes with each check, which 0.3.0 drops. A validator is exposed until it has checked with a third of
-stake: a few blocks in a small network, and about 1,000 among 800 validators (computed). The reset validators must have had one head.
+stake: a few blocks in a small network, and about 1,000 among 800 validators (computed).

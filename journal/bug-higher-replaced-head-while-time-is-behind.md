@@ -1,10 +1,11 @@
 # A missed node stopped a restored chain while the chain time was behind
 
-- **Found by:** a model that tested the recovery of a network (third-branch-3). **Open for a missed validator.**
-- **Symptom:** After an outage of two hours and a restore, an observer with a higher replaced head stopped every validator, also after it had halted.
-- **Cause:** A higher block counts as replaced if it is older than the own head. While the time is behind, both branches continue from the backup's timestamp.
-- **Fix:** A peer that reports a conflict with a replaced block withdraws its head. An observer does so through the check at its start.
-- **Not fixed:** A validator that was neither restored nor reset makes no such check. Ignoring every higher block from before the reset would also hide those of
-  the continued chain, and with them a rollback.
-- **Test:** `stops_waiting_for_a_higher_head_once_its_sender_shows_a_replaced_block`, seen failing. `higher_replaced_head_stops_no_validator_while_the_chain_time_is_behind` is expected to fail.
-- **Cost:** After a reset, a faulty peer can displace another's higher head and withdraw its own, until the other sends its head again.
+- **Found by:** a model that tested the recovery of a network (third-branch-3).
+- **Symptom:** After an outage of two hours and a restore, an observer or a validator with a higher replaced head stopped every validator, also after it had halted.
+- **Cause:** A higher block counted as replaced only if it was older than the own head. While the time is behind, both branches continue from the backup's timestamp.
+- **Fix:** Once the chain has continued, a voting validator ignores every higher block that is dated before the reset. A starting one may have an old disk, or be
+  replaying a survivor's blocks, so it waits while a peer repeats that block. Nobody relays it, so the wait ends 7 s after its holder has halted.
+- **Failed attempt:** A peer withdrew its head by reporting a conflict. A validator with a lost change reports none, and a relayed head was never withdrawn.
+- **Tests:** `higher_replaced_head_stops_no_voting_validator_while_the_chain_time_is_behind` and
+  `starting_validator_waits_for_a_higher_head_from_before_the_reset_while_a_peer_repeats_it`, seen failing.
+- **Cost:** In that period, a quorum on old disks can replace empty blocks that only a late node holds, [which then halts](bug-fork-excused-while-time-is-behind.md).

@@ -9,4 +9,5 @@
 - **Tests:** `reset_validator_takes_an_epoch_end_from_before_the_reset_only_from_a_third_of_stake` and
   `reset_validator_waits_for_the_blocks_of_a_lost_change_until_they_are_given_up`.
 - **Cost:** A node that is far behind such an end of the continued chain must ask a third of stake for the proof.
-- **Limit:** The node with the lost proof stays stopped until its operator discards that. A node that starts beside it with an empty disk knows of no reset yet, and can take the proof too.
+- **Limit:** The node with the lost proof stays stopped until its operator discards that. The tester's `validator` case also expects that node to be ready, which would need it to
+  [drop a valid proof](bug-validator-of-a-lost-change.md). On real processes it served only blocks of the running chain, and voted after step 5. A node that starts beside it with an empty disk knows of no reset yet, and can take the proof too.

@@ -9,6 +9,7 @@
   `unsafe-reset-votes` says that it also gives up the peer's later blocks.
 - **Test:** `reset_validator_requests_a_replay_while_it_refuses_the_proof_of_the_missing_epoch_end`.
 - **Cost:** Such a node replays every block through that end.
-- **Open:** A survivor that has pruned the next block has only the checkpoint. Taking its proof would let one validator with a lost change stop the others again, unless the
-  proof and the checkpoint were adopted in one step, which was not attempted. The operator copies `genesis.epochs.json` instead. Expected failure:
-  `reset_validator_learns_the_epoch_of_a_survivor_that_has_pruned_the_missing_blocks`.
+- **A pruned survivor** has only the checkpoint. Until its chain has continued, a validator that waits for that end now takes the proof from a validator that sends
+  such a checkpoint (`reset_validator_learns_the_epoch_of_a_survivor_that_has_pruned_the_missing_blocks`, seen failing). That sender has already stopped it, and the
+  same second reset discards the proof. On real processes, this and a copy of `genesis.epochs.json` both led to the survivor's head.
+- **Limit:** With or without a change, a shard runs at that head only if its chunks, or a certified snapshot and the later chunks, have survived too.

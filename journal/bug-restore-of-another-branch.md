@@ -30,8 +30,9 @@ serves no block to peers, while a third of stake is down.
 | A corrupt or unreadable `data/branch` read as empty, so the node skipped the check | It counts as a restore | `corrupt_or_unreadable_record_counts_as_a_restore` |
 | An empty answer to the backfill counted as a validator's final answer, and a quorum of empty answers ended the check before an archive's block arrived | That validator is asked again, and other answers get two block intervals | `asks_again_after_an_empty_answer_and_believes_the_later_block` |
 | If every validator had pruned the backup's last block, the node kept the replaced history | The [reset report](bug-gateway-ahead-of-backup.md) has the hash of the first block after the reset, which the node compares instead | `node_restored_from_a_replaced_branch_halts_although_every_validator_has_pruned_its_head` |
+| A node that had pruned its own block of that height too kept the replaced history | It halts if its head is above the reset and dated before it, unless it knows that its branch has followed the reset. A backup of only empty blocks from a chain time that was behind is refused too | `node_without_the_first_replaced_block_halts_although_every_validator_has_pruned_its_head` |
 
-**Open.** That hash does not help a node that has pruned its own block of that height, or whose branch an earlier recovery replaced. A list of all
-resets would not close this: a restore of the whole network starts from empty disks, and 0.3.0 recorded none. Both branches have valid commits of the same
-keys, so without the pruned blocks nothing tells this node from one that was merely down. Refusing both would forbid filling an archive from an old
-backup. Expected to fail: `node_restored_from_the_branch_of_an_earlier_recovery_halts`.
+**Open.** That rule also reveals the branch of an earlier recovery, unless it ends at or below the latest reset. No fix is possible for that rest. A list of all
+resets is lost when a whole network starts from empty disks, and 0.3.0 recorded none. A backup with a retention holds no hash of that node's heights, and both
+branches have valid commits of the same keys. The node then receives exactly what it would if it had merely been down. Refusing both would strand an archive with the
+only copy of old history, and forbid filling one from an old backup. Expected to fail: `node_restored_from_the_branch_of_an_earlier_recovery_halts`.

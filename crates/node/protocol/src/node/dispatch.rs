@@ -180,7 +180,11 @@ impl Node {
                 }
             }
             (Message::Checkpoint { block, state }, Some(from)) => {
-                self.block_sync.handle_checkpoint(context, from, block, state)
+                let stake =
+                    self.block_sync.sum_claimed_stake(&context.chain, block.block.header.height);
+                if self.recovery.check_checkpoint(context, peer, &block, stake) {
+                    self.block_sync.handle_checkpoint(context, from, block, state)
+                }
             }
             (Message::Transactions { shard, transactions }, Some(from)) => {
                 self.visit_replica(shard, |context, replica| {

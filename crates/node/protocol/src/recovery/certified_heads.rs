@@ -8,6 +8,10 @@
 //! of another branch that is dated before the reset halts only the node that holds it. A branch that has
 //! run since the reset has later blocks, which halt every node. Validators that were not reset
 //! [learn of it](super::reset_reports) from those that were.
+//!
+//! While the chain time is behind, the continued chain is dated before the reset too. Its blocks then have
+//! no transactions, so stake decides between such branches: a node halts once a third of stake has shown
+//! another one, and a voting validator waits for none.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -18,7 +22,7 @@ use basalt_store::{BranchRecord, Store, StoreError, VoteReset};
 use basalt_types::encoding::encode;
 use basalt_types::{CertificateError, ChainSpec, FinalizedBlock, FinalizedHeader, Height, PeerId};
 
-use super::{HaltCause, SafetyMessage};
+use super::{HaltCause, SafetyMessage, ValidatorTally, compute_reconnect_time};
 use crate::context::{Context, job::JobResult};
 use crate::{Event, Lane, Message, peer::retry::Retry};
 
@@ -49,14 +53,18 @@ pub(super) struct CertifiedHeads {
     advanced_at: Option<Duration>,
     /// The highest verified header above the head, with its sender.
     pub higher_head: Option<(PeerId, FinalizedHeader)>,
+    /// When a peer last sent a header of at least that height.
+    higher_head_received_at: Duration,
     /// A peer can add a header only while none of its own is queued.
     queue: VecDeque<(PeerId, FinalizedHeader)>,
     /// When the next header of each banned peer is accepted.
     ignored_until: BTreeMap<PeerId, Duration>,
     /// The peers that have shown a header of an unknown epoch, and not yet its proofs.
     pub unknown_epoch_senders: BTreeSet<PeerId>,
-    /// The peers that have called a block of their own replaced. Their heads may still be queued.
-    replaced_peers: BTreeSet<PeerId>,
+    /// The validators that have shown a conflicting block from before the reset since the head advanced.
+    conflicting_validators: ValidatorTally,
+    /// Whether a third of stake has reported a reset that may have replaced the head, which is being checked.
+    pub is_head_doubted: bool,
     is_comparing: bool,
     report_retry: Retry,
     pub branch: BranchRecord,
@@ -75,11 +83,22 @@ impl CertifiedHeads {
         }
     }
 
+    /// Returns whether peers must not see this node's blocks, which they could follow.
+    pub fn must_withhold_blocks(&self) -> bool {
+        self.branch.is_restored() || self.is_head_doubted
+    }
+
+    /// Stops reporting that the chain has continued, because the blocks after the reset may be a survivor's.
+    pub fn clear_next_hash(&mut self, context: &mut Context) {
+        if let Some(reset) = self.branch.reset.filter(|reset| reset.next_hash.is_some()) {
+            self.record_reset(context, VoteReset { next_hash: None, ..reset });
+        }
+    }
+
     /// Durably replaces the known reset of the votes.
     pub fn record_reset(&mut self, context: &mut Context, reset: VoteReset) {
         self.branch.reset = Some(reset);
         write_branch_record(context, self.branch.clone());
-        self.higher_head = self.higher_head.take().filter(|(_, head)| !self.is_abandoned(head));
     }
 
     pub fn observe_block(&mut self, context: &mut Context, finalized: &FinalizedBlock) {
@@ -87,6 +106,7 @@ impl CertifiedHeads {
         let height = finalized.block.header.height;
         self.queue.extend(self.higher_head.take_if(|(_, higher)| higher.header.height <= height));
         self.own_head = Some(finalized.to_finalized_header());
+        self.conflicting_validators.clear();
         (self.advanced_at, self.report_retry) = (Some(context.timers.now()), Retry::default());
         if let Some(reset) = self.branch.reset.filter(|reset| reset.height.next() == height) {
             let next_hash = Some(finalized.block.header.compute_hash());
@@ -104,12 +124,28 @@ impl CertifiedHeads {
         context: &mut Context,
         recipients: impl IntoIterator<Item: Into<PeerId>>,
     ) {
-        if let Some(head) = self.own_head.as_ref().filter(|_| !self.branch.is_restored()) {
+        if let Some(head) = self.own_head.as_ref().filter(|_| !self.must_withhold_blocks()) {
             context.send(recipients, Message::Safety(SafetyMessage::Head(head.clone().into())));
         }
     }
 
+    pub fn send_reset_report(&self, context: &mut Context, peer: PeerId) {
+        if let Some(reset) = self.branch.reset {
+            let head_hash = context.chain.head.hash();
+            context.send([peer], Message::Safety(SafetyMessage::ResetReport { reset, head_hash }));
+        }
+    }
+
+    /// Lets `peer` find out whether its blocks are replaced, even if it has pruned the head's height.
+    fn send_own_branch(&self, context: &mut Context, peer: PeerId) {
+        self.send_own_head(context, [peer]);
+        self.send_reset_report(context, peer);
+    }
+
     pub fn handle_head(&mut self, context: &Context, from: PeerId, head: FinalizedHeader) {
+        if head.header.height >= self.get_certified_height() {
+            self.higher_head_received_at = context.timers.now();
+        }
         if context.peers.is_banned(&context.timers, from) {
             let ignored_until = self.ignored_until.entry(from).or_default();
             if context.timers.now() < *ignored_until {
@@ -122,7 +158,12 @@ impl CertifiedHeads {
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context) {
+    pub fn poll(&mut self, context: &mut Context, is_voting: bool) {
+        // The holder of a replaced branch halts, and then no longer repeats its head.
+        let expires_at = self.higher_head_received_at + compute_reconnect_time(context);
+        let has_expired = context.timers.has_passed(expires_at);
+        self.higher_head = (self.higher_head.take())
+            .filter(|(_, higher)| !self.is_ignored(higher, is_voting || has_expired));
         while !self.is_comparing
             && let Some((from, head)) = self.queue.pop_front()
         {
@@ -164,21 +205,24 @@ impl CertifiedHeads {
         comparison: HeadComparison,
     ) -> Option<HaltCause> {
         match comparison {
-            HeadComparison::Higher(head)
-                if self.is_abandoned(&head)
-                    || (self.replaced_peers.contains(&from) && self.is_replaced(&head)) =>
-            {
+            HeadComparison::Higher(head) if self.is_abandoned(&head) => {
                 report_replaced_block(context, from, &head);
-                self.send_own_head(context, [from]);
+                self.send_own_branch(context, from);
             }
             HeadComparison::Conflicting(heads) if self.branch.is_restored() => {
                 return Some(HaltCause::ReplacedBackup { height: heads[0].header.height });
             }
-            HeadComparison::Conflicting(heads) if self.is_replaced(&heads[1]) => {
+            HeadComparison::Conflicting(heads)
+                if self.is_replaced(&heads[1])
+                    && !self.conflicting_validators.add_peer(context, from) =>
+            {
                 report_replaced_block(context, from, &heads[1]);
                 context.send([from], Message::Safety(SafetyMessage::Conflict(heads)));
             }
             HeadComparison::Higher(head) if head.header.height > self.get_certified_height() => {
+                if self.is_replaced(&head) {
+                    self.send_own_branch(context, from);
+                }
                 self.higher_head = Some((from, *head));
             }
             HeadComparison::Consistent | HeadComparison::Higher(_) => {}
@@ -191,20 +235,16 @@ impl CertifiedHeads {
                 let cause = record_conflict(context, from, &heads);
                 let validators =
                     context.chain.head.validators().iter_validators().map(PeerId::from);
+                // They excuse this conflict too, but must stop if the head is dated after the reset.
+                if self.is_replaced(&heads[1]) {
+                    self.send_own_head(context, validators.clone());
+                }
                 let recipients = validators.filter(|&peer| peer != from).chain([from]);
                 context.send(recipients, Message::Safety(SafetyMessage::Conflict(heads)));
                 return Some(cause);
             }
         }
         None
-    }
-
-    /// Stops waiting for the head of `from` if that peer calls its own `block` a replaced one.
-    pub fn withdraw_replaced_head(&mut self, from: PeerId, block: &FinalizedHeader) {
-        if self.is_replaced(block) {
-            self.higher_head.take_if(|(peer, _)| *peer == from);
-            self.replaced_peers.insert(from);
-        }
     }
 
     /// Handles a peer's claim that `heads` are certified and conflict. One such claim either halts
@@ -238,7 +278,7 @@ impl CertifiedHeads {
     }
 
     /// Returns whether a reset explains a conflict with `head`.
-    fn is_replaced(&self, head: &FinalizedHeader) -> bool {
+    pub fn is_replaced(&self, head: &FinalizedHeader) -> bool {
         let reset = self.find_later_reset(head).zip(self.own_head.as_ref());
         reset.is_some_and(|(reset, own)| own.header.height > reset.height)
     }
@@ -250,6 +290,17 @@ impl CertifiedHeads {
         self.find_later_reset(higher).is_some()
             && (higher.header.height <= self.branch.abandoned_height
                 || self.own_head.as_ref().is_some_and(is_older))
+    }
+
+    /// Returns whether the node neither waits for the `higher` block nor skips to it. With
+    /// `prefers_own_branch`, that includes every block that the reset may have replaced.
+    pub fn is_ignored(&self, higher: &FinalizedHeader, prefers_own_branch: bool) -> bool {
+        self.is_abandoned(higher) || (prefers_own_branch && self.is_replaced(higher))
+    }
+
+    /// Returns whether the head is dated before a known reset, although the chain has continued.
+    pub fn is_head_before_reset(&self) -> bool {
+        self.own_head.as_ref().is_some_and(|own| self.is_replaced(own))
     }
 
     fn get_certified_height(&self) -> Height {

@@ -76,9 +76,6 @@ impl Recovery {
     ) {
         let validator =
             context.chain.validator_id().and(context.chain.head.validators().find_validator(peer));
-        if let SafetyMessage::Conflict(heads) = &message {
-            self.heads.withdraw_replaced_head(peer, &heads[0]);
-        }
         match (message, validator) {
             (SafetyMessage::Head(head), _) => {
                 // A validator sends its head to an observer only if it has given up that observer's.
@@ -106,13 +103,16 @@ impl Recovery {
             (_, None) => {}
             (SafetyMessage::Check { process, head_hash, round, is_voting }, Some(from)) => {
                 self.duplicates.handle_check(context, from, process);
-                self.send_reset_report(context, peer);
+                self.heads.send_reset_report(context, peer);
                 if let Some(&signed) = self.latest_votes.get(&from).filter(|_| is_voting) {
                     context.send([from], Message::Safety(SafetyMessage::LatestVote(signed)));
                 }
                 if head_hash != context.chain.head.hash() {
                     self.heads.send_own_head(context, [from]);
-                } else if let Some((_, higher)) = &self.heads.higher_head {
+                } else if let Some((_, higher)) = &self.heads.higher_head
+                    // Relays would keep a replaced head from expiring.
+                    && !self.heads.is_replaced(higher)
+                {
                     context
                         .send([from], Message::Safety(SafetyMessage::Head(higher.clone().into())));
                 } else if let Some(certificate) =
@@ -150,7 +150,7 @@ impl Recovery {
     }
 
     pub(super) fn poll_checks(&mut self, context: &mut Context, round: Round) {
-        self.heads.poll(context);
+        self.heads.poll(context, self.voting_state == VotingState::Voting);
         if context.timers.poll_deadline(self.next_check_at).is_pending() {
             return;
         }

@@ -3,6 +3,8 @@
 //!
 //! Such an end is above the reset's height and dated before the reset. So is one of the continued chain
 //! while its time is behind, which a node therefore accepts from a third of stake.
+//! Until its chain has continued, it also does from a validator whose blocks it awaits and cannot replay.
+//! No node accepts an end that is older than its head, for which it need not know of the reset.
 
 use basalt_types::{EpochProof, FinalizedHeader, PeerId};
 
@@ -20,15 +22,36 @@ impl Recovery {
         })
     }
 
+    /// Records that `from` has answered a request for a replay with a `checkpoint` of an unknown epoch.
+    pub(super) fn record_checkpoint_sender(
+        &mut self,
+        context: &Context,
+        from: PeerId,
+        checkpoint: &FinalizedHeader,
+    ) {
+        if checkpoint.header.epoch > context.chain.get_latest_validators().epoch()
+            && !self.heads.is_head_before_reset()
+            && self.must_replay_blocks(context)
+        {
+            self.checkpoint_senders.insert(from);
+        }
+    }
+
     /// Returns the `proofs` of `from` before the first that may be replaced.
     pub fn filter_epoch_proofs(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         from: PeerId,
         mut proofs: Vec<EpochProof>,
     ) -> Vec<EpochProof> {
         proofs.truncate(MAX_EPOCH_PROOFS);
+        if !proofs.iter().all(|proof| self.check_descent(context, from, &proof.last_header)) {
+            return Vec::new();
+        }
         let has_later_blocks = self.heads.unknown_epoch_senders.remove(&from);
+        if self.checkpoint_senders.contains(&from) {
+            return proofs;
+        }
         // An end at or below the head is compared with the own chain.
         let may_be_replaced = |end: &FinalizedHeader| {
             let reset = self.heads.find_later_reset(end);

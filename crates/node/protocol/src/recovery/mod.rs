@@ -121,8 +121,12 @@ pub(crate) struct Recovery {
     reset_reports: BTreeMap<ValidatorId, VoteReset>,
     /// The hashes of the epoch ends that each validator has sent and that a reset may have replaced.
     reported_epoch_ends: BTreeMap<ValidatorId, Vec<Hash>>,
-    /// The validators that have contradicted the head with headers of an ended epoch.
-    contradicting_validators: BTreeSet<ValidatorId>,
+    /// The validators that have contradicted the head with headers that prove no fork.
+    contradicting_validators: ValidatorTally,
+    /// The validators that have reported a reset that may have replaced the head.
+    resetting_validators: ValidatorTally,
+    /// The validators that offer only a checkpoint after an epoch end whose proof this node has refused.
+    checkpoint_senders: BTreeSet<PeerId>,
     duplicates: DuplicateDetector,
     next_check_at: Duration,
 }
@@ -140,8 +144,6 @@ impl Recovery {
             Some(_) => VotingState::Rejoining,
         };
         let probe = Some(Probe::new(context));
-        let reconnect_time = Duration::from_millis(OBSERVER_RECONNECT_MS.into())
-            .max(context.timers.scale_ms(OBSERVER_RECONNECT_MS));
         // A restore of the network covers every validator, but may have missed a stopped observer.
         let observer_height = head_block
             .filter(|_| voting_state == VotingState::Observing)
@@ -152,7 +154,7 @@ impl Recovery {
             probe,
             halt: None,
             halted_round: None,
-            earliest_resume_time: context.timers.now() + reconnect_time,
+            earliest_resume_time: context.timers.now() + compute_reconnect_time(context),
             latest_votes: BTreeMap::new(),
             unverifiable_epochs: BTreeMap::new(),
             logged_height: record.map_or(Height(0), |record| record.height),
@@ -166,7 +168,9 @@ impl Recovery {
             confirmed_height: Height(0),
             reset_reports: BTreeMap::new(),
             reported_epoch_ends: BTreeMap::new(),
-            contradicting_validators: BTreeSet::new(),
+            contradicting_validators: ValidatorTally::default(),
+            resetting_validators: ValidatorTally::default(),
+            checkpoint_senders: BTreeSet::new(),
             duplicates: DuplicateDetector::new(context),
             next_check_at: Duration::ZERO,
         }
@@ -205,11 +209,13 @@ impl Recovery {
     pub fn observe_block(&mut self, context: &mut Context, finalized: &FinalizedBlock) {
         self.heads.observe_block(context, finalized);
         self.contradicting_validators.clear();
+        self.resetting_validators.clear();
+        self.checkpoint_senders.clear();
     }
 
     /// Examines a fetched block that names another parent than the head, and returns whether block sync
     /// may have it. Block sync only bans its sender, although a valid commit proves a fork. That of an
-    /// ended epoch proves nothing about either node.
+    /// ended epoch proves nothing about either node, nor does any while the head is dated before a reset.
     pub fn check_fetched_block(
         &mut self,
         context: &mut Context,
@@ -223,7 +229,29 @@ impl Recovery {
         let header = finalized.to_finalized_header();
         let is_proof = self.check_contradiction(context, from, &header);
         self.heads.handle_head(context, from, header);
-        is_proof && self.restore_check.is_none()
+        is_proof && self.restore_check.is_none() && !self.heads.is_head_before_reset()
+    }
+
+    /// Returns whether block sync may have the checkpoint at `finalized`, whose height validators with
+    /// `claimed_stake` have claimed. No hash links it to the head, and its commit stays valid if a reset has
+    /// replaced it. A validator that has lost its vote record may be fetching the blocks of a survivor.
+    pub fn check_checkpoint(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        finalized: &FinalizedBlock,
+        claimed_stake: u64,
+    ) -> bool {
+        let header = finalized.to_finalized_header();
+        let is_claimed = has_honest_stake(&context.chain.get_latest_validators(), claimed_stake);
+        if !self.check_descent(context, from, &header)
+            || (!is_claimed
+                && self.heads.is_ignored(&header, self.voting_state >= VotingState::Resumable))
+        {
+            return false;
+        }
+        self.record_checkpoint_sender(context, from, &header);
+        true
     }
 
     /// Keeps a vote so that its voter can recognize a rollback of its own disk.
@@ -423,8 +451,32 @@ impl Recovery {
     fn report_rollback(&mut self, context: &mut Context) {
         (self.voting_state, self.has_unrecorded_rollback) = (VotingState::Rejoining, true);
         self.probe.get_or_insert_with(|| Probe::new(context));
+        self.heads.clear_next_hash(context);
         context.outbox.report_event(Event::RollbackDetected);
     }
+}
+
+/// The validators that have sent one kind of evidence.
+#[derive(Default)]
+struct ValidatorTally(BTreeSet<ValidatorId>);
+
+impl ValidatorTally {
+    /// Returns whether `peer` is a further validator, with which they have a third of stake.
+    fn add_peer(&mut self, context: &Context, peer: PeerId) -> bool {
+        let validators = context.chain.get_latest_validators();
+        validators.find_validator(peer).is_some_and(|id| self.0.insert(id))
+            && has_honest_stake(&validators, validators.sum_stake(self.0.iter().copied()))
+    }
+
+    fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+/// Returns [`OBSERVER_RECONNECT_MS`], which only longer blocks scale.
+fn compute_reconnect_time(context: &Context) -> Duration {
+    Duration::from_millis(OBSERVER_RECONNECT_MS.into())
+        .max(context.timers.scale_ms(OBSERVER_RECONNECT_MS))
 }
 
 /// Returns whether `stake` is at least a third of that of `validators`, and so includes an honest one.

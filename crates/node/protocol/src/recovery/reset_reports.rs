@@ -5,21 +5,17 @@
 //! an honest one. A node adopts what they report while they have its head, so that a node on the
 //! replaced branch adopts nothing. No validator runs during a reset, so the node believes no time after
 //! its own start: not even a third of stake can excuse a fork that happens while it runs.
+//!
+//! A node whose head is above such a reset and dated before it has the validators [check](super::restore_check)
+//! that head, because it may have pruned the blocks that it could compare with theirs. Until then it serves no block.
 
 use basalt_store::VoteReset;
-use basalt_types::{Hash, PeerId};
+use basalt_types::{Hash, PeerId, ValidatorId, ValidatorSet};
 
-use super::{Recovery, SafetyMessage, has_honest_stake};
+use super::{Recovery, has_honest_stake};
 use crate::{HistoryKind, HistoryRequest, Message, Request, context::Context};
 
 impl Recovery {
-    pub(super) fn send_reset_report(&self, context: &mut Context, peer: PeerId) {
-        if let Some(reset) = self.heads.branch.reset {
-            let head_hash = context.chain.head.hash();
-            context.send([peer], Message::Safety(SafetyMessage::ResetReport { reset, head_hash }));
-        }
-    }
-
     /// Sends the report if `message` requests past blocks, which this node may have pruned.
     pub fn report_reset_before_blocks(
         &self,
@@ -32,7 +28,7 @@ impl Recovery {
             ..
         })) = message
         {
-            self.send_reset_report(context, peer);
+            self.heads.send_reset_report(context, peer);
         }
     }
 
@@ -46,34 +42,62 @@ impl Recovery {
         let validators = context.chain.get_latest_validators();
         let Some(from) = validators.find_validator(peer) else { return };
         if let Some(check) = &mut self.restore_check {
-            check.handle_reset(from, reset);
+            check.handle_reset(from, reset, self.heads.is_head_before_reset());
+        }
+        let head = context.chain.head.clone();
+        if head_hash != head.hash() {
+            if reset.next_hash.is_some()
+                && head.height() > reset.height
+                && head.timestamp_ms() <= reset.unix_ms
+                && !self.heads.is_head_before_reset()
+                && self.resetting_validators.add_peer(context, peer)
+            {
+                self.heads.is_head_doubted = true;
+                self.start_head_check(context);
+            }
+            return;
         }
         let unix_ms = reset.unix_ms.min(self.duplicates.own_process.started_unix_ms);
         let reset = VoteReset { unix_ms, ..reset };
-        if head_hash != context.chain.head.hash()
-            || self.reset_reports.insert(from, reset) == Some(reset)
-        {
+        if self.reset_reports.insert(from, reset) == Some(reset) {
             return;
         }
-        let reports = self.reset_reports.iter().filter(|(_, other)| {
-            (other.height, other.next_hash) == (reset.height, reset.next_hash)
-        });
-        let mut stakes = Vec::from_iter(
-            reports.map(|(&id, other)| (other.unix_ms, validators.config().get_stake(id))),
-        );
-        stakes.sort_unstable();
-        // Each validator was reset at another time. This finds the latest that a third of stake reports.
-        let mut later_stake = 0;
-        let Some((unix_ms, _)) = stakes.into_iter().rfind(|&(_, stake)| {
-            later_stake += stake;
-            has_honest_stake(&validators, later_stake)
-        }) else {
-            return;
-        };
-        let agreed = VoteReset { unix_ms, ..reset };
+        let agreed = self.find_agreed_reset(&validators, reset);
         let get_rank = |reset: VoteReset| (reset.height, reset.next_hash.is_some(), reset.unix_ms);
-        if Some(get_rank(agreed)) > self.heads.branch.reset.map(get_rank) {
+        if let Some(agreed) = agreed
+            && Some(get_rank(agreed)) > self.heads.branch.reset.map(get_rank)
+        {
             self.heads.record_reset(context, agreed);
         }
     }
+
+    /// Each validator was reset at another time, and some may have had another head. This returns the highest
+    /// height and the latest time that a third of stake reports, with the hash of `latest` if it does so too.
+    fn find_agreed_reset(&self, validators: &ValidatorSet, latest: VoteReset) -> Option<VoteReset> {
+        let reports = self.reset_reports.iter().map(|(&id, &reset)| (reset, id));
+        let height =
+            find_honest_maximum(validators, reports.clone().map(|(one, id)| (one.height, id)))?;
+        let reports = reports.filter(|(reset, _)| reset.height >= height);
+        let unix_ms =
+            find_honest_maximum(validators, reports.clone().map(|(one, id)| (one.unix_ms, id)))?;
+        let reports =
+            reports.filter(|(one, _)| (one.height, one.next_hash) == (height, latest.next_hash));
+        let stake = validators.sum_stake(reports.map(|(_, id)| id));
+        let next_hash = latest.next_hash.filter(|_| has_honest_stake(validators, stake));
+        Some(VoteReset { height, unix_ms, next_hash })
+    }
+}
+
+/// Returns the highest of `values` that validators with a third of stake reach.
+fn find_honest_maximum<T: Ord>(
+    validators: &ValidatorSet,
+    values: impl Iterator<Item = (T, ValidatorId)>,
+) -> Option<T> {
+    let (mut values, mut stake) = (Vec::from_iter(values), 0);
+    values.sort_unstable();
+    let found = values.into_iter().rfind(|&(_, id)| {
+        stake += validators.config().get_stake(id);
+        has_honest_stake(validators, stake)
+    });
+    found.map(|(value, _)| value)
 }

@@ -4,7 +4,8 @@
 //! them, the head of a starting observer, a head that it is about to leave for a checkpoint, and one that
 //! a third of stake contradicts. Until then it answers no read. Each validator shows its block at that
 //! height or, if it has pruned that, the hash of the first block after the latest reset of the votes. The
-//! node halts on another block from a third of stake, or with a commit of the latest epoch.
+//! node halts on another block from a third of stake, or with a commit of the latest epoch. If it lacks the
+//! height of that block, it compares times: no ancestor of its head is dated after that head.
 //!
 //! A restored block would halt the validators that see it, so its node also serves no block and does not
 //! vote, and needs the answers of a quorum. Any other node must work while a third of stake is down.
@@ -38,17 +39,26 @@ enum PeerState {
     /// This node lacks some blocks from its head through the checked one. It may be catching up, or running
     /// the branch that has replaced the checked block.
     Behind,
-    /// It has this node's block, or the first one after a reset, which this node lacks.
+    /// It has this node's block, or a first one after a reset that can precede it.
     Consistent,
     /// It has another block at this height.
     Conflicting(Height),
 }
 
+/// A block of a peer, at or below the checked height.
+#[derive(Clone, Copy)]
+struct ShownBlock {
+    height: Height,
+    hash: Hash,
+    /// The first block after a reset counts as dated just after it, unless the checked head is known to follow it.
+    timestamp_ms: u64,
+}
+
 struct PeerCheck {
     /// The heights of the requested blocks.
     heights: RangeInclusive<Height>,
-    /// The height and hash of its first block after a reset.
-    reset_block: Option<(Height, Hash)>,
+    /// Its first block after a reset.
+    reset_block: Option<ShownBlock>,
     state: PeerState,
 }
 
@@ -110,9 +120,13 @@ impl RestoreCheck {
         self.peers.insert(peer, PeerCheck { heights, reset_block: None, state });
     }
 
-    pub fn handle_reset(&mut self, peer: ValidatorId, reset: VoteReset) {
+    /// With `is_head_continued`, the head follows a reset although it is dated before it.
+    pub fn handle_reset(&mut self, peer: ValidatorId, reset: VoteReset, is_head_continued: bool) {
         if let Some(check) = self.peers.get_mut(&peer).filter(|_| reset.height < self.height) {
-            check.reset_block = reset.next_hash.map(|hash| (reset.height.next(), hash));
+            let height = reset.height.next();
+            let timestamp_ms = if is_head_continued { 0 } else { reset.unix_ms.saturating_add(1) };
+            check.reset_block =
+                reset.next_hash.map(|hash| ShownBlock { height, hash, timestamp_ms });
         }
     }
 
@@ -132,8 +146,12 @@ impl RestoreCheck {
         if !is_answer {
             return;
         }
-        let block = other.as_ref().map(|other| (other.header.height, other.header.compute_hash()));
-        let Some((height, hash)) = block.or(check.reset_block) else {
+        let block = other.as_ref().map(|FinalizedHeader { header, .. }| ShownBlock {
+            height: header.height,
+            hash: header.compute_hash(),
+            timestamp_ms: header.timestamp_ms,
+        });
+        let Some(ShownBlock { height, hash, timestamp_ms }) = block.or(check.reset_block) else {
             check.state = PeerState::Lacking;
             return;
         };
@@ -145,11 +163,15 @@ impl RestoreCheck {
             let is_behind = other.is_some()
                 && height < checked_height
                 && store.blocks().iter_gaps(height..=checked_height).next().is_some();
+            let is_later = (own.is_none() || is_behind)
+                && (store.blocks().get(&checked_height)?)
+                    .is_some_and(|checked| checked.block.header.timestamp_ms < timestamp_ms);
             let conflict = own.filter(|own| own.header.compute_hash() != hash).map(|own| {
                 let other =
                     other.filter(|other| spec.verify_commit(&other.header, &other.commit).is_ok());
                 BlockConflict { height, proof: other.map(|other| [own, other].into()) }
             });
+            let conflict = conflict.or(is_later.then_some(BlockConflict { height, proof: None }));
             Ok(JobResult::RestoredBlockCompared { peer, conflict, is_behind })
         });
     }
@@ -225,7 +247,7 @@ impl Recovery {
         self.restore_check.is_none()
     }
 
-    fn start_head_check(&mut self, context: &mut Context) {
+    pub(super) fn start_head_check(&mut self, context: &mut Context) {
         let height = context.chain.head.height();
         self.restore_check.get_or_insert_with(|| RestoreCheck::new(context, height));
     }
@@ -239,22 +261,39 @@ impl Recovery {
         from: PeerId,
         header: &FinalizedHeader,
     ) -> bool {
-        if is_comparable(context, header) {
-            return true;
+        let is_proof = is_comparable(context, header);
+        if !is_proof {
+            self.record_contradiction(context, from);
         }
-        let validators = context.chain.get_latest_validators();
-        self.contradicting_validators.extend(validators.find_validator(from));
-        let stake = validators.sum_stake(self.contradicting_validators.iter().copied());
-        if has_honest_stake(&validators, stake) {
+        is_proof
+    }
+
+    /// Returns false if `higher` is above the head but dated before it. Timestamps never decrease, so either
+    /// `from` or this node is then on a replaced branch.
+    pub(super) fn check_descent(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        higher: &FinalizedHeader,
+    ) -> bool {
+        let (head, header) = (&context.chain.head, &higher.header);
+        let is_older = header.height > head.height() && header.timestamp_ms < head.timestamp_ms();
+        if is_older {
+            self.record_contradiction(context, from);
+        }
+        !is_older
+    }
+
+    fn record_contradiction(&mut self, context: &mut Context, from: PeerId) {
+        if self.contradicting_validators.add_peer(context, from) {
             self.contradicting_validators.clear();
             self.start_head_check(context);
         }
-        false
     }
 
     /// Returns whether the answer to `request` could reveal an unconfirmed block.
     pub fn must_withhold_answer(&self, request: &Request) -> bool {
-        self.heads.branch.is_restored()
+        self.heads.must_withhold_blocks()
             && matches!(
                 request,
                 Request::Blocks { .. }
@@ -323,6 +362,7 @@ impl Recovery {
             Some(RestoreVerdict::Confirmed) => {
                 self.confirmed_height = self.confirmed_height.max(check.height);
                 self.heads.confirm_restored_height(context);
+                self.heads.is_head_doubted = false;
                 let next_height = self.heads.branch.restored_heights.last();
                 self.restore_check = next_height.map(|&height| RestoreCheck::new(context, height));
                 self.poll_restore_check(context);

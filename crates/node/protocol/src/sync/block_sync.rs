@@ -90,6 +90,12 @@ impl BlockSync {
         }
     }
 
+    /// Returns the stake that has claimed at least `height`, which is above the head.
+    pub fn sum_claimed_stake(&self, chain: &HeightContext, height: Height) -> u64 {
+        let claims = self.claimed_heights.iter().filter(|(_, claimed)| **claimed >= height);
+        chain.get_latest_validators().sum_stake(claims.map(|(&id, _)| id))
+    }
+
     /// Returns whether a peer has claimed a higher head.
     pub fn is_behind(&self) -> bool {
         !self.claimed_heights.is_empty()

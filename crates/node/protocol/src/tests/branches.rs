@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use basalt_runtime::testing::derive_consensus_key;
 use basalt_store::{BranchRecord, VoteReset};
 use basalt_types::{
     BlockHeader, Change, Edit, EpochProof, FinalizedBlock, FinalizedHeader, Hash, Height, PeerId,
-    ValidatorId,
+    Round, SigningPayload, ValidatorId, Vote, VoteKind, bls::ShareSigner,
 };
 
 use super::fixture::*;
@@ -166,8 +167,10 @@ fn conflict_after_a_reset_halts_only_the_holder_of_a_block_from_before_it() {
 }
 
 fn is_waiting_for(node: &mut TestNode, higher: &FinalizedBlock) -> bool {
-    node.receive_message(PEER, build_head_message(higher));
-    node.advance_time(Duration::from_secs(11));
+    for _ in 0..11 {
+        node.receive_message(PEER, build_head_message(higher));
+        node.advance_time(Duration::from_secs(1));
+    }
     node.store.read_branch_record().unwrap().missing_height == higher.block.header.height
 }
 
@@ -205,9 +208,14 @@ fn asks_again_after_an_empty_answer_and_believes_the_later_block() {
 }
 
 /// Answers the check of `node` as validators that have pruned its head, of which `reset_count` report
-/// that `first_block` followed a reset.
-fn show_reset_block(node: &mut TestNode, reset_count: u16, first_block: &FinalizedBlock) {
-    let reset = VoteReset { next_hash: Some(first_block.block.header.compute_hash()), ..RESET };
+/// that `first_block` followed `reset`.
+fn show_reset(
+    node: &mut TestNode,
+    reset_count: u16,
+    reset: VoteReset,
+    first_block: &FinalizedBlock,
+) {
+    let reset = VoteReset { next_hash: Some(first_block.block.header.compute_hash()), ..reset };
     for id in 1..8 {
         show_block(node, id, None);
         if id <= reset_count {
@@ -224,7 +232,7 @@ fn node_restored_from_a_replaced_branch_halts_although_every_validator_has_prune
         [(1000, 7, false), (1001, 2, false), (1001, 3, true)]
     {
         let mut node = start_restored_node(&certify_block(&GENESIS, timestamp_ms));
-        show_reset_block(&mut node, reset_count, &certify_block(&GENESIS, 1000));
+        show_reset(&mut node, reset_count, RESET, &certify_block(&GENESIS, 1000));
         assert_eq!(node.node.recovery.is_halted, expected, "reset_count {reset_count}");
         assert_eq!(node.node.may_have_replaced_blocks(), expected, "reset_count {reset_count}");
     }
@@ -235,7 +243,7 @@ fn node_restored_from_a_replaced_branch_halts_although_every_validator_has_prune
 #[should_panic(expected = "known issue")]
 fn node_restored_from_the_branch_of_an_earlier_recovery_halts() {
     let mut node = start_restored_node(&certify_block(&GENESIS, 1001));
-    show_reset_block(&mut node, 0, &certify_block(&GENESIS, 1000));
+    show_reset(&mut node, 0, RESET, &certify_block(&GENESIS, 1000));
     assert!(node.node.recovery.is_halted, "known issue");
 }
 
@@ -333,8 +341,8 @@ fn running_observer_that_is_cut_off_during_a_restore_answers_no_read() {
     assert!(node.node.may_have_replaced_blocks(), "known issue");
 }
 
-#[test]
-fn skips_to_a_checkpoint_only_once_the_validators_have_confirmed_its_head() {
+/// Returns six blocks of one branch, and the checkpoint at the last.
+fn build_checkpoint() -> (Vec<FinalizedBlock>, Message) {
     let (mut head, mut blocks) =
         (basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone()), Vec::new());
     for index in 1..=6 {
@@ -344,6 +352,12 @@ fn skips_to_a_checkpoint_only_once_the_validators_have_confirmed_its_head() {
     }
     let state = basalt_types::encoding::encode(head.state());
     let checkpoint = Message::Checkpoint { block: blocks[5].clone(), state };
+    (blocks, checkpoint)
+}
+
+#[test]
+fn skips_to_a_checkpoint_only_once_the_validators_have_confirmed_its_head() {
+    let (blocks, checkpoint) = build_checkpoint();
     for (timestamp_ms, block, expected) in [
         (1000, Some(&blocks[0]), (Height(6), false)),
         (1001, Some(&blocks[0]), (HEIGHT, true)),
@@ -470,17 +484,25 @@ fn reset_validator_requests_a_replay_while_it_refuses_the_proof_of_the_missing_e
 
 /// A survivor that has pruned the requested blocks has only a checkpoint of the next epoch.
 #[test]
-#[should_panic(expected = "known issue")]
 fn reset_validator_learns_the_epoch_of_a_survivor_that_has_pruned_the_missing_blocks() {
-    let mut node = start_node_beside_survivor(Height(0));
-    node.receive_message(PEER, Message::Head(EPOCH_END.next()));
-    (0..200).for_each(|_| node.advance_time(Duration::from_millis(100)));
-    let mut block = certify_block(&GENESIS, 5000);
-    let header = &mut std::sync::Arc::make_mut(&mut block.block).header;
-    (header.epoch, header.height) = (1, EPOCH_END.next());
-    node.receive_message(PEER, Message::Checkpoint { block, state: Vec::new() });
-    node.receive_message(PEER, Message::EpochProofs(vec![build_epoch_proof(5000)]));
-    assert_eq!(get_latest_epoch(&node), 1, "known issue");
+    let continued_head = certify_block(&GENESIS, 1000);
+    for (abandoned_height, head, expected) in
+        [(Height(0), None, 1), (EPOCH_END, None, 0), (Height(0), Some(continued_head), 0)]
+    {
+        let mut node = start_node_beside_survivor(abandoned_height);
+        if let Some(finalized) = head {
+            let head = node.node.head().apply_block(&finalized.block).unwrap();
+            node.node.advance_head(finalized, head.into());
+        }
+        node.receive_message(PEER, Message::Head(EPOCH_END.next()));
+        (0..20).for_each(|_| node.advance_time(Duration::from_millis(100)));
+        let mut block = certify_block(&GENESIS, 5000);
+        let header = &mut std::sync::Arc::make_mut(&mut block.block).header;
+        (header.epoch, header.height) = (1, Height(10_000));
+        node.receive_message(PEER, Message::Checkpoint { block, state: Vec::new() });
+        node.receive_message(PEER, Message::EpochProofs(vec![build_epoch_proof(5000)]));
+        assert_eq!(get_latest_epoch(&node), expected, "abandoned_height {abandoned_height}");
+    }
 }
 
 #[test]
@@ -533,24 +555,25 @@ fn show_head(node: &mut TestNode, id: u16, block: &FinalizedBlock) {
     node.receive_message(ValidatorId(id), Message::History { shard: None, records });
 }
 
+/// Returns a store with `branch` and only the last block of [`build_branch`].
+fn build_pruned_store(branch: BranchRecord) -> basalt_store::Store {
+    let blocks = build_branch();
+    let genesis = basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone());
+    let head = blocks.iter().fold(genesis, |parent, one| parent.apply_block(&one.block).unwrap());
+    let store = TestNode::open(NODE).store;
+    store.blocks().put(head.height(), &blocks[2]).unwrap();
+    store.checkpoints().put(head.height(), &basalt_types::encoding::encode(head.state())).unwrap();
+    store.write_branch_record(&branch).unwrap();
+    store
+}
+
 #[test]
 fn validators_below_the_first_stored_block_confirm_no_head() {
-    let [first, second, head] = build_branch();
-    let state = [&first, &second, &head]
-        .iter()
-        .fold(basalt_chain::ChainHead::from_genesis(LEDGER.spec().clone()), |parent, finalized| {
-            parent.apply_block(&finalized.block).unwrap()
-        });
-    let store = TestNode::open(NODE).store;
-    store.blocks().put(state.height(), &head).unwrap();
-    store
-        .checkpoints()
-        .put(state.height(), &basalt_types::encoding::encode(state.state()))
-        .unwrap();
+    let ([.., head], store) = (build_branch(), build_pruned_store(BranchRecord::default()));
     let role = Role::Observer { shards: Vec::new() };
     let spec = LEDGER.spec().clone_without_epochs().into();
     let mut node = TestNode::open_with_role(NODE, role, spec, store);
-    assert_eq!(node.node.head().height(), state.height());
+    assert_eq!(node.node.head().height(), head.block.header.height);
 
     show_block(&mut node, 0, None);
     (1..8).for_each(|id| show_head(&mut node, id, &certify_block(&GENESIS, 1001)));
@@ -571,45 +594,219 @@ fn validators_below_the_first_stored_block_confirm_no_head() {
     assert!(!node.node.may_have_replaced_blocks());
 }
 
-/// While the chain time is behind, blocks of the continued chain are dated before the reset too.
-fn receive_higher_replaced_head() -> (TestNode, [FinalizedHeader; 2]) {
-    let ([replaced, _, higher], own) = (build_branch(), certify_block(&GENESIS, 1001));
-    let mut node = start_reset_node(Some(&own), RESET);
-    node.receive_message(PEER, build_head_message(&higher));
-    (node, [&replaced, &own].map(FinalizedBlock::to_finalized_header))
-}
-
-fn is_missing_blocks(node: &mut TestNode) -> bool {
-    node.advance_time(Duration::from_secs(11));
-    node.store.read_branch_record().unwrap().missing_height > HEIGHT
+/// Returns a validator whose chain has continued after [`RESET`] while the chain time is behind.
+fn start_node_with_time_behind(voting_state: VotingState) -> TestNode {
+    let mut node = start_reset_node(Some(&certify_block(&GENESIS, 1001)), RESET);
+    node.node.recovery.voting_state = voting_state;
+    node
 }
 
 #[test]
-fn stops_waiting_for_a_higher_head_once_its_sender_shows_a_replaced_block() {
-    for (sender, expected) in [(PEER, false), (ValidatorId(2), true)] {
-        let (mut node, heads) = receive_higher_replaced_head();
-        node.receive_message(sender, Message::Safety(SafetyMessage::Conflict(heads.into())));
-        assert_eq!(is_missing_blocks(&mut node), expected);
-        node.receive_message(PEER, build_head_message(&build_branch()[2]));
-        assert_eq!(is_missing_blocks(&mut node), expected);
-        assert!(!node.node.recovery.is_halted);
+fn higher_replaced_head_stops_no_voting_validator_while_the_chain_time_is_behind() {
+    let [_, second, _] = build_branch();
+    for (timestamp_ms, expected) in [(5000, true), (5001, false)] {
+        let mut higher = second.to_finalized_header();
+        (higher.header.height, higher.header.timestamp_ms) = (Height(3), timestamp_ms);
+        higher.commit = sign_commit(&higher.header);
+        let mut node = start_node_with_time_behind(VotingState::Voting);
+        let answers = list_answers(&mut node, Message::Safety(SafetyMessage::Head(higher.into())));
+        assert_eq!(node.node.recovery.may_vote(), expected, "timestamp_ms {timestamp_ms}");
+        let report = build_reset_report(RESET, &certify_block(&GENESIS, 1001));
+        assert_eq!(answers.contains(&report), expected, "timestamp_ms {timestamp_ms}");
+    }
+}
+
+/// The block may be one of the continued chain, which an old disk lacks.
+#[test]
+fn starting_validator_waits_for_a_higher_head_from_before_the_reset_while_a_peer_repeats_it() {
+    let [own, _, higher] = build_branch();
+    for (head_count, expected) in [(3, false), (11, true)] {
+        let mut node = start_reset_node(Some(&own), RESET);
+        for index in 0..11 {
+            if index < head_count {
+                node.receive_message(PEER, build_head_message(&higher));
+            }
+            node.advance_time(Duration::from_secs(1));
+        }
+        let missing_height = node.store.read_branch_record().unwrap().missing_height;
+        assert_eq!(missing_height > HEIGHT, expected, "head_count {head_count}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn higher_replaced_head_stops_no_validator_while_the_chain_time_is_behind() {
-    assert!(!is_missing_blocks(&mut receive_higher_replaced_head().0), "known issue");
+fn relays_no_higher_head_that_may_be_replaced() {
+    let [own, _, higher] = build_branch();
+    for (height, expected) in [(Height(0), false), (HEIGHT, true)] {
+        let mut node = start_reset_node(Some(&own), VoteReset { height, ..RESET });
+        node.receive_message(PEER, build_head_message(&higher));
+        let check = SafetyMessage::Check {
+            process: ProcessId { started_unix_ms: 0, nonce: 0 },
+            head_hash: own.block.header.compute_hash(),
+            round: Default::default(),
+            is_voting: false,
+        };
+        let answers = list_answers(&mut node, Message::Safety(check));
+        assert_eq!(answers.contains(&build_head_message(&higher)), expected, "height {height}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn fork_after_a_reset_halts_the_minority_while_the_chain_time_is_behind() {
-    let [own, other] = [1000, 1001].map(|time| certify_block(&GENESIS, time));
-    let mut node = start_reset_node(Some(&own), RESET);
-    for id in 1..8 {
-        node.receive_message(ValidatorId(id), build_head_message(&other));
-        show_head(&mut node, id, &other);
+    let other = certify_block(&GENESIS, 1000);
+    let [_, child, _] = build_branch();
+    for evidence in [build_head_message(&other), Message::Blocks(vec![child])] {
+        let mut node = start_node_with_time_behind(VotingState::Resumable);
+        // Three of the eight validators have a third of stake.
+        for id in [1, 1, 2, 2, 3].map(ValidatorId) {
+            assert!(!node.node.recovery.is_halted, "validator {id}");
+            node.actions.clear();
+            node.receive_message(id, evidence.clone());
+        }
+        let own_head = build_head_message(&certify_block(&GENESIS, 1001));
+        let is_own_head = |action: &Action| matches!(action, Action::Send { message, .. } if *message == own_head);
+        assert!(node.actions.iter().any(is_own_head));
+        assert!(restart_node(node.store).node.may_have_replaced_blocks());
     }
-    assert!(node.node.recovery.is_halted, "known issue");
+}
+
+#[test]
+fn replaced_blocks_of_validators_do_not_add_up_while_the_chain_advances() {
+    let mut node = start_reset_node(None, RESET);
+    for (id, finalized) in (1..).zip(build_branch()) {
+        let head = node.node.head().apply_block(&finalized.block).unwrap();
+        node.node.advance_head(finalized, head.into());
+        node.receive_message(ValidatorId(id), build_head_message(&certify_block(&GENESIS, 1001)));
+    }
+    assert_eq!(list_conflict_recipients(&node).len(), 3);
+    assert!(!node.node.recovery.is_halted);
+}
+
+#[test]
+fn skips_to_no_checkpoint_of_a_replaced_branch() {
+    let reset = Some(VoteReset { unix_ms: 6000, ..RESET });
+    for (own_timestamp_ms, reset, voting_state, claimant_count, expected) in [
+        (6000, None, VotingState::Voting, 1, Height(6)),
+        (6001, None, VotingState::Rejoining, 7, HEIGHT),
+        (1001, reset, VotingState::Voting, 2, HEIGHT),
+        (1001, reset, VotingState::Resumable, 2, HEIGHT),
+        (1001, reset, VotingState::Voting, 3, Height(6)),
+        (1001, reset, VotingState::Rejoining, 1, Height(6)),
+    ] {
+        let own = certify_block(&GENESIS, own_timestamp_ms);
+        let mut node = start_node(Some(&own), BranchRecord { reset, ..Default::default() });
+        node.node.recovery.voting_state = voting_state;
+        for id in 1..=claimant_count {
+            node.receive_message(ValidatorId(id), Message::Head(Height(6)));
+        }
+        (0..200).for_each(|_| node.advance_time(Duration::from_millis(100)));
+        node.receive_message(PEER, build_checkpoint().1);
+        (1..8).for_each(|id| show_head(&mut node, id, &own));
+        node.receive_message(PEER, build_checkpoint().1);
+        let case = format!("{own_timestamp_ms}, {voting_state:?}, {claimant_count}");
+        assert_eq!(node.node.head().height(), expected, "{case}");
+    }
+}
+
+#[test]
+fn observer_takes_no_epoch_end_that_is_older_than_its_head() {
+    for (timestamp_ms, expected) in [(5999, 0), (6000, 1)] {
+        let mut node = start_observer(&certify_block(&GENESIS, 6000));
+        node.node.context.request_epoch_proofs(PEER.into());
+        node.receive_message(PEER, Message::EpochProofs(vec![build_epoch_proof(timestamp_ms)]));
+        assert_eq!(get_latest_epoch(&node), expected, "timestamp_ms {timestamp_ms}");
+    }
+}
+
+#[test]
+fn checks_its_head_once_a_third_of_stake_shows_higher_blocks_that_are_older() {
+    for evidence in [build_checkpoint().1, Message::EpochProofs(vec![build_epoch_proof(6000)])] {
+        let mut node = start_node(Some(&certify_block(&GENESIS, 6001)), BranchRecord::default());
+        for id in (1..4).map(ValidatorId) {
+            assert!(!node.node.may_have_replaced_blocks(), "validator {id}");
+            node.receive_message(id, evidence.clone());
+        }
+        assert!(node.node.may_have_replaced_blocks());
+    }
+}
+
+#[test]
+fn survivor_withholds_its_blocks_after_a_reported_reset_until_its_head_is_confirmed() {
+    let own = certify_block(&GENESIS, 1000);
+    let mut node = start_node(Some(&own), BranchRecord::default());
+    let reset = VoteReset { next_hash: Some(own.block.header.compute_hash()), ..RESET };
+    for id in (1..4).map(ValidatorId) {
+        assert_eq!(count_revealing_answers(&mut node), 3, "validator {id}");
+        node.receive_message(id, build_reset_report(reset, &build_branch()[1]));
+    }
+    assert_eq!(count_revealing_answers(&mut node), 0);
+    (1..8).for_each(|id| show_block(&mut node, id, Some(&own)));
+    assert_eq!(count_revealing_answers(&mut node), 3);
+}
+
+#[test]
+fn reset_validator_that_finds_a_later_vote_of_its_own_reports_no_continued_chain() {
+    let own = certify_block(&GENESIS, 1000);
+    let reset = VoteReset { next_hash: Some(own.block.header.compute_hash()), ..RESET };
+    let mut node = start_reset_node(Some(&own), reset);
+    let vote =
+        Vote { height: HEIGHT.next(), round: Round(0), kind: VoteKind::Precommit(Hash::default()) };
+    let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().chain_id());
+    let signed = SignedVote { vote, share: derive_consensus_key(NODE).sign_share(&digest) };
+    node.receive_message(PEER, Message::Safety(SafetyMessage::LatestVote(signed)));
+    assert_eq!(node.store.read_branch_record().unwrap().reset, Some(RESET));
+}
+
+#[test]
+fn node_without_the_first_replaced_block_halts_although_every_validator_has_pruned_its_head() {
+    let first = certify_block(&GENESIS, 6000);
+    for (unix_ms, own_reset, expected) in
+        [(3000, None, true), (2999, None, false), (3000, Some(RESET), false)]
+    {
+        let restored_heights = [Height(3)].into();
+        let branch = BranchRecord { restored_heights, reset: own_reset, ..Default::default() };
+        let mut node = restart_node(build_pruned_store(branch));
+        show_reset(&mut node, 7, VoteReset { unix_ms, ..RESET }, &first);
+        assert_eq!(node.node.recovery.is_halted, expected, "unix_ms {unix_ms}, {own_reset:?}");
+        assert_eq!(node.node.may_have_replaced_blocks(), expected);
+    }
+}
+
+#[test]
+fn missed_validator_that_has_pruned_the_heads_of_the_others_answers_no_read() {
+    for (timestamp_ms, expected) in [(3000, false), (3001, true)] {
+        let mut node = restart_node(build_pruned_store(BranchRecord::default()));
+        let other = certify_block(&GENESIS, timestamp_ms);
+        let reset = VoteReset { next_hash: Some(other.block.header.compute_hash()), ..RESET };
+        // Its blocks can still be recovered until the chain has continued.
+        (1..8).for_each(|id| {
+            node.receive_message(ValidatorId(id), build_reset_report(RESET, &other))
+        });
+        for id in (1..4).map(ValidatorId) {
+            assert!(!node.node.may_have_replaced_blocks(), "validator {id}");
+            node.receive_message(id, build_reset_report(reset, &other));
+        }
+        (1..8).for_each(|id| show_head(&mut node, id, &other));
+        node.advance_time(10 * GRACE_PERIOD);
+        assert!(node.node.may_have_replaced_blocks());
+        assert_eq!(node.node.recovery.is_halted, expected, "timestamp_ms {timestamp_ms}");
+    }
+}
+
+#[test]
+fn adopts_the_resets_of_validators_that_had_different_heads() {
+    let own = certify_block(&GENESIS, 6000);
+    let mut node = start_node(Some(&own), BranchRecord::default());
+    let build_reset = |height, next_hash| VoteReset { height: Height(height), next_hash, ..RESET };
+    let next_hash = Some(own.block.header.compute_hash());
+    for (id, height, expected) in [
+        (1, 0, None),
+        (2, 9, None),
+        (3, 1, Some(build_reset(0, None))),
+        (4, 1, Some(build_reset(1, None))),
+        (5, 1, Some(build_reset(1, next_hash))),
+    ] {
+        let report = build_reset_report(build_reset(height, next_hash), &own);
+        node.receive_message(ValidatorId(id), report);
+        assert_eq!(node.store.read_branch_record().unwrap().reset, expected, "validator {id}");
+    }
 }
