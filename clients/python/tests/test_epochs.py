@@ -178,6 +178,34 @@ def test_exports_a_receipt_with_its_epochs_and_descendants(
 
 
 @pytest.mark.parametrize(
+    "edit_response",
+    [
+        lambda response: response.update(note="corrected"),
+        lambda response: response["proof"]["debit"]["shard"].update(note="corrected"),
+        lambda response: response.update(height=float(response["height"])),
+        lambda response: response["proof"].update(outcome=f" {response['proof']['outcome']}"),
+        *(
+            lambda response, name=name: response.pop(name)
+            for name in ("state", "debit_height", "operation")
+        ),
+    ],
+)
+def test_exports_only_proved_values(epochs, start_mock_node, create_client, edit_response):
+    response = json.loads(json.dumps(get_response(case := epochs["receipts"][1])))
+    edit_response(response)
+    client = create_client(start_mock_node(build_routes(epochs) | {"transactions/": response}))
+    document = json.loads(client.export_receipt(response["id"]))
+    assert json.dumps(document, sort_keys=True) == json.dumps(case["receipt"], sort_keys=True)
+
+
+def test_exports_the_proved_timestamp(epochs, start_mock_node, create_client):
+    response = dict(get_response(epochs["receipts"][1]))
+    client = create_client(start_mock_node(build_routes(epochs) | {"transactions/": response}))
+    response["timestamp_ms"] = timestamp_ms = client.get_receipt(response["id"]).timestamp_ms
+    assert json.loads(client.export_receipt(response["id"]))["timestamp_ms"] == timestamp_ms
+
+
+@pytest.mark.parametrize(
     ("trusted_height", "is_forged", "expected"),
     [
         (None, False, 6),

@@ -137,7 +137,7 @@ class CommitVerifier:
             self._genesis.add_currency(currency)
         self._sets.append(next_validators)
         self._last_headers.append(header)
-        self.epoch_proofs.append(proof)
+        self.epoch_proofs.append(reader.data.hex())
         self._verify_cached_commit.cache_clear()
         self._linked_hashes.clear()
         return epoch

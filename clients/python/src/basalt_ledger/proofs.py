@@ -35,6 +35,7 @@ PROOF_FIELDS = {
 }
 # A receipt must state each of these that its outcome has.
 OUTCOME_FIELDS = ("state", "decline_reason", "opened_account")
+MAX_HEIGHT = (1 << 64) - 1
 NONCE_MODULUS = 1 << 32
 DECLINE_REASONS = ("insufficient_funds", "unknown_recipient", "shard_full")
 
@@ -78,6 +79,34 @@ def _build_receipt_object(pairs: list[tuple[str, Any]]) -> Json:
             raise ProofError(f"the proof does not support the field {min(names)!r}")
         fields[name] = value
     return fields
+
+
+def build_receipt_document(receipt: Receipt, response: Json) -> Json:
+    """Return the saved form of the verified `response`, without a node's additions or omissions."""
+    document = {
+        "id": receipt.id,
+        "payment_id": receipt.payment_id and str(receipt.payment_id),
+        "height": min(int(response["height"]), MAX_HEIGHT),
+        **{
+            name: getattr(receipt, name)
+            for name in (*OUTCOME_FIELDS, "debit_height", "credit_height")
+        },
+        "timestamp_ms": response.get("timestamp_ms") and receipt.timestamp_ms,
+        "operation": format_operation(receipt.operation),
+        "proof": _copy_proof_field("proof", response["proof"]),
+    }
+    return {name: value for name, value in document.items() if value is not None}
+
+
+def _copy_proof_field(name: str, value: Any) -> Json | list[str] | int | str:
+    """Return the canonical form of a field of a verified proof."""
+    if name in PROOF_FIELDS:
+        return {
+            key: _copy_proof_field(key, value[key]) for key in value if key in PROOF_FIELDS[name]
+        }
+    if name == "path":
+        return [bytes.fromhex(item).hex() for item in value]
+    return int(value) if name == "index" else bytes.fromhex(value).hex()
 
 
 class ProofVerifier(HeaderVerifier):

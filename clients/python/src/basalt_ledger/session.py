@@ -26,7 +26,7 @@ from .keys import KeyChecks
 from .node import MAX_BULK_BYTES, Node, NodeError
 from .node_pool import HEDGE_DELAY_SECONDS, MAX_COMPARED_NODES, NodePool, apply_deadline
 from .payment_set import PaymentKey
-from .proofs import Account, ProofVerifier
+from .proofs import Account, ProofVerifier, build_receipt_document
 from .receipts import PaymentStatus, Receipt
 from .transactions import parse_transaction_id
 
@@ -330,9 +330,8 @@ class Session:
             receipt = await self.verify_response(node, verify)
             if receipt.state == "debited":
                 raise NodeError("the credit is not final", is_temporary=True)
-            for key in ("epoch_proofs", "descendants"):
-                response.pop(key, None)
-            return self.verifier.verify_status(response), response
+            receipt = self.verifier.verify_status(response)
+            return receipt, build_receipt_document(receipt, response)
 
         return await self.call_any(fetch_from_node, sender % self.genesis.shard_count)
 
