@@ -28,4 +28,17 @@ faulty producers can repeat the omission. Each rule between those only moves the
 | No announced chunk was invalidated | A faulty producer announces such a chunk instead of staying silent |
 | The shard's last chunk was timely, and only one block lacks it | Loaded shards, and two faulty turns in a row. A sender could invalidate two consecutive chunks |
 
-None was built. A complete fix needs a chunk form without its declines, which is a new validity rule and a second state root. The transfer moves no money in either outcome.
+**Attempts.** Five rules were built into `is_decline_deferred` and run on the runtime's test ledger, not on a network. In the first run, every second chunk is omitted by a block with an
+opening, and 50 transfers to a nearby unknown account are each valid for 60 blocks. In the second, every chunk is one block late for 600 blocks, each block without one opens an account, and a sender names the next account.
+
+| Select the transfer also | Declined | Included late chunks | Most blocks in a row without a chunk |
+|---|---|---|---|
+| Never (the present rule) | 0 | 200 | 2 |
+| Always | 50 | 0 | 600 |
+| Within 8 blocks of its expiry | 50 | 0 | 600 |
+| At a random eighth of the heights | 49 | 189 | 5, which is a stall |
+| If only one block lacks the shard's chunk | 50 | 150 | 3 |
+| If its recipient is 300,000 ids beyond the last | 0, but 50 to a distant account | 200 | 2 |
+
+None was kept. The last leaves nearby accounts, and the one before it leaves two faulty turns in a row. All but the last also let a sender delay a loaded shard without any faulty validator, which is worse than the bug.
+A complete fix needs a chunk form without its declines, which is a new validity rule and a second state root, and was not built. The transfer moves no money in either outcome.
