@@ -15,7 +15,8 @@ height. A dialer of 0.3.0 names no key, so it gets the preferred one or, half of
 cannot name the dialer's key instead: over QUIC, rustls has one list of hints for all connections.
 
 **Tests.** `connects_if_each_end_holds_any_accepted_key`, `accepts_the_pending_keys_of_both_ends`,
-`presents_each_key_to_a_dialer_that_names_none`, and the process tests in `rotation_faults.rs`.
+`presents_each_key_to_a_dialer_that_names_none`, and the process tests in `rotation_faults.rs`. With the binary of 0.3.0, in one run, the chain
+halted in those of a restart and a partition, and that of a pause passed.
 
 **Cost.** The holder of a new key can connect from the inclusion of its change instead of its activation. No format
 changed.
