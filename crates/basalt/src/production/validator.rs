@@ -17,9 +17,9 @@ use basalt_files::{
     KeySeed, WithPath, create_directory, remove_synced, replace_epochs, write_atomically,
     write_json,
 };
-use basalt_protocol::{load_vote_height, reset_vote_record};
+use basalt_protocol::{load_head, load_vote_height, reset_vote_record};
 use basalt_store::{Store, VoteReset};
-use basalt_types::{Height, ValidatorSet};
+use basalt_types::{Height, ValidatorId, ValidatorSet};
 use clap::Subcommand;
 
 use super::{
@@ -241,9 +241,13 @@ fn reset_votes(home: &Home) -> Result<()> {
     let _lock = ProcessLock::acquire(&home.lock_path())?;
     let store = open_store(home, &loaded_home.spec, &[])?;
     let head_height = store.blocks().get_last_key().unwrap_or_default();
-    let has_discarded = discard_later_epochs(&loaded_home, &store, head_height)?;
     let is_intact = load_vote_height(&store)? >= Some(head_height);
     let mut branch = store.read_branch_record()?;
+    // Only this command sets that height, so the node has fetched blocks since an earlier run.
+    if !is_intact && branch.abandoned_height > Height(0) {
+        check_stored_chunks(&loaded_home, &store, id)?;
+    }
+    let has_discarded = discard_later_epochs(&loaded_home, &store, head_height)?;
     // The run that resets the votes gives up no block, so that the node first reports what peers hold.
     let abandons_blocks = is_intact && branch.missing_height > head_height;
     ensure!(
@@ -266,6 +270,29 @@ fn reset_votes(home: &Home) -> Result<()> {
         print_line!(
             "Validator {id} will vote as if it had signed nothing after block {head_height}"
         );
+    }
+    Ok(())
+}
+
+/// Fails if a shard of the replica `id` ends before the stored blocks. If the chain continued without
+/// those chunks, that shard would never run again.
+fn check_stored_chunks(loaded: &LoadedHome, store: &Store, id: ValidatorId) -> Result<()> {
+    let (head, _) = load_head(&loaded.spec, store)?;
+    let placement = head.duties().placement();
+    let shards = loaded.spec.iter_shards();
+    store.open_existing_shards(
+        shards.filter(|&shard| placement.get_replicas(shard).contains(&id)),
+    )?;
+    for stored in store.iter_shards() {
+        let snapshot_height = stored.snapshots().list_heights().into_iter().max();
+        let (shard, stored_height) =
+            (stored.shard(), stored.chunks().get_last_key().max(snapshot_height));
+        let expected_height = head.ledger().shards()[shard.as_index()].last_chunk.height;
+        if let Some(stored_height) = stored_height.filter(|&height| height < expected_height) {
+            bail!(
+                "validator {id} has blocks with chunks of shard {shard} through height {expected_height}, but those chunks only through {stored_height}. Start the validators so that it fetches them. If no node has them, restore the whole network again, and delete every data/ that has the later blocks"
+            );
+        }
     }
     Ok(())
 }

@@ -3,8 +3,8 @@
 use std::{fs, sync::Arc};
 
 use basalt_api::{ReadQuery, ShardOverview};
-use basalt_store::{DiskFileSystem, Store};
-use basalt_types::{Height, ShardId};
+use basalt_store::{DiskFileSystem, Store, StoreOptions};
+use basalt_types::{AccountId, Height, ShardId};
 use serde_json::Value;
 
 use crate::epochs::NETWORK;
@@ -317,4 +317,38 @@ async fn restores_the_shard_of_an_added_validator_to_an_empty_disk() {
     let output = workspace.run_command("snapshot restore --dir backup --home joiner --offline");
     assert!(output.starts_with(&format!("restored shards {shard}:")), "{output}");
     assert!(!workspace.resolve_path(&segment).exists());
+}
+
+#[tokio::test]
+async fn second_reset_refuses_blocks_whose_chunks_the_replica_lacks() {
+    let options =
+        NetworkOptions { validator_count: 4, init_arguments: FAST_BLOCKS, ..Default::default() };
+    let mut network = Network::start(options).await;
+    network.ledger.send_transfer(0, 1, 5).await;
+    network.workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
+    network.ledger.wait_for_blocks(3).await;
+    network.ledger.send_transfer(0, 1, 5).await;
+    network.workspace.run_command(&format!("snapshot export {NETWORK} --dir later"));
+    network.stop_all_nodes().await;
+    restore_validators(&network, "backup");
+
+    // The replica has fetched the later blocks from a survivor that lacks their chunks.
+    let spec = &network.ledger.spec;
+    let replica = spec.genesis_placement().get_replicas(spec.get_shard(AccountId(0)))[0];
+    let (workspace, home) = (&network.workspace, network.get_home(replica.as_index()));
+    let [source, target] = ["later/store".into(), format!("{home}/data")].map(|path: String| {
+        let files = Arc::new(DiskFileSystem::new(workspace.resolve_path(&path)));
+        Store::open(files, spec.chain_id(), &[], StoreOptions::default()).unwrap()
+    });
+    for height in source.blocks().list_keys(target.blocks().get_last_key().unwrap().next()..) {
+        target.blocks().put(height, &source.blocks().get(&height).unwrap().unwrap()).unwrap();
+    }
+    target.blocks().sync().unwrap();
+    drop((source, target));
+    let command =
+        format!("validator unsafe-reset-votes --home {home} --accept-double-signing-risk");
+    workspace.assert_failure(&command, "but those chunks only through");
+
+    workspace.run_command(&format!("snapshot restore --dir later --home {home} --offline"));
+    assert!(reset_votes(&network, &home).contains("will vote as if"));
 }

@@ -73,7 +73,7 @@ pub fn load_epochs(spec: &ChainSpec, store: &Store) -> Result<u32, StoreError> {
 }
 
 /// Returns the head of the stored chain, and its block unless it is the genesis.
-pub(crate) fn load_head(
+pub fn load_head(
     spec: &Arc<ChainSpec>,
     store: &Store,
 ) -> Result<(ChainHead, Option<FinalizedBlock>), StoreError> {
