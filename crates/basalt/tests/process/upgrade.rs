@@ -393,6 +393,11 @@ async fn version_3_network_killed_under_load_continues_and_activates_version_4()
     let height = network.ledger.wait_for_blocks(5).await;
     let (balances, statuses) = network.check_payments(height).await;
     assert_eq!(network.ledger.get_block(height).await.header.version, ProtocolVersion::V3);
+    // Release 0.3.0 opens a directory of version 2, and no later one.
+    let read_version = |home: &str| {
+        fs::read(network.workspace.resolve_path(home).join("data/chain-id")).unwrap()[8]
+    };
+    assert_eq!(HOMES.map(read_version), HOMES.map(|_| 2));
 
     for command in [
         format!("change propose {NETWORK} --output version.json --activate-version 4"),
@@ -404,6 +409,8 @@ async fn version_3_network_killed_under_load_continues_and_activates_version_4()
     basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
     let height = network.ledger.wait_for_blocks(2).await;
     assert_eq!(network.ledger.get_block(height).await.header.version, ProtocolVersion::V4);
+    wait_until("all homes have version 3", async || HOMES.map(read_version) == HOMES.map(|_| 3))
+        .await;
     let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len();
     network.check_upgraded_network(nodes, height, balances, transaction_count).await;
 }

@@ -3,8 +3,8 @@
 //! Integers are little-endian, and keys and values use the canonical encoding. Checksums are
 //! CRC-32. Every file starts with 16 bytes: an 8-byte magic, the `u32` version and a checksum of
 //! both. The checksums of record headers, indexes and vote sectors also cover the chain id and the
-//! location. The first start of a release raises the version in `chain-id` before any other write,
-//! so older releases exit.
+//! location. The version in `chain-id` is raised before any write that older releases cannot decode,
+//! so they exit.
 //!
 //! | File | Magic | After the file header |
 //! |---|---|---|
@@ -20,11 +20,14 @@
 //!
 //! A backup's `store/` has the same layout, but its checkpoints also hold the batches in flight.
 
-/// Version of the data directory, which every new file states. All earlier versions are readable.
+/// The latest version of the data directory. All earlier versions are readable.
 ///
 /// It covers the stored values too: a release that stores anything that its predecessor cannot
 /// decode must raise it, because an undecodable value counts as corrupt.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
+/// The version that every new file states. Version 3 differs only by the values of protocol version 4,
+/// so only `chain-id` states it, from their activation on. Until then an upgrade can be undone.
+pub(crate) const FILE_VERSION: u32 = 2;
 /// Size of a file header: the magic, the format version and a checksum of both.
 pub(crate) const FILE_HEADER_BYTES: usize = 16;
 pub(crate) const CHECKSUM_BYTES: usize = 4;
@@ -63,7 +66,11 @@ impl Checksummer {
 }
 
 pub(crate) fn encode_file_header(magic: Magic) -> Vec<u8> {
-    let mut header = [magic.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
+    encode_versioned_header(magic, FILE_VERSION)
+}
+
+pub(crate) fn encode_versioned_header(magic: Magic, version: u32) -> Vec<u8> {
+    let mut header = [magic.as_slice(), &version.to_le_bytes()].concat();
     Checksummer::default().append_checksum(&mut header, 0);
     header
 }

@@ -1,17 +1,21 @@
 //! The data directory of one node.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use basalt_types::encoding::decode;
 use basalt_types::{
-    Chunk, ChunkPointer, EpochProof, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT, ShardId,
-    ValidatorId,
+    ChainSpec, Chunk, ChunkPointer, EpochProof, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT,
+    ProtocolVersion, ShardId, ValidatorId,
 };
 use parking_lot::Mutex;
 
 use crate::error::allow_read_error;
-use crate::format::{Checksummer, FILE_HEADER_BYTES, Magic, encode_file_header};
+use crate::format::{
+    Checksummer, FILE_HEADER_BYTES, FILE_VERSION, FORMAT_VERSION, Magic, decode_file_header,
+    encode_versioned_header,
+};
 use crate::record_log::SegmentLimits;
 use crate::shard_store::SHARDS_DIRECTORY;
 use crate::volume::Volume;
@@ -71,6 +75,8 @@ pub struct Store {
     shards: Vec<OnceLock<Box<ShardStore>>>,
     /// Held while a shard is being opened.
     shard_limits: Mutex<SegmentLimits>,
+    /// Whether this process has seen `chain-id` state [`FORMAT_VERSION`].
+    has_latest_version: AtomicBool,
 }
 
 impl Store {
@@ -78,7 +84,7 @@ impl Store {
     /// durable. Data of shards outside `shards` is left unchanged.
     ///
     /// Refuses a store of another chain or a newer format version, and one that is already open. An
-    /// older store gets the current version before any other write, so older releases refuse it.
+    /// store of version 1 gets version 2 before any other write, so older releases refuse it.
     ///
     /// On a read-only file system it neither locks nor repairs, so a writer may be active. The store
     /// then shows the records that existed when it was opened, until the writer prunes them.
@@ -90,7 +96,7 @@ impl Store {
     ) -> Result<Self> {
         let volume = &Volume::lock(file_system, chain_id)?;
         volume.check_versions("")?;
-        check_chain_id(volume, chain_id)?;
+        check_chain_id(volume, chain_id, FILE_VERSION)?;
         let history_limits = options.get_limits(options.history_segment_bytes);
         let checkpoint_limits = options.get_limits(options.checkpoint_segment_bytes);
         let endorsed_limits = options.get_limits(options.endorsed_segment_bytes);
@@ -105,11 +111,25 @@ impl Store {
             slice_parts: RecordLog::open(volume, "slice-parts", endorsed_limits)?,
             shards: (0..MAX_SHARD_COUNT).map(|_| OnceLock::new()).collect(),
             shard_limits: Mutex::new(history_limits),
+            has_latest_version: AtomicBool::new(false),
         };
         shards.iter().try_for_each(|&shard| store.open_shard(shard).map(drop))?;
         volume.sync_directory("")?;
         volume.finish_opening();
         Ok(store)
+    }
+
+    /// Makes releases without protocol version 4 refuse this directory, once `spec` has the change that
+    /// activates it. This must precede its first block. They cannot read a genesis of that version.
+    pub fn raise_version(&self, spec: &ChainSpec) -> Result<()> {
+        if !self.has_latest_version.load(Ordering::Relaxed)
+            && spec.genesis().version < ProtocolVersion::V4
+            && spec.get_latest_validators().config().min_version >= ProtocolVersion::V4.into()
+        {
+            check_chain_id(&self.volume, spec.chain_id(), FORMAT_VERSION)?;
+            self.has_latest_version.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Returns the record of what this validator has signed.
@@ -230,9 +250,9 @@ impl Store {
     }
 }
 
-/// Compares the stored chain id with `expected`, and stores it if it is missing, corrupt or of an
-/// older version. That is safe because the checksums of all other files cover the chain id.
-fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
+/// Compares the stored chain id with `expected`, and stores it if it is missing, corrupt or below
+/// `min_version`. That is safe because the checksums of all other files cover the chain id.
+fn check_chain_id(volume: &Arc<Volume>, expected: &Hash, min_version: u32) -> Result<()> {
     if let Some(file) = volume.open_file(CHAIN_ID_PATH)?
         && let Some(bytes) = allow_read_error(file.read_contents())?
         && volume.check_header(CHAIN_ID_PATH, CHAIN_ID_MAGIC, &bytes)?
@@ -243,14 +263,15 @@ fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
             let path = volume.describe_path("");
             return Err(StoreError::WrongChain { path, actual, expected: *expected });
         }
-        if bytes.starts_with(&encode_file_header(CHAIN_ID_MAGIC)) {
+        if decode_file_header(CHAIN_ID_MAGIC, &bytes) >= Some(min_version) {
             return Ok(());
         }
     }
     if volume.is_read_only() {
         return Ok(());
     }
-    let mut bytes = [&encode_file_header(CHAIN_ID_MAGIC), expected.0.as_slice()].concat();
+    let mut bytes =
+        [&encode_versioned_header(CHAIN_ID_MAGIC, min_version), expected.0.as_slice()].concat();
     Checksummer::default().append_checksum(&mut bytes, FILE_HEADER_BYTES);
     volume.replace_file(CHAIN_ID_PATH, &bytes).map(drop)
 }

@@ -265,8 +265,9 @@ impl WriteAhead {
         self.pending.epoch_proofs =
             context.chain.spec.list_epoch_proofs(self.stored_epoch, usize::MAX);
         self.stored_epoch += self.pending.epoch_proofs.len() as u32;
-        let batch = std::mem::take(&mut self.pending);
+        let (batch, spec) = (std::mem::take(&mut self.pending), context.chain.spec.clone());
         context.outbox.spawn_job(Lane::ConsensusDisk, "write_votes", move |store| {
+            store.raise_version(&spec)?;
             batch.write_synced(store)?;
             Ok(JobResult::VotesWritten(batch.messages))
         });

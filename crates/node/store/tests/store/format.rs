@@ -95,9 +95,9 @@ fn refuses_a_newer_format_version_in_any_file_before_changing_one() {
     unknown_file.write_bytes(0, &[b"BSLTNEWT".as_slice(), &[0; 8]].concat()).unwrap();
     for (path, _) in original.list_files() {
         let file_system = original.deep_copy();
-        file_system.corrupt_file(&path, |bytes| set_version(bytes, 3)).unwrap();
+        file_system.corrupt_file(&path, |bytes| set_version(bytes, 4)).unwrap();
         let path = format!("/{path}");
-        let expected = StoreError::UnsupportedVersion { path, version: 3, supported_version: 2 };
+        let expected = StoreError::UnsupportedVersion { path, version: 4, supported_version: 3 };
         let expected_files = read_files(&file_system);
         assert_eq!(try_open_store(&file_system).err(), Some(expected));
         assert_eq!(read_files(&file_system), expected_files);
