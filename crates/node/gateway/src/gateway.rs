@@ -36,6 +36,8 @@ pub struct GatewaySetup {
     pub store: Arc<Store>,
     /// Holds the history index, which the gateway rebuilds from `store` if it is lost.
     pub index_directory: PathBuf,
+    /// The heights that one page of an account may span. A node uses [`crate::INDEX_WINDOW_HEIGHTS`].
+    pub index_window_heights: std::num::NonZeroU64,
     /// The node's id, unless it is an observer.
     pub validator: Option<ValidatorId>,
     /// Replicas in this region are asked first.

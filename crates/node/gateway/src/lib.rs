@@ -30,6 +30,6 @@ pub use gateway::{Gateway, GatewaySetup};
 pub use http::ServerOptions;
 #[cfg(feature = "fuzzing")]
 pub use index::fuzzing;
-pub use index::truncate_indexes;
+pub use index::{INDEX_WINDOW_HEIGHTS, truncate_indexes};
 pub use routing::MAX_PEER_MESSAGE_BYTES;
 pub use sources::Departures;

@@ -272,6 +272,7 @@ fn start_gateway(
         backend: backend.clone(),
         store: store.clone(),
         index_directory: path.clone(),
+        index_window_heights: basalt_gateway::INDEX_WINDOW_HEIGHTS,
         validator,
         region: validator
             .map(|id| spec.get_latest_validators().get_validator(id).region.clone())

@@ -51,8 +51,14 @@ pub fn check_index_file(
     fs::write(build_segment_path(directory, Height(1)), file).unwrap();
 
     let last_height = store.chunks().get_last_key().unwrap();
-    let index =
-        ShardIndex::open(spec.clone(), store.shard(), directory.into(), last_height).unwrap();
+    let index = ShardIndex::open(
+        spec.clone(),
+        store.shard(),
+        directory.into(),
+        last_height,
+        super::INDEX_WINDOW_HEIGHTS,
+    )
+    .unwrap();
     let lookups = index.find_transactions(ids, last_height);
     for id in ids {
         let leaf_index = id.from.get_leaf_index(spec.shard_count());

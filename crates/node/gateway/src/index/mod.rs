@@ -16,9 +16,10 @@ mod spans;
 mod table;
 #[cfg(test)]
 mod tests;
+mod windows;
 
 use std::path::{Path, PathBuf};
-use std::{fs, io, ops::RangeInclusive, sync::Arc};
+use std::{fs, io, num::NonZeroU64, ops::RangeInclusive, sync::Arc};
 
 use basalt_store::{RecordLog, Store};
 use basalt_types::encoding::build_invalid_data;
@@ -34,6 +35,8 @@ use segment::{
     MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment, build_segment_path, list_segment_files,
 };
 use spans::{ReadError, Span, SpanList};
+pub use windows::INDEX_WINDOW_HEIGHTS;
+use windows::Windows;
 
 /// Age in blocks at which a sealed segment's transaction table leaves memory.
 const CACHED_BLOCK_COUNT: u64 = 128;
@@ -140,6 +143,7 @@ pub(crate) struct ShardIndex {
     spec: Arc<ChainSpec>,
     directory: PathBuf,
     segments: RwLock<Segments>,
+    windows: Windows,
     /// Height of the latest chunk that [`Self::append_chunk`] has passed.
     last_height: watch::Sender<Height>,
 }
@@ -152,6 +156,7 @@ impl ShardIndex {
         shard: ShardId,
         directory: PathBuf,
         last_stored_height: Height,
+        window_heights: NonZeroU64,
     ) -> io::Result<Self> {
         let unloaded = delete_later_segments(&spec, &directory, last_stored_height)?;
         let open = OpenSegment::new(*spec.chain_id(), last_stored_height);
@@ -162,7 +167,8 @@ impl ShardIndex {
             revision: Revision::default(),
         });
         let last_height = watch::Sender::new(last_stored_height);
-        let mut index = Self { shard, spec, directory, segments, last_height };
+        let windows = Windows::new(window_heights);
+        let mut index = Self { shard, spec, directory, segments, windows, last_height };
         while index.segments.get_mut().sealed.as_slice().is_empty() && index.load_segments() {}
         Ok(index)
     }
@@ -251,6 +257,7 @@ impl ShardIndex {
                 Ok(true)
             });
         }
+        self.windows.clear_cache();
     }
 
     /// Returns the last of [`Self::list_covered_ranges`].

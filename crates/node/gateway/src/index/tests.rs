@@ -47,6 +47,7 @@ impl Fixture {
             ShardId(0),
             self.directory.path().into(),
             last_stored_height,
+            INDEX_WINDOW_HEIGHTS,
         )
         .unwrap()
     }

@@ -95,7 +95,8 @@ impl Replica {
         match query.account {
             Some(account) => {
                 let range = self.find_account_range(account, first_height, first_height)?;
-                last_height = last_height.min(*range.heights.end());
+                let window = self.index.get_window(range.indexed_from);
+                last_height = last_height.min(*range.heights.end()).min(*window.end());
                 self.visit_activity(account, range.indexed_from..=last_height, |records| {
                     heights.push(records[0].height);
                     heights.len() <= MAX_PAGE_CHUNKS

@@ -180,6 +180,7 @@ impl Replica {
             shard,
             directory,
             last_height.unwrap_or_default(),
+            table.index_window_heights,
         )?;
         Ok(Self {
             shard,

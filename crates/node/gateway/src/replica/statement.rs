@@ -3,9 +3,9 @@
 //! The index has the net change of each balance in each chunk. Subtracting those from the current
 //! state gives the balance before any chunk, so a page reads only the chunks that it lists. A
 //! replica whose history does not reach back to the page returns the balances at its lowest height,
-//! from which another replica continues.
+//! from which another replica continues. A page ends with its window of the index.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::{Cursor, ErrorCode, Problem, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
 use basalt_runtime::Balances;
@@ -47,7 +47,8 @@ pub(crate) struct StatementReply {
     pub next_cursor: Option<Cursor>,
     /// Present in place of a page that starts below the replica's history.
     pub lower_anchor: Option<Anchor>,
-    /// The balances before the query's first height, unless there is a `lower_anchor`.
+    /// The balances before the query's first height, unless there is a `lower_anchor`, or a
+    /// descending page has a `next_cursor`.
     pub opening_balances: Balances,
 }
 
@@ -133,6 +134,24 @@ impl Replica {
         })
     }
 
+    /// Returns the part of the `indexed` heights that is in the window in which the page starts.
+    fn select_page_heights(
+        &self,
+        query: &StatementQuery,
+        indexed: RangeInclusive<Height>,
+    ) -> RangeInclusive<Height> {
+        let (low, high) = indexed.into_inner();
+        let start_height = match (query.order, query.cursor) {
+            (StatementOrder::Ascending, _) => low,
+            (StatementOrder::Descending, None) => high,
+            (StatementOrder::Descending, Some(Cursor { height, index })) => {
+                high.min(height.saturating_sub((index == 0).into()))
+            }
+        };
+        let window = self.index.get_window(start_height.max(low));
+        low.max(*window.start())..=high.min(*window.end())
+    }
+
     fn read_statement(
         &self,
         query: &StatementQuery,
@@ -151,6 +170,18 @@ impl Replica {
         }
         let range = self.find_account_range(query.account, first_height, last_height)?;
         let start = *range.heights.start();
+        let heights = self.select_page_heights(query, range.indexed_from..=last_height);
+        let window_end = match query.order {
+            StatementOrder::Ascending => Some(*heights.end()).filter(|&end| end < last_height),
+            StatementOrder::Descending => {
+                Some(*heights.start()).filter(|&end| end > range.indexed_from)
+            }
+        };
+        let leaf_index = query.account.get_leaf_index(self.spec.shard_count());
+        let later_changes = self.index.sum_activity(leaf_index, heights.end().next()..=last_height);
+        for (currency, change) in later_changes.ok_or_else(|| self.build_rebuilding_problem())? {
+            self.change_balance(&mut balances, query.account, currency, change.wrapping_neg());
+        }
         let revert_activity = |balances: &mut Balances, records: &[Activity]| {
             for record in records {
                 self.change_balance(balances, query.account, record.currency, -record.change);
@@ -158,7 +189,7 @@ impl Replica {
         };
         // The chunks of this page and one more, and the balances after the highest of them.
         let (mut page_activity, mut page_balances) = (VecDeque::new(), balances.clone());
-        self.visit_activity(query.account, range.indexed_from..=last_height, |records| {
+        self.visit_activity(query.account, heights, |records| {
             revert_activity(&mut balances, records);
             let is_full = page_activity.len() > MAX_PAGE_CHUNKS;
             let is_listed = query.is_after_cursor(query.get_end_cursor(records[0].height));
@@ -180,7 +211,8 @@ impl Replica {
             revert_activity(&mut page_balances, records);
             opening_balances.push((anchor, page_balances.clone()));
         }
-        let has_no_entries = opening_balances.is_empty() && first_height < start;
+        let has_no_entries =
+            opening_balances.is_empty() && window_end.is_none() && first_height < start;
         if has_no_entries || query.starts_below(start) {
             reply.lower_anchor = Some(Anchor { height: start.saturating_sub(1), balances });
             return Ok(reply);
@@ -223,7 +255,10 @@ impl Replica {
             }
             reply.next_cursor = Some(query.get_end_cursor(height));
         }
-        reply.next_cursor = (first_height < start).then(|| Cursor::from_height_start(start));
+        reply.next_cursor = window_end
+            .filter(|_| limit > 0)
+            .map(|height| query.get_end_cursor(height))
+            .or((first_height < start).then(|| Cursor::from_height_start(start)));
         Ok(reply)
     }
 

@@ -1,6 +1,7 @@
 //! The shards for which this node answers. They change with the placement.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -30,6 +31,7 @@ pub(crate) struct ReplicaTable {
     pub(super) backend: Arc<dyn Backend>,
     pub(super) store: Arc<Store>,
     pub(super) index_directory: PathBuf,
+    pub(super) index_window_heights: NonZeroU64,
     pub(super) assignment: Arc<Assignment>,
     /// Indexed by shard.
     replicas: Vec<OnceLock<Arc<Replica>>>,
@@ -42,6 +44,7 @@ impl ReplicaTable {
             backend: setup.backend.clone(),
             store: setup.store.clone(),
             index_directory: setup.index_directory.clone(),
+            index_window_heights: setup.index_window_heights,
             assignment: Arc::new(Assignment {
                 validator: setup.validator,
                 placement: RwLock::new(setup.spec.genesis_placement().clone()),

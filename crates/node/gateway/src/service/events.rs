@@ -121,9 +121,14 @@ impl EventSource {
             let reply = self.fetch_reply(&query).await?;
             (events, through) = (reply.events, reply.through);
         }
+        let heights = Vec::from_iter(events.iter().map(|event| event.cursor.height));
+        let timestamps_ms = Box::pin(self.gateway.find_page_timestamps_ms(heights)).await?;
         let mut page = Vec::with_capacity(events.len());
         for event in events {
-            let timestamp_ms = self.gateway.find_timestamp_ms(event.cursor.height).await?;
+            let Some(&timestamp_ms) = timestamps_ms.get(&event.cursor.height) else {
+                through = Cursor::from_height_end(event.cursor.height.saturating_sub(1));
+                break;
+            };
             page.push((event, timestamp_ms));
         }
         self.cursor =

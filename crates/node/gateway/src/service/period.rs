@@ -34,7 +34,7 @@ impl Gateway {
     }
 
     /// Returns the greatest height through `view` whose timestamp is below `time_ms`, or 0. If no
-    /// node retains the blocks of that time, and `account` is newer, it returns the last of those.
+    /// available node retains the blocks of that time, and `account` is newer, it returns the last of those.
     async fn find_height_before(
         self: &Arc<Self>,
         account: AccountId,
@@ -55,7 +55,8 @@ impl Gateway {
                 (low, low_problem) = (min_height, None);
             }
             if low.next() == high {
-                if low_problem.as_ref().is_some_and(|problem| !problem.retryable)
+                let code = low_problem.as_ref().map(|problem| problem.code);
+                if matches!(code, Some(ErrorCode::NotRetained | ErrorCode::HistoryUnavailable))
                     && let Ok(high_view) = self.load_view(high).await
                     && self.check_account_exists(account, &high_view).is_err()
                 {

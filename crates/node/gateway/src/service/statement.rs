@@ -115,7 +115,7 @@ impl Gateway {
     }
 
     /// Returns the timestamps of `heights`, or of a prefix if peers supply the blocks slowly.
-    async fn find_page_timestamps_ms(
+    pub(super) async fn find_page_timestamps_ms(
         self: &Arc<Self>,
         mut heights: Vec<Height>,
     ) -> Result<BTreeMap<Height, Option<u64>>, Problem> {
@@ -364,7 +364,14 @@ fn compare_pages(
     }
     match &reply.lower_anchor {
         Some(_) if !other.entries.is_empty() => return Comparison::Different,
-        Some(_) if other.next_cursor.is_some() => return Comparison::Unknown,
+        // The other node's page ends with a window of its index, and confirms `reply` to there.
+        Some(_) if other.next_cursor.is_some() => {
+            if query.order == StatementOrder::Ascending || !is_well_formed(query, other) {
+                return Comparison::Different;
+            }
+            (reply.lower_anchor, reply.next_cursor) = (None, other.next_cursor);
+            return Comparison::Equal;
+        }
         Some(anchor) => return compare_balances(&anchor.balances),
         None if query.limit == 0 => return compare_balances(&reply.opening_balances),
         None => {}

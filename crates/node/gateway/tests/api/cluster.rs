@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use basalt_api::testing::finalize_chunks;
-use basalt_gateway::{Backend, Gateway, GatewaySetup, NodeHealth};
+use basalt_gateway::{Backend, Gateway, GatewaySetup, INDEX_WINDOW_HEIGHTS, NodeHealth};
 use basalt_mempool::{AdmissionError, check_transactions};
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_runtime::{BuiltChunk, LedgerState, ShardState, VerifiedTransaction};
@@ -191,6 +191,8 @@ pub struct Cluster {
     pub nodes: Vec<TestNode>,
     pub history: Vec<FinalizedHeight>,
     pub client: reqwest::Client,
+    /// Returns the `index_window_heights` of a node.
+    get_window_heights: fn(usize) -> u64,
 }
 
 impl Cluster {
@@ -199,6 +201,14 @@ impl Cluster {
     }
 
     pub fn start_with_genesis(config: &TestConfig, edit_genesis: impl Fn(&mut Genesis)) -> Self {
+        Self::start_with_windows(config, edit_genesis, |_| INDEX_WINDOW_HEIGHTS.get())
+    }
+
+    pub fn start_with_windows(
+        config: &TestConfig,
+        edit_genesis: impl Fn(&mut Genesis),
+        get_window_heights: fn(usize) -> u64,
+    ) -> Self {
         let states: Vec<_> =
             (0..config.shard_count).map(|shard| config.build_state(ShardId(shard))).collect();
         let mut genesis = config.build_genesis(&states);
@@ -214,6 +224,7 @@ impl Cluster {
             nodes: Vec::new(),
             history: Vec::new(),
             client,
+            get_window_heights,
         };
         for validator in cluster.spec().genesis_validators().iter_validators() {
             cluster.add_node(
@@ -255,6 +266,7 @@ impl Cluster {
             backend: backend.clone(),
             store: store.clone(),
             index_directory: index_directory.path().into(),
+            index_window_heights: (self.get_window_heights)(self.nodes.len()).try_into().unwrap(),
             validator,
             region: "local".into(),
         };

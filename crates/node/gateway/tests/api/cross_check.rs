@@ -18,6 +18,9 @@ use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
 
 /// The encoding of an event in a reply.
 type Event = (Cursor, AccountId, bool, Transaction, Outcome);
+/// The encoding of a statement page in a reply.
+pub type Page =
+    (Height, Vec<(Event, Amount)>, Option<Cursor>, Option<(Height, Balances)>, Balances);
 
 /// Replaces each of the balances that the debits of heights 2 to 12 lead through by a higher one.
 fn raise_balances() -> ReplyFault {
@@ -35,8 +38,6 @@ fn raise_balances() -> ReplyFault {
 
 /// Removes the entries and events at `heights`, and adds `balance_change` to the later balances.
 fn omit_heights(heights: RangeInclusive<u64>, balance_change: u64) -> ReplyFault {
-    type Page =
-        (Height, Vec<(Event, Amount)>, Option<Cursor>, Option<(Height, Balances)>, Balances);
     Arc::new(move |reply| {
         let is_kept = |event: &Event| !heights.contains(&event.0.height.0);
         if let Ok(Ok((mut events, through))) =
@@ -71,7 +72,7 @@ fn set_faults(cluster: &Cluster, fault: &ReplyFault, faulty_count: usize, has_ho
 }
 
 /// Finalizes a debit, and an equal credit at the next height.
-fn finalize_canceling_transfers(cluster: &mut Cluster) {
+pub fn finalize_canceling_transfers(cluster: &mut Cluster) {
     for (from, to) in [(ACCOUNT, AccountId(4)), (AccountId(4), ACCOUNT)] {
         cluster.finalize_block(&[cluster.ledger.sign_transfer(from, to, 5, 0)], &[]);
     }

@@ -8,7 +8,6 @@ use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId, en
 
 use crate::history::{ACCOUNT, get_statement};
 use crate::payments::{create_key, look_up_payments, sign_payment};
-use crate::retention::finalize_debits;
 use crate::{Cluster, OBSERVER, start_gateways};
 
 #[tokio::test]
@@ -96,19 +95,4 @@ async fn pages_the_lists_of_snapshots_and_checkpoints() {
         assert!(page.snapshots.iter().map(|snapshot| snapshot.height.0).eq([0, 1]));
         assert_eq!(page.next_to_height, None);
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn newest_page_of_a_statement_does_not_read_the_whole_index() {
-    let mut cluster = start_gateways();
-    finalize_debits(&mut cluster, 2..=2);
-    let first_segment_path = cluster.seal_index_segment(0).await;
-    finalize_debits(&mut cluster, 403..=404);
-    cluster.network.lock().disconnected_nodes = [2, 4].into();
-    let read_page = async || get_statement(&cluster, 0, "order=descending&limit=1").await;
-    assert_eq!(read_page().await.unwrap().entries[0].height, Height(404));
-    // Any read of the oldest segment now fails.
-    std::fs::write(first_segment_path, []).unwrap();
-    assert!(read_page().await.is_ok(), "known issue");
 }

@@ -5,6 +5,7 @@ mod coalitions;
 mod cross_check;
 mod divided_batches;
 mod history;
+mod index_windows;
 mod large_listings;
 mod late_chunks;
 mod limits;
@@ -40,13 +41,14 @@ const OBSERVER: usize = 6;
 
 /// Starts 6 validators and an observer at height 1.
 fn start_gateways() -> Cluster {
+    start_gateways_with_windows(|_| basalt_gateway::INDEX_WINDOW_HEIGHTS.get())
+}
+
+fn start_gateways_with_windows(get_window_heights: fn(usize) -> u64) -> Cluster {
     let parameters = Parameters { max_expiry_blocks: MAX_EXPIRY_BLOCKS, ..Parameters::default() };
-    let mut cluster = Cluster::start(&TestConfig {
-        shard_count: 2,
-        replicas_per_shard: 3,
-        parameters,
-        ..TestConfig::default()
-    });
+    let config =
+        TestConfig { shard_count: 2, replicas_per_shard: 3, parameters, ..TestConfig::default() };
+    let mut cluster = Cluster::start_with_windows(&config, |_| {}, get_window_heights);
     cluster.add_node(None, &[]);
     cluster.finalize_blocks(1);
     cluster

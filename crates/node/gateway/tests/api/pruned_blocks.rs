@@ -1,6 +1,6 @@
 //! Answers when blocks, chunks, credit details and the index are pruned at different heights.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use basalt_api::TransactionState::{Credited, Expired, Unknown};
 use basalt_api::{
@@ -134,6 +134,16 @@ async fn lists_a_new_account_from_a_time_in_pruned_blocks() {
         let problem = get_statement(&cluster, node, "from_time_ms=3000").await.unwrap_err();
         assert_eq!(problem.code, ErrorCode::NotRetained);
     }
+    // The account has no entry in those blocks, even if a stopped validator has them.
+    cluster.network.lock().disconnected_nodes = [5].into();
+    cluster.network.lock().reconnection_counts.insert(5, 1);
+    for node in [0, 2] {
+        let path = format!("{}?from_time_ms=3000", routes::format_statement_path(AccountId(32)));
+        let page: StatementResponse = cluster.get_json(node, &path).await.unwrap();
+        assert_eq!((page.from_height, page.entries.len()), (Height(7), 1));
+    }
+    let problem = get_statement(&cluster, 4, "from_time_ms=3000").await.unwrap_err();
+    assert_eq!(problem.code, ErrorCode::HistoryUnavailable);
 }
 
 #[tokio::test]
@@ -220,6 +230,21 @@ async fn page_ends_early_if_its_blocks_arrive_slowly() {
         cursors.sort();
         assert_eq!(cursors, Vec::from_iter(expected.iter().map(|entry| entry.cursor)));
     }
+}
+
+#[tokio::test]
+async fn stream_delivers_events_before_all_their_slow_blocks_have_arrived() {
+    let (cluster, expected) = start_replica_without_blocks().await;
+    let delays = (1..cluster.nodes.len()).map(|node| (node, Duration::from_millis(400)));
+    cluster.network.lock().reply_delays = delays.collect();
+    cluster.network.lock().query_log = Some(Vec::new());
+    let request = request_events(&cluster, 0, &format!("account={ACCOUNT}&from_height=2"));
+    let events = read_events(request, 60).await.unwrap();
+    let queries = BTreeSet::from_iter(cluster.network.lock().query_log.take().unwrap());
+    // The node lacks 119 blocks, of which a page waits for at most 40.
+    assert!(queries.len() < 119, "query_count={}", queries.len());
+    let cursors = events.iter().map(|event| event.cursor);
+    assert!(cursors.eq(expected[..59].iter().map(|entry| entry.cursor)));
 }
 
 #[tokio::test]
