@@ -16,7 +16,10 @@
   (`starting_observer_answers_no_read_until_validators_have_no_other_block`). It costs one block from each validator. A restarted observer that reaches no
   validator serves no read, so `export` has `--node`, which reads `/local/v1/`
   (`observer_that_reaches_no_validator_after_its_start_serves_only_an_export_of_its_disk`).
-- **Open:** An observer that keeps running while it is cut off receives exactly what it would during a halt of all validators: nothing. In a halt it must answer,
-  because the status page, the audit and the last export rely on it. A confirmation that expires would end those, and a restore that is faster than the
-  expiry would still defeat it. Step 2 of "Restoring a whole network" remains necessary. Expected to fail:
+- **Open:** An observer that keeps running while it is cut off receives exactly what it would while all validators are down: nothing. It therefore either answers in both
+  cases or in neither. The same holds for a missed validator until it reaches the others. Step 2 of "Restoring a whole network" remains necessary. Expected to fail:
   `running_observer_that_is_cut_off_during_a_restore_answers_no_read`.
+- **Failed attempt:** A lease. An observer that had heard from no validator for 7 s, which is less than restarted validators wait, checked its head again and refused reads until then.
+  On real processes, 12 s after all validators had stopped, it refused the head, the blocks and the shards that the status page shows. `audit`, `trial-balance --height` and `export` all
+  failed, and all passed without the lease. That broke three promises about halts after each power loss of the validators, to cover one skipped step of a disaster recovery.
+  A longer lease only delays those failures, and a faster restore defeats it.

@@ -277,10 +277,15 @@ impl CertifiedHeads {
         self.branch.reset.filter(|reset| head.header.timestamp_ms <= reset.unix_ms)
     }
 
+    /// Returns whether the head is above a known reset.
+    pub fn has_continued(&self) -> bool {
+        let reset = self.branch.reset.zip(self.own_head.as_ref());
+        reset.is_some_and(|(reset, own)| own.header.height > reset.height)
+    }
+
     /// Returns whether a reset explains a conflict with `head`.
     pub fn is_replaced(&self, head: &FinalizedHeader) -> bool {
-        let reset = self.find_later_reset(head).zip(self.own_head.as_ref());
-        reset.is_some_and(|(reset, own)| own.header.height > reset.height)
+        self.has_continued() && self.find_later_reset(head).is_some()
     }
 
     /// Returns whether a reset has given up the `higher` block, or it cannot descend from the head,

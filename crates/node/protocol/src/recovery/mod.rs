@@ -326,6 +326,13 @@ impl Recovery {
         if is_covered || vote.kind == VoteKind::Timeout || !self.is_logged_height(vote.height) {
             return;
         }
+        // A reset may have replaced the vote. Otherwise a higher block exists, which stops the voting too.
+        if self.voting_state == VotingState::Voting
+            && self.heads.has_continued()
+            && vote.height > context.chain.height()
+        {
+            return;
+        }
         let is_known = is_epoch_known(&context.chain, vote.height);
         let latest_epoch = context.chain.get_latest_validators().epoch();
         // A verification occupies the event loop, so a peer may cause one failure in each epoch.

@@ -743,17 +743,40 @@ fn survivor_withholds_its_blocks_after_a_reported_reset_until_its_head_is_confir
     assert_eq!(count_revealing_answers(&mut node), 3);
 }
 
+/// Returns the message with which a peer returns a precommit of [`NODE`] at `height`.
+fn build_latest_vote(height: Height) -> Message {
+    let vote = Vote { height, round: Round(0), kind: VoteKind::Precommit(Hash::default()) };
+    let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().chain_id());
+    let signed = SignedVote { vote, share: derive_consensus_key(NODE).sign_share(&digest) };
+    Message::Safety(SafetyMessage::LatestVote(signed))
+}
+
 #[test]
 fn reset_validator_that_finds_a_later_vote_of_its_own_reports_no_continued_chain() {
     let own = certify_block(&GENESIS, 1000);
     let reset = VoteReset { next_hash: Some(own.block.header.compute_hash()), ..RESET };
     let mut node = start_reset_node(Some(&own), reset);
-    let vote =
-        Vote { height: HEIGHT.next(), round: Round(0), kind: VoteKind::Precommit(Hash::default()) };
-    let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().chain_id());
-    let signed = SignedVote { vote, share: derive_consensus_key(NODE).sign_share(&digest) };
-    node.receive_message(PEER, Message::Safety(SafetyMessage::LatestVote(signed)));
+    node.receive_message(PEER, build_latest_vote(HEIGHT.next()));
     assert_eq!(node.store.read_branch_record().unwrap().reset, Some(RESET));
+}
+
+#[test]
+fn own_vote_above_the_continued_chain_stops_no_voting_validator() {
+    let (own, not_continued) =
+        (certify_block(&GENESIS, 6000), VoteReset { height: HEIGHT, ..RESET });
+    for (reset, voting_state, height, expected) in [
+        (Some(RESET), VotingState::Voting, Height(3), VotingState::Voting),
+        (Some(RESET), VotingState::Voting, Height(2), VotingState::Rejoining),
+        (Some(RESET), VotingState::Resumable, Height(3), VotingState::Rejoining),
+        (Some(not_continued), VotingState::Voting, Height(3), VotingState::Rejoining),
+        (None, VotingState::Voting, Height(3), VotingState::Rejoining),
+    ] {
+        let mut node = start_node(Some(&own), BranchRecord { reset, ..Default::default() });
+        node.node.recovery.voting_state = voting_state;
+        node.receive_message(PEER, build_latest_vote(height));
+        let actual = node.node.recovery.voting_state;
+        assert_eq!(actual, expected, "{reset:?}, {voting_state:?}, height {height}");
+    }
 }
 
 #[test]
