@@ -180,9 +180,7 @@ impl Node {
                 }
             }
             (Message::Checkpoint { block, state }, Some(from)) => {
-                let stake =
-                    self.block_sync.sum_claimed_stake(&context.chain, block.block.header.height);
-                if self.recovery.check_checkpoint(context, peer, &block, stake) {
+                if self.recovery.check_checkpoint(context, peer, &block) {
                     self.block_sync.handle_checkpoint(context, from, block, state)
                 }
             }
@@ -235,7 +233,10 @@ impl Node {
     pub(crate) fn apply_synced_blocks(&mut self, blocks: VerifiedBlocks) {
         for (finalized, head) in blocks {
             let is_checkpoint = head.height() > self.context.chain.height();
-            if !is_checkpoint || self.recovery.confirm_head(&mut self.context) {
+            if !is_checkpoint || {
+                let stake = self.block_sync.sum_ahead_stake(&self.context.chain, head.height());
+                self.recovery.may_skip_to(&mut self.context, &finalized, stake)
+            } {
                 self.advance_head(finalized, head);
             }
         }

@@ -162,8 +162,9 @@ impl CertifiedHeads {
         // The holder of a replaced branch halts, and then no longer repeats its head.
         let expires_at = self.higher_head_received_at + compute_reconnect_time(context);
         let has_expired = context.timers.has_passed(expires_at);
-        self.higher_head = (self.higher_head.take())
-            .filter(|(_, higher)| !self.is_ignored(higher, is_voting || has_expired));
+        self.higher_head = self.higher_head.take().filter(|(_, higher)| {
+            !(self.is_abandoned(higher) || (self.is_replaced(higher) && (is_voting || has_expired)))
+        });
         while !self.is_comparing
             && let Some((from, head)) = self.queue.pop_front()
         {
@@ -214,7 +215,8 @@ impl CertifiedHeads {
             }
             HeadComparison::Conflicting(heads)
                 if self.is_replaced(&heads[1])
-                    && !self.conflicting_validators.add_peer(context, from) =>
+                    && !(self.is_head_before_reset()
+                        && self.conflicting_validators.add_peer(context, from)) =>
             {
                 report_replaced_block(context, from, &heads[1]);
                 context.send([from], Message::Safety(SafetyMessage::Conflict(heads)));
@@ -235,10 +237,6 @@ impl CertifiedHeads {
                 let cause = record_conflict(context, from, &heads);
                 let validators =
                     context.chain.head.validators().iter_validators().map(PeerId::from);
-                // They excuse this conflict too, but must stop if the head is dated after the reset.
-                if self.is_replaced(&heads[1]) {
-                    self.send_own_head(context, validators.clone());
-                }
                 let recipients = validators.filter(|&peer| peer != from).chain([from]);
                 context.send(recipients, Message::Safety(SafetyMessage::Conflict(heads)));
                 return Some(cause);
@@ -290,17 +288,11 @@ impl CertifiedHeads {
 
     /// Returns whether a reset has given up the `higher` block, or it cannot descend from the head,
     /// because timestamps never decrease.
-    fn is_abandoned(&self, higher: &FinalizedHeader) -> bool {
+    pub fn is_abandoned(&self, higher: &FinalizedHeader) -> bool {
         let is_older = |own: &FinalizedHeader| higher.header.timestamp_ms < own.header.timestamp_ms;
         self.find_later_reset(higher).is_some()
             && (higher.header.height <= self.branch.abandoned_height
                 || self.own_head.as_ref().is_some_and(is_older))
-    }
-
-    /// Returns whether the node neither waits for the `higher` block nor skips to it. With
-    /// `prefers_own_branch`, that includes every block that the reset may have replaced.
-    pub fn is_ignored(&self, higher: &FinalizedHeader, prefers_own_branch: bool) -> bool {
-        self.is_abandoned(higher) || (prefers_own_branch && self.is_replaced(higher))
     }
 
     /// Returns whether the head is dated before a known reset, although the chain has continued.

@@ -232,26 +232,33 @@ impl Recovery {
         is_proof && self.restore_check.is_none() && !self.heads.is_head_before_reset()
     }
 
-    /// Returns whether block sync may have the checkpoint at `finalized`, whose height validators with
-    /// `claimed_stake` have claimed. No hash links it to the head, and its commit stays valid if a reset has
-    /// replaced it. A validator that has lost its vote record may be fetching the blocks of a survivor.
+    /// Returns whether block sync may have the checkpoint at `finalized`.
     pub fn check_checkpoint(
         &mut self,
         context: &mut Context,
         from: PeerId,
         finalized: &FinalizedBlock,
-        claimed_stake: u64,
     ) -> bool {
         let header = finalized.to_finalized_header();
-        let is_claimed = has_honest_stake(&context.chain.get_latest_validators(), claimed_stake);
-        if !self.check_descent(context, from, &header)
-            || (!is_claimed
-                && self.heads.is_ignored(&header, self.voting_state >= VotingState::Resumable))
-        {
-            return false;
-        }
         self.record_checkpoint_sender(context, from, &header);
-        true
+        self.check_descent(context, from, &header)
+    }
+
+    /// Returns whether the head may skip to the verified `checkpoint`, toward which validators with `ahead_stake`
+    /// claim to be ahead. No hash links it to the head, and its commit stays valid if a reset has replaced it.
+    /// A validator that has lost its vote record may be fetching the blocks of a survivor.
+    pub fn may_skip_to(
+        &mut self,
+        context: &mut Context,
+        checkpoint: &FinalizedBlock,
+        ahead_stake: u64,
+    ) -> bool {
+        let may_be_replaced = self.heads.is_abandoned(&checkpoint.to_finalized_header())
+            || (self.heads.has_continued() && self.voting_state >= VotingState::Resumable);
+        // The check of the head also collects the claims of all validators.
+        self.confirm_head(context)
+            && (!may_be_replaced
+                || has_honest_stake(&context.chain.get_latest_validators(), ahead_stake))
     }
 
     /// Keeps a vote so that its voter can recognize a rollback of its own disk.

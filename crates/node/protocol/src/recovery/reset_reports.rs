@@ -46,10 +46,15 @@ impl Recovery {
         }
         let head = context.chain.head.clone();
         if head_hash != head.hash() {
+            let may_be_replaced = if head.timestamp_ms() <= reset.unix_ms {
+                !self.heads.is_head_before_reset()
+            } else {
+                // The chain time may have been ahead. A validator of the continued chain soon has a record.
+                self.heads.branch.reset.is_none() && context.chain.validator_id().is_some()
+            };
             if reset.next_hash.is_some()
                 && head.height() > reset.height
-                && head.timestamp_ms() <= reset.unix_ms
-                && !self.heads.is_head_before_reset()
+                && may_be_replaced
                 && self.resetting_validators.add_peer(context, peer)
             {
                 self.heads.is_head_doubted = true;

@@ -240,7 +240,7 @@ impl RestoreCheck {
 
 impl Recovery {
     /// Returns whether the validators have confirmed the head. Otherwise it asks them to.
-    pub fn confirm_head(&mut self, context: &mut Context) -> bool {
+    pub(super) fn confirm_head(&mut self, context: &mut Context) -> bool {
         if self.confirmed_height != context.chain.head.height() {
             self.start_head_check(context);
         }

@@ -90,9 +90,11 @@ impl BlockSync {
         }
     }
 
-    /// Returns the stake that has claimed at least `height`, which is above the head.
-    pub fn sum_claimed_stake(&self, chain: &HeightContext, height: Height) -> u64 {
-        let claims = self.claimed_heights.iter().filter(|(_, claimed)| **claimed >= height);
+    /// Returns the stake whose claims are at least halfway from the head to `checkpoint_height`. They can be
+    /// older than that checkpoint.
+    pub fn sum_ahead_stake(&self, chain: &HeightContext, checkpoint_height: Height) -> u64 {
+        let min_height = chain.height().0.midpoint(checkpoint_height.0);
+        let claims = self.claimed_heights.iter().filter(|(_, height)| height.0 >= min_height);
         chain.get_latest_validators().sum_stake(claims.map(|(&id, _)| id))
     }
 
