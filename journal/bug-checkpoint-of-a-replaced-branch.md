@@ -7,7 +7,7 @@
   while the chain time is behind or ahead, so after a reset a validator with an intact vote record takes a checkpoint only if a third of stake claims to be at least halfway there. The missed node
   also [stops serving its blocks](bug-missed-validator-keeps-replaced-head.md), which protects observers and new nodes.
 - **Failed attempts:** Only voting validators refused such a checkpoint, so those that restarted beside the missed one took it. They then refused only those from before
-  the reset, which missed a chain time that was ahead.
+  the reset, which missed a chain time that was ahead (fourth-branch-2).
 - **Tests:** `skips_to_no_checkpoint_of_a_replaced_branch`, `observer_takes_no_epoch_end_that_is_older_than_its_head` and
   `checks_its_head_once_a_third_of_stake_shows_higher_blocks_that_are_older`, seen failing.
 - **Cost:** After a reset, if over two-thirds of stake restart from disks that are over four snapshot intervals old, they may have to delete `data/` to follow the rest.
