@@ -5,15 +5,13 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use basalt_api::{Cursor, ErrorCode, Problem, StatementResponse, routes};
 use basalt_runtime::{AccountProof, Balances, testing::OPENING_BALANCE};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{
-    AccountId, Amount, Height, Operation, Outcome, SecretKey, ShardId, Transaction,
-};
+use basalt_types::{AccountId, Amount, Height, Outcome, ShardId, Transaction};
 
 use crate::cluster::ReplyFault;
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::past_payments::retry_while_overloaded;
 use crate::pruned_blocks::prune_blocks;
-use crate::retention::{finalize_debits, prune_replicas};
+use crate::retention::{finalize_debits, open_and_credit_account, prune_replicas};
 use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
 
 /// The encoding of an event in a reply.
@@ -191,11 +189,7 @@ async fn one_replica_among_stopped_ones_lists_a_long_period_in_short_pages() {
 async fn one_replica_among_stopped_ones_needs_no_block_before_the_opening_of_an_account() {
     let mut cluster = start_gateways();
     cluster.finalize_blocks(40);
-    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
-    let opening =
-        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
-    cluster.finalize_block(&[opening], &[]);
-    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+    open_and_credit_account(&mut cluster);
     prune_blocks(&cluster, 4);
     cluster.network.lock().disconnected_nodes = [2, 4].into();
     for query in ["order=ascending", "order=descending", "from_height=3&balances=true"] {

@@ -7,11 +7,11 @@ use basalt_api::{
     AccountResponse, BlockResponse, ChunkResponse, ErrorCode, ProofVerifier, StatementEntry,
     StatementResponse, StatusResponse, StoredHistory, routes,
 };
-use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId, encoding::encode};
+use basalt_types::{AccountId, Height, ShardId, encoding::encode};
 
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::payments::{create_key, look_up_payments, sign_payment};
-use crate::retention::{finalize_debits, get_gap, prune_replicas};
+use crate::retention::{finalize_debits, get_gap, open_and_credit_account, prune_replicas};
 use crate::{Cluster, OBSERVER, send_request, start_gateways};
 
 pub fn prune_blocks(cluster: &Cluster, last_height: u64) {
@@ -97,11 +97,7 @@ async fn lists_an_account_that_was_opened_after_the_start_of_the_index() {
     let mut cluster = start_gateways();
     cluster.finalize_blocks(3);
     let synced_node = cluster.add_node(None, &[ShardId(0)]);
-    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
-    let opening =
-        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
-    cluster.finalize_block(&[opening], &[]);
-    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+    open_and_credit_account(&mut cluster);
     cluster.network.lock().disconnected_nodes.extend([0, 2, 4]);
     for order in ["ascending", "descending"] {
         let path = format!("{}?order={order}", routes::format_statement_path(AccountId(32)));
@@ -117,11 +113,7 @@ async fn lists_an_account_that_was_opened_after_the_start_of_the_index() {
 async fn lists_a_new_account_from_a_time_in_pruned_blocks() {
     let mut cluster = start_gateways();
     cluster.finalize_blocks(40);
-    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
-    let opening =
-        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
-    cluster.finalize_block(&[opening], &[]);
-    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+    open_and_credit_account(&mut cluster);
     prune_blocks(&cluster, 6);
     prune_replicas(&cluster, 6);
     for node in [0, OBSERVER] {

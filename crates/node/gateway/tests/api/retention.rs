@@ -22,6 +22,15 @@ pub fn finalize_debits(cluster: &mut Cluster, heights: RangeInclusive<u64>) {
     }
 }
 
+/// Opens account 32, and credits it at the next height.
+pub fn open_and_credit_account(cluster: &mut Cluster) {
+    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
+    let opening =
+        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
+    cluster.finalize_block(&[opening], &[]);
+    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+}
+
 /// Deletes the chunks of shard 0 through the even `last_height` on all its validators.
 pub fn prune_replicas(cluster: &Cluster, last_height: u64) {
     for node in [0, 2, 4] {
@@ -104,11 +113,7 @@ async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
 async fn needs_no_history_from_before_an_account_was_opened() {
     let mut cluster = start_gateways();
     cluster.finalize_blocks(3);
-    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
-    let opening =
-        cluster.ledger.sign_operation(AccountId(0), 0, Operation::OpenAccount { public_key });
-    cluster.finalize_block(&[opening], &[]);
-    cluster.finalize_block(&[cluster.ledger.sign_transfer(ACCOUNT, AccountId(32), 5, 0)], &[]);
+    open_and_credit_account(&mut cluster);
     cluster.finalize_blocks(3);
     let path = routes::format_statement_path(AccountId(32));
     prune_replicas(&cluster, 4);
