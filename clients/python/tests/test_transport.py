@@ -17,6 +17,7 @@ from basalt_ledger import (
     UnavailableError,
     format_account_id,
 )
+from basalt_ledger.node import limit_duration
 
 ACCOUNT = "BP98-0"
 RESPONSE_PREFIXES = [b"HTTP/1.1 200 OK\r\nHeader: ", b"HTTP/1.1 200 OK\r\n\r\n"]
@@ -127,3 +128,17 @@ def test_expiry_can_execute_with_the_lowest_max_expiry_blocks(
     genesis.max_expiry_blocks = 4
     client = create_client(start_mock_node())
     assert client.choose_expiry_height() == client.verified_height + 4
+
+
+def test_waits_no_longer_for_a_node_than_the_node_may_wait_for_blocks(
+    genesis, start_mock_node, create_client, monkeypatch
+):
+    genesis.block_interval_ms, timeouts_seconds = 60_000, []
+
+    def record_timeout(seconds):
+        timeouts_seconds.append(seconds)
+        return limit_duration(seconds)
+
+    monkeypatch.setattr("basalt_ledger.node.limit_duration", record_timeout)
+    create_client(start_mock_node()).get_head_height()
+    assert max(timeouts_seconds) == 35

@@ -17,6 +17,8 @@ from .encoding import Json
 from .errors import SHAPE_ERRORS
 
 REQUEST_TIMEOUT_SECONDS = 5.0
+# A node clamps the `timeout_ms` of a request to this.
+MAX_WAIT_MS = 30_000
 CONNECT_TIMEOUT_SECONDS = 2.0
 MAX_RETRY_AFTER_SECONDS = 5.0
 PROXY_RETRY_AFTER_SECONDS = 1.0
@@ -174,7 +176,8 @@ class Node:
     async def _fetch_body(
         self, path: str, content: bytes | Json | None, media_type: str, max_bytes: int, query: Json
     ) -> bytes:
-        timeout_seconds = REQUEST_TIMEOUT_SECONDS + query.get("timeout_ms", 0) / 1000
+        wait_ms = min(query.get("timeout_ms", 0), MAX_WAIT_MS)
+        timeout_seconds = REQUEST_TIMEOUT_SECONDS + wait_ms / 1000
         async with (
             limit_duration(timeout_seconds),
             self.open_stream(path, content, media_type, query) as response,
