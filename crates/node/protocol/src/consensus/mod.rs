@@ -278,11 +278,14 @@ impl Consensus {
 
     /// Takes the commit of the current height from the proof of the next epoch, if that ends here. A crash
     /// can leave the block only in locks, and the proof revokes keys that another vote on it may need.
-    fn adopt_epoch_end(&mut self, context: &mut Context) {
+    /// It is not passed on, because peers may refuse that proof as one of a lost change.
+    fn adopt_epoch_end(&mut self, context: &Context) {
         let epoch = context.chain.head.validators().epoch();
-        if let Some(proof) = context.chain.spec.list_epoch_proofs(epoch, 1).pop() {
-            let certificate = proof.last_header.commit.to_certificate(&proof.last_header.header);
-            self.handle_certificate(context, context.chain.identity().id, certificate);
+        if let Some(proof) = context.chain.spec.list_epoch_proofs(epoch, 1).pop()
+            && let end = &proof.last_header
+            && end.header.height == context.chain.height()
+        {
+            self.commit_certificate.get_or_insert_with(|| end.commit.to_certificate(&end.header));
         }
     }
 

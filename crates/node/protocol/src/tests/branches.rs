@@ -403,11 +403,15 @@ const EPOCH_END: Height = Height(100);
 
 /// Returns the proof of a change whose previous epoch ends at [`EPOCH_END`] and `timestamp_ms`.
 fn build_epoch_proof(timestamp_ms: u64) -> EpochProof {
+    build_epoch_proof_at(EPOCH_END, timestamp_ms)
+}
+
+fn build_epoch_proof_at(height: Height, timestamp_ms: u64) -> EpochProof {
     let edits = vec![Edit::SetRegion { validator: PEER, region: "north".into() }];
     let (change, state_hash) =
         (Change { epoch: 1, expiry_height: EPOCH_END, edits }, Hash::default());
     let header = BlockHeader {
-        height: EPOCH_END,
+        height,
         chain_state_hash: EpochProof::compute_commitment(&state_hash, &change),
         ..certify_block(&GENESIS, timestamp_ms).block.header.clone()
     };
@@ -417,6 +421,23 @@ fn build_epoch_proof(timestamp_ms: u64) -> EpochProof {
 
 fn get_latest_epoch(node: &TestNode) -> u32 {
     node.node.head().spec().get_latest_validators().epoch()
+}
+
+#[test]
+fn sends_no_commit_from_a_stored_epoch_proof() {
+    for id in GENESIS.validators().iter_validators() {
+        let spec = LEDGER.spec().clone_without_epochs();
+        spec.add_epoch(build_epoch_proof_at(HEIGHT, 5000)).unwrap();
+        let mut node = TestNode::open_with_store(id, spec.into(), TestNode::open(id).store);
+        node.advance_time(Duration::from_secs(1));
+        let is_certificate = |action: &Action| {
+            matches!(
+                action,
+                Action::Send { message: Message::AtHeight(_, HeightMessage::Certificate(_)), .. }
+            )
+        };
+        assert!(!node.actions.iter().any(is_certificate), "validator {id}");
+    }
 }
 
 #[test]
