@@ -61,6 +61,8 @@ pub(crate) struct TimeGuard {
     steady_clock: Option<(i128, Duration)>,
     /// Whether this process has seen the chain time agree with the network time.
     is_measured: bool,
+    /// Number of blocks whose proposals this process has seen.
+    live_block_count: u32,
     /// The origin and `is_measured` of each peer's latest claim since that last happened.
     claims: BTreeMap<ValidatorId, (i128, bool)>,
     next_report_at: Duration,
@@ -173,6 +175,18 @@ impl Context {
             })
     }
 
+    /// Returns whether this validator is new, and running validators have measured that the chain time is
+    /// over [`MAX_STEP_MS`] behind. Its own slow clock may agree with the chain. Their claims outlast the time that
+    /// they hold, so they count only until the peers would have given that up.
+    fn is_halt_measured_by_peers(&self) -> bool {
+        let margin_ms = 2 * MAX_STEP_MS - HELD_MARGIN_MS;
+        self.chain.validator_id().is_some()
+            && self.time_guard.live_block_count < MAX_LAGGING_BLOCK_COUNT
+            && self.is_time_measured_by_peers(
+                self.chain.head.get_next_timestamp_ms().saturating_add(margin_ms),
+            )
+    }
+
     /// Returns whether this validator is new, and the chain time is behind the network time. It does
     /// not wait if running validators have measured that the network time is wrong.
     pub fn is_awaiting_time_step(&self) -> bool {
@@ -189,7 +203,7 @@ impl Context {
     /// Returns whether a chunk's transactions would be dated over [`MAX_STEP_MS`] too early.
     pub fn is_chain_time_behind(&self) -> bool {
         if !self.time_guard.is_measured {
-            return self.is_awaiting_time_step();
+            return self.is_awaiting_time_step() || self.is_halt_measured_by_peers();
         }
         let TimeGuard { origin_ms, held_origin_ms, .. } = self.time_guard;
         let min_time_ms = self.compute_time_ms(origin_ms.min(held_origin_ms));
@@ -268,8 +282,10 @@ impl Context {
             [chain_time_ms, time_ms].map(|time_ms| self.compute_origin_ms(time_ms));
         self.count_lagging_blocks(is_live);
         // A fetched block may precede a halt that slow clocks hide. An observer sees no proposals.
-        let is_current = is_live || self.chain.validator_id().is_none();
+        let is_current =
+            (is_live || self.chain.validator_id().is_none()) && !self.is_halt_measured_by_peers();
         let guard = &mut self.time_guard;
+        guard.live_block_count = guard.live_block_count.saturating_add(is_live.into());
         if !is_held {
             let elapsed_seconds = i128::from(guard.observed_seconds - observed_seconds);
             // The two clocks may drift apart by a millisecond each second.

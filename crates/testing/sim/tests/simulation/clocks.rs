@@ -5,7 +5,7 @@ use basalt_sim::{
     Behavior, Fault, FaultKind, Outage, START_UNIX_MS, Scenario, Simulation, Violation,
     derive_network_key,
 };
-use basalt_types::{AccountId, PeerId, ShardId, ValidatorId, VoteKind};
+use basalt_types::{AccountId, PeerId, Round, ShardId, ValidatorId, VoteKind};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -776,4 +776,28 @@ fn validator_that_catches_up_during_a_halt_does_not_hide_it_while_the_clocks_are
 fn validator_that_restarts_during_a_halt_does_not_hide_it_while_the_clocks_are_slow() -> TestResult
 {
     check_halt_after_catching_up(FaultKind::Outage(Outage::Kill))
+}
+
+#[test]
+fn restarted_proposer_does_not_hide_a_halt_while_the_clocks_are_slow() -> TestResult {
+    let (mut simulation, halt) = (start_idle_network(Duration::MAX)?, 150 * SECOND);
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: -150_000 }, WHOLE_RUN);
+    finalize_blocks(&mut simulation, 5)?;
+    // The proposers of the first rounds are among those that restart.
+    let mut restarted = Vec::new();
+    for round in (0..).map(Round) {
+        let proposer = PeerId::from(simulation.head().duties().get_proposer(round));
+        if !restarted.contains(&proposer) {
+            restarted.push(proposer);
+        }
+        if restarted.len() == 3 {
+            break;
+        }
+    }
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), restarted, halt);
+    simulation.run_for(halt)?;
+    finalize_blocks(&mut simulation, 15)?;
+    let lead_ms = get_chain_lead_ms(&simulation);
+    assert!((-40_000..=0).contains(&lead_ms), "lead_ms {lead_ms}");
+    Ok(())
 }
