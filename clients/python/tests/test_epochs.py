@@ -198,6 +198,22 @@ def test_exports_only_proved_values(epochs, start_mock_node, create_client, edit
     assert json.dumps(document, sort_keys=True) == json.dumps(case["receipt"], sort_keys=True)
 
 
+@pytest.mark.parametrize("side", ["debit", "credit"])
+def test_exports_no_chunk_header_with_trailing_bytes(epochs, start_mock_node, create_client, side):
+    response = json.loads(json.dumps(get_response(epochs["receipts"][1])))
+    response["proof"][side]["chunk_header"] += "00"
+    client = create_client(start_mock_node(build_routes(epochs) | {"transactions/": response}))
+    with pytest.raises(OutcomeUnknownError, match="invalid response"):
+        client.export_receipt(response["id"])
+
+
+def test_refuses_a_credit_proof_of_another_shard(vectors, genesis):
+    response = get_response(vectors["epochs"]["receipts"][0])
+    proof = response["proof"] | {"credit": response["proof"]["debit"]}
+    with pytest.raises(ProofError, match="not the recipient's"):
+        ProofVerifier(genesis).verify_transaction(response["id"], proof)
+
+
 def test_exports_the_proved_timestamp(epochs, start_mock_node, create_client):
     response = dict(get_response(epochs["receipts"][1]))
     client = create_client(start_mock_node(build_routes(epochs) | {"transactions/": response}))

@@ -29,6 +29,7 @@ from basalt_ledger import (
     create_payment_id,
     format_account_id,
 )
+from basalt_ledger.event_loop import run_coroutine
 from basalt_ledger.keys import redact_secret_keys
 from basalt_ledger.payout_files import check_split_amount, read_rows
 from basalt_ledger.payout_ids import PayoutIds, Round, Row, fold_name
@@ -257,6 +258,27 @@ def test_rerun_pays_nothing_although_every_node_omits_the_debit(start_localnet, 
         list_new_states(added)
     assert list_new_states(paid, added) == ["credited"]
     assert list_new_states(paid, added) == []
+
+
+def test_checks_its_blocks_concurrently_and_before_it_signs(localnet, monkeypatch):
+    with Payout(localnet.network_file, SENDER, "slow", []) as payout:
+        client, events = payout._client, []
+        client.wait_for_height(3)
+        fetch_header = client._session.fetch_block_header
+        headers = [run_coroutine(fetch_header(height)) for height in (1, 2, 3)]
+        client._verifier.branch_headers[:] = headers
+
+        async def record_download(height):
+            events.append("request")
+            header = await fetch_header(height)
+            events.append("response")
+            return header
+
+        monkeypatch.setattr(client._session, "fetch_block_header", record_download)
+        monkeypatch.setattr(client, "prepare_attempt", lambda *_, **__: events.append("signature"))
+        monkeypatch.setattr(client, "submit_attempts", lambda _attempts: [])
+        payout._send_lock(KEY, Round(0, 0), payout.ids.compute_lock("sorted"))
+    assert events == ["request"] * 3 + ["response"] * 3 + ["signature"]
 
 
 def find_open_round(client, prefix, number):

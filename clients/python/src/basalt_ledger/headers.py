@@ -127,7 +127,8 @@ class HeaderVerifier(CommitVerifier):
         return ShardSummary(block, state_root, account_count & ~PAYMENTS_FLAG, last_chunk, payments)
 
     def _verify_chunk(self, proof: Json) -> tuple[ChunkHeader, BlockHeader]:
-        chunk = ChunkHeader.from_reader(Reader(bytes.fromhex(proof["chunk_header"])))
+        chunk = ChunkHeader.from_reader(reader := Reader(bytes.fromhex(proof["chunk_header"])))
+        reader.check_end()
         summary = self.verify_shard(chunk.shard, proof["shard"])
         chunk.check_pointer(summary.last_chunk)
         return chunk, summary.block

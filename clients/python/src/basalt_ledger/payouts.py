@@ -316,6 +316,7 @@ class Payout:
     ) -> dict[UUID, Receipt]:
         """Return the transaction that has used each id. Some are missing if the window ends."""
         client, receipts = self._client, {}
+        client.check_branch()  # This shortens the check that runs while the signatures expire.
         try:
             for start in range(0, len(payments), BATCH_SIZE):
                 attempts = [

@@ -149,6 +149,10 @@ class ProofVerifier(HeaderVerifier):
         [receipt] = self._verify_outcomes(proof["debit"], [proof], proof["path"], credits)
         if transaction_id.lower() not in (receipt.id, receipt.id[:-8]):
             raise ProofError(f"the proof is not about transaction {transaction_id}")
+        if credits and isinstance(transfer := receipt.operation, Transfer):
+            get_shard = self._genesis.get_shard
+            if get_shard(transfer.to) not in (get_shard(receipt.sender), credits[0].shard):
+                raise ProofError(f"the credit is of shard {credits[0].shard}, not the recipient's")
         return replace(receipt, id=transaction_id.lower())
 
     def verify_receipt(self, text: str | bytes) -> Receipt:

@@ -7,6 +7,7 @@ use std::{
 
 use basalt_api::HeadQuery;
 use basalt_types::Height;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout_at},
@@ -28,6 +29,8 @@ pub(crate) const HEAD_WAIT_BLOCKS: u32 = 3;
 const BARRIER_BLOCKS: u32 = 2;
 /// With longer blocks, a node queries a quorum after this time.
 const MAX_BARRIER_DURATION: Duration = Duration::from_secs(3);
+/// Number of blocks of the tracked branch that are downloaded concurrently.
+const MAX_CONCURRENT_CHECKS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct HeadCache {
@@ -122,7 +125,7 @@ impl Client {
     /// `timeout` applies to each block.
     pub(crate) async fn check_branch_within(&self, timeout: Duration) -> Result<(), ClientError> {
         let proofs = &self.verifier.proofs;
-        while let Some((height, hash)) = proofs.get_first_branch_block() {
+        let check_block = |(height, hash)| async move {
             let options = build_call_options(None, timeout, HEDGE_DELAY);
             let block = self.pool.call_any(options, |node| self.fetch_block(node, height)).await?;
             if block.header.compute_hash() != hash {
@@ -131,11 +134,21 @@ impl Client {
                      earlier answers may be untrue"
                 ))));
             }
-            if !proofs.confirm_branch_block(height) {
-                break;
+            proofs.confirm_branch_block(height);
+            Ok(())
+        };
+        loop {
+            let blocks = proofs.list_branch_blocks();
+            let checks = Vec::from_iter(blocks.iter().copied().map(check_block));
+            stream::iter(checks)
+                .buffer_unordered(MAX_CONCURRENT_CHECKS)
+                .try_collect::<()>()
+                .await?;
+            // The caller may record the highest block, so that one must be among the checked ones.
+            if proofs.list_branch_blocks().last() == blocks.last() {
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     async fn refresh_head(&self, requires_barrier: bool) -> Result<Height, ClientError> {

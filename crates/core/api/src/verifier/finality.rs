@@ -83,18 +83,18 @@ impl ProofVerifier {
         branch_blocks.get_or_insert_with(|| Vec::from_iter(find_highest_block(final_headers)));
     }
 
-    /// Returns the lowest block that [`Self::track_branch`] has recorded.
-    pub fn get_first_branch_block(&self) -> Option<(Height, Hash)> {
-        self.headers.lock().branch_blocks.as_ref()?.first().copied()
+    /// Returns the blocks that [`Self::track_branch`] has recorded, in ascending order.
+    pub fn list_branch_blocks(&self) -> Vec<(Height, Hash)> {
+        self.headers.lock().branch_blocks.clone().unwrap_or_default()
     }
 
-    /// Removes the record of the block at `height`, which the chain still has. The highest record
-    /// stays. Returns whether a higher one exists.
-    pub fn confirm_branch_block(&self, height: Height) -> bool {
-        let Some(blocks) = &mut self.headers.lock().branch_blocks else { return false };
-        let has_higher_block = blocks.last().is_some_and(|&(highest, _)| highest > height);
-        blocks.retain(|&(recorded, _)| !has_higher_block || recorded != height);
-        has_higher_block
+    /// Removes the record of the block at `height`, which the chain still has, unless it is the highest.
+    pub fn confirm_branch_block(&self, height: Height) {
+        if let Some(blocks) = &mut self.headers.lock().branch_blocks
+            && blocks.last().is_some_and(|&(highest, _)| highest > height)
+        {
+            blocks.retain(|&(recorded, _)| recorded != height);
+        }
     }
 
     /// Checks that the ancestors of `descendant` are final, and links the two that it names.
