@@ -165,8 +165,21 @@ impl NodePool {
         let headers = self.query_several_nodes(Record::Head { min_height }, request).await?;
         self.epochs.check_conflict().map_err(|error| AuditError::Client(error.into()))?;
         // Retired keys can sign a greater height, but no header of a later epoch.
-        let head = headers.into_iter().max_by_key(|header| (header.epoch, header.height));
-        Ok(head.expect("at least one node has responded"))
+        let head = headers.iter().max_by_key(|header| (header.epoch, header.height));
+        let head = head.expect("at least one node has responded");
+        // Timestamps never decrease, and later requests could mix the records of both branches.
+        let is_later = |other: &&BlockHeader| {
+            other.epoch == head.epoch && other.timestamp_ms > head.timestamp_ms
+        };
+        if let Some(other) = headers.iter().find(is_later) {
+            let causes = format!(
+                "block {} is dated before block {}, so a node has a replaced branch. Stop that node",
+                head.height, other.height
+            );
+            let record = Record::Head { min_height };
+            return Err(AuditError::Unavailable { record, causes, is_retryable: true });
+        }
+        Ok(head.clone())
     }
 
     /// Returns the verifier that links the blocks of ended epochs. If no node has a block of the latest

@@ -338,3 +338,16 @@ async fn keeps_verifies_and_repairs_the_pending_chunks_of_the_first_base() {
     repairer.repair_backup(Height(0)).await.unwrap();
     assert_eq!(count_restored_batches().await, batch_count);
 }
+
+#[tokio::test]
+async fn exports_nothing_while_a_node_serves_the_higher_head_of_a_replaced_branch() {
+    let (mut replaced, mut continued) = (TestChain::with_blocks(10), TestChain::with_blocks(3));
+    continued.delay_ms = 60_000;
+    continued.add_blocks(2, &[]);
+    replaced.take_snapshots();
+    let nodes = [replaced, continued].map(|chain| MockNode::new(&chain.into_shared()));
+    let options = ExportOptions { skip_history: true, ..Default::default() };
+    let (pool, directory) = (start_nodes(&nodes).await, tempfile::tempdir().unwrap());
+    let error = run_export(&pool, directory.path(), &options, None).await.err().unwrap();
+    assert!(error.to_string().contains("block 10 is dated before block 5"), "{error}");
+}
