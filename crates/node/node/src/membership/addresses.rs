@@ -33,8 +33,10 @@ pub struct AddressBook {
     records: BTreeMap<ValidatorId, AddressRecord>,
     /// The validators whose record is not signed by their latest known key.
     unverified: BTreeSet<ValidatorId>,
-    /// Whether `records` has changed since [`Self::save_changes`].
+    /// Whether `records` has changed since [`Self::take_change_flag`].
     has_changed: bool,
+    /// Whether `records` has changed since the last successful [`Self::save_changes`].
+    has_unsaved_changes: bool,
 }
 
 /// Returns the records in the file beside `genesis_path`, without verifying them.
@@ -60,8 +62,14 @@ impl AddressBook {
             .filter(|record| AddressRecord::is_valid_address(&record.address))
             .map(|record| (record.validator, record))
             .collect();
-        let mut book =
-            Self { chain_id, path, records, unverified: BTreeSet::new(), has_changed: false };
+        let mut book = Self {
+            chain_id,
+            path,
+            records,
+            unverified: BTreeSet::new(),
+            has_changed: false,
+            has_unsaved_changes: false,
+        };
         book.verify_records(validators);
         book
     }
@@ -95,10 +103,22 @@ impl AddressBook {
         }
     }
 
+    /// Like [`Self::insert_record`], for a record of this node's validator. It also keeps another
+    /// record with the known `sequence`, because the peer that holds it ignores the known one.
+    pub(super) fn insert_own_record(&mut self, record: AddressRecord, validators: &ValidatorSet) {
+        let known = self.find_valid_record(record.validator);
+        if known.is_none_or(|known| known.sequence <= record.sequence && *known != record)
+            && record.verify(&self.chain_id, validators)
+        {
+            self.replace_record(record);
+        }
+    }
+
     fn replace_record(&mut self, record: AddressRecord) {
         self.unverified.remove(&record.validator);
         self.records.insert(record.validator, record);
         self.has_changed = true;
+        self.has_unsaved_changes = true;
     }
 
     /// Signs a record of `address`, unless it is the known one. Returns whether it did.
@@ -128,13 +148,20 @@ impl AddressBook {
         self.unverified = invalid.map(|record| record.validator).collect();
     }
 
-    /// Writes the file if the records have changed, and returns whether they have.
+    /// Returns whether the records have changed since the previous call.
+    pub(super) fn take_change_flag(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    /// Writes the file if it lacks a change, and returns whether it did.
     pub fn save_changes(&mut self) -> Result<bool, FileError> {
-        if !std::mem::take(&mut self.has_changed) {
+        if !self.has_unsaved_changes {
             return Ok(false);
         }
         let records = self.records.values().cloned().collect();
-        write_json(&self.path, &AddressFile { version: FILE_VERSION, records }).map(|()| true)
+        write_json(&self.path, &AddressFile { version: FILE_VERSION, records })?;
+        self.has_unsaved_changes = false;
+        Ok(true)
     }
 }
 
@@ -192,6 +219,22 @@ mod tests {
             book.insert_record(sign_record(99, 0, "new:1"), &rotated);
             assert_eq!(book.list_records([VALIDATOR]), [sign_record(99, 0, "new:1")]);
         }
+    }
+
+    #[test]
+    fn retries_a_failed_write() {
+        let (ledger, directory) = (TestLedger::default(), tempfile::tempdir().unwrap());
+        let validators = ledger.spec().genesis_validators();
+        let mut book = load_book(directory.path(), validators);
+        book.insert_record(sign_record(1, 0, "new:1"), validators);
+        assert!(book.take_change_flag());
+        std::fs::create_dir(directory.path().join(FILE_NAME)).unwrap();
+        book.save_changes().unwrap_err();
+        std::fs::remove_dir(directory.path().join(FILE_NAME)).unwrap();
+
+        assert!(book.save_changes().unwrap());
+        assert!(!book.save_changes().unwrap() && !book.take_change_flag());
+        assert!(load_book(directory.path(), validators).find_address(VALIDATOR).is_some());
     }
 
     #[test]

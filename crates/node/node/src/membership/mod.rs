@@ -4,6 +4,7 @@
 
 mod addresses;
 mod announcer;
+mod own_record;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
@@ -21,7 +22,9 @@ use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 
 pub use self::addresses::{AddressBook, read_address_records};
-use self::{addresses::MAX_RECORDS_PER_MESSAGE, announcer::Announcer};
+use self::{
+    addresses::MAX_RECORDS_PER_MESSAGE, announcer::Announcer, own_record::OwnRecordRequests,
+};
 use crate::NodeError;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,6 +90,7 @@ pub(crate) struct Membership {
     /// The index in `keys` of the one that handshakes try first.
     preferred_key_index: Option<usize>,
     announcer: Announcer,
+    own_record_requests: OwnRecordRequests,
     /// The peers of which a request, or a list of records, has been handled in this interval.
     heard_peers: BTreeSet<(PeerId, bool)>,
     next_request_at: Instant,
@@ -130,6 +134,7 @@ impl Membership {
             keys: seeds.map(|seed| (seed.to_secret_key().get_public_key(), seed)).collect(),
             preferred_key_index: None,
             announcer: Announcer::new(Instant::now()),
+            own_record_requests: OwnRecordRequests::default(),
             heard_peers: BTreeSet::new(),
             next_request_at: Instant::now(),
             home,
@@ -208,7 +213,11 @@ impl Membership {
         match message {
             Message::Addresses(records) => {
                 for record in records.into_iter().take(MAX_RECORDS_PER_MESSAGE) {
-                    self.book.insert_record(record, &self.validators);
+                    if Some(record.validator) == self.find_own_id() {
+                        self.book.insert_own_record(record, &self.validators);
+                    } else {
+                        self.book.insert_record(record, &self.validators);
+                    }
                 }
             }
             Message::AddressRequest(validators) => {
@@ -248,10 +257,10 @@ impl Membership {
             self.update_peers(network, observers);
         }
         self.exchange_addresses(network, &observers.read().clone());
-        let has_new_addresses = self.book.save_changes().unwrap_or_else(|error| {
+        let has_new_addresses = self.book.take_change_flag();
+        if let Err(error) = self.book.save_changes() {
             tracing::warn!(%error, "cannot store the addresses of validators");
-            true
-        });
+        }
         if is_new_epoch || has_new_addresses {
             *self.address_records.write() =
                 self.book.list_records(self.validators.iter_validators());
@@ -337,24 +346,35 @@ impl Membership {
             .filter(|&id| Some(id) != own_id && !self.released.contains(&id.into()))
             .partition(|&id| network.is_connected(id.into()));
         let connected = Vec::from_iter(connected.into_iter().map(PeerId::from));
-        if !unreachable.is_empty() && Instant::now() >= self.next_request_at {
-            self.next_request_at = Instant::now() + ADDRESS_REQUEST_INTERVAL;
-            let ids = unreachable.into_iter().sample(&mut rand::rng(), MAX_RECORDS_PER_MESSAGE);
-            let recipient = connected.iter().copied().choose(&mut rand::rng());
-            send_message(network, recipient.as_slice(), &Message::AddressRequest(ids));
+        let observers = observers.iter().copied().filter(|&peer| network.is_connected(peer));
+        let peers = BTreeSet::from_iter(connected.iter().copied().chain(observers));
+        let announcement = (self.find_key_index(&self.validators))
+            .zip(self.home.config.network.public_address.as_ref());
+        if Instant::now() >= self.next_request_at {
+            let mut recipients = announcement.map_or_else(Vec::new, |(key_index, address)| {
+                self.own_record_requests.select_recipients(key_index, address, peers.clone())
+            });
+            // One message has all ids, because a peer handles one request in each poll interval.
+            let mut ids = Vec::from_iter(own_id.filter(|_| !recipients.is_empty()));
+            if recipients.is_empty() && !unreachable.is_empty() {
+                recipients.extend(connected.into_iter().choose(&mut rand::rng()));
+            }
+            ids.extend(
+                unreachable
+                    .into_iter()
+                    .sample(&mut rand::rng(), MAX_RECORDS_PER_MESSAGE - ids.len()),
+            );
+            if !ids.is_empty() {
+                self.next_request_at = Instant::now() + ADDRESS_REQUEST_INTERVAL;
+                send_message(network, &recipients, &Message::AddressRequest(ids));
+            }
         }
-        let (Some(own_id), Some(key_index), Some(address)) = (
-            own_id,
-            self.find_key_index(&self.validators),
-            &self.home.config.network.public_address,
-        ) else {
+        let (Some(own_id), Some((key_index, address))) = (own_id, announcement) else {
             return;
         };
         if self.book.announce_address(own_id, &self.keys[key_index].1.to_secret_key(), address) {
             self.announcer = Announcer::new(Instant::now());
         }
-        let observers = observers.iter().copied().filter(|&peer| network.is_connected(peer));
-        let peers = BTreeSet::from_iter(connected.into_iter().chain(observers));
         let recipients = self.announcer.select_recipients(peers, Instant::now());
         send_message(network, &recipients, &Message::Addresses(self.book.list_records([own_id])));
     }
