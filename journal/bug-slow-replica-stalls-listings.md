@@ -7,3 +7,6 @@
   10 s, and that page ends with the chunks that have arrived.
 - **Tests:** `slow_peers.rs` in the gateway's `api` tests.
 - **Cost:** Shorter routed pages on slow links, and 8 instead of 32 concurrent chunk downloads for one shard.
+
+**Lead, read but not run.** A routed page has no single deadline. Each of its steps has one, a client's timeout cancels the request and is retryable, and
+the slow peer is asked last in the retry. A deadline for the whole page would only replace that timeout by another retryable error.
