@@ -17,7 +17,8 @@
   validator serves no read, so `export` has `--node`, which reads `/local/v1/`
   (`observer_that_reaches_no_validator_after_its_start_serves_only_an_export_of_its_disk`).
 - **Open:** An observer that keeps running while it is cut off receives exactly what it would while all validators are down: nothing. It therefore either answers in both
-  cases or in neither. The same holds for a missed validator until it reaches the others. Step 2 of "Restoring a whole network" remains necessary. Expected to fail:
+  cases or in neither. The same holds for a missed validator until it reaches the others, also after its restart (fourth-branch-3,
+  `missed_validator_that_reaches_no_peer_answers_no_read`). A check at its start was not built: the only surviving validator of a halt would serve no read. Step 2 of "Restoring a whole network" remains necessary. Expected to fail:
   `running_observer_that_is_cut_off_during_a_restore_answers_no_read`.
 - **Failed attempt:** A lease. An observer that had heard from no validator for 7 s, which is less than restarted validators wait, checked its head again and refused reads until then.
   On real processes, 12 s after all validators had stopped, it refused the head, the blocks and the shards that the status page shows. `audit`, `trial-balance --height` and `export` all

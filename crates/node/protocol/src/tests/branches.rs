@@ -858,6 +858,46 @@ fn replaced_block_stops_no_validator_if_the_chain_time_was_ahead() {
     assert!(!node.node.recovery.is_halted, "known issue");
 }
 
+/// Returns whether a node with only block 3 stores `first` when its backfill gets that block without block 2.
+fn is_backfilled_without_successor(first: &FinalizedBlock, reset: Option<VoteReset>) -> bool {
+    let mut node = restart_node(build_pruned_store(BranchRecord { reset, ..Default::default() }));
+    for _ in 0..100 {
+        node.advance_time(Duration::from_millis(100));
+        for id in (1..8).map(ValidatorId) {
+            let records = HistoryRecords::Blocks([(HEIGHT, first.clone())].into());
+            node.receive_message(id, Message::History { shard: None, records });
+        }
+    }
+    node.store.blocks().get(&HEIGHT).unwrap().is_some()
+}
+
+#[test]
+fn backfill_stores_a_block_below_one_that_no_peer_has_unless_a_reset_may_have_replaced_it() {
+    for (reset, expected) in [
+        (None, true),
+        (Some(VoteReset { unix_ms: 1000, ..RESET }), false),
+        (Some(VoteReset { unix_ms: 999, ..RESET }), true),
+        (Some(VoteReset { height: HEIGHT, ..RESET }), true),
+    ] {
+        let is_stored = is_backfilled_without_successor(&build_branch()[0], reset);
+        assert_eq!(is_stored, expected, "{reset:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn backfill_stores_no_replaced_block_before_the_node_knows_of_the_reset() {
+    assert!(!is_backfilled_without_successor(&certify_block(&GENESIS, 1001), None), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn missed_validator_that_reaches_no_peer_answers_no_read() {
+    let mut node = start_node(Some(&certify_block(&GENESIS, 1000)), BranchRecord::default());
+    node.advance_time(Duration::from_secs(60));
+    assert!(node.node.may_have_replaced_blocks(), "known issue");
+}
+
 #[test]
 fn adopts_the_resets_of_validators_that_had_different_heads() {
     let own = certify_block(&GENESIS, 6000);

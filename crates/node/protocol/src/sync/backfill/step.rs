@@ -124,17 +124,22 @@ impl Verifier<'_> {
         let (store, spec) = (self.store, self.head.spec());
         match (records, stored) {
             (HistoryRecords::Blocks(records), None) => {
-                let mut parent_hash = self.head.hash();
+                let (mut parent_hash, reset) =
+                    (self.head.hash(), store.read_branch_record()?.reset);
                 self.store_records(
                     store.blocks(),
                     records,
                     |height, FinalizedBlock { block, commit }| {
                         let (header, hash) = (&block.header, block.header.compute_hash());
-                        // The keys of an ended epoch may have leaked, so its blocks need a successor.
+                        let may_be_replaced = reset.is_some_and(|reset| {
+                            height > reset.height && header.timestamp_ms <= reset.unix_ms
+                        });
+                        // Such a block needs a successor, like one of an ended epoch, whose keys may have leaked.
                         let is_authentic = (header.height, header.body_hash)
                             == (height, block.body.compute_hash())
                             && spec.verify_commit(header, commit).is_ok()
-                            && (header.epoch == self.head.validators().epoch()
+                            && ((header.epoch == self.head.validators().epoch()
+                                && !may_be_replaced)
                                 || hash == parent_hash
                                 || store
                                     .blocks()
