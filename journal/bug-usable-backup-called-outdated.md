@@ -10,6 +10,6 @@ snapshot.
 **Fix.** It subtracts both from the missing heights.
 
 **Tests.** `restore_names_only_the_heights_that_neither_endorsers_nor_nodes_keep`,
-`restore_of_an_old_backup_succeeds_while_the_later_chunks_are_kept`.
+`restore_of_an_old_backup_succeeds_only_while_the_later_chunks_are_kept`.
 
 **Cost.** None.
