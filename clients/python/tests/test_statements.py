@@ -191,7 +191,7 @@ def test_only_node_cannot_move_the_start_of_a_period(connect_through_proxies, en
     problems = iter([NOT_RETAINED])
     client = connect_through_proxies(1, omit_entries, refuse_block)
     client.wait_for_height(entries[0]["height"] + 1)
-    with client, pytest.raises(UnavailableError):
+    with client, pytest.raises(UnavailableError, match="only node gives no proof"):
         list(client.iter_statement(SENDER, from_time_ms=entries[0]["timestamp_ms"]))
 
 

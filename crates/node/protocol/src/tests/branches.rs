@@ -166,9 +166,11 @@ fn conflict_after_a_reset_halts_only_the_holder_of_a_block_from_before_it() {
     }
 }
 
-fn is_waiting_for(node: &mut TestNode, higher: &FinalizedBlock) -> bool {
-    for _ in 0..11 {
-        node.receive_message(PEER, build_head_message(higher));
+fn is_waiting_for(node: &mut TestNode, higher: &FinalizedBlock, is_repeated: bool) -> bool {
+    for index in 0..11 {
+        if index == 0 || is_repeated {
+            node.receive_message(PEER, build_head_message(higher));
+        }
         node.advance_time(Duration::from_secs(1));
     }
     node.store.read_branch_record().unwrap().missing_height == higher.block.header.height
@@ -181,12 +183,12 @@ fn reset_validator_waits_for_a_higher_block_unless_it_is_given_up_or_cannot_foll
     {
         let branch = BranchRecord { abandoned_height, reset: Some(RESET), ..Default::default() };
         let higher = certify_block(&GENESIS, timestamp_ms);
-        assert_eq!(is_waiting_for(&mut start_node(None, branch), &higher), expected);
+        assert_eq!(is_waiting_for(&mut start_node(None, branch), &higher, false), expected);
     }
     let [_, _, higher] = build_branch();
     for (own_timestamp_ms, expected) in [(3000, true), (3001, false)] {
         let mut node = start_reset_node(Some(&certify_block(&GENESIS, own_timestamp_ms)), RESET);
-        assert_eq!(is_waiting_for(&mut node, &higher), expected);
+        assert_eq!(is_waiting_for(&mut node, &higher, true), expected);
     }
 }
 

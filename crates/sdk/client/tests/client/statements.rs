@@ -292,7 +292,11 @@ async fn refuses_a_page_whose_proof_is_withheld() {
         let error = client.get_statement(SENDER, StatementQuery::default()).await.unwrap_err();
         assert_eq!(error.get_code(), None);
     };
-    let node_lists: [&[_]; 7] = [
+    // These nodes prove the head's state, whose proof is always required.
+    let prove_head = |options| NodeOptions { retention_start: Height(5), ..options };
+    let node_lists: [&[_]; 9] = [
+        &[overloaded, overloaded].map(prove_head),
+        &[liar, differing].map(prove_head),
         &[liar],
         &[unavailable],
         &[overloaded],
