@@ -14,8 +14,10 @@ from basalt_ledger import (
     ProofVerifier,
     UnavailableError,
 )
+from basalt_ledger.branch import check_branch
 from basalt_ledger.commits import BlockHeader
 from basalt_ledger.encoding import Reader
+from basalt_ledger.event_loop import run_coroutine
 from basalt_ledger.node_pool import apply_deadline
 
 
@@ -286,3 +288,22 @@ def test_a_deadline_does_not_shorten_the_wait_for_later_epochs(
         client.wait_for_height(1)
     client.get_head_height()
     assert json.loads(client.export_epochs())["proofs"] == epochs["proofs"]
+
+
+def test_check_of_the_branch_requests_a_slow_block_once(epochs, start_mock_node, create_client):
+    routes, paths = build_routes(epochs), []
+
+    def get_slow_block(handler):
+        paths.append(handler.path)
+        time.sleep(1)
+        return routes["blocks/"](handler)
+
+    nodes = [start_mock_node(routes | {"blocks/": get_slow_block}) for _ in range(2)]
+    client, block = create_client(*nodes), epochs["blocks"][-1]
+    client.get_head_height()
+    client._verifier.branch_headers = [
+        BlockHeader.from_reader(Reader(bytes.fromhex(block["header"])))
+    ]
+    paths.clear()
+    run_coroutine(check_branch(client._session))
+    assert len(paths) == 1

@@ -268,9 +268,9 @@ def test_checks_its_blocks_concurrently_and_before_it_signs(localnet, monkeypatc
         headers = [run_coroutine(fetch_header(height)) for height in (1, 2, 3)]
         client._verifier.branch_headers[:] = headers
 
-        async def record_download(height):
+        async def record_download(height, **options):
             events.append("request")
-            header = await fetch_header(height)
+            header = await fetch_header(height, **options)
             events.append("response")
             return header
 
@@ -278,7 +278,7 @@ def test_checks_its_blocks_concurrently_and_before_it_signs(localnet, monkeypatc
         monkeypatch.setattr(client, "prepare_attempt", lambda *_, **__: events.append("signature"))
         monkeypatch.setattr(client, "submit_attempts", lambda _attempts: [])
         payout._send_lock(KEY, Round(0, 0), payout.ids.compute_lock("sorted"))
-    assert events == ["request"] * 3 + ["response"] * 3 + ["signature"]
+    assert events == ["request"] * 2 + ["response"] * 2 + ["request", "response", "signature"]
 
 
 def find_open_round(client, prefix, number):

@@ -4,9 +4,10 @@ import asyncio
 
 from .commits import BlockHeader
 from .errors import UnavailableError
+from .node import REQUEST_TIMEOUT_SECONDS
 from .session import Session
 
-MAX_CONCURRENT_CHECKS = 16
+MAX_CONCURRENT_CHECKS = 2
 
 
 async def check_branch(session: Session) -> None:
@@ -14,7 +15,11 @@ async def check_branch(session: Session) -> None:
     headers = session.verifier.branch_headers
 
     async def check_header(header: BlockHeader) -> None:
-        if (await session.fetch_block_header(header.height)).block_hash != header.block_hash:
+        # On a narrow link, hedged copies of a block would make each other time out.
+        current = await session.fetch_block_header(
+            header.height, hedge_delay=REQUEST_TIMEOUT_SECONDS
+        )
+        if current.block_hash != header.block_hash:
             error = UnavailableError(
                 f"the chain has replaced block {header.height}, as after a restore from a backup, "
                 "so earlier answers may be untrue"

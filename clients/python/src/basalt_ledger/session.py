@@ -170,7 +170,9 @@ class Session:
         height = await self.verify_response(node, partial(self.verifier.verify_header, head))
         check_min_height(height, min_height or 1)
 
-    async def fetch_block_header(self, height: int, *, may_be_missing: bool = False) -> BlockHeader:
+    async def fetch_block_header(
+        self, height: int, *, may_be_missing: bool = False, hedge_delay: float = HEDGE_DELAY_SECONDS
+    ) -> BlockHeader:
         async def fetch_from_node(node: Node) -> BlockHeader:
             block = await node.fetch_json(f"blocks/{height}", None, MAX_BULK_BYTES)
             await self.verify_response(node, partial(self.verifier.verify_header, block))
@@ -179,8 +181,10 @@ class Session:
                 raise ProofError(f"the block has height {header.height}, expected {height}")
             return header
 
-        return await (self._call_retained if may_be_missing else self.call_any)(
-            fetch_from_node, None
+        if may_be_missing:
+            return await self._call_retained(fetch_from_node, None)
+        return await self.pool.call_any(
+            fetch_from_node, self.read_timeout_seconds, None, hedge_delay
         )
 
     async def fetch_account(

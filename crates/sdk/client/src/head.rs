@@ -30,7 +30,7 @@ const BARRIER_BLOCKS: u32 = 2;
 /// With longer blocks, a node queries a quorum after this time.
 const MAX_BARRIER_DURATION: Duration = Duration::from_secs(3);
 /// Number of blocks of the tracked branch that are downloaded concurrently.
-const MAX_CONCURRENT_CHECKS: usize = 16;
+const MAX_CONCURRENT_CHECKS: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct HeadCache {
@@ -126,7 +126,8 @@ impl Client {
     pub(crate) async fn check_branch_within(&self, timeout: Duration) -> Result<(), ClientError> {
         let proofs = &self.verifier.proofs;
         let check_block = |(height, hash)| async move {
-            let options = build_call_options(None, timeout, HEDGE_DELAY);
+            // On a narrow link, hedged copies of a block would make each other time out.
+            let options = build_call_options(None, timeout, self.options.request_timeout);
             let block = self.pool.call_any(options, |node| self.fetch_block(node, height)).await?;
             if block.header.compute_hash() != hash {
                 return Err(ClientError::from_several_nodes(NodeError::InvalidResponse(format!(
