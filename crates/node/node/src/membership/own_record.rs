@@ -118,6 +118,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn keeps_its_address_after_the_replaced_machine_has_run_again() {
+        let [mut peer, mut current, mut replaced] = [None; 3].map(TestNode::new);
+        let mut run_node = |node: &mut TestNode, address| {
+            for _ in 0..=MAX_REQUESTS_PER_PEER {
+                node.exchange_records(address, &mut peer);
+            }
+        };
+        run_node(&mut current, "new:1");
+        run_node(&mut replaced, "old:1");
+        run_node(&mut current, "new:1");
+        assert_eq!(peer.book.find_address(VALIDATOR).unwrap(), "new:1", "known issue");
+    }
+
+    #[test]
     fn asks_each_peer_three_times_for_each_key_and_address() {
         let mut requests = OwnRecordRequests::default();
         for (key_index, address, peer, expected_count) in [
