@@ -6,4 +6,4 @@
 - **Fix:** Two blocks at once, and another node only after a failure or the request timeout.
 - **Failed attempt:** Two blocks at once with the usual hedge delay still failed at 192 kbit/s.
 - **Test:** `test_check_of_the_branch_requests_a_slow_block_once`, seen failing. Only the tester's script covers the wallet.
-- **Cost:** A node that falls silent during a check delays it by 5 s instead of 0.5 s.
+- **Cost:** A node that falls silent during a check delays it by 5 s instead of 0.5 s, and [several can fail it](bug-branch-check-asks-too-few-nodes.md).

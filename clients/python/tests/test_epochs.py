@@ -290,20 +290,34 @@ def test_a_deadline_does_not_shorten_the_wait_for_later_epochs(
     assert json.loads(client.export_epochs())["proofs"] == epochs["proofs"]
 
 
-def test_check_of_the_branch_requests_a_slow_block_once(epochs, start_mock_node, create_client):
-    routes, paths = build_routes(epochs), []
+@pytest.fixture
+def check_slow_branch(epochs, start_mock_node, create_client):
+    """Return a function that checks one block with two nodes, and returns the requested paths."""
+    routes, paths, block = build_routes(epochs), [], epochs["blocks"][-1]
 
-    def get_slow_block(handler):
-        paths.append(handler.path)
-        time.sleep(1)
-        return routes["blocks/"](handler)
+    def run_check(first_delay_seconds, **options):
+        def get_slow_block(handler):
+            paths.append(handler.path)
+            time.sleep(first_delay_seconds if len(paths) == 1 else 0)
+            return routes["blocks/"](handler)
 
-    nodes = [start_mock_node(routes | {"blocks/": get_slow_block}) for _ in range(2)]
-    client, block = create_client(*nodes), epochs["blocks"][-1]
-    client.get_head_height()
-    client._verifier.branch_headers = [
-        BlockHeader.from_reader(Reader(bytes.fromhex(block["header"])))
-    ]
-    paths.clear()
-    run_coroutine(check_branch(client._session))
-    assert len(paths) == 1
+        nodes = [start_mock_node(routes | {"blocks/": get_slow_block}) for _ in range(2)]
+        client = create_client(*nodes, **options)
+        client.get_head_height()
+        client._verifier.branch_headers = [
+            BlockHeader.from_reader(Reader(bytes.fromhex(block["header"])))
+        ]
+        paths.clear()
+        run_coroutine(check_branch(client._session))
+        return paths
+
+    return run_check
+
+
+def test_check_of_the_branch_requests_a_slow_block_once(check_slow_branch):
+    assert len(check_slow_branch(1)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a known issue in the README")
+def test_check_of_the_branch_passes_a_silent_node_within_its_timeout(check_slow_branch):
+    assert len(check_slow_branch(5, read_timeout_seconds=2)) == 2
