@@ -5,7 +5,7 @@ use std::str::FromStr;
 use anyhow::{Result, anyhow, ensure};
 use basalt_config::{ConfigOverride, ObserverConfig};
 use basalt_genesis::{CommitteePolicy, DEFAULT_FAULT_THRESHOLD, GenesisPlan, PlanError};
-use basalt_types::{GENESIS_VERSION, Genesis, Parameters, ParseError, ShardId};
+use basalt_types::{GENESIS_VERSION, Genesis, Parameters, ParseError, ProtocolVersion, ShardId};
 use basalt_wallet::MIN_PAYOUT_WINDOW_BLOCKS;
 use clap::Args;
 
@@ -37,6 +37,9 @@ pub struct ChainOptions {
     /// Accept --seats even if it is not safe against the fault threshold
     #[arg(long, requires = "seats")]
     unsafe_committees: bool,
+    /// Protocol version of the first block, to rehearse an upgrade [default: the latest]
+    #[arg(long, value_name = "N", value_parser = parse_protocol_version)]
+    protocol_version: Option<ProtocolVersion>,
 }
 
 impl ChainOptions {
@@ -71,6 +74,10 @@ impl ChainOptions {
             plan.version = GENESIS_VERSION;
             plan.parameters = plan.parameters.convert_to_version(plan.version);
         }
+        if let Some(version) = self.protocol_version {
+            plan.version = version;
+            plan.parameters = plan.parameters.convert_to_version(version);
+        }
         if self.seats.is_some() || self.fault_threshold.is_some() {
             plan.committee = CommitteePolicy {
                 sizes: Vec::new(),
@@ -90,6 +97,13 @@ impl ChainOptions {
             _ => error.into(),
         })
     }
+}
+
+fn parse_protocol_version(text: &str) -> Result<ProtocolVersion> {
+    let version = ProtocolVersion::try_from(text.parse::<u16>()?)?;
+    let minimum = ProtocolVersion::FIRST_ROLLING;
+    ensure!(version >= minimum, "this release produces no blocks of a version below {minimum}");
+    Ok(version)
 }
 
 fn parse_share(text: &str) -> Result<f64, std::num::ParseFloatError> {

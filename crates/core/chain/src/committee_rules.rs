@@ -8,8 +8,8 @@
 use std::sync::{Arc, OnceLock};
 
 use basalt_types::{
-    ChainSpec, CommitteeSize, MAX_INDEPENDENT_SEATS, Placement, ProtocolVersion, Seed, ShardId,
-    ValidatorSet, compute_max_seat_count,
+    ChainSpec, CommitteeSize, Feature, MAX_INDEPENDENT_SEATS, Placement, ProtocolVersion, Seed,
+    ShardId, ValidatorSet, compute_max_seat_count,
 };
 
 use crate::draw::StakeTable;
@@ -66,7 +66,7 @@ impl CommitteeRules {
 
     /// Returns the sizes that `version` permits at `bias_level`.
     pub fn get_quorum_table(&self, version: ProtocolVersion, bias_level: u16) -> &QuorumTable {
-        if version == ProtocolVersion::V1 {
+        if !version.has(Feature::SeedBias) {
             return &self.version_1_table;
         }
         let bias_level = bias_level.min(MAX_SEED_BIAS_LEVEL);
@@ -104,7 +104,7 @@ impl CommitteeRules {
     fn permits_full_committee(&self, version: ProtocolVersion) -> bool {
         let margin_seats =
             FULL_COMMITTEE_SIZE.quorum - self.fault_threshold.compute_uncapturable_quorum();
-        version >= ProtocolVersion::V4
+        version.has(Feature::FullCommittees)
             && self.fixed_size.is_none()
             && self.validators.validator_count() <= margin_seats.into()
     }

@@ -6,7 +6,7 @@ use basalt_runtime::{ChunkContext, LedgerState, build_shards_trie};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::encoding::decode;
 use basalt_types::{
-    Block, BlockBody, BlockHeader, CertificateError, ChainSpec, ChangeError, EpochProof,
+    Block, BlockBody, BlockHeader, CertificateError, ChainSpec, ChangeError, EpochProof, Feature,
     FinalizedBlock, FinalizedHeader, Hash, Height, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS,
     Placement, ProtocolRules, ProtocolVersion, Seed, ShardId, SignedChange, SigningPayload,
     ValidatorId, ValidatorSet, VoteCertificate,
@@ -373,7 +373,7 @@ impl ChainHead {
     }
 
     fn get_recorded_seed(&self, version: ProtocolVersion) -> Option<Seed> {
-        (version >= ProtocolVersion::V2).then(|| self.duties().get_seed())
+        version.has(Feature::SeedBias).then(|| self.duties().get_seed())
     }
 
     /// Returns the parent hash and the duties of the height at which `chunk` executed.

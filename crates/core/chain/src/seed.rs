@@ -7,7 +7,7 @@
 //! power of its bias level. The children of a seed then weigh less than it does on average, and
 //! the whole tree has a finite weight. `journal/committees.md` has the derivation.
 
-use basalt_types::{BlockBody, Hash, HashDomain, Height, ProtocolVersion, Seed};
+use basalt_types::{BlockBody, Feature, Hash, HashDomain, Height, Seed};
 
 /// The level of a search that costs over 2^120 hashes. It bounds the size of committees.
 pub const MAX_SEED_BIAS_LEVEL: u16 = 268;
@@ -21,7 +21,7 @@ const REVEAL_DECREMENT: u16 = 3;
 /// Returns the seed of `height + 2` from that of `height + 1` and the `body` of block `height`.
 pub(crate) fn derive_seed(previous: Seed, height: Height, body: &BlockBody) -> Seed {
     let bias_level = match body.seed_reveal {
-        _ if body.version == ProtocolVersion::V1 => 0,
+        _ if !body.version.has(Feature::SeedBias) => 0,
         Some(_) => previous.bias_level.saturating_sub(REVEAL_DECREMENT),
         None => {
             MAX_SEED_BIAS_LEVEL.min(previous.bias_level.saturating_add(MISSING_REVEAL_INCREMENT))

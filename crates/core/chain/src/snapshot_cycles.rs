@@ -15,7 +15,7 @@ use std::{ops::Range, sync::Arc};
 
 use basalt_runtime::{LedgerState, count_snapshot_parts};
 use basalt_types::{
-    BlockBody, Height, ProtocolVersion, Seed, ShardId, ShardSummary, SliceCertificate, SliceId,
+    BlockBody, Feature, Height, Seed, ShardId, ShardSummary, SliceCertificate, SliceId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -217,7 +217,7 @@ impl SnapshotCycles {
     ) -> Result<Self, BlockError> {
         let mut next = self.clone();
         next.record_certificates(&body.slice_certificates)?;
-        if body.version >= ProtocolVersion::V3 {
+        if body.version.has(Feature::SnapshotCycles) {
             next.start_due_cycles(ledger, seed, epoch_start);
         }
         Ok(next)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use basalt_runtime::LedgerState;
 use basalt_types::{
-    BlockBody, BlockHeader, ChainSpec, EpochProof, Hash, HashDomain, Height,
+    BlockBody, BlockHeader, ChainSpec, EpochProof, Feature, Hash, HashDomain, Height,
     MAX_CONFIRMATION_AGE_BLOCKS, MAX_CONFIRMATIONS_PER_BLOCK, ProtocolVersion, Readiness,
     ShardConfirmation, ShardId, ValidatorId, ValidatorSet,
 };
@@ -155,7 +155,7 @@ impl ChainState {
     /// Records the parent of the last applied block, and returns that block's `skip_hash`.
     pub(crate) fn record_parent(&mut self, parent_hash: Hash) -> Hash {
         let skip_height = BlockHeader::compute_skip_height(self.height());
-        if self.version() >= ProtocolVersion::V3 {
+        if self.version().has(Feature::SkipLinks) {
             self.ancestor_hashes.insert(self.height().saturating_sub(1), parent_hash);
             // Skip links never cross, so no later block names a height that this one skips.
             self.ancestor_hashes.retain(|&height, _| height <= skip_height);
@@ -263,7 +263,7 @@ impl ChainState {
         }
         let signers = self.epochs.get_config(spec);
         let digest = ShardConfirmation::compute_digest(spec.chain_id(), height, shard);
-        let is_valid = self.version() >= ProtocolVersion::V4
+        let is_valid = self.version().has(Feature::ShardConfirmations)
             && self.is_shard_member(shard, validator)
             && signers.is_member(validator)
             && signers.members[validator.as_index()].network_key.verify(&digest, &signature);
@@ -356,7 +356,9 @@ impl ChainState {
         let epochs = self.epochs.apply_block(validators, ledger.height(), included, revealer);
         let config = epochs.get_config(spec);
         participation.add_validators(config.members.len());
-        let repair = (body.version >= ProtocolVersion::V3)
+        let repair = body
+            .version
+            .has(Feature::ReplicaRepair)
             .then(|| self.repair.clone().unwrap_or_else(|| RepairState::from_genesis(spec)))
             .map(|repair| {
                 let input = participation.build_repair_input(spec, &ledger, &epochs);

@@ -3,8 +3,8 @@
 
 use basalt_runtime::{WitnessLimitError, validate_added_currencies};
 use basalt_types::{
-    ChainSpec, Change, ChangeError, Edit, EpochConfig, GenesisValidator, Height, Placement,
-    ProtocolVersion, SignedChange, ValidatorId, compute_max_seat_count,
+    ChainSpec, Change, ChangeError, Edit, EpochConfig, Feature, GenesisValidator, Height,
+    Placement, SignedChange, ValidatorId, compute_max_seat_count,
 };
 
 use crate::{ChainState, repair::RepairInput};
@@ -121,7 +121,7 @@ impl ChainState {
         spec: &ChainSpec,
         change: &Change,
     ) -> Result<EpochConfig, ChangeError> {
-        if self.version() < ProtocolVersion::V3 {
+        if !self.version().has(Feature::Epochs) {
             return Err(ChangeError::Unsupported);
         }
         let next = self.epochs().build_config(spec, self.height().next(), change)?;
@@ -206,7 +206,7 @@ impl ChainState {
         signed: &SignedChange,
     ) -> Result<EpochConfig, ChangeError> {
         let next = self.validate_change(spec, &signed.change)?;
-        if self.version() >= ProtocolVersion::V4 {
+        if self.version().has(Feature::ChangeConsequences) {
             self.check_consequences(spec, &next)?;
         }
         self.check_version_readiness(spec, signed).map(|()| next)
@@ -232,7 +232,9 @@ impl ChainState {
         spec.iter_shards().try_for_each(|shard| {
             let mut replicas = self.get_latest_placement(spec).get_replicas(shard).to_vec();
             // A retired replica cannot approve, and stays in the placement until it has a successor.
-            replicas.retain(|&id| self.version() < ProtocolVersion::V4 || config.is_member(id));
+            replicas.retain(|&id| {
+                !self.version().has(Feature::ChangeConsequences) || config.is_member(id)
+            });
             let (ready_count, required_count) = (
                 replicas.iter().copied().filter(is_ready).count(),
                 READY_REPLICA_COUNT.min(replicas.len()),

@@ -26,6 +26,7 @@ pub enum HashDomain {
     /// Each version has its own domain, so that an older client rejects the commit of a newer header.
     BlockHeaderV3 = 64,
     BlockHeaderV4 = 65,
+    BlockHeaderV5 = 66,
     Objection = 33,
     BlockBody = 10,
     ChainState = 11,

@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use basalt_types::{
-    BatchId, Chunk, ChunkBody, Credit, CreditKey, Hash, ProtocolVersion, ReceiptDelivery,
+    BatchId, Chunk, ChunkBody, Credit, CreditKey, Feature, Hash, ReceiptDelivery,
     SignedTransaction, Transaction,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
@@ -277,7 +277,7 @@ impl<'a> Selector<'a> {
     /// this delay a sender could invalidate every chunk of a shard whose chunks are all late.
     fn is_decline_deferred(&self, transaction: &Transaction) -> bool {
         let ChunkInput { spec, shard, version, before, .. } = self.input;
-        version >= ProtocolVersion::V4
+        version.has(Feature::UnknownRecipientLists)
             && before.last_chunk.height < self.context.last_opening_height
             && transaction.operation.get_credit().is_some_and(|Credit { account, .. }| {
                 spec.get_shard(account) != shard && !self.context.ledger.has_account(account)

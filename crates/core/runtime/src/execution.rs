@@ -10,9 +10,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
-    AccountId, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Hash, HashDomain,
-    Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PartialBatch, ProtocolVersion, PublicKey,
-    ReceiptBatch, SameBlockCredits, ShardId, ShardSummary, SignedTransaction, Transaction,
+    AccountId, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Feature, Hash,
+    HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PartialBatch, ProtocolVersion,
+    PublicKey, ReceiptBatch, SameBlockCredits, ShardId, ShardSummary, SignedTransaction,
+    Transaction,
 };
 use foldhash::HashMap;
 
@@ -155,7 +156,7 @@ impl<'a> ChunkInput<'a> {
         }
         match transaction.replay_key.get_payment_id() {
             None => Ok(()),
-            Some(_) if self.version == ProtocolVersion::V1 => {
+            Some(_) if !self.version.has(Feature::PaymentIds) => {
                 Err(TransactionError::PaymentIdUnsupported)
             }
             Some(payment_id) => {
@@ -173,7 +174,7 @@ impl<'a> ChunkInput<'a> {
         let mut lowest_accounts = BTreeMap::new();
         for (signed, &outcome) in self.transactions.iter().zip(outcomes) {
             if outcome == Outcome::Declined(DeclineReason::UnknownRecipient)
-                && self.version >= ProtocolVersion::V4
+                && self.version.has(Feature::UnknownRecipientLists)
                 && let Operation::Transfer { to, .. } = signed.transaction.operation
                 && self.spec.get_shard(to) != self.shard
             {

@@ -75,7 +75,7 @@ mod tests {
     use super::*;
 
     const LIMITS: CreditLimits = CreditLimits {
-        version: basalt_types::ProtocolVersion::LATEST,
+        version: basalt_types::GENESIS_VERSION,
         min_applied_credits: 4096,
         max_batch_credits: 2048,
     };

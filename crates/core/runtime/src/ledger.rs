@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use basalt_trie::Trie;
 use basalt_types::encoding::{build_invalid_data, read_varints, write_varints};
 use basalt_types::{
-    AccountId, BatchId, ChainPosition, ChainSpec, ChunkHeader, Hash, Height, ProtocolRules,
-    ProtocolVersion, ShardId, ShardSummary,
+    AccountId, BatchId, ChainPosition, ChainSpec, ChunkHeader, Feature, Hash, Height,
+    ProtocolRules, ProtocolVersion, ShardId, ShardSummary,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -137,7 +137,7 @@ impl BorshDeserialize for LedgerState {
         let version = position.get_version();
         let (delays, held_grants, stall_heights): (Vec<u8>, _, _) =
             version.read_field(ProtocolVersion::V3, reader)?;
-        if version >= ProtocolVersion::V3 && delays.len() != pending_chunks.len() {
+        if version.has(Feature::LateInclusion) && delays.len() != pending_chunks.len() {
             return Err(build_invalid_data("each pending chunk must have one delay"));
         }
         for (chunk, delay_blocks) in pending_chunks.iter_mut().zip(delays) {
@@ -320,7 +320,7 @@ impl LedgerState {
     ) -> BTreeMap<ShardId, CreditCounts> {
         let is_holding = |source: &ShardId| {
             let last_height = next.shards[source.as_index()].last_chunk.height;
-            self.rules().version >= ProtocolVersion::V3
+            self.rules().has(Feature::LateInclusion)
                 && !next.height().count_blocks_since(last_height).is_multiple_of(STALL_BLOCKS)
         };
         let sources = spec.iter_shards().filter(is_holding);
@@ -362,7 +362,7 @@ impl LedgerState {
 
     fn record_header(&mut self, header: &ChunkHeader) {
         let shard = header.shard;
-        if header.version >= ProtocolVersion::V3
+        if header.version.has(Feature::DivisibleBatches)
             && let Some(stall_height) =
                 self.find_stall_height(shard, header.height.saturating_sub(1))
         {

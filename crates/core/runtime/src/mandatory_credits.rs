@@ -18,7 +18,7 @@
 //! batches of age 3 or more until they have `M` credits, and every batch of age 7 or more, or only
 //! the oldest while its shard is stalled.
 
-use basalt_types::{ChainSpec, Height, ProtocolVersion, ShardId, iter_inclusion_heights};
+use basalt_types::{ChainSpec, Feature, Height, ProtocolVersion, ShardId, iter_inclusion_heights};
 
 use crate::{
     CreditLimits, InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS, OVERDUE_AGE_BLOCKS,
@@ -99,7 +99,7 @@ impl LedgerState {
             .iter_inbox(shard)
             .map(|entry| (entry, height.count_blocks_since(entry.debit_height)))
             .take_while(|&(_, age)| age >= OVERDUE_AGE_BLOCKS);
-        let needed_count = if limits.version >= ProtocolVersion::V3 {
+        let needed_count = if limits.version.has(Feature::DivisibleBatches) {
             count_needed_in_version_3(overdue, limits, stall_height.unwrap_or_default())
         } else {
             count_needed_in_version_2(overdue, limits, self.is_stalled(shard))

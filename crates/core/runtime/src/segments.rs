@@ -9,7 +9,7 @@
 use std::{io, ops::Range};
 
 use basalt_trie::{PartialTrie, Trie, compute_root_from_bytes, count_path_hashes};
-use basalt_types::{Credit, Hash, HashDomain, ProtocolVersion, ReceiptBatch};
+use basalt_types::{Credit, Feature, Hash, HashDomain, ProtocolVersion, ReceiptBatch};
 
 use crate::hashing::hash_values;
 use crate::witness_size::HASH_BYTES;
@@ -19,7 +19,7 @@ pub const SEGMENT_CREDITS: usize = 64;
 
 /// Returns whether a chunk of `version` emits a divisible batch if it has `credit_count` credits.
 pub(crate) fn is_divisible(version: ProtocolVersion, credit_count: usize) -> bool {
-    version >= ProtocolVersion::V3 && credit_count > SEGMENT_CREDITS
+    version.has(Feature::DivisibleBatches) && credit_count > SEGMENT_CREDITS
 }
 
 fn hash_segments(credits: &[Credit]) -> Vec<Hash> {

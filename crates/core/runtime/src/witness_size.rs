@@ -4,8 +4,8 @@ use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountAccess, ChainSpec, Credit, Currency, Genesis, MAX_ACCOUNTS_PER_SHARD, ProtocolVersion,
-    SignedTransaction,
+    AccountAccess, ChainSpec, Credit, Currency, Feature, Genesis, MAX_ACCOUNTS_PER_SHARD,
+    ProtocolVersion, SignedTransaction,
 };
 
 use crate::segments::{SEGMENT_CREDITS, count_max_part_bytes};
@@ -179,7 +179,7 @@ pub(crate) fn count_max_mandatory_witness_bytes(genesis: &Genesis, limits: Credi
     let whole_bytes = count_max_credit_witness_bytes(genesis, limits, max_credit_count);
     // The limits of an earlier genesis are fixed. The parts below fit its bound too, unless it has
     // a `max_batch_credits` below every default.
-    if genesis.version < ProtocolVersion::V4 {
+    if !genesis.version.has(Feature::SegmentProofBound) {
         return whole_bytes;
     }
     // Divisible batches make at most `min_applied_credits` mandatory, rounded up to a segment. Each

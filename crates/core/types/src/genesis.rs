@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::read_value;
 use crate::{
-    AccountId, Amount, BlsPublicKey, BlsSignature, Hash, HashDomain, ProtocolVersion, PublicKey,
-    ShardId, ValidatorId,
+    AccountId, Amount, BlsPublicKey, BlsSignature, Feature, Hash, HashDomain, ProtocolVersion,
+    PublicKey, ShardId, ValidatorId,
 };
 
 /// Version of a new genesis.
-pub const GENESIS_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
+pub const GENESIS_VERSION: ProtocolVersion = ProtocolVersion::V4;
 /// One hour: the default `payment_id_window_ms`, and that of every chain with a version-1 genesis.
 pub const DEFAULT_PAYMENT_ID_WINDOW_MS: u64 = 3_600_000;
 /// The lowest `max_expiry_blocks`. A signature for this many blocks can execute in the next two.
@@ -77,9 +77,11 @@ impl Parameters {
     /// Returns these parameters with exactly the fields that a genesis of `version` has.
     pub fn convert_to_version(&self, version: ProtocolVersion) -> Self {
         Self {
-            payment_id_window_ms: (version >= ProtocolVersion::V2)
+            payment_id_window_ms: version
+                .has(Feature::PaymentIds)
                 .then(|| self.get_payment_id_window_ms()),
-            repair_after_blocks: (version >= ProtocolVersion::V3)
+            repair_after_blocks: version
+                .has(Feature::ReplicaRepair)
                 .then(|| self.get_repair_after_blocks()),
             ..*self
         }
@@ -243,7 +245,7 @@ pub struct Genesis {
 
 impl BorshDeserialize for Genesis {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (version, name) = read_value(reader)?;
+        let (version, name): (ProtocolVersion, _) = read_value(reader)?;
         let parameters = Parameters {
             block_interval_ms: read_value(reader)?,
             endorsement_timeout_ms: read_value(reader)?,
@@ -251,10 +253,12 @@ impl BorshDeserialize for Genesis {
             max_witness_bytes: read_value(reader)?,
             min_applied_credits: read_value(reader)?,
             max_batch_credits: read_value(reader)?,
-            payment_id_window_ms: (version >= ProtocolVersion::V2)
+            payment_id_window_ms: version
+                .has(Feature::PaymentIds)
                 .then(|| read_value(reader))
                 .transpose()?,
-            repair_after_blocks: (version >= ProtocolVersion::V3)
+            repair_after_blocks: version
+                .has(Feature::ReplicaRepair)
                 .then(|| read_value(reader))
                 .transpose()?,
         };

@@ -9,7 +9,7 @@
 //! Execution evaluates every deadline for the last block that may include the chunk. Whatever a
 //! finalized block shows to be expired can therefore not be in a chunk that is still includable.
 
-use crate::{BatchId, ChunkHeader, Height, Parameters, ProtocolVersion, ShardId};
+use crate::{BatchId, ChunkHeader, Feature, Height, Parameters, ProtocolVersion, ShardId};
 
 /// A chunk may be included this many blocks after its execution height.
 pub const MAX_INCLUSION_DELAY_BLOCKS: u8 = 2;
@@ -33,7 +33,7 @@ impl Parameters {
     /// Returns how far the chain's time may advance from a chunk's parent block to the parent of
     /// the block that includes it. A payment id needs this much of its window to execute.
     pub fn get_max_inclusion_delay_ms(&self, version: ProtocolVersion) -> u64 {
-        if version < ProtocolVersion::V3 {
+        if !version.has(Feature::LateInclusion) {
             return 0;
         }
         (MAX_INCLUSION_DELAY_INTERVALS * u64::from(self.block_interval_ms))

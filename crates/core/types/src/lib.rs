@@ -16,6 +16,7 @@ mod chunk;
 mod confirmation;
 pub mod encoding;
 mod epoch_proof;
+mod feature;
 mod genesis;
 mod ids;
 mod late;
@@ -52,6 +53,7 @@ pub use confirmation::{
     MAX_CONFIRMATION_AGE_BLOCKS, MAX_CONFIRMATIONS_PER_BLOCK, ShardConfirmation,
 };
 pub use epoch_proof::{EpochError, EpochProof};
+pub use feature::Feature;
 pub use genesis::{
     CommitteeSize, Currency, DEFAULT_CREDIT_LIMIT, DEFAULT_PAYMENT_ID_WINDOW_MS, GENESIS_VERSION,
     Genesis, GenesisError, GenesisShard, GenesisValidator, MAX_ACCOUNTS_PER_SHARD,

@@ -28,6 +28,8 @@ pub enum ProtocolVersion {
     V3 = 3,
     /// A block includes a late chunk only while the recipients that it declined are still unknown.
     V4 = 4,
+    /// The version with the credit overlay, account records and restarts.
+    V5 = 5,
 }
 
 /// A version number that this release does not implement.
@@ -36,8 +38,8 @@ pub enum ProtocolVersion {
 pub struct UnsupportedVersion(pub u16);
 
 impl ProtocolVersion {
-    /// The highest version that this release implements, and that of a new genesis.
-    pub const LATEST: Self = Self::V4;
+    /// The highest version that this release implements.
+    pub const LATEST: Self = Self::V5;
     /// A chain below this version switches to it as soon as its validators run this release. Every
     /// later version waits for a change that activates it, so its release is installed node by node.
     pub const FIRST_ROLLING: Self = Self::V3;
@@ -64,7 +66,7 @@ impl ProtocolVersion {
 
 impl Default for ProtocolVersion {
     fn default() -> Self {
-        Self::LATEST
+        crate::GENESIS_VERSION
     }
 }
 
@@ -83,6 +85,7 @@ impl TryFrom<u16> for ProtocolVersion {
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
+            5 => Ok(Self::V5),
             _ => Err(UnsupportedVersion(number)),
         }
     }
@@ -114,8 +117,8 @@ pub struct ProtocolRules {
 }
 
 /// The versions that a chain can activate, in ascending order.
-const ACTIVATED_VERSIONS: [ProtocolVersion; 3] =
-    [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4];
+const ACTIVATED_VERSIONS: [ProtocolVersion; 4] =
+    [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4, ProtocolVersion::V5];
 
 /// The height of a chain state and the versions up to it. It is the first field of an encoded
 /// state, and tells the decoder the version of the others.
@@ -208,7 +211,7 @@ impl BorshDeserialize for ChainPosition {
 
 #[cfg(test)]
 mod tests {
-    use super::ProtocolVersion::{V1, V2, V3, V4};
+    use super::ProtocolVersion::{V1, V2, V3, V4, V5};
     use super::*;
     use crate::encoding::{decode, encode};
 
@@ -217,7 +220,7 @@ mod tests {
         for height in [0, 1, 127, 128, 256, 1 << 14, u64::MAX].map(Height) {
             let mut position = ChainPosition { height, ..ChainPosition::from_genesis(V1) };
             assert_eq!(encode(&position), encode(&height));
-            for version in [V1, V2, V3, V4] {
+            for version in [V1, V2, V3, V4, V5] {
                 position.activate_version(version);
                 assert_eq!(decode(&encode(&position)), Ok(position));
             }
@@ -234,7 +237,7 @@ mod tests {
         assert!(decode_fields(3, &[4, 4, 5]).is_ok());
         assert!(decode_fields(3, &[4, 3, 5]).is_err());
         assert!(decode_fields(1, &[5, 5]).is_err());
-        assert_eq!(decode_fields(5, &[5]).unwrap_err().0, UnsupportedVersion(5).to_string());
+        assert_eq!(decode_fields(6, &[5]).unwrap_err().0, UnsupportedVersion(6).to_string());
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //! links in ranges of headers, from the nearest trusted hash.
 
 use basalt_api::{HeaderRangeQuery, ProofError, ProofVerifier, limits::MAX_RANGE_BLOCKS};
-use basalt_types::{BlockHeader, Hash, Height, ProtocolVersion};
+use basalt_types::{BlockHeader, Feature, Hash, Height};
 
 use crate::client::{HEDGE_DELAY, build_call_options};
 use crate::{Client, ClientError, NodeClient, NodeError};
@@ -16,13 +16,13 @@ impl Client {
     /// Returns the heights before version 3 that [`Self::spec`] lacks a trusted hash of. Pass them
     /// to [`Self::add_trusted_hash`] in this order, which is descending.
     pub async fn list_unlinked_heights(&self) -> Result<Vec<Height>, ClientError> {
-        if self.spec.genesis().version >= ProtocolVersion::V3 {
+        if self.spec.genesis().version.has(Feature::SkipLinks) {
             return Ok(Vec::new());
         }
         let mut height = self.get_head_height().await?;
         while height > Height(0) {
             let header = &self.get_block(height).await?.header;
-            if header.version < ProtocolVersion::V3 {
+            if !header.version.has(Feature::SkipLinks) {
                 break;
             }
             // No skip link passes the last block before version 3.
@@ -58,7 +58,7 @@ impl Client {
     ) -> Result<Hash, ClientError> {
         let fetch_links = |next_height: Height| async move {
             let descendant = self.fetch_descendant(proofs, next_height).await?;
-            if descendant.is_none_or(|one| one.header.version >= ProtocolVersion::V3) {
+            if descendant.is_none_or(|one| one.header.version.has(Feature::SkipLinks)) {
                 return Ok(());
             }
             match next_height.count_blocks_since(height) {

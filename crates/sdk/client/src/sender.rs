@@ -8,7 +8,7 @@ use basalt_api::{
 };
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Block, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProtocolVersion, ReplayKey,
+    AccountId, Block, Feature, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ReplayKey,
     SecretKey, ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -153,13 +153,13 @@ impl Client {
         &self,
         payment_id: PaymentId,
     ) -> Result<bool, ClientError> {
-        if self.spec.genesis().version >= ProtocolVersion::V3 {
+        if self.spec.genesis().version.has(Feature::RegistrarSelection) {
             return Ok(false);
         }
         let head = &self.get_block(self.get_head_height().await?).await?.header;
         let height =
             compute_min_signing_height(&self.spec, payment_id, head.height, head.timestamp_ms);
-        let is_upgraded = |block: Arc<Block>| block.header.version >= ProtocolVersion::V3;
+        let is_upgraded = |block: Arc<Block>| block.header.version.has(Feature::RegistrarSelection);
         Ok(height == Height(0) || !self.get_block(height).await.is_ok_and(is_upgraded))
     }
 

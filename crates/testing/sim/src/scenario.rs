@@ -78,7 +78,7 @@ impl Scenario {
             account_count: 8 * u64::from(shard_count),
             nonce_range_count: 0,
             seat_count: None,
-            genesis_version: ProtocolVersion::LATEST,
+            genesis_version: basalt_types::GENESIS_VERSION,
             parameters: Parameters::default(),
             config: ProtocolConfig {
                 retention_blocks: Some(32),

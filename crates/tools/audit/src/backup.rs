@@ -16,7 +16,7 @@ use basalt_files::load_epochs;
 use basalt_runtime::{ShardState, VerifiedBatch};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{ChainSpec, FinalizedBlock, Height, ProtocolVersion, ReceiptDelivery, ShardId};
+use basalt_types::{ChainSpec, Feature, FinalizedBlock, Height, ReceiptDelivery, ShardId};
 use rayon::prelude::*;
 
 use crate::credits::list_inbox_entries;
@@ -75,7 +75,7 @@ impl Base {
     /// Returns whether the backup must have the chunks with credits in flight at this base. Releases
     /// that could export only earlier protocol versions did not store them.
     pub fn requires_pending_chunks(&self) -> bool {
-        self.head.rules().version >= ProtocolVersion::V4
+        self.head.rules().has(Feature::PendingChunkBackups)
     }
 }
 

@@ -10,7 +10,7 @@ use basalt_chain::ChainHead;
 use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{WithPath, get_epochs_path, load_epochs, save_epochs, write_json};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{ChainSpec, FinalizedBlock, Height, ProtocolVersion, ShardId, ShardSummary};
+use basalt_types::{ChainSpec, Feature, FinalizedBlock, Height, ShardId, ShardSummary};
 use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -198,7 +198,7 @@ impl Exporter {
             record.write(&self.writer.store)?;
             self.head = record.head;
             // After a change, linking a block without skip links may take one request per height.
-            let is_cheap_to_link = self.head.rules().version >= ProtocolVersion::V3
+            let is_cheap_to_link = self.head.rules().has(Feature::SkipLinks)
                 || self.head.spec().get_latest_validators().epoch() == 0;
             if is_cheap_to_link
                 && self.head.height().count_blocks_since(self.manifest.last_height)

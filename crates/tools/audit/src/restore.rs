@@ -11,7 +11,7 @@ use basalt_client::NodeClient;
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
 use basalt_runtime::ShardState;
 use basalt_store::{ShardStore, Store, subtract_ranges};
-use basalt_types::{Height, ProtocolVersion, ShardId};
+use basalt_types::{Feature, Height, ShardId};
 use futures::TryStreamExt;
 
 use crate::backup::Base;
@@ -215,7 +215,11 @@ pub async fn check_restored_shards(
                 let height =
                     overview.last_chunk_height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS);
                 let certified_height = overview.certified_snapshot_height.unwrap_or_default();
-                if version >= ProtocolVersion::V3 { height.min(certified_height) } else { height }
+                if version.has(Feature::SnapshotCycles) {
+                    height.min(certified_height)
+                } else {
+                    height
+                }
             });
         let stored_height = get_shard_store(store, shard).chunks().get_last_key();
         let first_height = stored_height.unwrap_or_default().max(last_height).next();

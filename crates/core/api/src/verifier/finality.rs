@@ -8,9 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basalt_types::{
-    BlockHeader, Commit, FinalizedHeader, Hash, Height, ProtocolVersion, ValidatorSet,
-};
+use basalt_types::{BlockHeader, Commit, Feature, FinalizedHeader, Hash, Height, ValidatorSet};
 
 use super::{ProofError, ProofVerifier, check_field};
 
@@ -123,7 +121,7 @@ impl ProofVerifier {
     fn link_ancestors(&self, latest_epoch: u32, header: &BlockHeader) {
         let height = header.height;
         let VerifiedHeaders { linked_hashes, max_legacy_height, .. } = &mut *self.headers.lock();
-        if header.version < ProtocolVersion::V3 {
+        if !header.version.has(Feature::SkipLinks) {
             *max_legacy_height = height.max(*max_legacy_height);
         }
         if linked_hashes.len() >= MAX_LINKED_HASHES {
@@ -141,7 +139,7 @@ impl ProofVerifier {
     /// history may be deleted. It shows an honest precommit, which is weaker than finality.
     pub fn link_legacy_header(&self, header: &BlockHeader, commit: &Commit) {
         let latest = self.spec.get_latest_validators();
-        if header.version < ProtocolVersion::V3
+        if !header.version.has(Feature::SkipLinks)
             && self.has_current_signers(header.height, commit, &latest)
             && self.spec.verify_commit(header, commit).is_ok()
         {

@@ -8,7 +8,9 @@
 //! adds no chunks, and so does not shorten that time. A producer prunes as soon as it may, unless
 //! that proof would exceed `max_witness_bytes`.
 
-use basalt_types::{ChainSpec, Hash, Outcome, PaymentId, PaymentSetSummary, ProtocolVersion};
+use basalt_types::{
+    ChainSpec, Feature, Hash, Outcome, PaymentId, PaymentSetSummary, ProtocolVersion,
+};
 
 use super::{EditableTree, PaymentRecord, PaymentView, ProvedTree, RecordKey};
 use crate::execution::ChunkInput;
@@ -20,7 +22,7 @@ pub const MAX_PAYMENT_ID_LEAD_MS: u64 = 300_000;
 /// Returns how many pages the paths of a chunk's keys may reach, which bounds the disk reads of each
 /// replica. A page is a largest subtree of at most 256 records, whether or not a replica has packed it.
 pub fn get_max_chunk_pages(version: ProtocolVersion) -> usize {
-    if version >= ProtocolVersion::V3 { 2560 } else { 1024 }
+    if version.has(Feature::LargePaymentProofs) { 2560 } else { 1024 }
 }
 
 /// Returns the minimum number of chunks between the end of an id's window and its pruning. A halt
@@ -117,7 +119,7 @@ impl<T: EditableTree> ChunkPayments<T> {
         outcomes: &[Outcome],
     ) -> Result<PaymentSetSummary, ExecutionError> {
         let mut summary = input.before.payments;
-        if input.version == ProtocolVersion::V1 {
+        if !input.version.has(Feature::PaymentIds) {
             return Ok(summary);
         }
         let page_count = self.tree.count_pages(&self.proved_keys);

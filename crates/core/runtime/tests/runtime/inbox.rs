@@ -19,7 +19,7 @@ fn build_id(height: u64, source: u16) -> BatchId {
 
 /// Omits shard 0 for `block_count` heights, while each other shard sends it one credit per height.
 fn build_backlog(block_count: u64) -> TestLedger {
-    build_versioned_backlog(ProtocolVersion::LATEST, block_count)
+    build_versioned_backlog(basalt_types::GENESIS_VERSION, block_count)
 }
 
 fn build_versioned_backlog(version: ProtocolVersion, block_count: u64) -> TestLedger {

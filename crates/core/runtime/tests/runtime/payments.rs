@@ -21,7 +21,7 @@ const WINDOW_MS: u64 = 30_000;
 const START_MS: u64 = 1_800_000_000_000;
 
 fn create_ledger() -> TestLedger {
-    create_versioned_ledger(ProtocolVersion::LATEST)
+    create_versioned_ledger(basalt_types::GENESIS_VERSION)
 }
 
 fn create_versioned_ledger(version: ProtocolVersion) -> TestLedger {

@@ -10,7 +10,7 @@ use basalt_api::{
     ErrorCode, PaymentKey, Problem, TransactionState, TransactionStatus,
     compute_min_signing_height, select_registrar,
 };
-use basalt_types::{ChainPosition, ChainSpec, Operation, PaymentId, ProtocolVersion, Transaction};
+use basalt_types::{ChainPosition, ChainSpec, Feature, Operation, PaymentId, Transaction};
 
 use crate::{Gateway, chain_view::BlockView};
 
@@ -90,7 +90,7 @@ fn may_precede_upgrade(
 ) -> bool {
     let min_signing_height =
         compute_min_signing_height(spec, payment_id, position.height, timestamp_ms);
-    position.get_protocol_rules(min_signing_height).version < ProtocolVersion::V3
+    !position.get_protocol_rules(min_signing_height).has(Feature::RegistrarSelection)
 }
 
 fn validate_registrar(
@@ -105,7 +105,7 @@ fn validate_registrar(
     let min_signing_height =
         expiry_height.saturating_sub(u64::from(spec.parameters().max_expiry_blocks) + 1);
     let may_precede_upgrade = get_position().is_some_and(|position| {
-        position.get_protocol_rules(min_signing_height).version < ProtocolVersion::V3
+        !position.get_protocol_rules(min_signing_height).has(Feature::RegistrarSelection)
     });
     let expected = select_registrar(spec, id);
     if from == expected || may_precede_upgrade {
@@ -133,9 +133,9 @@ mod tests {
         let ledger = TestLedger::new(&TestConfig::default());
         let (spec, parameters) = (ledger.spec(), ledger.spec().parameters());
         let get_time_ms = |height: u64| height * u64::from(parameters.block_interval_ms);
-        let mut position = ChainPosition::from_genesis(ProtocolVersion::V2);
+        let mut position = ChainPosition::from_genesis(basalt_types::ProtocolVersion::V2);
         position.height = Height(500);
-        position.activate_version(ProtocolVersion::V3);
+        position.activate_version(basalt_types::ProtocolVersion::V3);
         position.height = Height(9000);
         let last_old_height = 500 + u64::from(parameters.max_expiry_blocks);
         for (height, expected) in [(1, true), (last_old_height, true), (last_old_height + 1, false)]
@@ -150,9 +150,9 @@ mod tests {
     fn accepts_any_registrar_only_if_the_signature_may_precede_the_upgrade() {
         let ledger = TestLedger::new(&TestConfig { shard_count: 2, ..TestConfig::default() });
         let (spec, public_key) = (ledger.spec(), SecretKey::from_seed(&[1; 32]).get_public_key());
-        let mut position = ChainPosition::from_genesis(ProtocolVersion::V2);
+        let mut position = ChainPosition::from_genesis(basalt_types::ProtocolVersion::V2);
         position.height = Height(500);
-        position.activate_version(ProtocolVersion::V3);
+        position.activate_version(basalt_types::ProtocolVersion::V3);
         let max_old_expiry = 500 + u64::from(spec.parameters().max_expiry_blocks);
         for (expiry, expected) in
             [(max_old_expiry, Ok(())), (max_old_expiry + 1, Err(ErrorCode::MalformedRequest))]

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use basalt_types::{
-    Height, MAX_CONFIRMATIONS_PER_BLOCK, ProtocolVersion, ShardConfirmation, ShardId, ValidatorId,
+    Feature, Height, MAX_CONFIRMATIONS_PER_BLOCK, ShardConfirmation, ShardId, ValidatorId,
 };
 
 use super::write_ahead::WriteAhead;
@@ -88,7 +88,7 @@ impl ConfirmationPool {
 fn is_record_outdated(chain: &HeightContext, shard: ShardId) -> bool {
     let (state, own_id) = (chain.head.state(), chain.identity().id);
     let age_blocks = state.height().count_blocks_since(state.get_confirmed_height(shard, own_id));
-    state.version() >= ProtocolVersion::V4
+    state.version().has(Feature::ShardConfirmations)
         && state.is_shard_member(shard, own_id)
         && age_blocks >= OUTDATED_AFTER_BLOCKS
 }

@@ -158,7 +158,7 @@ impl Fixture {
     fn certify_header(&self, height: u64, timestamp_ms: u64, signer_count: u16) -> FinalizedHeader {
         let hash = Hash::default();
         let header = BlockHeader {
-            version: ProtocolVersion::LATEST,
+            version: basalt_types::GENESIS_VERSION,
             epoch: 0,
             height: Height(height),
             parent_hash: hash,

@@ -9,7 +9,7 @@
 
 use basalt_store::{MAX_PART_BYTES, Store, StoreError, ValueRange};
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{Height, PeerId, ProtocolVersion, ShardId};
+use basalt_types::{Feature, Height, PeerId, ProtocolVersion, ShardId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{MAX_MESSAGE_BYTES, Message, Request, context::Context, peer::retry::Retry};
@@ -41,7 +41,7 @@ pub(super) fn read_part_answer(
     version: ProtocolVersion,
 ) -> Result<Option<Message>, StoreError> {
     let build_message = |bytes| Message::SnapshotPart { shard, height, index, bytes };
-    let max_bytes = if version >= ProtocolVersion::V4 {
+    let max_bytes = if version.has(Feature::SnapshotPartRanges) {
         RANGE_BYTES
     } else {
         MAX_MESSAGE_BYTES - count_encoded_bytes(&build_message(Vec::new()))

@@ -1,6 +1,6 @@
 //! Counts the late chunks of a run, by what coincided with each.
 
-use basalt_types::{Chunk, ChunkHeader, Height, IncludedChunk, ProtocolVersion};
+use basalt_types::{Chunk, ChunkHeader, Height, IncludedChunk};
 
 use super::{BlockRecord, Checker};
 use crate::{Counters, adversary::Adversary};
@@ -63,7 +63,7 @@ impl Checker {
                 parent.ledger().count_mandatory_credits(spec, header.shard) > 0,
             ),
             ("late.after_restart", self.restart_heights.iter().any(is_recent)),
-            ("late.after_version_switch", spec.genesis().version < ProtocolVersion::LATEST),
+            ("late.after_version_switch", spec.genesis().version < basalt_types::GENESIS_VERSION),
             ("late.after_withholding", adversary.has_delayed(execution_height, header.shard)),
         ]
     }

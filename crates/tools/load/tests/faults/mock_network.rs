@@ -126,7 +126,7 @@ fn build_block(network: &MockNetwork, height: Height) -> FinalizedBlock {
         T::deserialize_reader(&mut std::io::repeat(0)).unwrap()
     }
     let header = BlockHeader {
-        version: basalt_types::ProtocolVersion::LATEST,
+        version: basalt_types::GENESIS_VERSION,
         epoch: 0,
         height,
         parent_hash: build_zero_value(),

@@ -6,8 +6,8 @@ use basalt_chain::{BlockError, ChainHead};
 use basalt_runtime::testing::{TestConfig, TestLedger, build_block_body, build_transfer};
 use basalt_runtime::{BuiltChunk, VerifiedTransaction, build_chunk, validate_transfer_witness};
 use basalt_types::{
-    AccountId, Block, BlockBody, Chunk, Height, Nonce, Parameters, PaymentId, ProtocolVersion,
-    ReplayKey, ShardId, Signature, SignedTransaction, Transaction, ValidatorId,
+    AccountId, Block, BlockBody, Chunk, Height, Nonce, Parameters, PaymentId, ReplayKey, ShardId,
+    Signature, SignedTransaction, Transaction, ValidatorId,
 };
 
 use super::Scope;
@@ -179,7 +179,7 @@ impl Chain {
         let (halt_ms, version) = match transition {
             Transition::Regular => (0, self.head.rules().version),
             Transition::Halt => (HALT_MS, self.head.rules().version),
-            Transition::Switch => (0, ProtocolVersion::LATEST),
+            Transition::Switch => (0, basalt_types::GENESIS_VERSION),
         };
         let body = BlockBody { version, ..build_block_body(chunks) };
         self.head.build_block(proposer, self.head.get_next_timestamp_ms() + halt_ms, body)

@@ -282,7 +282,7 @@ impl Model for Scope {
 }
 
 const SMALL_SCOPE: Scope = Scope {
-    genesis_version: ProtocolVersion::LATEST,
+    genesis_version: basalt_types::GENESIS_VERSION,
     min_applied_credits: 4,
     max_batch_credits: 2,
     source_count: 1,

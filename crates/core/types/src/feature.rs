@@ -1,0 +1,94 @@
+//! The named rules that protocol versions have introduced. Code asks for a [`Feature`] instead of
+//! comparing version numbers. Only encodings name the version that added a field.
+
+use crate::{ProtocolRules, ProtocolVersion};
+
+/// A rule that applies from one protocol version on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// Transactions can have payment ids, and each shard keeps a payment set.
+    PaymentIds,
+    /// Blocks record their seed, and committee quorums rise with its bias level.
+    SeedBias,
+    /// Changes of the configuration start new epochs.
+    Epochs,
+    /// Block headers link to a distant ancestor.
+    SkipLinks,
+    /// The next two blocks may include a chunk that missed its own.
+    LateInclusion,
+    /// Large credit batches apply in segments, and those that waited through a stall have no deadline.
+    DivisibleBatches,
+    /// A chunk may reach more pages of the payment set.
+    LargePaymentProofs,
+    /// Absent replicas are replaced.
+    ReplicaRepair,
+    /// All validators keep slices of certified snapshots.
+    SnapshotCycles,
+    /// A payment id selects the one registrar that may use it for an opening.
+    RegistrarSelection,
+    /// A block includes a late chunk only while the recipients that it declined are still unknown.
+    UnknownRecipientLists,
+    /// The committee of all validators may certify a chunk.
+    FullCommittees,
+    /// Blocks hold confirmations of single shards.
+    ShardConfirmations,
+    /// A change is invalid if it could stop the chain or a shard, and needs no retired replica.
+    ChangeConsequences,
+    /// The bound of a mandatory witness includes the proofs of partly applied batches.
+    SegmentProofBound,
+    /// Large snapshot parts travel in ranges.
+    SnapshotPartRanges,
+    /// The base of a backup has the chunks whose credits are in flight.
+    PendingChunkBackups,
+    /// Balances include the counted credit batches that their shard has not applied yet.
+    CreditOverlay,
+    /// Chunks commit to a record of each account that they change, and blocks to all earlier records.
+    AccountRecords,
+    /// A decline for an unknown recipient refers to the earliest block that any late chunk can see.
+    DelayedOpenings,
+    /// A restart can replace the blocks above a height, and gives signatures a new domain.
+    Restarts,
+}
+
+impl Feature {
+    /// Returns the first version that has this rule.
+    pub const fn get_first_version(self) -> ProtocolVersion {
+        match self {
+            Self::PaymentIds | Self::SeedBias => ProtocolVersion::V2,
+            Self::Epochs
+            | Self::SkipLinks
+            | Self::LateInclusion
+            | Self::DivisibleBatches
+            | Self::LargePaymentProofs
+            | Self::ReplicaRepair
+            | Self::SnapshotCycles
+            | Self::RegistrarSelection => ProtocolVersion::V3,
+            Self::UnknownRecipientLists
+            | Self::FullCommittees
+            | Self::ShardConfirmations
+            | Self::ChangeConsequences
+            | Self::SegmentProofBound
+            | Self::SnapshotPartRanges
+            | Self::PendingChunkBackups => ProtocolVersion::V4,
+            Self::CreditOverlay | Self::AccountRecords | Self::DelayedOpenings | Self::Restarts => {
+                ProtocolVersion::V5
+            }
+        }
+    }
+}
+
+impl ProtocolVersion {
+    /// Returns whether values of this version follow `feature`.
+    #[inline]
+    pub fn has(self, feature: Feature) -> bool {
+        self >= feature.get_first_version()
+    }
+}
+
+impl ProtocolRules {
+    /// Returns whether `feature` applies.
+    #[inline]
+    pub fn has(self, feature: Feature) -> bool {
+        self.version.has(feature)
+    }
+}
