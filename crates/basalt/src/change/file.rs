@@ -7,7 +7,7 @@ use basalt_files::{check_version, read_json};
 use basalt_types::bls::{AggregateClaim, ShareSigner};
 use basalt_types::{
     AggregateSignature, Bitmap, BlsPublicKey, BlsSecretKey, Change, Edit, Hash, SignatureShare,
-    ValidatorKeys, ValidatorSet,
+    SigningDomain, ValidatorKeys, ValidatorSet,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ const CHANGE_FILE_VERSION: u16 = 1;
 pub struct ChangeFile {
     version: u16,
     pub chain_id: Hash,
+    /// Absent in the first incarnation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    incarnation_id: Option<Hash>,
     pub change: Change,
     pub approvals: Vec<Approval>,
 }
@@ -34,8 +37,16 @@ pub struct Approval {
 }
 
 impl ChangeFile {
-    pub fn new(chain_id: Hash, change: Change) -> Self {
-        Self { version: CHANGE_FILE_VERSION, chain_id, change, approvals: Vec::new() }
+    pub fn new(domain: &SigningDomain, change: Change) -> Self {
+        let chain_id = *domain.chain_id();
+        let incarnation_id = Some(*domain.incarnation_id()).filter(|&id| id != chain_id);
+        Self {
+            version: CHANGE_FILE_VERSION,
+            chain_id,
+            incarnation_id,
+            change,
+            approvals: Vec::new(),
+        }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -45,7 +56,8 @@ impl ChangeFile {
     }
 
     fn compute_digest(&self) -> Hash {
-        self.change.to_payload().compute_digest(&self.chain_id)
+        let incarnation_id = self.incarnation_id.unwrap_or(self.chain_id);
+        self.change.to_payload().compute_digest(&SigningDomain::new(self.chain_id, incarnation_id))
     }
 
     pub fn add_approval(&mut self, key: &BlsSecretKey) {

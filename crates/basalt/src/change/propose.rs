@@ -149,7 +149,7 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
         .await?
         .map_err(super::submit::describe_refusal)?;
 
-    let file = ChangeFile::new(*client.spec().chain_id(), change);
+    let file = ChangeFile::new(client.spec().signing_domain(), change);
     basalt_files::check_output_file(&output, &["chain_id", "change", "edits"])?;
     write_json(&output, &file)?;
     print_change(&file.change);

@@ -51,7 +51,7 @@ pub fn print_snapshot_renewal(spec: &ChainSpec, listing: &ValidatorListResponse)
 }
 
 fn merge_files(paths: &[PathBuf], spec: &ChainSpec) -> Result<ChangeFile> {
-    let mut merged = ChangeFile::new(*spec.chain_id(), ChangeFile::read(&paths[0])?.change);
+    let mut merged = ChangeFile::new(spec.signing_domain(), ChangeFile::read(&paths[0])?.change);
     for path in paths {
         let ChangeFile { chain_id, change, approvals, .. } = ChangeFile::read(path)?;
         let (name, expected) = (path.display(), merged.chain_id);

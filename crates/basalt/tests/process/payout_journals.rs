@@ -69,7 +69,9 @@ async fn install_journal(network: &Network, name: &str, is_restored: bool) -> St
             receipt_ids.insert(json!(index), json!({"id": id, "payment_id": fields["payment_id"]}));
             if is_sent {
                 let key = ledger.file.test_accounts.unwrap().get_keys().derive_account_key(from);
-                ledger.submit_transaction(&transaction.sign(ledger.spec.chain_id(), &key)).await;
+                ledger
+                    .submit_transaction(&transaction.sign(ledger.spec.signing_domain(), &key))
+                    .await;
             }
         }
         let receipts = record.get_mut("receipts").and_then(Value::as_array_mut);

@@ -76,7 +76,7 @@ fn derive_later_key(validator: ValidatorId) -> BlsSecretKey {
 pub fn sign_commit(spec: &ChainSpec, header: &BlockHeader, signer_count: usize) -> Commit {
     let (height, round) = (header.height, Round(0));
     let vote = Vote { height, round, kind: VoteKind::Precommit(header.compute_hash()) };
-    let digest = SigningPayload::Vote(vote).compute_digest(spec.chain_id());
+    let digest = SigningPayload::Vote(vote).compute_digest(spec.get_signing_domain(vote.height));
     let validators = spec.get_validator_set(height);
     let ids = validators.iter_validators().take(signer_count);
     let derive_key = |id: ValidatorId| match spec.genesis().validators.get(id.as_index()) {

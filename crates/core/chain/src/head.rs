@@ -8,8 +8,8 @@ use basalt_types::encoding::decode;
 use basalt_types::{
     Block, BlockBody, BlockHeader, CertificateError, ChainSpec, ChangeError, EpochProof, Feature,
     FinalizedBlock, FinalizedHeader, Hash, Height, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS,
-    Placement, ProtocolRules, ProtocolVersion, Seed, ShardId, SignedChange, SigningPayload,
-    ValidatorId, ValidatorSet, VoteCertificate,
+    Placement, ProtocolRules, ProtocolVersion, Seed, ShardId, SignedChange, SigningDomain,
+    SigningPayload, ValidatorId, ValidatorSet, VoteCertificate,
 };
 
 use crate::duties::DrawInput;
@@ -97,6 +97,11 @@ impl ChainHead {
     /// The chain's description.
     pub fn spec(&self) -> &Arc<ChainSpec> {
         &self.topology().spec
+    }
+
+    /// The domain of every signature in the next block.
+    pub fn signing_domain(&self) -> &SigningDomain {
+        self.spec().get_signing_domain(self.height().next())
     }
 
     /// The validators of the next height.
@@ -283,7 +288,7 @@ impl ChainHead {
         &self,
         certificate: &VoteCertificate,
     ) -> Result<(), CertificateError> {
-        let digest = SigningPayload::Vote(certificate.vote).compute_digest(self.spec().chain_id());
+        let digest = SigningPayload::Vote(certificate.vote).compute_digest(self.signing_domain());
         self.validators().verify_quorum(digest, &certificate.aggregate)
     }
 
@@ -313,15 +318,10 @@ impl ChainHead {
     /// Verifies the approvals and the possession proofs of `signed`, at about 1 ms each. See
     /// [`ChainState::validate_change`] for the other rules.
     pub fn verify_change(&self, signed: &SignedChange) -> Result<(), ChangeError> {
-        let digest = signed.change.to_payload().compute_digest(self.spec().chain_id());
+        let digest = signed.change.to_payload().compute_digest(self.signing_domain());
         self.validators().verify_quorum(digest, &signed.approvals)?;
         self.state.check_version_readiness(self.spec(), signed)?;
-        let scheme = self.validators().scheme();
-        let invalid_index = signed.change.edits.iter().position(|edit| {
-            edit.find_new_keys().is_some_and(|keys| {
-                !scheme.verify_possession(&keys.consensus_key, &keys.possession_proof)
-            })
-        });
+        let invalid_index = self.validators().find_unproved_key(&signed.change);
         invalid_index.map_or(Ok(()), |edit_index| Err(ChangeError::PossessionProof { edit_index }))
     }
 
@@ -329,7 +329,7 @@ impl ChainHead {
     /// slice certificates and the change of `block`. The sum proves every endorsement, though a
     /// single chunk certificate's bytes may be wrong.
     pub fn verify_signatures(&self, block: &Block) -> Result<(), BlockError> {
-        let (spec, body) = (self.spec(), &block.body);
+        let body = &block.body;
         let chunk_claims: Vec<_> = body
             .chunks
             .iter()
@@ -339,14 +339,14 @@ impl ChainHead {
         let mut claims = Vec::new();
         if let Some(signature) = body.seed_reveal {
             let digest = SigningPayload::SeedReveal { height: block.header.height }
-                .compute_digest(spec.chain_id());
+                .compute_digest(self.signing_domain());
             claims.push(AggregateClaim { digest, signers: vec![block.header.proposer], signature });
         }
         if let Some(acknowledgements) = &body.acknowledgements {
             let signers = self.validators();
             acknowledgements.late.check_bit_count(signers.validator_count())?;
             let payload = SigningPayload::Acknowledgement { block_hash: self.hash };
-            let digest = payload.compute_digest(spec.chain_id());
+            let digest = payload.compute_digest(self.signing_domain());
             claims.push(signers.build_digest_claim(digest, &acknowledgements.aggregate)?);
         }
         body.change.iter().try_for_each(|signed| self.verify_change(signed))?;
@@ -407,7 +407,7 @@ impl ChainHead {
         }
         let payload = SigningPayload::Endorsement { chunk_hash: chunk.compute_endorsed_hash() };
         Ok(AggregateClaim {
-            digest: payload.compute_digest(self.spec().chain_id()),
+            digest: payload.compute_digest(self.signing_domain()),
             signers: signers.iter().map(|member| member.validator).collect(),
             signature: chunk.endorsements.signature,
         })

@@ -118,7 +118,7 @@ impl ChainHead {
         let SliceCertificate { slice, ref holders } = *certificate;
         let cycle = self.state().snapshot_cycles().find_awaiting_cycle(slice);
         let cycle = cycle.ok_or(BlockError::UnknownSlice { slice })?;
-        let digest = SigningPayload::Slice(slice).compute_digest(self.spec().chain_id());
+        let digest = SigningPayload::Slice(slice).compute_digest(self.signing_domain());
         let claim = self.validators().build_digest_claim(digest, holders)?;
         let has_signed = |validator: ValidatorId| holders.signers.contains(validator.as_index());
         if !self.draw_holders(cycle, slice.index).has_quorum(self.validators(), has_signed) {

@@ -262,7 +262,8 @@ impl ChainState {
             return Err(BlockError::ConfirmationHeight { height, min_height, max_height });
         }
         let signers = self.epochs.get_config(spec);
-        let digest = ShardConfirmation::compute_digest(spec.chain_id(), height, shard);
+        let domain = spec.get_signing_domain(self.height().next());
+        let digest = ShardConfirmation::compute_digest(domain, height, shard);
         let is_valid = self.version().has(Feature::ShardConfirmations)
             && self.is_shard_member(shard, validator)
             && signers.is_member(validator)

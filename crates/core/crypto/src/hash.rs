@@ -52,6 +52,9 @@ pub enum HashDomain {
     DivisibleBatch = 50,
     CreditSegment = 51,
     PartRoles = 52,
+    Restart = 120,
+    RestartApproval = 121,
+    TransactionSignature = 122,
 }
 
 impl Hash {

@@ -374,11 +374,13 @@ impl Executor<'_> {
         self.state.apply_credit(self.input.spec, self.find_position(credit.account), credit)
     }
 
-    fn apply_transaction(&mut self, index: usize, digest: Hash) -> Result<Outcome, ExecutionError> {
+    fn apply_transaction(&mut self, index: usize, hash: Hash) -> Result<Outcome, ExecutionError> {
         let SignedTransaction { ref transaction, signature } = self.input.transactions[index];
         let (sender_position, public_key) = self
             .authorize_transaction(transaction)
             .map_err(|error| ExecutionError::Transaction { index, error })?;
+        let domain = self.input.spec.get_signing_domain(self.input.height);
+        let digest = domain.compute_transaction_digest(&hash);
         self.signature_claims.push(SignatureClaim { public_key, digest, signature });
         match transaction.operation {
             Operation::Transfer { to, .. } if !self.input.has_recipient(index, to) => {

@@ -233,7 +233,7 @@ impl TestLedger {
         key: &SecretKey,
     ) -> Arc<VerifiedTransaction> {
         let hash = transaction.compute_hash(self.spec().chain_id());
-        let signed = transaction.sign(self.spec().chain_id(), key);
+        let signed = transaction.sign(self.spec().signing_domain(), key);
         Arc::new(VerifiedTransaction { signed, hash, public_key: key.get_public_key() })
     }
 

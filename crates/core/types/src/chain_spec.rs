@@ -1,5 +1,7 @@
-//! A validated genesis with its chain id, the later epochs that a verifier has learned, and
+//! A validated genesis with its chain id, the restarts and later epochs that a verifier has learned, and
 //! verification of certificates against them.
+
+mod restarts;
 
 use std::sync::{Arc, OnceLock, PoisonError, RwLock, RwLockReadGuard};
 use std::{
@@ -11,8 +13,8 @@ use crate::bls::{BlsScheme, ValidatorScheme};
 use crate::{
     AccountId, BlockHeader, CertificateError, Commit, Currency, CurrencyId, EpochConfig,
     EpochError, EpochProof, FinalizedHeader, Genesis, GenesisError, Hash, Height,
-    MAX_CURRENCY_COUNT, Parameters, Placement, ShardId, SigningPayload, ValidatorId, ValidatorSet,
-    VoteCertificate,
+    MAX_CURRENCY_COUNT, Parameters, Placement, RestartList, ShardId, SigningDomain, SigningPayload,
+    ValidatorId, ValidatorSet, VoteCertificate,
 };
 
 /// An epoch after the first.
@@ -29,6 +31,9 @@ pub struct ChainSpec {
     chain_id: Hash,
     validators: Arc<ValidatorSet>,
     placement: Arc<Placement>,
+    restarts: RestartList,
+    /// The domain of the first incarnation, and then that of each restart.
+    signing_domains: Vec<SigningDomain>,
     /// Epoch `n` is at index `n - 1`.
     later_epochs: RwLock<Vec<ProvenEpoch>>,
     /// The currencies that `later_epochs` add, in order. Execution reads them without a lock.
@@ -70,8 +75,11 @@ impl ChainSpec {
         let validators = Arc::new(ValidatorSet::new(config.into(), scheme));
         let placement =
             Arc::new(Placement::from_genesis(&genesis.validators, genesis.shards.len()));
+        let chain_id = genesis.compute_chain_id();
         Ok(Self {
-            chain_id: genesis.compute_chain_id(),
+            chain_id,
+            restarts: RestartList::default(),
+            signing_domains: vec![SigningDomain::from_chain_id(chain_id)],
             genesis,
             validators,
             placement,
@@ -81,9 +89,12 @@ impl ChainSpec {
         })
     }
 
-    /// Returns the description of the same chain for another verifier, which knows only epoch 0.
+    /// Returns the description of the same chain for another verifier, which knows only epoch 0 and
+    /// the restarts.
     pub fn clone_without_epochs(&self) -> Self {
-        Self {
+        let copy = Self {
+            restarts: self.restarts.clone(),
+            signing_domains: self.signing_domains.clone(),
             genesis: self.genesis.clone(),
             validators: self.validators.clone(),
             placement: self.placement.clone(),
@@ -91,7 +102,9 @@ impl ChainSpec {
             added_currencies: Default::default(),
             trusted_hashes: RwLock::default(),
             ..*self
-        }
+        };
+        copy.trust_restart_blocks().expect("`with_restarts` has checked these hashes");
+        copy
     }
 
     /// Returns a copy that knows the epochs through `epoch`, and learns later ones by itself.
@@ -132,6 +145,9 @@ impl ChainSpec {
             return Ok(false);
         }
         self.verify_commit(header, commit)?;
+        if self.iter_restarts_from(header.height).any(|restart| restart.epoch < epoch) {
+            return Err(CertificateError::ReplacedBlock { height: header.height }.into());
+        }
         let previous = self.get_validator_set(header.height);
         let config = previous.config().apply_change(&proof.change, header.height.next())?;
         let mut epochs = self.later_epochs.write().unwrap_or_else(PoisonError::into_inner);
@@ -288,7 +304,14 @@ impl ChainSpec {
             });
         }
         let VoteCertificate { vote, aggregate } = commit.to_certificate(header);
-        validators
-            .verify_quorum(SigningPayload::Vote(vote).compute_digest(&self.chain_id), &aggregate)
+        if let Some(restart) = self.iter_restarts_from(height).next()
+            && (epoch > restart.epoch
+                || (height == restart.height
+                    && vote.kind.get_block_hash() != Some(restart.block_hash)))
+        {
+            return Err(CertificateError::ReplacedBlock { height });
+        }
+        let digest = SigningPayload::Vote(vote).compute_digest(self.get_signing_domain(height));
+        validators.verify_quorum(digest, &aggregate)
     }
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, HashDomain, Height, ShardId, Signature, ValidatorId};
+use crate::{Hash, HashDomain, Height, ShardId, Signature, SigningDomain, ValidatorId};
 
 /// Limits the signatures that validating a block verifies one by one.
 pub const MAX_CONFIRMATIONS_PER_BLOCK: usize = 64;
@@ -23,7 +23,7 @@ pub struct ShardConfirmation {
 
 impl ShardConfirmation {
     /// Returns the digest that a confirmation of `shard` and `height` signs.
-    pub fn compute_digest(chain_id: &Hash, height: Height, shard: ShardId) -> Hash {
-        Hash::from_value(HashDomain::ShardConfirmation, &(chain_id, height, shard))
+    pub fn compute_digest(domain: &SigningDomain, height: Height, shard: ShardId) -> Hash {
+        Hash::from_value(HashDomain::ShardConfirmation, &(domain, height, shard))
     }
 }

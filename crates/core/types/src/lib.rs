@@ -25,8 +25,10 @@ mod placement;
 mod posting;
 mod receipt;
 mod redaction;
+mod restart;
 mod rules;
 mod same_block;
+mod signing_domain;
 mod slice;
 mod transaction;
 mod validator_set;
@@ -75,8 +77,13 @@ pub use receipt::{
 pub use redaction::{
     MIN_REDACTED_DIGITS, REDACTED_KEY, SECRET_KEY_PREFIX, has_secret_key_prefix, redact_secret_keys,
 };
+pub use restart::{
+    MAX_RESTART_COUNT, Restart, RestartError, RestartList, RestartNotice, RestartProof,
+    SignedRestart,
+};
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use same_block::{CreditedSources, DroppedCredits, SameBlockCredits};
+pub use signing_domain::SigningDomain;
 pub use slice::{SliceCertificate, SliceId};
 pub use transaction::{
     DeclineReason, MAX_REFERENCE_BYTES, Operation, Outcome, Reference, SignedTransaction,

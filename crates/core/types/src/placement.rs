@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{GenesisValidator, Hash, HashDomain, Height, ShardId, Signature, ValidatorId};
+use crate::{
+    GenesisValidator, Hash, HashDomain, Height, ShardId, Signature, SigningDomain, ValidatorId,
+};
 
 /// The validators that follow one shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,7 +69,7 @@ pub struct Readiness {
 
 impl Readiness {
     /// Returns the digest of a statement about `shard` that only the block at `height` may include.
-    pub fn compute_digest(chain_id: &Hash, height: Height, shard: ShardId) -> Hash {
-        Hash::from_value(HashDomain::Readiness, &(chain_id, height, shard))
+    pub fn compute_digest(domain: &SigningDomain, height: Height, shard: ShardId) -> Hash {
+        Hash::from_value(HashDomain::Readiness, &(domain, height, shard))
     }
 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, CurrencyId, Hash, HashDomain, Height, Nonce, ParseError, PaymentId,
-    PublicKey, ReplayKey, SecretKey, Signature, encoding::build_invalid_data, ids::parse_hex,
+    PublicKey, ReplayKey, SecretKey, Signature, SigningDomain, encoding::build_invalid_data,
+    ids::parse_hex,
 };
 
 /// Maximum length of a [`Reference`] in UTF-8 bytes.
@@ -125,7 +126,7 @@ impl BorshDeserialize for Transaction {
 }
 
 impl Transaction {
-    /// Returns the digest that the sender signs.
+    /// Returns the hash that identifies the transaction in every incarnation of `chain_id`.
     pub fn compute_hash(&self, chain_id: &Hash) -> Hash {
         Hash::from_value(HashDomain::Transaction, &(chain_id, self))
     }
@@ -136,9 +137,10 @@ impl Transaction {
         TransactionId { expiry_height: self.expiry_height, from: self.from, hash }
     }
 
-    /// Signs the transaction for `chain_id`.
-    pub fn sign(self, chain_id: &Hash, secret_key: &SecretKey) -> SignedTransaction {
-        let signature = secret_key.sign(&self.compute_hash(chain_id));
+    /// Signs the transaction for the incarnation of `domain`.
+    pub fn sign(self, domain: &SigningDomain, secret_key: &SecretKey) -> SignedTransaction {
+        let hash = self.compute_hash(domain.chain_id());
+        let signature = secret_key.sign(&domain.compute_transaction_digest(&hash));
         SignedTransaction { transaction: self, signature }
     }
 }

@@ -3,7 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use crate::bls::{AggregateClaim, ValidatorScheme};
-use crate::{AggregateSignature, EpochConfig, GenesisValidator, Hash, Height, PeerId, ValidatorId};
+use crate::{
+    AggregateSignature, Change, EpochConfig, GenesisValidator, Hash, Height, PeerId, ValidatorId,
+};
 
 /// An aggregate signature that does not prove its payload.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +24,8 @@ pub enum CertificateError {
     UnknownEpoch { epoch: u32, latest_known_epoch: u32 },
     #[error("the header has epoch {epoch}, but its height {height} belongs to epoch {expected}")]
     WrongEpoch { epoch: u32, height: Height, expected: u32 },
+    #[error("a restart has replaced this block at height {height}")]
+    ReplacedBlock { height: Height },
 }
 
 /// The validators that sign a range of heights.
@@ -121,6 +125,25 @@ impl ValidatorSet {
             .into_iter()
             .map(|validator| self.get_validator(validator).stake)
             .fold(0, u64::strict_add)
+    }
+
+    /// Returns the stake in this set of the keys that signed `aggregate` as members of `signers`.
+    pub fn sum_stake_of_keys(&self, signers: &Self, aggregate: &AggregateSignature) -> u64 {
+        let members = signers.members().iter().zip(self.members()).enumerate();
+        let shared = members.filter(|(index, (signer, own))| {
+            aggregate.signers.contains(*index) && signer.consensus_key == own.consensus_key
+        });
+        shared.map(|(_, (_, own))| own.stake).sum()
+    }
+
+    /// Returns the index of the first edit of `change` whose new key lacks a proof of possession. Such a
+    /// key could cancel others in an aggregate. Each proof takes about 1 ms.
+    pub fn find_unproved_key(&self, change: &Change) -> Option<usize> {
+        change.edits.iter().position(|edit| {
+            edit.find_new_keys().is_some_and(|keys| {
+                !self.scheme().verify_possession(&keys.consensus_key, &keys.possession_proof)
+            })
+        })
     }
 
     /// Returns the unverified claim that `aggregate`, indexed by validator id, signs `digest`.

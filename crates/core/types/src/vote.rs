@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AggregateSignature, Hash, HashDomain, Height, Round, SliceId};
+use crate::{AggregateSignature, Hash, HashDomain, Height, Round, SigningDomain, SliceId};
 
 /// What a consensus vote says about its round.
 #[derive(
@@ -66,8 +66,8 @@ pub enum SigningPayload {
 }
 
 impl SigningPayload {
-    /// Returns the digest that validators of `chain_id` sign.
-    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
-        Hash::from_value(HashDomain::SigningPayload, &(chain_id, self))
+    /// Returns the digest that validators sign in `domain`.
+    pub fn compute_digest(&self, domain: &SigningDomain) -> Hash {
+        Hash::from_value(HashDomain::SigningPayload, &(domain, self))
     }
 }

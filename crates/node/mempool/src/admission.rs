@@ -126,7 +126,7 @@ pub fn check_transactions(
         })
     };
     let results = transactions.into_iter().map(check_transaction).collect();
-    CheckedBatch::new(results, state.summary().last_chunk.height)
+    CheckedBatch::new(results, state.summary().last_chunk.height, *spec.signing_domain())
 }
 
 /// Checks that `payment_id` is in its window and has no `record`, and returns its estimated proof.

@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use basalt_runtime::{TransactionError, VerifiedTransaction};
-use basalt_types::Height;
 use basalt_types::ed25519::{SignatureClaim, find_invalid_indexes, verify_batch};
+use basalt_types::{Height, SigningDomain};
 
 use crate::{AdmissionError, CheckedTransaction};
 
@@ -19,16 +19,18 @@ pub struct CheckedBatch {
     unverified_indexes: VecDeque<usize>,
     /// The last chunk of the state against which the transactions were checked.
     pub(crate) chunk_height: Height,
+    domain: SigningDomain,
 }
 
 impl CheckedBatch {
     pub(crate) fn new(
         results: Vec<Result<CheckedTransaction, AdmissionError>>,
         chunk_height: Height,
+        domain: SigningDomain,
     ) -> Self {
         let unverified_indexes =
             (0..results.len()).filter(|&index| results[index].is_ok()).collect();
-        Self { results, unverified_indexes, chunk_height }
+        Self { results, unverified_indexes, chunk_height, domain }
     }
 
     /// Returns the number of signatures that remain to be verified.
@@ -102,7 +104,8 @@ impl CheckedBatch {
         let indexes = self.unverified_indexes.iter().take(max_count);
         let claims = indexes.flat_map(|&index| &self.results[index]).map(|checked| {
             let VerifiedTransaction { ref signed, hash, public_key } = *checked.transaction;
-            SignatureClaim { public_key, digest: hash, signature: signed.signature }
+            let digest = self.domain.compute_transaction_digest(&hash);
+            SignatureClaim { public_key, digest, signature: signed.signature }
         });
         claims.collect()
     }

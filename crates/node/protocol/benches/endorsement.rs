@@ -49,7 +49,8 @@ fn endorse_parts(
     let chunk = measurements
         .record_time("step: validate_witness, us", || validate_witness(context, &witness).unwrap());
     let chunk_hash = chunk.header.compute_hash();
-    let digest = SigningPayload::Endorsement { chunk_hash }.compute_digest(context.spec.chain_id());
+    let digest =
+        SigningPayload::Endorsement { chunk_hash }.compute_digest(context.spec.signing_domain());
     (chunk_hash, consensus_key.sign_share(&digest))
 }
 

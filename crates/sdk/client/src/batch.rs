@@ -195,9 +195,10 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
     }
 
     async fn sign_attempts(&mut self, attempts: Vec<(usize, Attempt)>) -> Result<(), Interruption> {
-        let (chain_id, secret_key) = (*self.client.spec.chain_id(), self.sender.secret_key.clone());
+        let (domain, secret_key) =
+            (*self.client.spec.signing_domain(), self.sender.secret_key.clone());
         let sign_attempt = move |(index, Attempt { transaction, .. })| {
-            (index, transaction.sign(&chain_id, &secret_key))
+            (index, transaction.sign(&domain, &secret_key))
         };
         let sign_all = move || attempts.into_par_iter().map(sign_attempt).collect::<Vec<_>>();
         for (index, signed) in tokio::task::spawn_blocking(sign_all).await? {

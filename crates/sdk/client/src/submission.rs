@@ -97,7 +97,7 @@ impl Client {
         attempt: &Attempt,
     ) -> Result<Receipt, ClientError> {
         let (chain_id, transaction) = (*self.spec.chain_id(), &attempt.transaction);
-        let signed = transaction.clone().sign(&chain_id, &sender.secret_key);
+        let signed = transaction.clone().sign(self.spec.signing_domain(), &sender.secret_key);
         if matches!(transaction.operation, Operation::RotateKey { .. }) {
             sender.invalidate_key_check();
         }

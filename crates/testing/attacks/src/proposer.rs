@@ -31,7 +31,8 @@ impl Attacker {
         if body != proposal.block.body && proposal.earlier_prevotes.is_none() {
             let block = head.build_block(self.id, proposal.block.header.timestamp_ms, body);
             Arc::make_mut(proposal).block = Arc::new(block.expect("any subset of chunks is valid"));
-            *signature = self.network_key.sign(&proposal.compute_digest(head.spec().chain_id()));
+            *signature =
+                self.network_key.sign(&proposal.compute_digest(head.spec().signing_domain()));
         }
         if self.performs(Attack::WithheldProposals) {
             outgoing.recipients.clear();

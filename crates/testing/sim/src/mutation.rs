@@ -82,7 +82,7 @@ fn mutate_part(rng: &mut impl Rng, spec: &ChainSpec, sender: ValidatorId, part: 
     let key = derive_network_key(sender);
     if rng.random() {
         mutate_value(rng, &mut part.manifest);
-        let signed_fields = (spec.chain_id(), &part.manifest, part.parts_root);
+        let signed_fields = (spec.signing_domain(), &part.manifest, part.parts_root);
         part.signature = key.sign(&Hash::from_value(HashDomain::WitnessManifest, &signed_fields));
         return;
     }
@@ -110,11 +110,12 @@ pub fn mutate_message(
                 true => mutate_value(rng, proposal),
                 false => mutate_block(rng, Arc::make_mut(&mut proposal.block)),
             }
-            *signature = derive_network_key(sender).sign(&proposal.compute_digest(spec.chain_id()));
+            *signature =
+                derive_network_key(sender).sign(&proposal.compute_digest(spec.signing_domain()));
         }
         Message::AtHeight(_, HeightMessage::Vote(signed)) => {
             mutate_value(rng, &mut signed.vote);
-            let digest = SigningPayload::Vote(signed.vote).compute_digest(spec.chain_id());
+            let digest = SigningPayload::Vote(signed.vote).compute_digest(spec.signing_domain());
             signed.share = LinearKey::new(sender).sign_share(&digest);
         }
         Message::AtHeight(

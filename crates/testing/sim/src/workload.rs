@@ -59,7 +59,7 @@ impl Wallets {
 
     pub fn sign_transaction(&self, model: &Model, transaction: Transaction) -> SignedTransaction {
         let key = get_account_key(model.get_public_key(transaction.from));
-        transaction.sign(self.spec.chain_id(), key)
+        transaction.sign(self.spec.signing_domain(), key)
     }
 
     /// Returns new transactions of one shard, or a recent transaction for resubmission.

@@ -7,7 +7,7 @@ use basalt_files::{DerivedKeys, KeySeed};
 use basalt_types::ed25519::{Signature, build_message};
 use basalt_types::{
     Hash, Height, MAX_INCLUSION_DELAY_BLOCKS, Operation, Parameters, PaymentId, Reference,
-    SignedTransaction, Transaction,
+    SignedTransaction, SigningDomain, Transaction,
 };
 use rayon::prelude::*;
 use tokio::{sync::mpsc::UnboundedSender, time::Instant};
@@ -68,7 +68,7 @@ pub fn sign_schedule(
             // Random bits keep apart identical rows, and runs with one seed.
             let created_ms = context.start_timestamp_ms + row.offset.as_millis() as u64;
             let payment_id = PaymentId::new(created_ms, rand::random());
-            sign_transfer(row, payment_id, expiry_height, spec.chain_id(), keys)
+            sign_transfer(row, payment_id, expiry_height, spec.signing_domain(), keys)
         };
         let signed: Vec<_> =
             batch.into_par_iter().with_min_len(MIN_TRANSFERS_PER_THREAD).map(sign_row).collect();
@@ -100,14 +100,15 @@ pub fn sign_transfer(
     scheduled: ScheduledTransfer,
     payment_id: PaymentId,
     expiry_height: Height,
-    chain_id: &Hash,
+    domain: &SigningDomain,
     keys: DerivedKeys,
 ) -> SignedTransfer {
     let ScheduledTransfer { from, to, currency, amount, .. } = scheduled;
     let operation = Operation::Transfer { to, currency, amount, reference: Reference::default() };
     let transaction = Transaction { from, replay_key: payment_id.into(), expiry_height, operation };
-    let id = transaction.compute_id(chain_id);
-    let signature = sign_digest(keys.derive_account_seed(from), &id.hash);
+    let id = transaction.compute_id(domain.chain_id());
+    let digest = domain.compute_transaction_digest(&id.hash);
+    let signature = sign_digest(keys.derive_account_seed(from), &digest);
     SignedTransfer { scheduled, id, signed: SignedTransaction { transaction, signature } }
 }
 

@@ -95,7 +95,7 @@ impl Ledger {
         let expiry_height =
             account.height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
         Transaction { from, replay_key: account.next_nonce.into(), expiry_height, operation }
-            .sign(self.spec.chain_id(), key)
+            .sign(self.spec.signing_domain(), key)
     }
 
     /// Signs a USD transfer between test accounts.

@@ -116,7 +116,7 @@ impl RepairState {
         readiness: &Readiness,
     ) -> Result<(), BlockError> {
         let Readiness { shard, validator, signature } = *readiness;
-        let digest = Readiness::compute_digest(spec.chain_id(), height, shard);
+        let digest = Readiness::compute_digest(spec.get_signing_domain(height), height, shard);
         let is_valid =
             self.0.get(shard.as_index()).is_some_and(|entry| entry.is_learner(validator))
                 && signers.is_member(validator)

@@ -40,7 +40,7 @@ impl TestChain {
     }
 
     pub fn sign_payload(&self, payload: SigningPayload, signers: &[ValidatorId]) -> BlsSignature {
-        let digest = payload.compute_digest(self.head.spec().chain_id());
+        let digest = payload.compute_digest(self.head.spec().signing_domain());
         let sign_share = |&id: &ValidatorId| {
             let genesis_entry = self.head.spec().genesis().validators.get(id.as_index());
             let key = self.head.validators().get_validator(id).consensus_key;

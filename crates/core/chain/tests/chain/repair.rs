@@ -56,7 +56,8 @@ impl Network {
 
     fn sign_readiness(&self, validator: ValidatorId) -> Readiness {
         let head = &self.chain.head;
-        let digest = Readiness::compute_digest(head.spec().chain_id(), head.height().next(), SHARD);
+        let digest =
+            Readiness::compute_digest(head.spec().signing_domain(), head.height().next(), SHARD);
         Readiness {
             shard: SHARD,
             validator,
@@ -68,7 +69,7 @@ impl Network {
     fn sign_confirmation(&self, validator: ValidatorId, age_blocks: i64) -> ShardConfirmation {
         let head = &self.chain.head;
         let height = Height(head.height().0.strict_add_signed(-age_blocks));
-        let digest = ShardConfirmation::compute_digest(head.spec().chain_id(), height, SHARD);
+        let digest = ShardConfirmation::compute_digest(head.spec().signing_domain(), height, SHARD);
         let signature = derive_network_key(validator).sign(&digest);
         ShardConfirmation { shard: SHARD, validator, height, signature }
     }

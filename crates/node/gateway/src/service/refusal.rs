@@ -178,6 +178,7 @@ impl Gateway {
         let (height, account) = sender.as_ref().map_err(Problem::clone)?;
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks;
         let hash = signed.transaction.compute_hash(self.spec.chain_id());
+        let digest = self.spec.signing_domain().compute_transaction_digest(&hash);
         let validate_nonce =
             |nonce| account.authority.nonces.validate(nonce, height.next(), max_expiry_blocks);
         match signed.transaction.replay_key.get_nonce().map_or(Ok(()), validate_nonce) {
@@ -185,7 +186,7 @@ impl Gateway {
             Err(error @ NonceError::TooHigh { .. }) => {
                 Err(Problem::new(ErrorCode::NonceTooHigh, error))
             }
-            _ if !account.public_key().verify(&hash, &signed.signature) => {
+            _ if !account.public_key().verify(&digest, &signed.signature) => {
                 Err(Problem::new(ErrorCode::InvalidSignature, TransactionError::InvalidSignature))
             }
             Err(error @ NonceError::TooManyGaps { .. }) => {

@@ -68,7 +68,10 @@ impl SignedReceiptsRoot {
 }
 
 fn compute_digest(spec: &ChainSpec, height: Height, source: ShardId, receipts_root: Hash) -> Hash {
-    Hash::from_value(HashDomain::ReceiptsRoot, &(spec.chain_id(), height, source, receipts_root))
+    Hash::from_value(
+        HashDomain::ReceiptsRoot,
+        &(spec.get_signing_domain(height), height, source, receipts_root),
+    )
 }
 
 /// What the chunk of `root.source` sends to `destination`.

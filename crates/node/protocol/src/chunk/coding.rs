@@ -184,7 +184,7 @@ pub struct WitnessPart {
 }
 
 fn compute_digest(spec: &ChainSpec, manifest: &Manifest, parts_root: &Hash) -> Hash {
-    Hash::from_value(HashDomain::WitnessManifest, &(spec.chain_id(), manifest, parts_root))
+    Hash::from_value(HashDomain::WitnessManifest, &(spec.signing_domain(), manifest, parts_root))
 }
 
 fn hash_part(bytes: &Bytes) -> Hash {

@@ -98,7 +98,7 @@ impl Progress {
         }
         let payload = SigningPayload::Endorsement { chunk_hash };
         let claim = Some(AggregateClaim {
-            digest: payload.compute_digest(context.chain.spec.chain_id()),
+            digest: payload.compute_digest(context.chain.spec.signing_domain()),
             signers: signers.iter().map(|member| member.validator).collect(),
             signature: chunk.endorsements.signature,
         });

@@ -73,7 +73,7 @@ impl ConfirmationPool {
             {
                 *due_height = first_height.saturating_add(OUTDATED_AFTER_BLOCKS);
                 let digest =
-                    ShardConfirmation::compute_digest(chain.spec.chain_id(), height, shard);
+                    ShardConfirmation::compute_digest(chain.spec.signing_domain(), height, shard);
                 let signature = identity.network_key.sign(&digest);
                 write_ahead.send_message_after_sync(
                     chain.head.validators().iter_validators().collect(),

@@ -62,7 +62,7 @@ impl Consensus {
                 .ban_peer(from, format!("proposal of {byte_count} bytes, limit {limit}"));
         }
         let proposer = context.chain.head.duties().get_proposer(round);
-        let digest = proposal.compute_digest(context.chain.spec.chain_id());
+        let digest = proposal.compute_digest(context.chain.spec.signing_domain());
         if proposal.block.header.height != context.chain.height()
             || !context
                 .chain
@@ -168,7 +168,7 @@ impl Consensus {
                 .chain
                 .identity()
                 .network_key
-                .sign(&proposal.compute_digest(context.chain.spec.chain_id()));
+                .sign(&proposal.compute_digest(context.chain.spec.signing_domain()));
             self.round_state.own_proposal = Some(OwnProposal::new(proposal, signature));
         }
         if let Some(own_proposal) = &mut self.round_state.own_proposal {

@@ -120,7 +120,7 @@ impl Tally {
         }
         (self.is_aggregating, self.has_new_shares) = (true, false);
         let (validators, min_weight) = (chain.head.validators().clone(), self.min_weight);
-        let digest = self.payload.compute_digest(chain.spec.chain_id());
+        let digest = self.payload.compute_digest(chain.spec.signing_domain());
         let shares = self.shares.values().copied().collect();
         Some(move || aggregate_valid_shares(validators.scheme(), digest, shares, min_weight))
     }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use basalt_chain::{ChainHead, Duties};
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    ChainSpec, FinalizedBlock, Hash, Height, PeerId, SecretKey, ShardId, SignatureShare,
+    ChainSpec, FinalizedBlock, Height, PeerId, SecretKey, ShardId, SignatureShare, SigningDomain,
     SigningPayload, ValidatorId, ValidatorSet,
 };
 
@@ -20,12 +20,12 @@ pub(crate) struct Identity {
     pub id: ValidatorId,
     pub network_key: SecretKey,
     consensus_key: Arc<dyn ShareSigner>,
-    chain_id: Hash,
+    domain: SigningDomain,
 }
 
 impl Identity {
     pub fn sign_payload(&self, payload: SigningPayload) -> SignatureShare {
-        self.consensus_key.sign_share(&payload.compute_digest(&self.chain_id))
+        self.consensus_key.sign_share(&payload.compute_digest(&self.domain))
     }
 }
 
@@ -53,12 +53,12 @@ pub(crate) struct HeightContext {
 
 impl HeightContext {
     pub fn new(setup: NodeSetup, head: Arc<ChainHead>, height_start: Duration) -> Self {
-        let chain_id = *setup.spec.chain_id();
+        let domain = *setup.spec.signing_domain();
         let identities = match setup.role {
             Role::Validator { id, consensus_key, network_key } => {
                 let keys = [(consensus_key, network_key)].into_iter().chain(setup.other_keys);
                 keys.map(|(consensus_key, network_key)| {
-                    Arc::new(Identity { id, network_key, consensus_key, chain_id })
+                    Arc::new(Identity { id, network_key, consensus_key, domain })
                 })
                 .collect()
             }

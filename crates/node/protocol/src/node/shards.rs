@@ -66,7 +66,8 @@ impl Node {
             {
                 continue;
             }
-            let digest = Readiness::compute_digest(chain.spec.chain_id(), chain.height(), shard);
+            let digest =
+                Readiness::compute_digest(chain.spec.signing_domain(), chain.height(), shard);
             let signature = identity.network_key.sign(&digest);
             let proposers =
                 rounds.clone().map(|round| chain.head.duties().get_proposer(Round(round)));

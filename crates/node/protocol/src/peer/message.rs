@@ -5,8 +5,8 @@ use std::sync::Arc;
 use basalt_types::{
     BatchId, Bitmap, Block, Chunk, ChunkHeader, ChunkPointer, EpochProof, FinalizedBlock, Hash,
     HashDomain, Height, IncludedChunk, ReceiptDelivery, Round, ShardId, ShardSummary, Signature,
-    SignatureShare, SignedChange, SignedTransaction, SliceCertificate, SliceId, Vote,
-    VoteCertificate,
+    SignatureShare, SignedChange, SignedTransaction, SigningDomain, SliceCertificate, SliceId,
+    Vote, VoteCertificate,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -51,8 +51,8 @@ pub struct Proposal {
 
 impl Proposal {
     /// Returns the digest that the proposer signs with its network key.
-    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
-        Hash::from_value(HashDomain::Proposal, &(chain_id, self))
+    pub fn compute_digest(&self, domain: &SigningDomain) -> Hash {
+        Hash::from_value(HashDomain::Proposal, &(domain, self))
     }
 }
 

@@ -40,7 +40,7 @@ pub struct Multicast {
 
 impl Multicast {
     fn compute_digest(&self, context: &Context) -> Hash {
-        Hash::from_value(HashDomain::Multicast, &(context.chain.spec.chain_id(), self))
+        Hash::from_value(HashDomain::Multicast, &(context.chain.spec.signing_domain(), self))
     }
 
     /// Returns the equivalent messages from the origin.

@@ -48,7 +48,7 @@ pub(super) struct DuplicateDetector {
 }
 
 pub(super) fn compute_digest(context: &Context, process: ProcessId) -> Hash {
-    Hash::from_value(HashDomain::Objection, &(context.chain.spec.chain_id(), process))
+    Hash::from_value(HashDomain::Objection, &(context.chain.spec.signing_domain(), process))
 }
 
 impl DuplicateDetector {

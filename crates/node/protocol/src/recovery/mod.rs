@@ -510,7 +510,7 @@ fn is_epoch_known(chain: &HeightContext, height: Height) -> bool {
 fn is_own_vote(context: &Context, SignedVote { vote, share }: SignedVote) -> bool {
     let validators = context.chain.spec.get_validator_set(vote.height);
     let scheme = validators.scheme();
-    let digest = SigningPayload::Vote(vote).compute_digest(context.chain.spec.chain_id());
+    let digest = SigningPayload::Vote(vote).compute_digest(context.chain.spec.signing_domain());
     let signers = vec![context.chain.identity().id];
     scheme.aggregate_shares(&[share]).is_some_and(|signature| {
         scheme.verify_claims(&[AggregateClaim { digest, signers, signature }])

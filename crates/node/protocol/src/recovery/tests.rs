@@ -150,7 +150,8 @@ impl Fixture {
 
     fn sign_vote(&self, signer: u16, height: u64, kind: VoteKind) -> SignedVote {
         let vote = Vote { height: Height(height), round: Round(0), kind };
-        let digest = SigningPayload::Vote(vote).compute_digest(self.context.chain.spec.chain_id());
+        let digest =
+            SigningPayload::Vote(vote).compute_digest(self.context.chain.spec.signing_domain());
         SignedVote { vote, share: derive_consensus_key(ValidatorId(signer)).sign_share(&digest) }
     }
 

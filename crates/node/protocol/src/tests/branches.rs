@@ -778,7 +778,7 @@ fn survivor_withholds_its_blocks_after_a_reported_reset_until_its_head_is_confir
 /// Returns the message with which a peer returns a precommit of [`NODE`] at `height`.
 fn build_latest_vote(height: Height) -> Message {
     let vote = Vote { height, round: Round(0), kind: VoteKind::Precommit(Hash::default()) };
-    let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().chain_id());
+    let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().signing_domain());
     let signed = SignedVote { vote, share: derive_consensus_key(NODE).sign_share(&digest) };
     Message::Safety(SafetyMessage::LatestVote(signed))
 }

@@ -51,7 +51,7 @@ fn start_voter() -> TestNode {
 }
 
 fn sign_payload(payload: SigningPayload, signers: &[ValidatorId]) -> BlsSignature {
-    let digest = payload.compute_digest(LEDGER.spec().chain_id());
+    let digest = payload.compute_digest(LEDGER.spec().signing_domain());
     let shares =
         Vec::from_iter(signers.iter().map(|&id| derive_consensus_key(id).sign_share(&digest)));
     GENESIS.validators().scheme().aggregate_shares(&shares).unwrap()
@@ -99,14 +99,14 @@ fn receive_proposal(
         earlier_prevotes,
     });
     let signature =
-        derive_network_key(proposer).sign(&proposal.compute_digest(LEDGER.spec().chain_id()));
+        derive_network_key(proposer).sign(&proposal.compute_digest(LEDGER.spec().signing_domain()));
     Receive(proposer, HeightMessage::Proposal { proposal, signature, relay_role: None })
 }
 
 /// Returns the steps that deliver every validator's acknowledgement, without any output.
 fn iter_acknowledgements() -> impl Iterator<Item = (Step, Vec<Output>)> {
     let payload = SigningPayload::Acknowledgement { block_hash: GENESIS.hash() };
-    let digest = payload.compute_digest(LEDGER.spec().chain_id());
+    let digest = payload.compute_digest(LEDGER.spec().signing_domain());
     GENESIS.validators().iter_validators().map(move |id| {
         let share = derive_consensus_key(id).sign_share(&digest);
         (Receive(id, HeightMessage::Acknowledgement { share, is_stalling: false }), vec![])

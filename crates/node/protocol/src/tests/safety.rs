@@ -23,7 +23,7 @@ pub(super) fn certify_block(parent: &ChainHead, timestamp_ms: u64) -> FinalizedB
 pub(super) fn sign_commit(header: &BlockHeader) -> Commit {
     let kind = VoteKind::Precommit(header.compute_hash());
     let vote = Vote { height: header.height, round: Round(1), kind };
-    let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().chain_id());
+    let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().signing_domain());
     let shares = (1..8).map(|id| derive_consensus_key(ValidatorId(id)).sign_share(&digest));
     let signature = LEDGER
         .spec()

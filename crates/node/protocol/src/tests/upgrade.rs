@@ -31,7 +31,7 @@ fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
             earlier_prevotes: None,
         });
         let signature =
-            derive_network_key(proposer).sign(&proposal.compute_digest(spec.chain_id()));
+            derive_network_key(proposer).sign(&proposal.compute_digest(spec.signing_domain()));
         let message = HeightMessage::Proposal { proposal, signature, relay_role: None };
         voter.receive_message(proposer, Message::AtHeight(HEIGHT, message));
         let mut messages = voter.actions.iter().filter_map(find_message);

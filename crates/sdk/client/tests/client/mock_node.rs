@@ -185,7 +185,7 @@ impl MockNetwork {
         let signed = attempt
             .transaction
             .clone()
-            .sign(chain.ledger.spec().chain_id(), &derive_account_key(SENDER));
+            .sign(chain.ledger.spec().signing_domain(), &derive_account_key(SENDER));
         chain.add_transaction(signed).unwrap();
     }
 

@@ -52,7 +52,7 @@ fn execute_unrouted_opening(network: &MockNetwork, shard: u64, payment_id: Payme
         operation: build_opening(),
     };
     let signed =
-        transaction.sign(chain.ledger.spec().chain_id(), &derive_account_key(AccountId(0)));
+        transaction.sign(chain.ledger.spec().signing_domain(), &derive_account_key(AccountId(0)));
     chain.add_transaction(signed).unwrap();
     chain.finalize_blocks(1);
 }

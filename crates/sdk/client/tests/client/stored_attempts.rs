@@ -19,7 +19,10 @@ fn stored_attempts_of_both_releases_open_whole() {
             let expected: Value =
                 serde_json::from_str(item["python_json"].as_str().unwrap()).unwrap();
             assert_eq!(expected["created_after"], attempt.created_after.0);
-            let signature = attempt.transaction.sign(&chain_id, &key).signature;
+            let signature = attempt
+                .transaction
+                .sign(&basalt_types::SigningDomain::from_chain_id(chain_id), &key)
+                .signature;
             assert_eq!(expected["signature_hex"], signature.to_string());
         }
     }

@@ -124,7 +124,7 @@ impl Target {
             let (to, reference) = (get_account(1, recipient_index), Default::default());
             let operation = Operation::Transfer { to, currency: CurrencyId(0), amount, reference };
             Transaction { from, replay_key: Nonce(nonce).into(), expiry_height, operation }
-                .sign(self.spec.chain_id(), &key)
+                .sign(self.spec.signing_domain(), &key)
         };
         transfers.into_iter().map(sign_transfer).collect()
     }

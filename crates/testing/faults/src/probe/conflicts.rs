@@ -37,7 +37,7 @@ impl ProbeClient<'_> {
                 let (expiry_height, operation) =
                     (self.choose_expiry_height(), build_transfer(to, amount));
                 let signed = Transaction { from, replay_key, expiry_height, operation }
-                    .sign(spec.chain_id(), secret_key);
+                    .sign(spec.signing_domain(), secret_key);
                 self.submit_transfer(&signed).await?;
                 tracked.push_front(signed);
             }
@@ -46,7 +46,7 @@ impl ProbeClient<'_> {
             if rand::random() {
                 repeat.expiry_height = self.choose_expiry_height();
             }
-            self.submit_transfer(&repeat.sign(spec.chain_id(), secret_key)).await?;
+            self.submit_transfer(&repeat.sign(spec.signing_domain(), secret_key)).await?;
             self.poll_transactions(&tracked).await?;
             self.poll_payments(&tracked, &verifier).await?;
         }

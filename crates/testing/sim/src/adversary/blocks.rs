@@ -172,7 +172,7 @@ impl Adversary {
         proposal: Proposal,
     ) {
         let signature =
-            derive_network_key(proposer).sign(&proposal.compute_digest(self.spec.chain_id()));
+            derive_network_key(proposer).sign(&proposal.compute_digest(self.spec.signing_domain()));
         let (height, proposal) = (proposal.block.header.height, Arc::new(proposal));
         let message = HeightMessage::Proposal { proposal, signature, relay_role: None };
         self.send(proposer, recipients, Message::AtHeight(height, message));

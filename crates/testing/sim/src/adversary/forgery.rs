@@ -84,7 +84,7 @@ impl Forger<'_> {
         let replay_key = sender.authority.nonces.get_next_nonce().into();
         let [placeholder, repeat] =
             [Transaction { replay_key, ..repeat.clone() }, repeat].map(|transaction| {
-                transaction.sign(spec.chain_id(), get_account_key(sender.public_key()))
+                transaction.sign(spec.signing_domain(), get_account_key(sender.public_key()))
             });
         let (pattern, mut replacement) = (encode(&placeholder), encode(&repeat));
         self.transactions = vec![original, placeholder];
@@ -165,7 +165,7 @@ impl Forger<'_> {
             expiry_height: self.get_min_expiry_height(),
             operation: Operation::Transfer { to, currency, amount, reference },
         };
-        self.transactions = vec![transaction.sign(spec.chain_id(), key)];
+        self.transactions = vec![transaction.sign(spec.signing_domain(), key)];
     }
 
     fn inflate_balance(&mut self) -> Option<()> {

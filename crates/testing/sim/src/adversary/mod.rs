@@ -246,7 +246,7 @@ impl Adversary {
 
     fn sign_payload(&self, signer: ValidatorId, payload: SigningPayload) -> SignatureShare {
         assert!(self.controls_node(signer.into()), "validator {signer} is honest");
-        LinearKey::new(signer).sign_share(&payload.compute_digest(self.spec.chain_id()))
+        LinearKey::new(signer).sign_share(&payload.compute_digest(self.spec.signing_domain()))
     }
 
     /// Returns the aggregate of the Byzantine ones among `signers`.

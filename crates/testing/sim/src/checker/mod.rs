@@ -86,7 +86,7 @@ impl Checker {
             capture_risk: CaptureRisk::default(),
             claims: Claims::default(),
             model: Model::new(chain),
-            signatures: SignatureLog::new(*chain.spec.chain_id()),
+            signatures: SignatureLog::new(*chain.spec.signing_domain()),
         }
     }
 
@@ -202,7 +202,7 @@ impl Checker {
         let payload = SigningPayload::Endorsement { chunk_hash: chunk.compute_endorsed_hash() };
         let validators = self.head().validators();
         let is_signed = validators.scheme().verify_claims(&[AggregateClaim {
-            digest: payload.compute_digest(spec.chain_id()),
+            digest: payload.compute_digest(spec.signing_domain()),
             signers: signers.clone().map(|(_, member)| member.validator).collect(),
             signature: chunk.endorsements.signature,
         }]);

@@ -299,7 +299,8 @@ impl Model {
         let max_expiry_height =
             execution_height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
         let sender = self.find_account(from, height);
-        if !sender.is_some_and(|sender| sender.public_key.verify(&hash, &signed.signature))
+        let digest = self.spec.get_signing_domain(height).compute_transaction_digest(&hash);
+        if !sender.is_some_and(|sender| sender.public_key.verify(&digest, &signed.signature))
             || signed
                 .transaction
                 .operation

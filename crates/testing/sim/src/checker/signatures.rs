@@ -3,20 +3,20 @@
 use std::collections::BTreeMap;
 
 use basalt_protocol::{HeightMessage, Message};
-use basalt_types::{Hash, Height, PeerId, Round, ValidatorId, VoteKind};
+use basalt_types::{Hash, Height, PeerId, Round, SigningDomain, ValidatorId, VoteKind};
 
 use crate::{Violation, changes::get_rotated_key_id, derive_network_key};
 
 pub(crate) struct SignatureLog {
-    chain_id: Hash,
+    domain: SigningDomain,
 
     /// Outlives restarts of the signers.
     signed_hashes: BTreeMap<(PeerId, Height, Round, &'static str), Hash>,
 }
 
 impl SignatureLog {
-    pub fn new(chain_id: Hash) -> Self {
-        Self { chain_id, signed_hashes: BTreeMap::new() }
+    pub fn new(domain: SigningDomain) -> Self {
+        Self { domain, signed_hashes: BTreeMap::new() }
     }
 
     /// Exempts the earlier signatures of `node`, whose rollback counts as faulty stake.
@@ -33,7 +33,7 @@ impl SignatureLog {
                 VoteKind::Timeout => return Ok(()),
             },
             HeightMessage::Proposal { proposal, signature, .. } => {
-                let digest = proposal.compute_digest(&self.chain_id);
+                let digest = proposal.compute_digest(&self.domain);
                 let key_ids = [ValidatorId(node.0), get_rotated_key_id(ValidatorId(node.0))];
                 let is_signer =
                     |id| derive_network_key(id).get_public_key().verify(&digest, signature);

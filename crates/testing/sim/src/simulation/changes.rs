@@ -38,7 +38,7 @@ impl Simulation {
         validators: &ValidatorSet,
         payload: SigningPayload,
     ) -> AggregateSignature {
-        let digest = payload.compute_digest(self.chain.spec.chain_id());
+        let digest = payload.compute_digest(self.chain.spec.signing_domain());
         let sign_share = |id: ValidatorId| {
             let is_rotated =
                 validators.get_validator(id).network_key != derive_public_keys(id).network_key;

@@ -250,8 +250,8 @@ fn first_proposer_cannot_date_its_block_in_1970() -> TestResult {
             let body = proposal.block.body.clone();
             let block = head.build_block(proposer, head.get_next_timestamp_ms(), body).unwrap();
             *proposal = Arc::new(Proposal { block: Arc::new(block), ..Proposal::clone(proposal) });
-            *signature =
-                derive_network_key(proposer).sign(&proposal.compute_digest(head.spec().chain_id()));
+            *signature = derive_network_key(proposer)
+                .sign(&proposal.compute_digest(head.spec().signing_domain()));
         }
         vec![(Duration::ZERO, message)]
     })));

@@ -53,7 +53,7 @@ fn oversized_proposal_is_not_relayed() -> TestResult {
     let mut simulation = start_simulation(scenario)?;
     let relayed_count = Rc::new(Cell::new(0));
     let shared_count = relayed_count.clone();
-    let chain_id = *simulation.head().spec().chain_id();
+    let domain = *simulation.head().spec().signing_domain();
     simulation.set_interceptor(Some(Box::new(move |from, _, message| {
         let mut message = message.clone();
         if let Message::AtHeight(_, HeightMessage::Proposal { proposal, signature, relay_role }) =
@@ -62,7 +62,7 @@ fn oversized_proposal_is_not_relayed() -> TestResult {
             if ValidatorId(from.0) == proposer {
                 let chunks = &mut Arc::make_mut(&mut Arc::make_mut(proposal).block).body.chunks;
                 *chunks = chunks.iter().cycle().take(CHUNK_COUNT).cloned().collect();
-                *signature = derive_network_key(proposer).sign(&proposal.compute_digest(&chain_id));
+                *signature = derive_network_key(proposer).sign(&proposal.compute_digest(&domain));
                 *relay_role = Some(basalt_protocol::RelayRole::Primary);
             } else if count_encoded_bytes(proposal) > 100 * CHUNK_COUNT {
                 shared_count.update(|count| count + 1);
@@ -83,7 +83,8 @@ fn forwarder_is_banned_for_an_invalid_signature_but_not_for_another_key() -> Tes
         let forwarder = ValidatorId(0);
         scenario.adversary.validators = vec![forwarder];
         let mut simulation = start_simulation(scenario)?;
-        let (chain_id, key) = (*simulation.head().spec().chain_id(), derive_network_key(forwarder));
+        let (domain, key) =
+            (*simulation.head().spec().signing_domain(), derive_network_key(forwarder));
         let forwarded_count = Rc::new(Cell::new(0));
         let shared_count = forwarded_count.clone();
         simulation.set_interceptor(Some(Box::new(move |from, _, message| {
@@ -92,7 +93,7 @@ fn forwarder_is_banned_for_an_invalid_signature_but_not_for_another_key() -> Tes
                 && from == forwarder.into()
             {
                 for (signed, public_key) in transactions {
-                    *signed = signed.transaction.clone().sign(&chain_id, &key);
+                    *signed = signed.transaction.clone().sign(&domain, &key);
                     if has_rotated_key {
                         *public_key = key.get_public_key();
                     }

@@ -328,7 +328,7 @@ fn learner_that_lies_about_its_readiness_causes_no_departure_and_is_replaced() -
             Message::AtHeight(at, HeightMessage::Acknowledgement { .. })
                 if from == liar.into() && *at == height =>
             {
-                let digest = Readiness::compute_digest(head.spec().chain_id(), height, SHARD);
+                let digest = Readiness::compute_digest(head.spec().signing_domain(), height, SHARD);
                 let signature = derive_network_key(liar).sign(&digest);
                 let readiness = HeightMessage::Readiness { shard: SHARD, signature };
                 messages.push((Duration::ZERO, Message::AtHeight(height, readiness)));

@@ -21,7 +21,7 @@ fn submit_transfer() -> (PendingTransfers, SignedTransfer) {
         scheduled,
         PaymentId([0; 16]),
         EXPIRY_HEIGHT,
-        &Hash([1; 32]),
+        &basalt_types::SigningDomain::from_chain_id(Hash([1; 32])),
         keys,
     ));
     assert!(pending.take_batch(SECOND - Duration::from_nanos(1), 1).0.is_empty());

@@ -199,7 +199,7 @@ async fn get_chunk(State(network): Network, Path((_, height)): Path<(u16, Height
         expiry_height: height,
         operation: build_transfer(AccountId(0), 1),
     };
-    let signed = transaction.sign(network.spec.chain_id(), &SecretKey::from_seed(&[1; 32]));
+    let signed = transaction.sign(network.spec.signing_domain(), &SecretKey::from_seed(&[1; 32]));
     let header = build_block(&network, height).block.body.chunks[0].header.clone();
     encode(&Chunk { header, body: ChunkBody { transactions: vec![signed], ..Default::default() } })
 }
