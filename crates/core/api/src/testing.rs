@@ -36,6 +36,7 @@ pub fn finalize_chunks<'a>(
         witness_bytes: 700,
         certified_after_ms: 250,
         dropped_credits: None,
+        inbox: ledger.ledger().find_inbox_summary(chunk.header.shard),
     });
     let seed = Some(Seed { hash: parent_hash, bias_level: 0 });
     let body = BlockBody { chunks: chunks.collect(), seed, ..BlockBody::default() };
@@ -48,9 +49,10 @@ pub fn finalize_chunks<'a>(
         timestamp_ms: ledger.context.parent_timestamp_ms,
         proposer: ValidatorId(0),
         body_hash: body.compute_hash(),
-        shards_root: build_shards_trie(ledger.ledger().shards()).root(),
+        shards_root: build_shards_trie(&ledger.ledger().list_shard_leaves()).root(),
         chain_state_hash: Hash::default(),
         skip_hash: Hash::default(),
+        history_root: Hash::default(),
     };
     ledger.context.parent_hash = header.compute_hash();
     let commit = sign_commit(ledger.spec(), &header, signer_count);

@@ -2,8 +2,8 @@
 
 use basalt_runtime::HeaderError;
 use basalt_types::{
-    CertificateError, ChangeError, EpochError, Hash, Height, ProtocolVersion, Seed, ShardId,
-    SliceId, ValidatorId, encoding::DecodeError,
+    CertificateError, ChangeError, EpochError, Hash, Height, InboxSummary, ProtocolVersion, Seed,
+    ShardId, SliceId, ValidatorId, encoding::DecodeError,
 };
 
 /// A violated block validity rule.
@@ -50,6 +50,14 @@ pub enum BlockError {
         "chunk of shard {shard} must have dropped_credits exactly if the chain lacks a credited source"
     )]
     ChunkForm { shard: ShardId },
+    #[error("the inbox of shard {shard} is {actual:?}, expected {expected:?}")]
+    InboxSummary {
+        shard: ShardId,
+        actual: Option<Box<InboxSummary>>,
+        expected: Option<Box<InboxSummary>>,
+    },
+    #[error("history_peaks must be those of the history before height {height}")]
+    HistoryPeaks { height: Height },
     #[error(
         "readiness for shard {shard} must be signed by a learner, and names validator {validator}"
     )]

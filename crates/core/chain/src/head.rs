@@ -2,14 +2,14 @@
 
 use std::{iter, sync::Arc};
 
-use basalt_runtime::{ChunkContext, LedgerState, build_shards_trie};
+use basalt_runtime::{ChunkContext, LedgerState, build_chunks_trie, build_shards_trie};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::encoding::decode;
 use basalt_types::{
-    Block, BlockBody, BlockHeader, CertificateError, ChainSpec, ChangeError, EpochProof, Feature,
-    FinalizedBlock, FinalizedHeader, Hash, Height, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS,
-    Placement, ProtocolRules, ProtocolVersion, Seed, ShardId, SignedChange, SigningDomain,
-    SigningPayload, ValidatorId, ValidatorSet, VoteCertificate,
+    Block, BlockBody, BlockHeader, BlockHistory, CertificateError, ChainSpec, ChangeError,
+    EpochProof, Feature, FinalizedBlock, FinalizedHeader, Hash, Height, IncludedChunk,
+    MAX_INCLUSION_DELAY_BLOCKS, Placement, ProtocolRules, ProtocolVersion, Seed, ShardId,
+    SignedChange, SigningDomain, SigningPayload, ValidatorId, ValidatorSet, VoteCertificate,
 };
 
 use crate::duties::DrawInput;
@@ -224,7 +224,8 @@ impl ChainHead {
         }
     }
 
-    /// Builds the next block around `body`, in which it sets the `seed` and the form of each chunk.
+    /// Builds the next block around `body`, in which it sets the `seed`, the `history_peaks`, and the
+    /// form and the `inbox` of each chunk.
     pub fn build_block(
         &self,
         proposer: ValidatorId,
@@ -233,7 +234,12 @@ impl ChainHead {
     ) -> Result<Block, BlockError> {
         body.seed = self.get_recorded_seed(body.version);
         self.ledger().choose_chunk_forms(&mut body);
-        let (header, _) = self.execute_body(proposer, timestamp_ms, &body)?;
+        let mut state = self.execute_body(proposer, timestamp_ms, &body)?;
+        body.history_peaks = self.get_history_peaks().to_vec();
+        for chunk in &mut body.chunks {
+            chunk.inbox = state.ledger().find_inbox_summary(chunk.header.shard);
+        }
+        let header = self.build_header(proposer, timestamp_ms, &body, &mut state);
         Ok(Block { header, body })
     }
 
@@ -252,8 +258,10 @@ impl ChainHead {
         if actual != expected {
             return Err(BlockError::Seed { actual, expected });
         }
-        let (expected, state) =
-            self.execute_body(header.proposer, header.timestamp_ms, &block.body)?;
+        let mut state = self.execute_body(header.proposer, header.timestamp_ms, &block.body)?;
+        self.check_derived_fields(&block.body, state.ledger())?;
+        let expected =
+            self.build_header(header.proposer, header.timestamp_ms, &block.body, &mut state);
         if (header.version, header.epoch) != (expected.version, expected.epoch) {
             return Err(BlockError::Unsupported { version: header.version, epoch: header.epoch });
         }
@@ -261,6 +269,7 @@ impl ChainHead {
         check_hash("shards_root", header.shards_root, expected.shards_root)?;
         check_hash("chain_state_hash", header.chain_state_hash, expected.chain_state_hash)?;
         check_hash("skip_hash", header.skip_hash, expected.skip_hash)?;
+        check_hash("history_root", header.history_root, expected.history_root)?;
         // The duties that were drawn in advance assumed no switch.
         let next_duties = if state.version() == self.state.version() {
             self.duties[1].clone()
@@ -413,12 +422,36 @@ impl ChainHead {
         })
     }
 
+    fn get_history_peaks(&self) -> &[Hash] {
+        self.state.history().map_or(&[], |history| history.peaks())
+    }
+
+    /// Checks the fields that `body` repeats from the chain state. `ledger` is the one after it.
+    fn check_derived_fields(
+        &self,
+        body: &BlockBody,
+        ledger: &LedgerState,
+    ) -> Result<(), BlockError> {
+        if body.history_peaks != self.get_history_peaks() {
+            return Err(BlockError::HistoryPeaks { height: ledger.height() });
+        }
+        for IncludedChunk { header, inbox, .. } in &body.chunks {
+            let expected = ledger.find_inbox_summary(header.shard);
+            if *inbox != expected {
+                let [actual, expected] = [*inbox, expected].map(|inbox| inbox.map(Box::new));
+                return Err(BlockError::InboxSummary { shard: header.shard, actual, expected });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the state after `body`, except for what [`Self::build_header`] records.
     fn execute_body(
         &self,
         proposer: ValidatorId,
         timestamp_ms: u64,
         body: &BlockBody,
-    ) -> Result<(BlockHeader, ChainState), BlockError> {
+    ) -> Result<ChainState, BlockError> {
         let min_timestamp_ms = self.get_next_timestamp_ms();
         if timestamp_ms < min_timestamp_ms {
             return Err(BlockError::Timestamp { timestamp_ms, min_timestamp_ms });
@@ -439,8 +472,25 @@ impl ChainHead {
         if let Some(shard) = self.ledger().find_wrong_chunk_form(body) {
             return Err(BlockError::ChunkForm { shard });
         }
+        Ok(state)
+    }
+
+    /// Records the block with `body` in `state`, the result of its execution, and returns its header.
+    fn build_header(
+        &self,
+        proposer: ValidatorId,
+        timestamp_ms: u64,
+        body: &BlockBody,
+        state: &mut ChainState,
+    ) -> BlockHeader {
         let skip_hash = state.record_parent(self.hash);
-        let header = BlockHeader {
+        let chunks_root = build_chunks_trie(self.spec().shard_count(), body).root();
+        let history_root = state.record_history(BlockHistory {
+            height: state.height(),
+            timestamp_ms,
+            chunks_root,
+        });
+        BlockHeader {
             version: body.version,
             epoch: self.validators().epoch(),
             height: state.height(),
@@ -448,10 +498,10 @@ impl ChainHead {
             timestamp_ms,
             proposer,
             body_hash: body.compute_hash(),
-            shards_root: build_shards_trie(state.ledger().shards()).root(),
+            shards_root: build_shards_trie(&state.ledger().list_shard_leaves()).root(),
             chain_state_hash: state.compute_hash(),
             skip_hash,
-        };
-        Ok((header, state))
+            history_root,
+        }
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use basalt_runtime::LedgerState;
+use basalt_runtime::{HistoryFrontier, LedgerState};
 use basalt_types::{
-    BlockBody, BlockHeader, ChainSpec, EpochProof, Feature, Hash, HashDomain, Height,
+    BlockBody, BlockHeader, BlockHistory, ChainSpec, EpochProof, Feature, Hash, HashDomain, Height,
     MAX_CONFIRMATION_AGE_BLOCKS, MAX_CONFIRMATIONS_PER_BLOCK, ProtocolVersion, Readiness,
     ShardConfirmation, ShardId, ValidatorId, ValidatorSet,
 };
@@ -38,6 +38,8 @@ pub struct ChainState {
     epochs: EpochState,
     /// The hashes of the ancestors to which this block or a later one has a skip link.
     ancestor_hashes: BTreeMap<Height, Hash>,
+    /// Present from the first block of version 5 on.
+    history: Option<HistoryFrontier>,
 }
 
 impl BorshSerialize for ChainState {
@@ -51,6 +53,7 @@ impl BorshSerialize for ChainState {
             snapshot_cycles,
             epochs,
             ancestor_hashes,
+            history,
         } = self;
         (ledger, draw_inputs, participation).serialize(writer)?;
         let bias_levels = draw_inputs.each_ref().map(|input| input.seed_bias_level);
@@ -63,7 +66,12 @@ impl BorshSerialize for ChainState {
         )?;
         self.version().write_field(ProtocolVersion::V3, ancestor_hashes, writer)?;
         self.version().write_field(ProtocolVersion::V3, &(snapshot_cycles, epochs), writer)?;
-        self.version().write_field(ProtocolVersion::V4, &participation.confirmed_heights, writer)
+        self.version().write_field(
+            ProtocolVersion::V4,
+            &participation.confirmed_heights,
+            writer,
+        )?;
+        self.version().write_field(ProtocolVersion::V5, history, writer)
     }
 }
 
@@ -81,6 +89,7 @@ impl BorshDeserialize for ChainState {
             snapshot_cycles: SnapshotCycles::default(),
             epochs: EpochState::default(),
             ancestor_hashes: BTreeMap::new(),
+            history: None,
         };
         [state.draw_inputs[0].seed_bias_level, state.draw_inputs[1].seed_bias_level] =
             state.version().read_field::<[u16; 2]>(ProtocolVersion::V2, reader)?;
@@ -94,6 +103,7 @@ impl BorshDeserialize for ChainState {
             state.version().read_field(ProtocolVersion::V3, reader)?;
         state.participation.confirmed_heights =
             state.version().read_field(ProtocolVersion::V4, reader)?;
+        state.history = state.version().read_field(ProtocolVersion::V5, reader)?;
         Ok(state)
     }
 }
@@ -117,6 +127,7 @@ impl ChainState {
             snapshot_cycles: SnapshotCycles::default(),
             epochs: EpochState::default(),
             ancestor_hashes: BTreeMap::new(),
+            history: None,
         }
     }
 
@@ -161,6 +172,21 @@ impl ChainState {
             self.ancestor_hashes.retain(|&height, _| height <= skip_height);
         }
         self.ancestor_hashes.get(&skip_height).copied().unwrap_or_default()
+    }
+
+    /// The history through the last applied block, if that has one.
+    pub fn history(&self) -> Option<&HistoryFrontier> {
+        self.history.as_ref()
+    }
+
+    /// Appends `leaf`, which is that of the last applied block, and returns its `history_root`.
+    pub(crate) fn record_history(&mut self, leaf: BlockHistory) -> Hash {
+        if !self.version().has(Feature::AccountRecords) {
+            return Hash::default();
+        }
+        let history = self.history.get_or_insert_with(|| HistoryFrontier::new(leaf.height));
+        history.push_leaf(leaf.compute_hash());
+        history.compute_root()
     }
 
     pub(crate) fn compute_state_hash(&self) -> Hash {
@@ -389,6 +415,7 @@ impl ChainState {
             snapshot_cycles,
             epochs,
             ancestor_hashes: self.ancestor_hashes.clone(),
+            history: self.history.clone(),
         })
     }
 }

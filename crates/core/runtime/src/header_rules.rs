@@ -1,8 +1,9 @@
 //! The rules that every voter checks on a chunk header, without the body.
 
 use basalt_types::{
-    AccountId, BatchId, ChainSpec, ChunkHeader, ChunkPointer, Height, MAX_ACCOUNTS_PER_SHARD,
-    MAX_INCLUSION_DELAY_BLOCKS, PartialBatch, ProtocolVersion, ShardId, ShardSummary,
+    AccountId, BatchId, ChainSpec, ChunkHeader, ChunkPointer, Feature, Height,
+    MAX_ACCOUNTS_PER_SHARD, MAX_INCLUSION_DELAY_BLOCKS, PartialBatch, ProtocolVersion, ShardId,
+    ShardSummary,
 };
 
 use crate::{InboxEntry, LedgerState};
@@ -47,6 +48,10 @@ pub enum HeaderError {
         "the credited sources of shard {shard} must be a nonempty bitmap of {shard_count} bits, without its own"
     )]
     CreditedSources { shard: ShardId, shard_count: u16 },
+    #[error(
+        "the chunk of shard {shard} applies batches of its own height under the credit overlay"
+    )]
+    SameBlockCredits { shard: ShardId },
     #[error("the chunk applies a batch of its own height before the older batch {id:?}")]
     OvertakenBatch { id: BatchId },
     #[error("the chunk declines a transfer to {account} as unknown, but that account exists")]
@@ -139,6 +144,9 @@ impl LedgerState {
         let Some(credits) = &header.same_block_credits else { return Ok(()) };
         let (sources, shard, shard_count) =
             (&credits.sources.shards, header.shard, spec.shard_count());
+        if header.version.has(Feature::CreditOverlay) {
+            return Err(HeaderError::SameBlockCredits { shard });
+        }
         if sources.check_bit_count(shard_count.into()).is_err()
             || sources.contains(shard.as_index())
             || sources.iter().next().is_none()

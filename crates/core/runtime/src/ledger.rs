@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, OnceLock};
 
-use basalt_trie::Trie;
 use basalt_types::encoding::{build_invalid_data, read_varints, write_varints};
 use basalt_types::{
     AccountId, BatchId, ChainPosition, ChainSpec, ChunkHeader, Feature, Hash, Height,
@@ -30,6 +29,9 @@ pub struct InboxEntry {
     pub id: BatchId,
     /// Height of the block in which the debits became final.
     pub debit_height: Height,
+    /// Height of the block from which the destination's balances include the batch. Without one, the
+    /// shard's next chunk counts it, or applies it under the rules before the credit overlay.
+    pub credit_height: Option<Height>,
     /// Number of unapplied credits, which are the last of the batch.
     pub credit_count: u16,
     /// The version of the source chunk.
@@ -105,6 +107,9 @@ pub struct LedgerState {
     held_grants: BTreeMap<ShardId, CreditCounts>,
     /// For each shard whose stall a version-3 chunk has ended, the last height of that stall.
     stall_heights: BTreeMap<ShardId, Height>,
+    /// For each shard with counted batches, their distinct credit heights in ascending order. That
+    /// of a batch is the first one from its debit height on. Empty before version 5.
+    credit_heights: BTreeMap<ShardId, Vec<Height>>,
     grants: GrantCache,
 }
 
@@ -117,6 +122,7 @@ impl BorshSerialize for LedgerState {
             demands,
             held_grants,
             stall_heights,
+            credit_heights,
             grants: _,
         } = self;
         (position, shards, pending_chunks, demands).serialize(writer)?;
@@ -125,7 +131,8 @@ impl BorshSerialize for LedgerState {
             ProtocolVersion::V3,
             &(delays, held_grants, stall_heights),
             writer,
-        )
+        )?;
+        position.get_version().write_field(ProtocolVersion::V5, credit_heights, writer)
     }
 }
 
@@ -143,8 +150,16 @@ impl BorshDeserialize for LedgerState {
         for (chunk, delay_blocks) in pending_chunks.iter_mut().zip(delays) {
             chunk.delay_blocks = delay_blocks;
         }
-        let grants = GrantCache::default();
-        Ok(Self { position, shards, pending_chunks, demands, held_grants, stall_heights, grants })
+        Ok(Self {
+            position,
+            shards,
+            pending_chunks,
+            demands,
+            held_grants,
+            stall_heights,
+            credit_heights: version.read_field(ProtocolVersion::V5, reader)?,
+            grants: GrantCache::default(),
+        })
     }
 }
 
@@ -159,6 +174,7 @@ impl LedgerState {
             pending_chunks: Vec::new(),
             held_grants: BTreeMap::new(),
             stall_heights: BTreeMap::new(),
+            credit_heights: BTreeMap::new(),
             grants: GrantCache::default(),
         }
     }
@@ -228,6 +244,7 @@ impl LedgerState {
     }
 
     pub(crate) fn iter_inbox(&self, destination: ShardId) -> impl Iterator<Item = InboxEntry> {
+        let credit_heights = self.credit_heights.get(&destination).map_or(&[][..], Vec::as_slice);
         self.pending_chunks.iter().filter_map(move |chunk| {
             let PendingChunk { height: debit_height, receipts_root, ref unapplied, .. } = *chunk;
             let credit_count = *unapplied.0.get(destination.as_index())?;
@@ -235,6 +252,10 @@ impl LedgerState {
             (credit_count > 0).then(|| InboxEntry {
                 id,
                 debit_height,
+                credit_height: credit_heights
+                    .iter()
+                    .copied()
+                    .find(|&height| height >= debit_height),
                 credit_count,
                 version: self.get_protocol_rules(debit_height).version,
                 receipts_root,
@@ -378,10 +399,21 @@ impl LedgerState {
                 chunk.unapplied.0[shard.as_index()] -= partial.credit_count;
             }
         }
+        if header.version.has(Feature::CreditOverlay) {
+            self.count_batches(shard, header.height);
+        }
     }
-}
 
-/// Builds the trie whose root is a block's `shards_root`.
-pub fn build_shards_trie(shards: &[ShardSummary]) -> Trie {
-    Trie::from_leaves(shards.iter().map(ShardSummary::compute_hash).collect())
+    /// Counts the uncounted batches of `shard` at `height`, and drops the unused credit heights.
+    fn count_batches(&mut self, shard: ShardId, height: Height) {
+        let entries = self.iter_inbox(shard);
+        let mut heights =
+            Vec::from_iter(entries.map(|entry| entry.credit_height.unwrap_or(height)));
+        heights.dedup();
+        if heights.is_empty() {
+            self.credit_heights.remove(&shard);
+        } else {
+            self.credit_heights.insert(shard, heights);
+        }
+    }
 }

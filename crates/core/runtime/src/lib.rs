@@ -18,14 +18,17 @@ mod account;
 mod batch_selection;
 #[cfg(feature = "benchmarking")]
 pub mod benchmarking;
+mod block_history;
 mod builder;
 mod chunk_forms;
+mod counting;
 mod credit_limits;
 mod credit_witness;
 mod execution;
 mod grants;
 mod hashing;
 mod header_rules;
+mod inbox_proof;
 mod ledger;
 mod mandatory_credits;
 mod nonces;
@@ -45,14 +48,18 @@ mod witness_reader;
 mod witness_size;
 
 pub use account::{Account, AccountProof, AccountProofError, Authority, Balances};
+pub use block_history::{
+    HistoryFrontier, build_block_history, build_chunks_trie, hash_history_nodes,
+};
 pub use builder::{BuildError, BuiltChunk, build_chunk};
+pub use counting::build_shards_trie;
 pub use credit_limits::CreditLimits;
 pub use credit_witness::TransferState;
 pub use execution::{ChunkContext, ExecutionError};
 pub use header_rules::HeaderError;
+pub use inbox_proof::{BatchProof, InboxProof};
 pub use ledger::{
     InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS, OVERDUE_AGE_BLOCKS, STALL_BLOCKS,
-    build_shards_trie,
 };
 pub use nonces::{MAX_NONCE_RANGES, NonceError, NonceSet};
 pub use payments::{

@@ -28,6 +28,8 @@ const INLINE_TRANSFER_COUNT: usize = 14;
 pub enum BatchError {
     #[error("batch {id:?} has a malformed proof: {error}")]
     Proof { id: BatchId, error: ProofError },
+    #[error("credit_count {credit_count} must be from 1 to the size of batch {id:?}")]
+    CreditCount { id: BatchId, credit_count: u16 },
     #[error("batch {id:?} yields receipts_root {actual}, expected {expected}")]
     ReceiptsRoot { id: BatchId, actual: Hash, expected: Hash },
 }
@@ -105,6 +107,11 @@ impl VerifiedBatch {
     /// Returns whether a chunk of `version` can have emitted the batch.
     pub(crate) fn matches_version(&self, version: ProtocolVersion) -> bool {
         self.is_divisible == is_divisible(version, self.batch.credits.len())
+    }
+
+    /// Returns whether the source chunk hashed the batch by segments.
+    pub(crate) fn is_divisible(&self) -> bool {
+        self.is_divisible
     }
 
     /// The summed credits.

@@ -33,7 +33,12 @@ fn hash_divisible_batch(batch: &ReceiptBatch, credit_count: usize, segments_root
 
 /// Returns the leaf of `batch` in the `receipts_root` of a chunk of `version`.
 pub fn compute_batch_hash(version: ProtocolVersion, batch: &ReceiptBatch) -> Hash {
-    if !is_divisible(version, batch.credits.len()) {
+    hash_batch(batch, is_divisible(version, batch.credits.len()))
+}
+
+/// Returns the leaf of `batch`, by segments if it `is_divisible`.
+pub(crate) fn hash_batch(batch: &ReceiptBatch, is_divisible: bool) -> Hash {
+    if !is_divisible {
         return Hash::from_value(HashDomain::ReceiptBatch, batch);
     }
     let root = Trie::from_leaves(hash_segments(&batch.credits)).root();

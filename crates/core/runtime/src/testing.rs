@@ -57,6 +57,7 @@ pub fn build_block_body(chunks: &[BuiltChunk]) -> BlockBody {
         witness_bytes: 0,
         certified_after_ms: 0,
         dropped_credits: None,
+        inbox: None,
     });
     BlockBody { chunks: chunks.collect(), ..BlockBody::default() }
 }

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::read_value;
 use crate::{
     AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Hash, HashDomain,
-    Height, ProtocolVersion, Readiness, Round, ShardConfirmation, ShardId, SignedChange,
-    SliceCertificate, ValidatorId, ValidatorSet, Vote, VoteCertificate, VoteKind,
+    Height, InboxSummary, ProtocolVersion, Readiness, Round, ShardConfirmation, ShardId,
+    SignedChange, SliceCertificate, ValidatorId, ValidatorSet, Vote, VoteCertificate, VoteKind,
 };
 
 /// The part of a block that validators vote on and light clients verify.
@@ -29,7 +29,7 @@ pub struct BlockHeader {
     pub proposer: ValidatorId,
     /// Hash of the [`BlockBody`].
     pub body_hash: Hash,
-    /// Merkle root of every shard's [`crate::ShardSummary`] after this block.
+    /// Merkle root of every shard's [`crate::ShardLeaf`] after this block.
     pub shards_root: Hash,
     /// Hash of the chain state after this block, which includes every inbox. The last block of an
     /// epoch has [`crate::EpochProof::compute_commitment`] instead.
@@ -37,6 +37,9 @@ pub struct BlockHeader {
     /// Hash of the ancestor at [`Self::compute_skip_height`]. It is zero if that ancestor precedes
     /// the parent of the first block of version 3, and absent before version 3.
     pub skip_hash: Hash,
+    /// Commits to the [`crate::BlockHistory`] of this block and of all earlier ones from version 5
+    /// on. Absent before version 5.
+    pub history_root: Hash,
 }
 
 impl BorshSerialize for BlockHeader {
@@ -44,7 +47,8 @@ impl BorshSerialize for BlockHeader {
         (self.version, self.epoch, self.height, self.parent_hash).serialize(writer)?;
         (self.timestamp_ms, self.proposer, self.body_hash).serialize(writer)?;
         (self.shards_root, self.chain_state_hash).serialize(writer)?;
-        self.version.write_field(ProtocolVersion::V3, &self.skip_hash, writer)
+        self.version.write_field(ProtocolVersion::V3, &self.skip_hash, writer)?;
+        self.version.write_field(ProtocolVersion::V5, &self.history_root, writer)
     }
 }
 
@@ -62,6 +66,7 @@ impl BorshDeserialize for BlockHeader {
             shards_root: read_value(reader)?,
             chain_state_hash: read_value(reader)?,
             skip_hash: version.read_field(ProtocolVersion::V3, reader)?,
+            history_root: version.read_field(ProtocolVersion::V5, reader)?,
         })
     }
 }
@@ -109,13 +114,17 @@ pub struct IncludedChunk {
     pub certified_after_ms: u16,
     /// Present if `header` is the fallback form of the endorsed one. Absent in version 1.
     pub dropped_credits: Option<DroppedCredits>,
+    /// The shard's counted batches after the block, which derives them. Absent before version 5,
+    /// and until a block includes the chunk.
+    pub inbox: Option<InboxSummary>,
 }
 
 impl BorshSerialize for IncludedChunk {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.header, self.seat_count, &self.endorsements).serialize(writer)?;
         (self.witness_bytes, self.certified_after_ms).serialize(writer)?;
-        self.header.version.write_field(ProtocolVersion::V2, &self.dropped_credits, writer)
+        self.header.version.write_field(ProtocolVersion::V2, &self.dropped_credits, writer)?;
+        self.header.version.write_field(ProtocolVersion::V5, &self.inbox, writer)
     }
 }
 
@@ -128,6 +137,7 @@ impl BorshDeserialize for IncludedChunk {
             witness_bytes: read_value(reader)?,
             certified_after_ms: read_value(reader)?,
             dropped_credits: header.version.read_field(ProtocolVersion::V2, reader)?,
+            inbox: header.version.read_field(ProtocolVersion::V5, reader)?,
             header,
         })
     }
@@ -187,6 +197,9 @@ pub struct BlockBody {
     pub change: Option<Box<SignedChange>>,
     /// In order of shard and validator. Empty before version 4.
     pub confirmations: Vec<ShardConfirmation>,
+    /// The left siblings of this block's leaf in the history, highest first. Any path then follows
+    /// from a logarithmic number of blocks. Empty before version 5.
+    pub history_peaks: Vec<Hash>,
 }
 
 impl BorshSerialize for BlockBody {
@@ -201,6 +214,7 @@ impl BorshSerialize for BlockBody {
             slice_certificates,
             change,
             confirmations,
+            history_peaks,
         } = self;
         (chunks, seed_reveal, acknowledgements).serialize(writer)?;
         version.write_field(ProtocolVersion::V2, seed, writer)?;
@@ -209,7 +223,8 @@ impl BorshSerialize for BlockBody {
             &(readiness, slice_certificates, change),
             writer,
         )?;
-        version.write_field(ProtocolVersion::V4, confirmations, writer)
+        version.write_field(ProtocolVersion::V4, confirmations, writer)?;
+        version.write_field(ProtocolVersion::V5, history_peaks, writer)
     }
 }
 
@@ -229,6 +244,7 @@ impl BlockBody {
             slice_certificates,
             change,
             confirmations: version.read_field(ProtocolVersion::V4, reader)?,
+            history_peaks: version.read_field(ProtocolVersion::V5, reader)?,
         })
     }
 

@@ -18,7 +18,9 @@ pub mod encoding;
 mod epoch_proof;
 mod feature;
 mod genesis;
+mod history;
 mod ids;
+mod inbox;
 mod late;
 mod payment_id;
 mod placement;
@@ -63,9 +65,11 @@ pub use genesis::{
     MIN_EXPIRY_BLOCKS, Parameters, SeatDraw, TOTAL_STAKE_SEATS, compute_max_seat_count,
     count_stake_seats,
 };
+pub use history::{BlockHistory, ChunkHistory, compute_history_root};
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
+pub use inbox::{CountedBatch, InboxSummary, ShardLeaf, compute_inbox_root};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use placement::{Placement, Readiness, ShardPlacement};

@@ -83,6 +83,7 @@ impl TestChain {
             witness_bytes: 0,
             certified_after_ms: 0,
             dropped_credits: None,
+            inbox: None,
         }
     }
 

@@ -142,7 +142,8 @@ impl ProtocolMetrics {
             | Event::ChunkBuildFailed { .. }
             | Event::RetirementsChanged(_)
             | Event::ReplacedBlockIgnored { .. }
-            | Event::CreditDetailsStored { .. } => return,
+            | Event::CreditDetailsStored { .. }
+            | Event::BatchVerified(_) => return,
         };
         counter.inc();
     }

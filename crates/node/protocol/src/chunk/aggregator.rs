@@ -209,6 +209,7 @@ impl Aggregator {
             witness_bytes: announced.witness_bytes,
             certified_after_ms: 0,
             dropped_credits: None,
+            inbox: None,
         };
         if tally.weight() >= committee.size.quorum.into() {
             context.report_step(HeightStep::ChunkCertified);

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
-use basalt_runtime::BuildError;
+use basalt_runtime::{BuildError, VerifiedBatch};
 use basalt_types::{
     Chunk, CreditDetails, FinalizedBlock, Hash, Height, PeerId, Round, ShardId, SliceId,
 };
@@ -19,6 +19,9 @@ pub enum Event {
     BlockFinalized { block: FinalizedBlock, head: Arc<ChainHead> },
     /// A stored shard applied a finalized chunk and staged it in the store.
     ChunkApplied { chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]> },
+    /// The node has a batch of a stored shard's inbox. The event may precede that of the block which
+    /// added the batch.
+    BatchVerified(Arc<VerifiedBatch>),
     /// The store holds the transfers behind a chunk's incoming batches. Heights may be unordered.
     CreditDetailsStored { shard: ShardId, height: Height, details: Arc<CreditDetails> },
     /// The status changed.

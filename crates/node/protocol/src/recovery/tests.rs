@@ -169,6 +169,7 @@ impl Fixture {
             shards_root: hash,
             chain_state_hash: hash,
             skip_hash: hash,
+            history_root: Hash::default(),
         };
         self.sign_commit(header, signer_count)
     }

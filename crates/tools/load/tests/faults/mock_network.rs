@@ -136,6 +136,7 @@ fn build_block(network: &MockNetwork, height: Height) -> FinalizedBlock {
         shards_root: build_zero_value(),
         chain_state_hash: build_zero_value(),
         skip_hash: build_zero_value(),
+        history_root: build_zero_value(),
     };
     // A version-1 chunk header starts with its height, and 0 would introduce a version number.
     let mut chunk_bytes = std::io::Read::chain(&[1][..], std::io::repeat(0));
