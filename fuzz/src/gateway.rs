@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use basalt_api::{AccountResponse, ChunkResponse, ErrorCode, Problem};
-use basalt_gateway::{MAX_PEER_MESSAGE_BYTES, fuzzing};
+use basalt_gateway::MAX_PEER_MESSAGE_BYTES;
+use basalt_history::fuzzing;
 use basalt_types::{Chunk, PeerId};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tempfile::TempDir;
 
 use crate::gateway_fixture::{GATEWAYS, OBSERVER, REPLICA, SHARD};
 use crate::round_trip::{decode_canonical, decode_json};
@@ -91,13 +91,12 @@ pub fn check_peer_reply(input: &[u8]) -> Option<()> {
 pub fn build_index_seeds() -> Seeds {
     let log = GATEWAYS.cluster.nodes[REPLICA].store.get_shard(SHARD).unwrap().chunks();
     let chunks = log.list_keys(..).into_iter().map(|height| log.get(&height).unwrap().unwrap());
-    let directory = TempDir::new().unwrap();
-    fuzzing::build_index_seeds(GATEWAYS.cluster.spec(), &Vec::from_iter(chunks), directory.path())
+    fuzzing::build_index_seeds(GATEWAYS.cluster.spec(), &Vec::from_iter(chunks))
 }
 
 pub fn check_index_file(input: &[u8]) -> Option<()> {
     let (spec, mut ids) = (GATEWAYS.cluster.spec(), GATEWAYS.ids.clone());
     ids.retain(|id| spec.get_shard(id.from) == SHARD);
     let store = GATEWAYS.cluster.nodes[REPLICA].store.get_shard(SHARD).unwrap();
-    fuzzing::check_index_file(spec, store, &ids, TempDir::new().unwrap().path(), input)
+    fuzzing::check_index_file(spec, store, &ids, input)
 }

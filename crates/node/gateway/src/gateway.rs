@@ -17,7 +17,7 @@ use crate::Backend;
 use crate::barrier::ReadBarrier;
 use crate::chain_view::ChainView;
 use crate::concurrency::Limits;
-use crate::index::Indexer;
+use crate::indexer::Indexer;
 use crate::metrics::Metrics;
 use crate::peer_ranking::PeerPenalties;
 use crate::replica::{PastStateCache, ReplicaTable};

@@ -2,7 +2,7 @@
 //!
 //! A request passes through three layers. `http` parses it and applies limits. `service` selects a
 //! finalized height, asks replicas through `routing`, and verifies their replies against this node's
-//! finalized headers. `replica` answers from the state, the store and the history `index`, on this
+//! finalized headers. `replica` answers from the state, the store and the history index, on this
 //! node if it stores the shard and otherwise on a peer.
 //!
 //! Clients take turns in the queues for 8 concurrent downloads, 512 statements and block ranges,
@@ -15,7 +15,7 @@ mod chain_view;
 mod concurrency;
 mod gateway;
 mod http;
-mod index;
+mod indexer;
 mod metrics;
 mod peer_ranking;
 mod replica;
@@ -26,10 +26,8 @@ mod sources;
 mod validator_probe;
 
 pub use backend::{Backend, NodeHealth};
+pub use basalt_history::INDEX_WINDOW_HEIGHTS;
 pub use gateway::{Gateway, GatewaySetup};
 pub use http::ServerOptions;
-#[cfg(feature = "fuzzing")]
-pub use index::fuzzing;
-pub use index::{INDEX_WINDOW_HEIGHTS, truncate_indexes};
 pub use routing::MAX_PEER_MESSAGE_BYTES;
 pub use sources::Departures;

@@ -19,6 +19,10 @@ mod sync;
 #[cfg(test)]
 mod tests;
 
+pub use basalt_history::{
+    HistoryCopy, HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus,
+    MIN_ENDORSED_RETENTION_BLOCKS,
+};
 pub use chunk::{
     BatchOffer, Manifest, PartLayout, PartRoles, PayloadId, PayloadKind, Route, SignedReceiptsRoot,
     WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
@@ -40,8 +44,5 @@ pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{
     HaltCause, NON_VOTING_BLOCK_COUNT, Objection, ProcessId, SafetyMessage, VotingState,
 };
-pub use sync::backfill::{HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus};
-pub use sync::departure::HistoryCopy;
 pub use sync::handover::{HistoryReport, HistoryReports};
 pub use sync::large_part::{PartKey, PartRange};
-pub use sync::retention::MIN_ENDORSED_RETENTION_BLOCKS;

@@ -11,7 +11,7 @@ use basalt_chain::ChainHead;
 use basalt_client::NodeClient;
 use basalt_config::{GENESIS_FILE_NAME, Home};
 use basalt_files::{NetworkFile, NetworkNode, WithPath, read_spec};
-use basalt_gateway::truncate_indexes;
+use basalt_history::truncate_indexes;
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
 use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{ChainSpec, Height, ShardId, ValidatorId};
@@ -320,7 +320,8 @@ impl StoppedHome {
             store.open_existing_shards(spec.iter_shards())?;
         }
         let index_directory = loaded.home.index_directory();
-        truncate_indexes(&spec, &store, &index_directory).with_path(&index_directory)?;
+        let index_files = Arc::new(DiskFileSystem::new(&index_directory));
+        truncate_indexes(&spec, &store, index_files).with_path(&index_directory)?;
         let config = loaded.config.protocol.try_into::<ProtocolConfig>();
         let mut config = config.map_err(|error| AuditError::ProtocolConfig(error.to_string()))?;
         config.archive |= store.is_archive()?;
@@ -337,7 +338,8 @@ impl StoppedHome {
         }
         // The index of such a shard may have outlasted its chunks.
         let directory = &self.index_directory;
-        Ok(truncate_indexes(&self.spec, &self.store, directory).with_path(directory)?)
+        let index_files = Arc::new(DiskFileSystem::new(directory));
+        Ok(truncate_indexes(&self.spec, &self.store, index_files).with_path(directory)?)
     }
 
     async fn check_backup_age(

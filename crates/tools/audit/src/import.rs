@@ -72,7 +72,7 @@ impl HistoryCopy<'_> {
     ) -> Result<()> {
         let first_height =
             base.head.height().max(self.config.get_retention_start(self.last_height));
-        let window_blocks = self.config.get_snapshot_window_blocks() as usize;
+        let window_blocks = self.config.get_retention().get_snapshot_window_blocks() as usize;
         let heights = (first_height.0..=last_height.0).step_by(window_blocks).map(Height);
         let writes = stream::iter(states).map(|state| {
             let (store, spec, heights) =

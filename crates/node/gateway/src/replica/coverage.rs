@@ -1,44 +1,18 @@
-//! The heights for which a replica has history: chunks that are both stored and indexed.
-
-use std::ops::RangeInclusive;
+//! The errors for history that a replica lacks.
 
 use basalt_api::{ErrorCode, HeightRange, Problem};
-use basalt_types::{AccountId, Height, Outcome};
+use basalt_history::{AccountRange, Coverage, Revision};
+use basalt_types::{AccountId, Height};
 
 use super::Replica;
-use crate::{concurrency::report_internal_error, index::Revision};
-
-/// Consecutive heights in which a replica has every event of an account.
-pub(super) struct AccountRange {
-    pub heights: RangeInclusive<Height>,
-    /// The index has the heights from this one on. Any lower ones precede the account's opening.
-    pub indexed_from: Height,
-}
+use crate::concurrency::report_internal_error;
 
 impl Replica {
-    /// Returns the maximal ranges with history, in ascending order. Their bounds are exact from
-    /// `first_height` on. May read a file.
-    fn list_history_ranges(
-        &self,
-        first_height: Height,
-    ) -> Result<Vec<RangeInclusive<Height>>, Problem> {
-        let chunks = self.get_store().chunks();
-        // The index is pruned later than the chunks.
-        let stored_from = match chunks.get_first_key() {
-            Some(first_key) if first_height < first_key => {
-                let chunk = chunks.get(&first_key).map_err(report_internal_error)?;
-                chunk.map_or(first_key, |chunk| chunk.header.previous.height).next()
-            }
-            Some(_) => Height(1),
-            None => return Ok(Vec::new()),
-        };
-        let ranges = self.index.list_covered_ranges().into_iter();
-        let ranges = ranges.map(|range| stored_from.max(*range.start())..=*range.end());
-        Ok(ranges.filter(|range| !range.is_empty()).collect())
+    fn get_coverage(&self) -> Coverage<'_> {
+        Coverage { store: self.get_store(), index: &self.index }
     }
 
-    /// Returns the longest range around `height` in which the replica has every event of `account`,
-    /// clipped at `first_height`. An account has no events before its opening. May read files.
+    /// See [`Coverage::find_account_range`].
     pub(super) fn find_account_range(
         &self,
         account: AccountId,
@@ -46,32 +20,10 @@ impl Replica {
         height: Height,
     ) -> Result<AccountRange, Problem> {
         let revision = self.index.get_revision();
-        let mut ranges = self.list_history_ranges(first_height)?.into_iter();
-        match ranges.find(|range| height <= *range.end()).map(RangeInclusive::into_inner) {
-            Some((start, end)) if start <= first_height || self.is_opened_from(account, start) => {
-                Ok(AccountRange {
-                    heights: first_height..=end,
-                    indexed_from: start.max(first_height),
-                })
-            }
-            Some((start, end)) if start <= height => {
-                Ok(AccountRange { heights: start..=end, indexed_from: start })
-            }
-            _ => Err(self.build_history_problem(height, revision)),
-        }
-    }
-
-    /// Returns whether the first chunk from `height` on shows that `account` did not exist before.
-    fn is_opened_from(&self, account: AccountId, height: Height) -> bool {
-        let (_, key) = self.get_store().chunks().find_adjacent_keys(&height.saturating_sub(1));
-        key.and_then(|key| self.load_chunk(key).ok()).is_some_and(|cached| {
-            let (header, outcomes) = (&cached.chunk.header, cached.chunk.body.outcomes.iter());
-            let opened_count =
-                outcomes.filter(|outcome| matches!(outcome, Outcome::Opened(_))).count();
-            let earlier_count = u64::from(header.account_count) - opened_count as u64;
-            header.previous.height < height
-                && account.get_leaf_index(self.spec.shard_count()) >= earlier_count
-        })
+        let range = self.get_coverage().find_account_range(account, first_height, height);
+        range
+            .map_err(report_internal_error)?
+            .ok_or_else(|| self.build_history_problem(height, revision))
     }
 
     /// Returns `NotRetained` with `detail`, unless a read error may be hiding the data.
@@ -92,14 +44,7 @@ impl Replica {
     /// Returns the error of a search that started at `revision` and missed. It is `NotRetained` only
     /// if the index had every stored chunk and was readable throughout.
     pub(super) fn build_retention_problem(&self, revision: Revision) -> Problem {
-        let mut gap_start = Height(0);
-        for range in self.index.list_covered_ranges() {
-            if self.get_store().chunks().find_adjacent_keys(range.start()).0 >= Some(gap_start) {
-                return self.build_rebuilding_problem();
-            }
-            gap_start = range.end().next();
-        }
-        if self.index.get_revision() != revision {
+        if !self.get_coverage().is_index_complete(revision) {
             return self.build_rebuilding_problem();
         }
         let detail = format!("the required history of shard {} is not retained", self.shard);
@@ -108,19 +53,10 @@ impl Replica {
 
     /// Like [`Self::build_retention_problem`], with the gap around `height`. May read a file.
     pub(super) fn build_history_problem(&self, height: Height, revision: Revision) -> Problem {
-        let ranges = match self.list_history_ranges(Height(1)) {
-            Ok(ranges) => ranges,
-            Err(problem) => return problem,
+        let gap = match self.get_coverage().find_gap(height) {
+            Ok(gap) => HeightRange { first: *gap.start(), last: *gap.end() },
+            Err(error) => return report_internal_error(error),
         };
-        let mut gap = HeightRange { first: Height(1), last: Height(u64::MAX) };
-        for range in ranges {
-            if *range.start() <= height {
-                gap.first = range.end().next().min(height);
-            }
-            if *range.end() >= height {
-                gap.last = gap.last.min(range.start().saturating_sub(1).max(height));
-            }
-        }
         Problem { missing_heights: Some(Box::new(gap)), ..self.build_retention_problem(revision) }
     }
 

@@ -7,6 +7,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_api::{Cursor, Problem};
+use basalt_history::Activity;
 use basalt_types::{
     AccountId, ChainSpec, CreditDetails, CurrencyId, Effect, Height, Outcome, Posting,
     ReceiptBatch, Transaction,
@@ -14,7 +15,7 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{CachedChunk, Query, QueryKind, Replica};
-use crate::{Gateway, concurrency::report_internal_error, index::Activity};
+use crate::{Gateway, concurrency::report_internal_error};
 
 const FIRST_TRANSACTION_INDEX: u32 = 1 << 31;
 const FIRST_SAME_BLOCK_INDEX: u32 = 3 << 30;

@@ -8,7 +8,8 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use basalt_api::{ErrorCode, HeightRange, Problem};
 use basalt_chain::ChainHead;
-use basalt_store::{ShardStore, Store, StoreError, subtract_ranges};
+use basalt_history::list_shard_gaps;
+use basalt_store::{Store, StoreError, subtract_ranges};
 use basalt_types::{Change, Edit, Height, ShardId, ValidatorId, encoding::decode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
@@ -53,29 +54,6 @@ impl MissingHistory {
         let gaps = self.gaps[kind_index].iter().map(|gap| gap.first..=gap.last);
         subtract_ranges(self.retention_start.max(*heights.start())..=*heights.end(), gaps)
     }
-}
-
-/// Returns the gaps of the chunks, credit details and states from `first_height` on, or `None` if
-/// they are not known yet. Reads files.
-fn list_shard_gaps(
-    stored: &ShardStore,
-    first_height: Height,
-) -> Result<Option<[Vec<Heights>; 3]>, StoreError> {
-    let find_snapshot =
-        |height| stored.snapshots().find_latest(height).map(|summary| summary.last_chunk.height);
-    let base_height = find_snapshot(first_height).unwrap_or(first_height).max(Height(1));
-    let last_height =
-        stored.chunks().get_last_key().max(find_snapshot(*ALL_HEIGHTS.end())).unwrap_or_default();
-    let Some(mut chunk_gaps) = stored.find_chunk_gaps(base_height..=last_height)? else {
-        return Ok(None);
-    };
-    chunk_gaps.push(last_height.next()..=*ALL_HEIGHTS.end());
-    // A height without its chunk is no gap of credit details to the store.
-    let mut detail_gaps = stored.list_credit_detail_gaps(first_height..=last_height);
-    detail_gaps.extend(chunk_gaps.iter().cloned());
-    detail_gaps.sort_by_key(|gap| *gap.start());
-    let state_gaps = stored.list_state_gaps(first_height..=*ALL_HEIGHTS.end(), &chunk_gaps);
-    Ok(Some([chunk_gaps, detail_gaps, state_gaps]))
 }
 
 impl MissingHistoryQuery {

@@ -20,13 +20,15 @@ use std::sync::{Arc, OnceLock};
 use std::{io, num::NonZeroUsize, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
+use basalt_history::{ShardIndex, compute_transaction_hashes};
 use basalt_runtime::ShardState;
-use basalt_store::{ShardStore, Store};
+use basalt_store::{DiskFileSystem, ShardStore, Store};
 use basalt_trie::Trie;
 use basalt_types::{ChainSpec, Chunk, CreditDetails, Hash, Height, ShardId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use account::{AccountQuery, PastStateCache};
@@ -48,7 +50,6 @@ use table::Assignment;
 pub(crate) use table::ReplicaTable;
 
 use crate::concurrency::report_internal_error;
-use crate::index::{ShardIndex, build_shard_directory, compute_transaction_hashes};
 use crate::{Backend, Gateway};
 
 /// Time that a replica waits for a chunk that is finalized and not yet applied.
@@ -161,6 +162,8 @@ impl CachedChunk {
 pub(crate) struct Replica {
     pub shard: ShardId,
     pub index: Arc<ShardIndex>,
+    /// Height of the latest chunk that the index has passed.
+    indexed_height: watch::Sender<Height>,
     /// The node no longer backfills the credit details below this height.
     pub retention_start: Mutex<Height>,
     assignment: Arc<Assignment>,
@@ -174,17 +177,18 @@ impl Replica {
     fn open(table: &ReplicaTable, shard: ShardId) -> io::Result<Self> {
         let last_height =
             table.store.get_shard(shard).and_then(|store| store.chunks().get_last_key());
-        let directory = build_shard_directory(&table.index_directory, shard);
+        let last_height = last_height.unwrap_or_default();
         let index = ShardIndex::open(
             table.spec.clone(),
             shard,
-            directory,
-            last_height.unwrap_or_default(),
+            Arc::new(DiskFileSystem::new(&table.index_directory)),
+            last_height,
             table.index_window_heights,
         )?;
         Ok(Self {
             shard,
             index: Arc::new(index),
+            indexed_height: watch::Sender::new(last_height),
             retention_start: Mutex::default(),
             assignment: table.assignment.clone(),
             spec: table.spec.clone(),
@@ -197,6 +201,8 @@ impl Replica {
     pub fn append_chunk(&self, chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]>) {
         self.cache_chunk(CachedChunk::new(chunk.clone(), transaction_hashes.clone().into()));
         self.index.append_chunk(&chunk, &transaction_hashes);
+        self.indexed_height.send_modify(|height| *height = chunk.header.height.max(*height));
+        self.index.seal_full_segment();
     }
 
     /// Returns false on a former replica or a learner, which answers only from what it has stored.
@@ -209,8 +215,9 @@ impl Replica {
         if !self.is_current() {
             return Ok(());
         }
-        let result = timeout(CATCH_UP_TIMEOUT, self.index.wait_for_chunk(chunk_height)).await;
-        result.map_err(|_| self.build_behind_problem(chunk_height))
+        let mut receiver = self.indexed_height.subscribe();
+        let result = timeout(CATCH_UP_TIMEOUT, receiver.wait_for(|&height| height >= chunk_height));
+        result.await.map(drop).map_err(|_| self.build_behind_problem(chunk_height))
     }
 
     /// Returns the finalized height of the local state.

@@ -5,15 +5,13 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_api::limits::{MAX_STATUS_IDS, MAX_STATUS_PAYMENTS};
 use basalt_api::{ErrorCode, PaymentKey, Problem};
+use basalt_history::{Lookup, Revision};
 use basalt_types::{Hash, Height, Outcome, Transaction, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BULK_QUERY_TIMEOUT, CachedChunk, DEFAULT_QUERY_TIMEOUT, Query, QueryKind, Replica};
+use crate::Gateway;
 use crate::concurrency::check_item_count;
-use crate::{
-    Gateway,
-    index::{Lookup, Revision},
-};
 
 /// A reply stops adding chunks once it has hashed this many outcomes, counting each chunk as at
 /// least [`MIN_CHUNK_COST`]. The remaining ids are unknown until the next query.

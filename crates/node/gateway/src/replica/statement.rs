@@ -8,13 +8,14 @@
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::{Cursor, ErrorCode, Problem, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
+use basalt_history::Activity;
 use basalt_runtime::Balances;
 use basalt_types::{AccountId, Amount, CurrencyId, Height};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::events::{MAX_PAGE_CHUNKS, get_resume_height};
 use super::{BULK_QUERY_TIMEOUT, ChunkEvent, Query, QueryKind, Replica};
-use crate::{Gateway, index::Activity};
+use crate::Gateway;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StatementQuery {

@@ -7,10 +7,10 @@ use std::collections::{HashMap, HashSet};
 use std::{hash::Hash, sync::Arc};
 
 use basalt_api::{ErrorCode, Problem};
+use basalt_history::{Execution, Lookup};
 use basalt_trie::compute_root;
 use basalt_types::{Height, ShardId, Transaction, TransactionId};
 
-use crate::index::{Execution, Lookup};
 use crate::replica::{OutcomesQuery, ProvedChunk};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 

@@ -10,13 +10,14 @@ use basalt_api::{
     AbsenceProof, Encoded, ErrorCode, OperationJson, OutcomeLeaf, OutcomesProof, PaymentKey,
     PaymentStatus, PaymentsProof, Problem, TransactionState,
 };
+use basalt_history::Execution;
 use basalt_types::{Height, ShardId, Transaction};
 use futures::future::join_all;
 
 use super::payment_set::UnusedPayments;
 use super::status::{StatusBuilder, Wait};
 use crate::replica::{PaymentOutcomesQuery, ProvedChunk};
-use crate::{Gateway, chain_view::BlockView, index::Execution, routing::Route};
+use crate::{Gateway, chain_view::BlockView, routing::Route};
 
 /// Each past set that a request needs may cost a replay and a proof of all the shard's keys.
 const MAX_PAST_SETS_PER_SHARD: usize = 4;

@@ -10,14 +10,13 @@ use basalt_api::{
     Encoded, OperationJson, Problem, TransactionProof, TransactionResponse, TransactionState,
     TransactionStatus, WaitStage,
 };
+use basalt_history::Execution;
 use basalt_types::{Chunk, CreditKey, Height, MAX_CREDIT_KEY, ShardId, TransactionId};
 use futures::future::join_all;
 use tokio::time::Instant;
 
 use super::Confirmation;
-use crate::{
-    Gateway, chain_view::BlockView, index::Execution, replica::ProvedChunk, routing::Route,
-};
+use crate::{Gateway, chain_view::BlockView, replica::ProvedChunk, routing::Route};
 
 /// The stage that a request waits for, and the end of that wait.
 pub(crate) type Wait = Option<(WaitStage, Instant)>;

@@ -2,11 +2,9 @@
 
 use std::num::NonZeroU64;
 
+use basalt_history::RetentionPolicy;
 use basalt_types::{Height, ed25519::has_ifma};
 use serde::{Deserialize, Serialize};
-
-/// Of older snapshots, one in this many stays, as a starting point for historical reads.
-const SPARSE_SNAPSHOT_RATIO: u64 = 16;
 
 /// See [`ProtocolConfig::validate_retention`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -102,11 +100,19 @@ impl Default for ProtocolConfig {
 }
 
 impl ProtocolConfig {
+    /// Returns the policy that these settings describe.
+    pub fn get_retention(&self) -> RetentionPolicy {
+        RetentionPolicy {
+            retention_blocks: self.retention_blocks,
+            start_height: Height(self.retention_start_height),
+            snapshot_interval_blocks: self.snapshot_interval_blocks,
+            is_archive: self.archive,
+        }
+    }
+
     /// Returns the first height that a node with the head `head_height` keeps.
     pub fn get_retention_start(&self, head_height: Height) -> Height {
-        let window_start = head_height.saturating_sub(self.get_retention_blocks());
-        let start_height = Some(Height(self.retention_start_height));
-        start_height.filter(|&height| height <= head_height).unwrap_or_default().max(window_start)
+        self.get_retention().get_first_height(head_height)
     }
 
     /// Refuses a `retention_start_height` that covers all history of a store with the head
@@ -117,28 +123,6 @@ impl ProtocolConfig {
             return Err(RetentionError { retention_start_height, head_height });
         }
         Ok(())
-    }
-
-    /// Returns the height of the checkpoint from which the chain state at `height` is replayed.
-    pub(crate) fn get_checkpoint_height(&self, height: Height) -> Height {
-        height.saturating_sub(height.0 % self.snapshot_interval_blocks)
-    }
-
-    /// Returns the length of the retention window, which is `u64::MAX` without a limit.
-    pub(crate) fn get_retention_blocks(&self) -> u64 {
-        self.retention_blocks.filter(|_| !self.archive).unwrap_or(u64::MAX)
-    }
-
-    /// Returns the length of the aligned windows of which pruning keeps the first snapshot each.
-    pub fn get_snapshot_window_blocks(&self) -> u64 {
-        let sparse_blocks =
-            self.snapshot_interval_blocks.get().saturating_mul(SPARSE_SNAPSHOT_RATIO);
-        sparse_blocks.min(self.retention_blocks.unwrap_or(u64::MAX) / 2).max(1)
-    }
-
-    /// Returns the largest number of heights between two kept snapshots of a running shard.
-    pub(crate) fn get_max_snapshot_distance(&self) -> u64 {
-        self.get_snapshot_window_blocks().saturating_add(self.snapshot_interval_blocks.get())
     }
 
     /// Returns the number of missing heights from which a checkpoint or snapshot replaces replay.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use basalt_chain::BlockError;
 
+use basalt_history::{Inquiry, StepResult};
 use basalt_store::{Store, StoreError};
 use basalt_types::{Hash, Height, PeerId, ShardId, SliceId, ValidatorId, Vote};
 
@@ -13,7 +14,7 @@ use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages}
 use crate::recovery::{BlockConflict, HeadComparison};
 use crate::replica::job::ReplicaJobResult;
 use crate::slices::SliceJobResult;
-use crate::sync::{backfill::StepResult, block_sync::VerifiedBlocks};
+use crate::sync::block_sync::VerifiedBlocks;
 
 /// Where a job runs.
 ///
@@ -135,7 +136,7 @@ pub(crate) enum JobResult {
     BranchRecordWritten,
     ConflictWritten,
     ReleaseWritten,
-    StorePruned(Vec<crate::sync::departure::Inquiry>),
+    StorePruned(Vec<Inquiry>),
 }
 
 /// The result of a [`HeightJob`].

@@ -72,7 +72,8 @@ impl Node {
             }
             // A replica that will delete the history sooner than the former one confirms nothing.
             (Message::Request(Request::HistoryCopy(copy)), _)
-                if context.chain.config.get_retention_blocks() < copy.retention_blocks => {}
+                if context.chain.config.get_retention().get_retention_blocks()
+                    < copy.retention_blocks => {}
             (Message::Request(Request::HistoryReports), _) => {
                 if context.peers.quotas.admit_request(&context.timers, peer, 1) {
                     let released = context.retirements.iter_released().collect();
@@ -207,7 +208,7 @@ impl Node {
                 self.handover.handle_reports(&context.chain.head, from, reports)
             }
             (Message::HistoryKept(copy), Some(from)) => {
-                self.retention.confirmations.handle_confirmation(context, from, copy)
+                self.retention.handle_confirmation(context, from, copy)
             }
             (Message::ShardConfirmation { shard, height, signature }, Some(validator)) => {
                 let confirmation = ShardConfirmation { shard, validator, height, signature };

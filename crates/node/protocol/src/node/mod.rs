@@ -102,7 +102,7 @@ impl Node {
         let shards = match &setup.role {
             Role::Validator { id, .. } => {
                 store.open_existing_shards(setup.spec.iter_shards())?;
-                Vec::from_iter(shards::list_followed_shards(&head, *id))
+                Vec::from_iter(basalt_history::list_followed_shards(&head, *id))
             }
             Role::Observer { shards } => shards.clone(),
         };

@@ -1,26 +1,15 @@
 //! Opens and closes shards as the placement changes, and announces that a learner is ready.
 //!
 //! A closed shard leaves memory, but its files are served to peers until they are redundant. See
-//! [`crate::sync::departure`].
+//! [`basalt_history::Confirmations`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use basalt_chain::ChainHead;
-use basalt_types::{Readiness, Round, ShardId, ValidatorId};
+use basalt_history::list_followed_shards;
+use basalt_types::{Readiness, Round, ShardId};
 
 use crate::{Event, HeightMessage, Node, replica::Replica};
-
-/// Returns the shards that `validator` follows at the two heights after `head`, or at an earlier
-/// one whose chunks are still includable.
-pub(crate) fn list_followed_shards(head: &ChainHead, validator: ValidatorId) -> BTreeSet<ShardId> {
-    let heights = (0..).map(|offset| head.height().next().saturating_sub(offset));
-    let duties = heights.map_while(|height| head.find_duties(height));
-    duties
-        .chain([head.following_duties()])
-        .flat_map(|duties| duties.placement().iter_followed_shards(validator))
-        .collect()
-}
 
 /// The rounds of one height to whose proposers the readiness for each shard was last sent.
 pub(super) type AnnouncedRounds = BTreeMap<ShardId, RangeInclusive<u32>>;

@@ -9,11 +9,12 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::{BlockError, ChainHead};
+use basalt_history::is_full_answer;
 use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height, ValidatorId};
 use rand::seq::IndexedRandom;
 
 use super::finality::Finality;
-use super::server::{MAX_REQUEST_ITEMS, is_full_answer};
+use super::server::MAX_REQUEST_ITEMS;
 use crate::context::height_context::HeightContext;
 use crate::context::job::JobResult;
 use crate::context::{outbox::Outbox, timers::Timers};

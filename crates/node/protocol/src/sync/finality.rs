@@ -4,9 +4,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_api::{ProofError, ProofVerifier};
+use basalt_history::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS};
 use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height};
 
-use super::backfill::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS};
 use super::block_sync::VerifiedBlocks;
 
 pub(super) struct Finality(ProofVerifier);

@@ -2,7 +2,6 @@
 
 pub(crate) mod backfill;
 pub(crate) mod block_sync;
-pub(crate) mod departure;
 mod finality;
 pub(crate) mod handover;
 pub(crate) mod large_part;

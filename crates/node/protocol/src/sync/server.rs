@@ -3,9 +3,9 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use basalt_history::{MAX_HISTORY_RECORDS, collect_items, read_history};
 use basalt_runtime::derive_deliveries;
 use basalt_store::{Store, StoreError};
-use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
     BatchId, Bitmap, ChainSpec, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, Height,
     MAX_INCLUSION_DELAY_BLOCKS, PeerId, ProtocolVersion, ReceiptDelivery, ShardId,
@@ -13,7 +13,6 @@ use basalt_types::{
 };
 use borsh::BorshSerialize;
 
-use super::backfill::{MAX_HISTORY_RECORDS, read_history};
 use super::large_part::{read_part_answer, read_range_answer};
 use super::request_queue::RequestQueue;
 use crate::context::job::JobResult;
@@ -23,8 +22,6 @@ use crate::{Lane, Message, Request, context::Context};
 pub(crate) const MAX_REQUEST_ITEMS: usize = 64;
 /// Number of heights that an inventory covers.
 pub(crate) const INVENTORY_HEIGHT_COUNT: u64 = 8192;
-/// An answer ends with the item that reaches this size.
-const MAX_ANSWER_BYTES: usize = 1 << 20;
 
 type Answer = Result<Option<Message>, StoreError>;
 
@@ -218,29 +215,6 @@ fn collect_answer<T: BorshSerialize>(
     collect_items(results).map(|items| (!items.is_empty()).then(|| build_message(items)))
 }
 
-/// Returns whether an answer with `items` had no space for more. It has at most `max_count` items.
-pub(super) fn is_full_answer<T: BorshSerialize>(
-    items: impl ExactSizeIterator<Item = T>,
-    max_count: usize,
-) -> bool {
-    items.len() >= max_count
-        || items.map(|item| count_encoded_bytes(&item)).sum::<usize>() >= MAX_ANSWER_BYTES
-}
-
-/// Reads as many of `results` as fit one answer.
-pub(super) fn collect_items<T: BorshSerialize>(
-    mut results: impl Iterator<Item = Result<T, StoreError>>,
-) -> Result<Vec<T>, StoreError> {
-    let (mut items, mut byte_count) = (Vec::new(), 0);
-    while byte_count < MAX_ANSWER_BYTES
-        && let Some(item) = results.next().transpose()?
-    {
-        byte_count += count_encoded_bytes(&item);
-        items.push(item);
-    }
-    Ok(items)
-}
-
 fn read_blocks(store: &Store, first_height: Height, min_skipped_blocks: u64) -> Answer {
     // The second-newest checkpoint precedes the newest snapshot of every running shard, so the
     // requester gets the blocks of all chunks that it will replay.
@@ -358,6 +332,7 @@ fn read_applied_receipts(
 mod tests {
     use basalt_runtime::testing::{TestLedger, build_transfer};
     use basalt_types::AccountId;
+    use basalt_types::encoding::count_encoded_bytes;
 
     use super::*;
 

@@ -1,15 +1,16 @@
 //! The fuzz target of index files. An input is an encoded list of pages, which get valid checksums,
 //! followed by bytes that are appended unchanged.
 
-use std::{fs, path::Path, sync::Arc};
+use std::sync::Arc;
 
-use basalt_store::ShardStore;
+use basalt_store::{MemoryFileSystem, ShardStore};
 use basalt_types::encoding::{count_encoded_bytes, encode};
-use basalt_types::{ChainSpec, Chunk, Height, TransactionId};
+use basalt_types::{ChainSpec, Chunk, Height, ShardId, TransactionId};
 use borsh::BorshDeserialize;
 
+use super::directory::Directory;
 use super::record::{Record, TransactionRecord};
-use super::segment::{OpenSegment, build_segment_path};
+use super::segment::OpenSegment;
 use super::table::{CHECKSUM_BYTES, append_page};
 use super::{Lookup, ShardIndex, compute_transaction_hashes};
 
@@ -17,15 +18,18 @@ use super::{Lookup, ShardIndex, compute_transaction_hashes};
 const MAX_SYNCHRONIZE_CALLS: usize = 3;
 
 /// Returns the segment of `chunks` as pages and as a file. Each table must have exactly one page.
-pub fn build_index_seeds(spec: &ChainSpec, chunks: &[Chunk], directory: &Path) -> Vec<Vec<u8>> {
+pub fn build_index_seeds(spec: &ChainSpec, chunks: &[Chunk]) -> Vec<Vec<u8>> {
     let mut segment = OpenSegment::new(*spec.chain_id(), Height(0));
     segment.header.fingerprint_key = [0; 16];
     for chunk in chunks {
         let transaction_hashes = compute_transaction_hashes(chunk, spec.chain_id());
         segment.append_chunk(chunk, &transaction_hashes, spec.shard_count());
     }
-    segment.write_file(directory).unwrap();
-    let file = fs::read(build_segment_path(directory, Height(1))).unwrap();
+    let directory = Directory::new(Arc::new(MemoryFileSystem::new()), ShardId(0));
+    segment.write_file(&directory).unwrap();
+    let written = directory.open_file(Height(1)).unwrap();
+    let mut file = vec![0; written.get_size().unwrap() as usize];
+    written.read_bytes(0, &mut file).unwrap();
     let record_count: usize = chunks.iter().map(|chunk| chunk.body.transactions.len()).sum();
     let (header, tables) = file.split_at(count_encoded_bytes(&segment.header) + CHECKSUM_BYTES);
     let (transactions, activity) =
@@ -34,13 +38,12 @@ pub fn build_index_seeds(spec: &ChainSpec, chunks: &[Chunk], directory: &Path) -
     vec![encode(&pages[..]), [&encode(&pages[..0])[..], &file].concat()]
 }
 
-/// Searches and then repairs an index whose only file is `input`, in the empty `directory`. Returns
-/// `Some` if the file has each of `ids`.
+/// Searches and then repairs an index whose only file is `input`. Returns `Some` if the file has
+/// each of `ids`.
 pub fn check_index_file(
     spec: &Arc<ChainSpec>,
     store: &ShardStore,
     ids: &[TransactionId],
-    directory: &Path,
     mut input: &[u8],
 ) -> Option<()> {
     let mut file = Vec::new();
@@ -48,13 +51,14 @@ pub fn check_index_file(
         append_page(&mut file, &page);
     }
     file.extend_from_slice(input);
-    fs::write(build_segment_path(directory, Height(1)), file).unwrap();
+    let file_system = Arc::new(MemoryFileSystem::new());
+    Directory::new(file_system.clone(), store.shard()).write_file(Height(1), &file).unwrap();
 
     let last_height = store.chunks().get_last_key().unwrap();
     let index = ShardIndex::open(
         spec.clone(),
         store.shard(),
-        directory.into(),
+        file_system,
         last_height,
         super::INDEX_WINDOW_HEIGHTS,
     )

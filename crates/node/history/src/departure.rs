@@ -12,9 +12,7 @@ use basalt_types::{Height, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::RngExt;
 
-use super::backfill::read_history;
-use crate::context::Context;
-use crate::{HistoryKind, HistoryRecords, HistoryRequest, Message, ProtocolConfig, Request};
+use crate::{HistoryKind, HistoryRecords, HistoryRequest, RetentionPolicy, read_history};
 
 /// Number of random heights in a sample. It also has the first one, which a backfill fetches last.
 const RANDOM_SAMPLE_HEIGHT_COUNT: usize = 15;
@@ -34,7 +32,11 @@ pub struct HistoryCopy {
 
 impl HistoryCopy {
     /// Returns `None` if `stored` has neither a chunk nor a snapshot.
-    fn find(stored: &ShardStore, retention_start: Height, config: &ProtocolConfig) -> Option<Self> {
+    fn find(
+        stored: &ShardStore,
+        retention_start: Height,
+        policy: &RetentionPolicy,
+    ) -> Option<Self> {
         let heights = (stored.snapshots().list_heights().into_iter())
             .chain(stored.snapshots().list_suspended_heights())
             .chain(stored.chunks().list_corrupt_keys())
@@ -44,12 +46,12 @@ impl HistoryCopy {
             shard: stored.shard(),
             first_height: heights.clone().min()?.max(retention_start),
             last_height: heights.max()?,
-            retention_blocks: config.get_retention_blocks(),
+            retention_blocks: policy.get_retention_blocks(),
         })
     }
 
     /// Returns whether `store` durably has every chunk, credit detail and state of these heights.
-    pub(crate) fn is_stored_in(self, store: &Store) -> Result<bool, StoreError> {
+    pub fn is_stored_in(self, store: &Store) -> Result<bool, StoreError> {
         let Some(stored) = store.get_shard(self.shard) else { return Ok(false) };
         let Some(base) = stored.snapshots().find_latest(self.first_height) else {
             return Ok(false);
@@ -71,7 +73,7 @@ impl HistoryCopy {
 }
 
 /// A question to the replicas of a shard, with their answers.
-pub(crate) struct Inquiry {
+pub struct Inquiry {
     copy: HistoryCopy,
     /// A request for chunks and one for credit details, each with this node's own answer.
     samples: Vec<(HistoryRequest, HistoryRecords)>,
@@ -82,6 +84,11 @@ pub(crate) struct Inquiry {
 }
 
 impl Inquiry {
+    /// The history that the question is about.
+    pub fn copy(&self) -> HistoryCopy {
+        self.copy
+    }
+
     /// Draws the samples of `copy`, which `stored` holds.
     pub(super) fn new(
         store: &Store,
@@ -117,36 +124,31 @@ impl Inquiry {
 
 /// The latest inquiry about each shard.
 #[derive(Default)]
-pub(crate) struct Confirmations(BTreeMap<ShardId, Inquiry>);
+pub struct Confirmations(BTreeMap<ShardId, Inquiry>);
 
 impl Confirmations {
-    /// Asks the current replicas whether they keep the copy of each of `inquiries`.
-    pub fn request(context: &mut Context, inquiries: Vec<Inquiry>) -> Self {
-        for &Inquiry { copy, .. } in &inquiries {
-            let replicas = context.chain.head.placement().get_replicas(copy.shard).to_vec();
-            context.send(replicas, Message::Request(Request::HistoryCopy(copy)));
-        }
+    /// Starts to collect the answers to `inquiries`.
+    pub fn new(inquiries: Vec<Inquiry>) -> Self {
         Self(inquiries.into_iter().map(|inquiry| (inquiry.copy.shard, inquiry)).collect())
     }
 
-    /// Requests the samples once every replica has confirmed.
-    pub fn handle_confirmation(
+    /// Records that `from` keeps `copy`. Returns the requests for samples, once every replica does.
+    pub fn add_confirmation(
         &mut self,
-        context: &mut Context,
+        head: &ChainHead,
         from: ValidatorId,
         copy: HistoryCopy,
-    ) {
+    ) -> Vec<HistoryRequest> {
         let inquiry = self.0.get_mut(&copy.shard).filter(|inquiry| inquiry.copy == copy);
-        let Some(inquiry) = inquiry else { return };
+        let Some(inquiry) = inquiry else { return Vec::new() };
         inquiry.confirming_replicas.insert(from);
-        let replicas = context.chain.head.placement().get_replicas(copy.shard).to_vec();
-        if replicas.iter().all(|id| inquiry.confirming_replicas.contains(id))
-            && !std::mem::replace(&mut inquiry.is_sample_requested, true)
+        let replicas = head.placement().get_replicas(copy.shard);
+        if !replicas.iter().all(|id| inquiry.confirming_replicas.contains(id))
+            || std::mem::replace(&mut inquiry.is_sample_requested, true)
         {
-            for (request, _) in &inquiry.samples {
-                context.send(replicas.clone(), Message::Request(Request::History(request.clone())));
-            }
+            return Vec::new();
         }
+        inquiry.samples.iter().map(|(request, _)| request.clone()).collect()
     }
 
     /// Takes note of `records` if they are the answer to a request for a sample.
@@ -178,12 +180,12 @@ impl Confirmations {
 pub(super) fn release_shard(
     stored: &ShardStore,
     head: &ChainHead,
-    config: &ProtocolConfig,
+    policy: &RetentionPolicy,
     retention_start: Height,
     confirmations: &Confirmations,
 ) -> Result<Option<HistoryCopy>, StoreError> {
     let (shard, ledger) = (stored.shard(), head.ledger());
-    let Some(copy) = HistoryCopy::find(stored, retention_start, config) else { return Ok(None) };
+    let Some(copy) = HistoryCopy::find(stored, retention_start, policy) else { return Ok(None) };
     let last_height = copy.last_height;
     if ledger.is_stalled(shard)
         || last_height >= head.state().get_durable_height(head.spec(), shard)

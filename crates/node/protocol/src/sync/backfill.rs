@@ -8,20 +8,14 @@
 //! The current height never waits for a task: jobs run on [`Lane::Maintenance`] and write to their
 //! own segments, and answers have the lowest priority.
 
-mod records;
-mod scan;
-mod step;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use basalt_history::{
+    HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus, Scope, Step, StepResult,
+};
 use basalt_types::{Height, PeerId, ShardId, ValidatorId};
 
-pub use self::records::{HistoryKind, HistoryRecords, HistoryRequest};
-pub(crate) use self::records::{MAX_HISTORY_RECORDS, read_history};
-pub use self::scan::HistoryStatus;
-pub(crate) use self::step::StepResult;
-use self::{scan::Scope, step::Step};
 use crate::context::{Context, job::JobResult};
 use crate::{Event, HistoryReport, Lane, Message, Request, replica::Replica};
 
@@ -99,6 +93,18 @@ pub(crate) struct Backfill(BTreeMap<Option<ShardId>, Task>);
 
 type Replicas = BTreeMap<ShardId, Replica>;
 
+fn build_scope(context: &Context, replicas: &Replicas, shard: Option<ShardId>) -> Scope {
+    let follower = shard.and_then(|shard| Some(&replicas.get(&shard)?.follower));
+    Scope {
+        head: context.chain.head.clone(),
+        shard,
+        retention: context.chain.config.get_retention(),
+        applied_height: follower.and_then(|follower| follower.get_applied_height()),
+        synced_height: context.outbox.synced_height(),
+        is_replay_failing: follower.is_some_and(|follower| follower.is_replay_failing()),
+    }
+}
+
 impl Backfill {
     pub fn poll(&mut self, context: &mut Context, replicas: &Replicas, is_caught_up: bool) {
         let is_requesting = |task: &&Task| matches!(task.phase, Phase::Requesting { .. });
@@ -118,7 +124,7 @@ impl Backfill {
             {
                 pending_count += 1;
             } else {
-                task.start_step(context, Scope::new(context, replicas, shard), None);
+                task.start_step(context, build_scope(context, replicas, shard), None);
             }
         }
     }
@@ -162,7 +168,7 @@ impl Backfill {
             if context.chain.head.validators().config().retired.contains(&source) {
                 task.record_answer(source, records.is_empty());
             }
-            let scope = Scope::new(context, replicas, shard);
+            let scope = build_scope(context, replicas, shard);
             task.start_step(context, scope, Some(records));
         }
     }

@@ -14,35 +14,45 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::scan::{Scan, Scope};
-use super::{HistoryKind, HistoryRecords, HistoryRequest, MAX_HISTORY_RECORDS};
+use crate::{HistoryKind, HistoryRecords, HistoryRequest, MAX_HISTORY_RECORDS};
 
-pub(super) struct Step {
+/// Stores the answer to a request, scrubs, and looks for gaps.
+pub struct Step {
+    /// The history to complete.
     pub scope: Scope,
     /// The request that preceded this step, and its recipient.
     pub request: Option<(PeerId, HistoryRequest)>,
     /// The answer, unless the request timed out.
     pub records: Option<HistoryRecords>,
+    /// Whether to scan even if nothing was stored.
     pub should_scan: bool,
+    /// Whether the head of `scope` is current.
     pub is_caught_up: bool,
+    /// Chunks without credit details are inspected from below this height, or from the newest.
     pub inspected_height: Option<Height>,
 }
 
+/// What a [`Step`] has done.
 #[derive(Default)]
-pub(crate) struct StepResult {
+pub struct StepResult {
     /// The peer that was asked before this step.
-    pub(super) recipient: Option<PeerId>,
-    pub(super) stored_count: usize,
+    pub recipient: Option<PeerId>,
+    /// Number of stored records.
+    pub stored_count: usize,
     /// Whether the answer was full, and all its records were new and authentic.
-    pub(super) is_answer_complete: bool,
+    pub is_answer_complete: bool,
     /// An authentic snapshot that the store lacks, and the peer that offers it.
-    pub(super) snapshot: Option<(PeerId, ShardSummary)>,
+    pub snapshot: Option<(PeerId, ShardSummary)>,
     /// Chunks, without their transactions, whose credit details a replica did not supply.
-    pub(super) incomplete_chunks: Vec<Chunk>,
-    pub(super) inspected_height: Option<Height>,
-    pub(super) scan: Option<Scan>,
+    pub incomplete_chunks: Vec<Chunk>,
+    /// The next value of [`Step::inspected_height`].
+    pub inspected_height: Option<Height>,
+    /// Absent without a scan, or if it needs another step.
+    pub scan: Option<Scan>,
 }
 
 impl Step {
+    /// Runs the step. It reads and writes files.
     pub fn run_job(self, store: &Store) -> Result<StepResult> {
         let Self { scope, request, records, should_scan, is_caught_up, inspected_height } = self;
         let stored = scope.shard.and_then(|shard| store.get_shard(shard));

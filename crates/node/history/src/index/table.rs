@@ -2,8 +2,9 @@
 //! corruption is an error and never a false "not found".
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::{fs::File, io, marker::PhantomData, os::unix::fs::FileExt};
+use std::{io, marker::PhantomData};
 
+use basalt_store::File;
 use basalt_types::encoding::build_invalid_data;
 use borsh::BorshSerialize;
 
@@ -29,9 +30,13 @@ pub(super) fn append_page<T: BorshSerialize>(file_bytes: &mut Vec<u8>, values: &
 }
 
 /// Returns the `content_bytes` bytes of the page at `offset`.
-pub(super) fn read_page(file: &File, offset: usize, content_bytes: usize) -> io::Result<Vec<u8>> {
+pub(super) fn read_page(
+    file: &dyn File,
+    offset: usize,
+    content_bytes: usize,
+) -> io::Result<Vec<u8>> {
     let mut page = vec![0; content_bytes + CHECKSUM_BYTES];
-    file.read_exact_at(&mut page, offset as u64)?;
+    file.read_bytes(offset as u64, &mut page)?;
     if page[content_bytes..] != compute_checksum(offset, &page[..content_bytes]) {
         return Err(build_invalid_data(format!(
             "checksum mismatch in the page at offset {offset}"
@@ -69,7 +74,7 @@ impl<R: Record> Table<R> {
     }
 
     /// Returns all records with `key`.
-    pub fn find_records(&mut self, file: &File, key: R::Key) -> io::Result<Vec<R>> {
+    pub fn find_records(&mut self, file: &dyn File, key: R::Key) -> io::Result<Vec<R>> {
         // Finds the first page whose last key is at least `key`.
         let (mut low, mut high) = (0, self.count_pages());
         while low < high {
@@ -98,7 +103,7 @@ impl<R: Record> Table<R> {
         self.record_count.div_ceil(PAGE_RECORD_COUNT)
     }
 
-    fn read_records(&mut self, file: &File, page_index: usize) -> io::Result<&[u8]> {
+    fn read_records(&mut self, file: &dyn File, page_index: usize) -> io::Result<&[u8]> {
         let first_record = page_index * PAGE_RECORD_COUNT;
         let offset = self.offset + first_record * R::BYTE_COUNT + page_index * CHECKSUM_BYTES;
         let record_count = PAGE_RECORD_COUNT.min(self.record_count - first_record);

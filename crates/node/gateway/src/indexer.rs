@@ -58,7 +58,7 @@ fn synchronize_indexes(replicas: &ReplicaTable) -> bool {
         match replica.index.synchronize(replica.get_store().chunks()) {
             Ok(has_indexed) => has_progressed |= has_indexed,
             Err(error) => {
-                tracing::error!(shard = %replica.index.shard, %error, "cannot rebuild the history index")
+                tracing::error!(shard = %replica.shard, %error, "cannot rebuild the history index")
             }
         }
     }

@@ -1,5 +1,7 @@
+use std::{fs, path::PathBuf};
+
 use basalt_runtime::testing::{TestConfig, TestLedger};
-use basalt_store::{MemoryFileSystem, Store, StoreOptions};
+use basalt_store::{DiskFileSystem, MemoryFileSystem, Store, StoreOptions};
 use basalt_types::{AccountId, CurrencyId, Outcome, Parameters, PaymentId};
 use tempfile::TempDir;
 
@@ -41,11 +43,19 @@ impl Fixture {
         self.store.get_shard(ShardId(0)).unwrap().chunks()
     }
 
+    fn open_files(&self) -> Arc<dyn FileSystem> {
+        Arc::new(DiskFileSystem::new(self.directory.path()))
+    }
+
+    fn get_shard_path(&self) -> PathBuf {
+        self.directory.path().join("shard-0")
+    }
+
     fn open_index(&self, last_stored_height: Height) -> ShardIndex {
         ShardIndex::open(
             self.spec.clone(),
             ShardId(0),
-            self.directory.path().into(),
+            self.open_files(),
             last_stored_height,
             INDEX_WINDOW_HEIGHTS,
         )
@@ -57,6 +67,7 @@ impl Fixture {
         for height in (1..=LAST_HEIGHT.0).filter(|height| !skipped_heights.contains(height)) {
             let chunk = self.chunks().get(&Height(height)).unwrap().unwrap();
             index.append_chunk(&chunk, &compute_transaction_hashes(&chunk, self.spec.chain_id()));
+            index.seal_full_segment();
         }
         index
     }
@@ -162,7 +173,7 @@ fn deletes_a_segment_that_is_ahead_of_the_stored_chunks() {
 fn rebuilds_a_damaged_segment_without_reporting_absence() {
     let fixture = Fixture::new();
     drop(fixture.build_index(&[]));
-    let path = fixture.directory.path().join("00000000000000000001.index");
+    let path = fixture.get_shard_path().join("00000000000000000001.index");
     let corruptions: [fn(&mut Vec<u8>); 4] = [
         |bytes| bytes[60] ^= 1,
         |bytes| bytes[4000] ^= 1,
@@ -190,7 +201,7 @@ fn merges_spans_of_a_long_history_and_repairs_them() {
         chunk.body.transactions[0].transaction.replay_key = build_key(height.0).1.into();
         let mut segment = OpenSegment::new(*fixture.spec.chain_id(), height.saturating_sub(1));
         segment.append_chunk(&chunk, &hashes, fixture.spec.shard_count());
-        segment.write_file(fixture.directory.path()).unwrap();
+        segment.write_file(&Directory::new(fixture.open_files(), ShardId(0))).unwrap();
     }
     let index = fixture.open_index(LAST_HEIGHT);
     let unloaded_count = LAST_HEIGHT.0 - LOADED_SEGMENTS_PER_STEP as u64;
@@ -200,7 +211,7 @@ fn merges_spans_of_a_long_history_and_repairs_them() {
         let segments = index.segments.read();
         assert_eq!(segments.sealed.as_slice().len(), spans::MAX_SPAN_COUNT);
         assert_eq!(segments.unloaded.capacity(), 0);
-        assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 600);
+        assert_eq!(fs::read_dir(fixture.get_shard_path()).unwrap().count(), 600);
         drop(segments);
         let activity = list_activity(&index, 1, Height(2)..=Height(599)).unwrap();
         assert!(activity.iter().map(|record| record.change).eq((2..600).map(|amount| -amount)));
@@ -211,7 +222,7 @@ fn merges_spans_of_a_long_history_and_repairs_them() {
         assert_eq!(index.find_payments(&[build_key(height)], LAST_HEIGHT), expected);
     }
 
-    fs::remove_file(build_segment_path(fixture.directory.path(), Height(300))).unwrap();
+    index.directory.remove_file(Height(300)).unwrap();
     assert!(fixture.list_unknown_heights(&index).contains(&300));
     assert_bounded_and_complete();
 
@@ -219,7 +230,7 @@ fn merges_spans_of_a_long_history_and_repairs_them() {
     assert!(!index.synchronize(fixture.chunks()).unwrap());
     let first_height = index.list_covered_ranges()[0].start().0;
     assert!((150..=301).contains(&first_height), "first_height={first_height}");
-    assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count() as u64, 601 - first_height);
+    assert_eq!(fs::read_dir(fixture.get_shard_path()).unwrap().count() as u64, 601 - first_height);
 }
 
 #[test]
@@ -228,13 +239,13 @@ fn deletes_segments_whose_chunks_were_pruned() {
     let index = fixture.build_index(&[]);
     fixture.chunks().prune(|height| height.0 > 300).unwrap();
     assert!(!index.synchronize(fixture.chunks()).unwrap());
-    assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 1);
+    assert_eq!(fs::read_dir(fixture.get_shard_path()).unwrap().count(), 1);
     assert_eq!(fixture.list_unknown_heights(&index), Vec::from_iter(1..=256));
 
     fixture.chunks().clear().unwrap();
     assert_eq!(fixture.chunks().get_last_key(), None);
     assert!(!index.synchronize(fixture.chunks()).unwrap());
-    assert_eq!(fs::read_dir(fixture.directory.path()).unwrap().count(), 0);
+    assert_eq!(fs::read_dir(fixture.get_shard_path()).unwrap().count(), 0);
 }
 
 #[test]

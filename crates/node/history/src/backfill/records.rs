@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use basalt_store::{RecordLog, Store, StoreError};
+use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Height, ShardId, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::sync::server::{collect_items, is_full_answer};
-
+/// An answer ends with the item that reaches this size.
+const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// Maximum number of ranges in a request, and of records in an answer.
-pub(crate) const MAX_HISTORY_RECORDS: usize = 32;
+pub const MAX_HISTORY_RECORDS: usize = 32;
 
 /// A kind of record of the history.
 #[derive(
@@ -42,7 +43,7 @@ impl HistoryRequest {
     }
 
     /// Returns whether a read error may be hiding a requested record of `store`.
-    pub(crate) fn has_unreadable_records(&self, store: &Store) -> bool {
+    pub fn has_unreadable_records(&self, store: &Store) -> bool {
         let stored = self.shard.and_then(|shard| store.get_shard(shard));
         self.ranges.iter().take(MAX_HISTORY_RECORDS).any(|&(first, last)| match self.kind {
             HistoryKind::Blocks => store.blocks().has_unreadable_records(first..=last),
@@ -77,7 +78,8 @@ pub enum HistoryRecords {
 }
 
 impl HistoryRecords {
-    pub(crate) fn is_empty(&self) -> bool {
+    /// Returns whether the answer has no record.
+    pub fn is_empty(&self) -> bool {
         match self {
             Self::Blocks(records) => records.is_empty(),
             Self::Checkpoints(records) => records.is_empty(),
@@ -102,8 +104,31 @@ impl HistoryRecords {
     }
 }
 
+/// Returns whether an answer with `items` had no space for more. It has at most `max_count` items.
+pub fn is_full_answer<T: BorshSerialize>(
+    items: impl ExactSizeIterator<Item = T>,
+    max_count: usize,
+) -> bool {
+    items.len() >= max_count
+        || items.map(|item| count_encoded_bytes(&item)).sum::<usize>() >= MAX_ANSWER_BYTES
+}
+
+/// Reads as many of `results` as fit one answer.
+pub fn collect_items<T: BorshSerialize>(
+    mut results: impl Iterator<Item = Result<T, StoreError>>,
+) -> Result<Vec<T>, StoreError> {
+    let (mut items, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MAX_ANSWER_BYTES
+        && let Some(item) = results.next().transpose()?
+    {
+        byte_count += count_encoded_bytes(&item);
+        items.push(item);
+    }
+    Ok(items)
+}
+
 /// Answers `request`.
-pub(crate) fn read_history(
+pub fn read_history(
     store: &Store,
     mut request: HistoryRequest,
 ) -> Result<HistoryRecords, StoreError> {

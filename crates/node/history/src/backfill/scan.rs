@@ -6,8 +6,7 @@ use basalt_chain::ChainHead;
 use basalt_store::{ShardStore, Store, StoreError, subtract_ranges};
 use basalt_types::{Height, ShardId};
 
-use super::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS, Replicas};
-use crate::{ProtocolConfig, context::Context};
+use crate::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS, RetentionPolicy};
 
 type Heights = RangeInclusive<Height>;
 
@@ -28,12 +27,12 @@ pub struct HistoryStatus {
 
 impl HistoryStatus {
     /// Returns the height through which nothing is missing.
-    pub(super) fn get_complete_height(&self) -> Height {
+    pub fn get_complete_height(&self) -> Height {
         self.gaps.first().map_or(*self.heights.end(), |gap| gap.start().saturating_sub(1))
     }
 
     /// Returns the lowest missing height that the `previous` status of this kind did not list.
-    pub(super) fn find_new_gap(&self, previous: &[Self]) -> Option<Height> {
+    pub fn find_new_gap(&self, previous: &[Self]) -> Option<Height> {
         let known = previous.iter().filter(|one| one.kind == self.kind).flat_map(|one| &one.gaps);
         let list_new = |gap: &Heights| subtract_ranges(gap.clone(), known.clone().cloned());
         self.gaps.iter().flat_map(list_new).next().map(|gap| *gap.start())
@@ -41,7 +40,7 @@ impl HistoryStatus {
 
     /// Lists the next height as missing. A node that has not caught up does not know how many
     /// heights it lacks, and an empty disk must not appear complete.
-    pub(super) fn add_unknown_height(mut self) -> Self {
+    pub fn add_unknown_height(mut self) -> Self {
         let height = self.heights.end().next();
         self.heights = height.min(*self.heights.start())..=height;
         let last_gap = self.gaps.pop_if(|gap| gap.end().next() == height);
@@ -51,21 +50,27 @@ impl HistoryStatus {
 }
 
 /// The history for which one task is responsible.
-pub(super) struct Scope {
+pub struct Scope {
+    /// The latest chain state.
     pub head: Arc<ChainHead>,
     /// `None` for the chain.
     pub shard: Option<ShardId>,
-    config: ProtocolConfig,
+    /// What the node keeps.
+    pub retention: RetentionPolicy,
     /// Height of the shard's latest applied chunk, or `None` without state.
-    applied_height: Option<Height>,
+    pub applied_height: Option<Height>,
     /// The highest block that is on disk. No record of a later one may be written.
-    synced_height: Height,
-    is_replay_failing: bool,
+    pub synced_height: Height,
+    /// Whether no peer serves the chunks that follow the shard's state.
+    pub is_replay_failing: bool,
 }
 
+/// The result of comparing a store with a [`Scope`].
 #[derive(Default)]
-pub(super) struct Scan {
+pub struct Scan {
+    /// One for each kind of record.
     pub statuses: Vec<HistoryStatus>,
+    /// The requests for everything that is missing.
     pub requests: Vec<HistoryRequest>,
     /// Whether no peer serves the chunks that follow the shard's state.
     pub is_replay_failing: bool,
@@ -100,21 +105,8 @@ impl Scan {
 }
 
 impl Scope {
-    pub fn new(context: &Context, replicas: &Replicas, shard: Option<ShardId>) -> Self {
-        let chain = &context.chain;
-        let follower = shard.and_then(|shard| Some(&replicas.get(&shard)?.follower));
-        Self {
-            head: chain.head.clone(),
-            shard,
-            config: chain.config.clone(),
-            applied_height: follower.and_then(|follower| follower.get_applied_height()),
-            synced_height: context.outbox.synced_height(),
-            is_replay_failing: follower.is_some_and(|follower| follower.is_replay_failing()),
-        }
-    }
-
     fn get_retention_start(&self) -> Height {
-        self.config.get_retention_start(self.head.height())
+        self.retention.get_first_height(self.head.height())
     }
 
     /// Returns the heights of the retention window through `last_height`.
@@ -122,13 +114,13 @@ impl Scope {
         self.get_retention_start().max(Height(1))..=last_height
     }
 
-    pub fn list_detail_gaps(&self, stored: &ShardStore) -> Vec<Heights> {
+    pub(super) fn list_detail_gaps(&self, stored: &ShardStore) -> Vec<Heights> {
         let last_height = self.applied_height.unwrap_or_default().min(self.synced_height);
         stored.list_credit_detail_gaps(self.get_window(last_height))
     }
 
     /// Tells the store if `scan` has shown that its unreadable segments have nothing that the node lacks.
-    pub fn confirm_complete_window(&self, store: &Store, scan: &Scan) {
+    pub(super) fn confirm_complete_window(&self, store: &Store, scan: &Scan) {
         if scan.statuses.iter().any(|status| !status.gaps.is_empty()) {
             return;
         }
@@ -151,7 +143,7 @@ impl Scope {
     }
 
     /// Returns `None` if the scan needs another step.
-    pub fn scan_store(&self, store: &Store) -> Result<Option<Scan>, StoreError> {
+    pub(super) fn scan_store(&self, store: &Store) -> Result<Option<Scan>, StoreError> {
         let mut scan = Scan {
             is_replay_failing: self.is_replay_failing,
             corrupt_record_count: store.get_corrupt_record_count(),
@@ -162,12 +154,12 @@ impl Scope {
         }
         let last_height = store.blocks().get_last_key().unwrap_or_default().min(self.head.height());
         // The chain state at the start of the window needs the checkpoint before it.
-        let first_height = self.config.get_checkpoint_height(self.get_retention_start());
+        let first_height = self.retention.get_checkpoint_height(self.get_retention_start());
         let heights = first_height.max(Height(1))..=last_height;
         let gaps = store.blocks().list_gaps(heights.clone());
         scan.add_requests(HistoryKind::Blocks, None, &gaps);
         scan.add_status(HistoryKind::Blocks, None, self.get_window(last_height), &gaps);
-        let interval_blocks = self.config.snapshot_interval_blocks.get();
+        let interval_blocks = self.retention.snapshot_interval_blocks.get();
         let gaps: Vec<_> = (store.checkpoints().iter_gaps(heights))
             .filter(|gap| gap.end().next().count_blocks_since(*gap.start()) >= interval_blocks)
             .collect();
@@ -186,7 +178,7 @@ impl Scope {
         // because a stall adds heights without chunks or snapshots.
         let find_lowest_useful_chunk = || {
             let mut heights = stored.chunks().iter_keys_descending(Height(0)..=retention_start);
-            heights.nth(self.config.get_max_snapshot_distance() as usize)
+            heights.nth(self.retention.get_max_snapshot_distance() as usize)
         };
         let floor = older.last().copied().or_else(find_lowest_useful_chunk).unwrap_or_default();
         let Some(mut chunk_gaps) = stored.find_chunk_gaps(floor.max(Height(1))..=applied_height)?
@@ -242,8 +234,8 @@ impl Scope {
     /// Returns the whole snapshot windows between two adjacent snapshots, if pruning alone does not
     /// explain their distance. Pruning keeps a snapshot that is added there.
     fn find_empty_windows(&self, lower: Height, higher: Height) -> Option<Heights> {
-        let window_blocks = self.config.get_snapshot_window_blocks();
-        (higher.count_blocks_since(lower) > self.config.get_max_snapshot_distance())
+        let window_blocks = self.retention.get_snapshot_window_blocks();
+        (higher.count_blocks_since(lower) > self.retention.get_max_snapshot_distance())
             .then(|| {
                 Height(lower.next().0.next_multiple_of(window_blocks))
                     ..=higher.saturating_sub(higher.0 % window_blocks + 1)

@@ -5,15 +5,14 @@
 //! A segment with payment ids has format version 2, which appends a payment summary and table.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
-use std::io;
-use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
+use basalt_store::File;
 use basalt_types::encoding::build_invalid_data;
 use basalt_types::{Chunk, Hash, Height, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::directory::Directory;
 use super::payments::{OpenPayments, PaymentKey, PaymentSummary};
 use super::record::{
     Activity, ActivityRecord, Execution, Fingerprint, PackedExecution, Record, TransactionRecord,
@@ -28,28 +27,6 @@ const HEADER_BYTES: usize = 84;
 const MAX_TRANSACTION_RECORDS: u32 = 100_000;
 const MAX_ACTIVITY_RECORDS: u32 = 250_000;
 pub(super) const MAX_SEGMENT_CHUNKS: usize = 256;
-
-const EXTENSION: &str = ".index";
-
-pub(super) fn build_segment_path(directory: &Path, first_height: Height) -> PathBuf {
-    directory.join(format!("{:020}{EXTENSION}", first_height.0))
-}
-
-/// Returns the first heights of the segment files that start in `heights`, in ascending order.
-pub(super) fn list_segment_files(
-    directory: &Path,
-    heights: &RangeInclusive<Height>,
-) -> io::Result<Vec<Height>> {
-    fs::create_dir_all(directory)?;
-    let mut first_heights = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let name = entry?.file_name();
-        let number = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.parse().ok());
-        first_heights.extend(number.map(Height).filter(|height| heights.contains(height)));
-    }
-    first_heights.sort_unstable();
-    Ok(first_heights)
-}
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct SegmentHeader {
@@ -177,7 +154,7 @@ impl OpenSegment {
     }
 
     /// Writes the segment to a file in `directory`, unless it is empty.
-    pub fn write_file(&self, directory: &Path) -> io::Result<Option<SealedSegment>> {
+    pub fn write_file(&self, directory: &Directory) -> io::Result<Option<SealedSegment>> {
         if self.activity_by_chunk.is_empty() {
             return Ok(None);
         }
@@ -199,10 +176,7 @@ impl OpenSegment {
         append_table(&mut file_bytes, &transactions);
         append_table(&mut file_bytes, &activity);
         self.payments.append_to_file(&mut file_bytes);
-        let path = build_segment_path(directory, Height(header.first_height));
-        fs::create_dir_all(directory)?;
-        fs::write(&path, file_bytes)?;
-        let file = File::open(path)?;
+        let file = directory.write_file(Height(header.first_height), &file_bytes)?;
         Ok(Some(SealedSegment { header, payments, file, cached_transactions: Some(transactions) }))
     }
 }
@@ -211,15 +185,15 @@ impl OpenSegment {
 pub(super) struct SealedSegment {
     pub header: SegmentHeader,
     pub payments: Option<PaymentSummary>,
-    file: File,
+    file: Arc<dyn File>,
     /// A copy of the transaction table, in a segment that was just written.
     cached_transactions: Option<Vec<TransactionRecord>>,
 }
 
 impl SealedSegment {
-    pub fn open(directory: &Path, first_height: Height, chain_id: &Hash) -> io::Result<Self> {
-        let file = File::open(build_segment_path(directory, first_height))?;
-        let header = SegmentHeader::try_from_slice(&read_page(&file, 0, HEADER_BYTES)?)?;
+    pub fn open(directory: &Directory, first_height: Height, chain_id: &Hash) -> io::Result<Self> {
+        let file = directory.open_file(first_height)?;
+        let header = SegmentHeader::try_from_slice(&read_page(&*file, 0, HEADER_BYTES)?)?;
         if ![FORMAT_VERSION, PAYMENTS_FORMAT_VERSION].contains(&header.format_version)
             || header.chain_id != *chain_id
         {
@@ -235,7 +209,7 @@ impl SealedSegment {
             )));
         }
         let read_summary =
-            || PaymentSummary::read(&file, header.get_activity_table().get_end_offset());
+            || PaymentSummary::read(&*file, header.get_activity_table().get_end_offset());
         let payments =
             (header.format_version == PAYMENTS_FORMAT_VERSION).then(read_summary).transpose()?;
         Ok(Self { header, payments, file, cached_transactions: None })
@@ -257,7 +231,7 @@ impl SealedSegment {
                     .ok()
                     .map(|index| records[index])
             } else {
-                table.find_records(&self.file, fingerprint)?.pop()
+                table.find_records(&*self.file, fingerprint)?.pop()
             };
             *slot = record.map(|(_, execution)| execution);
         }
@@ -266,7 +240,7 @@ impl SealedSegment {
 
     pub fn find_activity(&self, leaf_index: u64) -> io::Result<Vec<Activity>> {
         let mut table = self.header.get_activity_table();
-        let records = table.find_records(&self.file, leaf_index)?;
+        let records = table.find_records(&*self.file, leaf_index)?;
         Ok(records.iter().map(|record| record.unpack(Height(self.header.first_height))).collect())
     }
 
@@ -282,7 +256,7 @@ impl SealedSegment {
             if slot.is_none() && summary.creation_times.may_contain(payment_id) {
                 let fingerprint =
                     compute_payment_fingerprint(&self.header.fingerprint_key, from, payment_id);
-                let record = table.find_records(&self.file, fingerprint)?.pop();
+                let record = table.find_records(&*self.file, fingerprint)?.pop();
                 *slot = record.map(|(_, position)| self.header.unpack_position(position));
             }
         }

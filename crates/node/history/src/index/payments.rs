@@ -1,7 +1,8 @@
 //! The part of a segment that locates transactions by sender and payment id.
 
-use std::{collections::HashMap, fs::File, io};
+use std::{collections::HashMap, io};
 
+use basalt_store::File;
 use basalt_types::{AccountId, Chunk, PaymentId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -43,7 +44,7 @@ pub(super) struct PaymentSummary {
 }
 
 impl PaymentSummary {
-    pub fn read(file: &File, offset: usize) -> io::Result<Self> {
+    pub fn read(file: &dyn File, offset: usize) -> io::Result<Self> {
         Self::try_from_slice(&read_page(file, offset, SUMMARY_BYTES)?)
     }
 

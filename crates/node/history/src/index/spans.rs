@@ -4,12 +4,12 @@
 //! segments can therefore be found from the first of them, and memory holds them as one span.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::{io, sync::Arc};
 
 use basalt_types::encoding::build_invalid_data;
 use basalt_types::{Hash, Height};
 
+use super::directory::Directory;
 use super::payments::CreationTimes;
 use super::segment::SealedSegment;
 
@@ -52,7 +52,7 @@ impl Span {
     /// Calls `visit` with each segment in ascending order, until it returns false. Reads files.
     pub fn visit_segments(
         &self,
-        directory: &Path,
+        directory: &Directory,
         chain_id: &Hash,
         mut visit: impl FnMut(&SealedSegment) -> io::Result<bool>,
     ) -> Result<(), ReadError> {

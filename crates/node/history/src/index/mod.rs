@@ -6,9 +6,9 @@
 //! window. Any gap, whether from a restart, a full queue or a corrupt file, is repaired the same
 //! way: [`ShardIndex::synchronize`] indexes the stored chunks that no segment covers.
 
+mod directory;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod indexer;
 mod payments;
 mod record;
 mod segment;
@@ -18,22 +18,18 @@ mod table;
 mod tests;
 mod windows;
 
-use std::path::{Path, PathBuf};
-use std::{fs, io, num::NonZeroU64, ops::RangeInclusive, sync::Arc};
+use std::{io, num::NonZeroU64, ops::RangeInclusive, sync::Arc};
 
-use basalt_store::{RecordLog, Store};
+use basalt_store::{FileSystem, RecordLog, Store};
 use basalt_types::encoding::build_invalid_data;
 use basalt_types::{ChainSpec, Chunk, Hash, Height, ShardId, TransactionId};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
-use tokio::sync::watch;
 
-pub(crate) use indexer::Indexer;
+use directory::Directory;
 use payments::PaymentKey;
-pub(crate) use record::{Activity, Execution};
-use segment::{
-    MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment, build_segment_path, list_segment_files,
-};
+pub use record::{Activity, Execution};
+use segment::{MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment};
 use spans::{ReadError, Span, SpanList};
 pub use windows::INDEX_WINDOW_HEIGHTS;
 use windows::Windows;
@@ -45,10 +41,12 @@ const LOADED_SEGMENTS_PER_STEP: usize = 512;
 
 /// The index's knowledge of a transaction through some height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lookup {
+pub enum Lookup {
+    /// The transaction is in a chunk.
     Executed(Execution),
     /// The index has every chunk that could hold the transaction, and none does.
     Absent,
+    /// The index lacks a chunk that could hold the transaction.
     Unknown,
 }
 
@@ -63,7 +61,7 @@ struct Segments {
 
 /// Counts read errors and repairs. If it changes during a search, a miss does not imply a gap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Revision(u64);
+pub struct Revision(u64);
 
 impl Segments {
     /// Adds a segment that was loaded or rebuilt, and returns true, unless it overlaps another.
@@ -97,67 +95,67 @@ fn is_covered(ranges: &[RangeInclusive<Height>], heights: &RangeInclusive<Height
             .any(|range| range.contains(heights.start()) && range.contains(heights.end()))
 }
 
-pub(crate) fn compute_transaction_hashes(chunk: &Chunk, chain_id: &Hash) -> Arc<[Hash]> {
+/// Returns the hash of each transaction of `chunk`.
+pub fn compute_transaction_hashes(chunk: &Chunk, chain_id: &Hash) -> Arc<[Hash]> {
     chunk.body.transactions.iter().map(|signed| signed.transaction.compute_hash(chain_id)).collect()
-}
-
-pub(crate) fn build_shard_directory(index_directory: &Path, shard: ShardId) -> PathBuf {
-    index_directory.join(format!("shard-{shard}"))
 }
 
 /// Deletes the segments with chunks above `last_stored_height`, because a recovery may have replaced
 /// their blocks. Returns the first heights of the others.
 fn delete_later_segments(
     spec: &ChainSpec,
-    directory: &Path,
+    directory: &Directory,
     last_stored_height: Height,
 ) -> io::Result<Vec<Height>> {
-    let mut first_heights = list_segment_files(directory, &(Height(0)..=Height(u64::MAX)))?;
+    let mut first_heights = directory.list_files(&(Height(0)..=Height(u64::MAX)))?;
     let is_stored = |first_height| {
         SealedSegment::open(directory, first_height, spec.chain_id())
             .is_ok_and(|segment| *segment.header.get_heights().end() <= last_stored_height)
     };
     while let Some(first_height) = first_heights.pop_if(|height| !is_stored(*height)) {
         tracing::info!(?directory, %first_height, "deleting an index segment that is unreadable or ahead of the chunks");
-        fs::remove_file(build_segment_path(directory, first_height))?;
-        fs::File::open(directory)?.sync_all()?;
+        directory.remove_file(first_height)?;
+        directory.sync()?;
     }
     Ok(first_heights)
 }
 
-/// Deletes the index segments in `index_directory` whose chunks `store` lacks. This must precede any
+/// Deletes the index segments in `file_system` whose chunks `store` lacks. This must precede any
 /// write of chunks to the store of a stopped node, after which they would pass for those chunks' index.
-pub fn truncate_indexes(spec: &ChainSpec, store: &Store, index_directory: &Path) -> io::Result<()> {
+pub fn truncate_indexes(
+    spec: &ChainSpec,
+    store: &Store,
+    file_system: Arc<dyn FileSystem>,
+) -> io::Result<()> {
     for stored in store.iter_shards() {
-        let directory = build_shard_directory(index_directory, stored.shard());
-        if directory.try_exists()? {
-            let last_height = stored.chunks().get_last_key().unwrap_or_default();
-            delete_later_segments(spec, &directory, last_height)?;
-        }
+        let directory = Directory::new(file_system.clone(), stored.shard());
+        let last_height = stored.chunks().get_last_key().unwrap_or_default();
+        delete_later_segments(spec, &directory, last_height)?;
     }
     Ok(())
 }
 
-pub(crate) struct ShardIndex {
-    pub shard: ShardId,
-    spec: Arc<ChainSpec>,
-    directory: PathBuf,
+/// The index of one shard.
+pub struct ShardIndex {
+    pub(crate) spec: Arc<ChainSpec>,
+    directory: Directory,
     segments: RwLock<Segments>,
     windows: Windows,
     /// Height of the latest chunk that [`Self::append_chunk`] has passed.
-    last_height: watch::Sender<Height>,
+    last_height: Mutex<Height>,
 }
 
 impl ShardIndex {
-    /// Reads the newest segment headers in `directory`, and leaves the others to
+    /// Reads the newest segment headers in `file_system`, and leaves the others to
     /// [`Self::synchronize`]. Appending continues after `last_stored_height`.
     pub fn open(
         spec: Arc<ChainSpec>,
         shard: ShardId,
-        directory: PathBuf,
+        file_system: Arc<dyn FileSystem>,
         last_stored_height: Height,
         window_heights: NonZeroU64,
     ) -> io::Result<Self> {
+        let directory = Directory::new(file_system, shard);
         let unloaded = delete_later_segments(&spec, &directory, last_stored_height)?;
         let open = OpenSegment::new(*spec.chain_id(), last_stored_height);
         let segments = RwLock::new(Segments {
@@ -166,9 +164,9 @@ impl ShardIndex {
             open,
             revision: Revision::default(),
         });
-        let last_height = watch::Sender::new(last_stored_height);
+        let last_height = Mutex::new(last_stored_height);
         let windows = Windows::new(window_heights);
-        let mut index = Self { shard, spec, directory, segments, windows, last_height };
+        let mut index = Self { spec, directory, segments, windows, last_height };
         while index.segments.get_mut().sealed.as_slice().is_empty() && index.load_segments() {}
         Ok(index)
     }
@@ -195,19 +193,23 @@ impl ShardIndex {
         true
     }
 
-    /// Indexes a newly finalized chunk. Only one thread may call this.
+    /// Indexes a newly finalized chunk. Only one thread may call this and [`Self::seal_full_segment`].
     pub fn append_chunk(&self, chunk: &Chunk, transaction_hashes: &[Hash]) {
-        if chunk.header.height <= *self.last_height.borrow() {
+        if chunk.header.height <= *self.last_height.lock() {
             return;
         }
         if !self.segments.read().open.can_append(chunk) {
             self.seal_segment(chunk.header.previous.height);
         }
         self.segments.write().open.append_chunk(chunk, transaction_hashes, self.spec.shard_count());
-        self.last_height.send_replace(chunk.header.height);
-        // Sealing sorts the whole segment, which would delay the statuses of the next chunk.
+        *self.last_height.lock() = chunk.header.height;
+    }
+
+    /// Writes the open segment if it is full. That sorts it, which would delay the next chunk.
+    pub fn seal_full_segment(&self) {
         if self.segments.read().open.is_full() {
-            self.seal_segment(chunk.header.height);
+            let last_height = *self.last_height.lock();
+            self.seal_segment(last_height);
         }
     }
 
@@ -226,15 +228,6 @@ impl ShardIndex {
         });
     }
 
-    /// Returns once the chunk at `height`, or a later one, has been appended.
-    pub async fn wait_for_chunk(&self, height: Height) {
-        let mut receiver = self.last_height.subscribe();
-        receiver
-            .wait_for(|last_height| *last_height >= height)
-            .await
-            .expect("self owns the sender");
-    }
-
     /// Returns the covered ranges in ascending order. The last one ends at the latest chunk, and
     /// is empty if that chunk has not been indexed since a restart.
     pub fn list_covered_ranges(&self) -> Vec<RangeInclusive<Height>> {
@@ -242,6 +235,7 @@ impl ShardIndex {
         merge_ranges(segments.sealed.as_slice(), segments.open.header.get_heights())
     }
 
+    /// Returns the value that changes with each read error and repair.
     pub fn get_revision(&self) -> Revision {
         self.segments.read().revision
     }
@@ -395,7 +389,7 @@ impl ShardIndex {
     /// batch of stored chunks that no segment covers, newest first. Returns whether it found any.
     /// Only one thread may call this.
     pub fn synchronize(&self, chunks: &RecordLog<Height, Chunk>) -> io::Result<bool> {
-        let eviction_height = self.last_height.borrow().saturating_sub(CACHED_BLOCK_COUNT);
+        let eviction_height = self.last_height.lock().saturating_sub(CACHED_BLOCK_COUNT);
         // The tables are freed after the lock is released.
         let _evicted = self.segments.write().sealed.evict_below(eviction_height);
         self.prune_segments(chunks.get_first_key().unwrap_or(Height(u64::MAX)))?;
@@ -455,7 +449,7 @@ impl ShardIndex {
         else {
             return Ok(());
         };
-        for first_height in list_segment_files(&self.directory, &(Height(0)..=last_height))? {
+        for first_height in self.directory.list_files(&(Height(0)..=last_height))? {
             self.remove_file(first_height);
         }
         Ok(())
@@ -485,19 +479,16 @@ impl ShardIndex {
         }
         if let Some(heights) = segments.sealed.remove_containing(first_height) {
             self.remove_file(first_height);
-            segments
-                .unloaded
-                .extend(list_segment_files(&self.directory, &heights).unwrap_or_default());
+            segments.unloaded.extend(self.directory.list_files(&heights).unwrap_or_default());
             segments.unloaded.sort_unstable();
         }
     }
 
     fn remove_file(&self, first_height: Height) {
-        let path = build_segment_path(&self.directory, first_height);
-        if let Err(error) = fs::remove_file(&path)
+        if let Err(error) = self.directory.remove_file(first_height)
             && error.kind() != io::ErrorKind::NotFound
         {
-            tracing::warn!(?path, %error, "cannot delete an index segment");
+            tracing::warn!(directory = ?self.directory, %first_height, %error, "cannot delete an index segment");
         }
     }
 }

@@ -45,16 +45,19 @@ fn hash_bytes(key: &[u8; 16], input: &[u8]) -> Fingerprint {
 
 /// Where and how a transaction executed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Execution {
+pub struct Execution {
+    /// Height of the chunk.
     pub height: Height,
     /// Position in the chunk.
     pub index: u32,
+    /// The recorded outcome.
     pub outcome: Outcome,
     /// The recipient's shard, if the transaction debited the sender.
     pub destination: Option<ShardId>,
 }
 
 impl Execution {
+    /// Describes `transaction`, which is at `index` in the chunk at `height`.
     pub fn new(
         height: Height,
         index: u32,
@@ -177,7 +180,8 @@ impl Record for ActivityRecord {
 
 /// The net effect of the chunk at `height` on one balance of an account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Activity {
+#[allow(missing_docs)]
+pub struct Activity {
     pub height: Height,
     pub currency: CurrencyId,
     pub change: i64,

@@ -1,0 +1,32 @@
+//! The history that a node stores: what it keeps, what it lacks, and where a record is.
+//!
+//! [`RetentionPolicy`] alone decides what stays. Pruning deletes the rest, and the backfill fetches
+//! what is missing of it. [`ShardIndex`] locates transactions and the activity of accounts, and
+//! [`Coverage`] tells for which heights it and the store can answer.
+//!
+//! Every function blocks, and uses only a [`basalt_store::FileSystem`]. The node and the simulator
+//! supply the threads, timers and messages.
+
+mod backfill;
+mod coverage;
+mod departure;
+mod index;
+mod pruning;
+mod retention;
+
+pub use backfill::records::{
+    HistoryKind, HistoryRecords, HistoryRequest, MAX_HISTORY_RECORDS, collect_items,
+    is_full_answer, read_history,
+};
+pub use backfill::scan::{HistoryStatus, Scan, Scope};
+pub use backfill::step::{Step, StepResult};
+pub use coverage::{AccountRange, Coverage, list_shard_gaps};
+pub use departure::{Confirmations, HistoryCopy, Inquiry};
+#[cfg(feature = "fuzzing")]
+pub use index::fuzzing;
+pub use index::{
+    Activity, Execution, INDEX_WINDOW_HEIGHTS, Lookup, Revision, ShardIndex,
+    compute_transaction_hashes, truncate_indexes,
+};
+pub use pruning::{MIN_ENDORSED_RETENTION_BLOCKS, list_followed_shards};
+pub use retention::RetentionPolicy;
