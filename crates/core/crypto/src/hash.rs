@@ -36,6 +36,8 @@ pub enum HashDomain {
     WitnessManifest = 15,
     AccountLeaf = 16,
     AccountAuthority = 17,
+    /// 101 is reserved for authorities with several keys, and 102 for held totals.
+    AccountRecord = 100,
     DerivedKey = 18,
     Proposal = 19,
     PaymentKey = 40,

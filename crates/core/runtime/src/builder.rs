@@ -1,18 +1,21 @@
 //! Chunk production: select batches and transactions, then run `apply_chunk` on the selection.
 //!
 //! Selection follows keys, replay keys, balances, grants and sizes, so execution needs no rollback.
-//! A transfer that will be declined is valid, and needs no grant.
+//! A transfer that will be declined is valid, and needs no grant. From version 5 on, one that lacks
+//! funds waits while the chunk leaves a counted batch unapplied.
 
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use basalt_ledger::{apply_posting, use_nonce};
 use basalt_types::{
-    BatchId, Chunk, ChunkBody, Credit, CreditKey, Feature, Hash, ReceiptDelivery,
-    SignedTransaction, Transaction,
+    BatchId, Chunk, CreditKey, DeclineReason, Hash, Outcome, ReceiptDelivery, SignedTransaction,
+    Transaction,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
+use smallvec::SmallVec;
 
 use crate::batch_selection::{SelectedBatch, select_batches};
+use crate::draft_state::DraftState;
 use crate::execution::ChunkInput;
 use crate::header_rules::validate_previous;
 use crate::payments::{ChunkPayments, PathCounter, PaymentView, RecordKey, is_pruning_due};
@@ -21,7 +24,8 @@ use crate::witness::{apply_proved_chunk, prepend_hints, validate_witness_bytes, 
 use crate::witness_size::{HASH_BYTES, WitnessSizeCounter, estimate_credit_bytes};
 use crate::{
     Authority, ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError,
-    ShardState, TransactionError, TransferState, VerifiedBatch, VerifiedTransaction,
+    ShardState, TransactionError, TransactionRules, TransferState, VerifiedBatch,
+    VerifiedTransaction,
 };
 
 /// Batches leave up to `byte_budget / TRANSACTION_RESERVE_DIVISOR` to transactions, so that a flood
@@ -94,18 +98,16 @@ pub fn build_chunk(
     let mut selector = Selector::new(context, state, candidates.len(), has_hints);
     let batches =
         select_batches(context, shard, &mut selector.size, batches, byte_budget - reserved_bytes)?;
-    for credit in batches.iter().flat_map(SelectedBatch::get_credits) {
-        selector.change_balance(credit.get_key(), credit.amount.0.into());
-    }
+    let incoming = Vec::from_iter(batches.iter().map(SelectedBatch::to_incoming));
+    let partial_batch = batches.iter().find_map(SelectedBatch::find_partial_id);
+    selector.apply_batches(&ChunkInput { incoming: &incoming, partial_batch, ..selector.input })?;
     selector.declare_credit_window(&inbox, &batches, byte_budget - reserved_bytes);
     let is_pruning = selector.select_pruning(max_witness_bytes)?;
     let max_bytes =
         (selector.size.byte_count() + reserved_bytes).clamp(byte_budget, max_witness_bytes);
     let (transactions, invalid) = selector.select_transactions(candidates, max_bytes);
 
-    let incoming = Vec::from_iter(batches.iter().map(SelectedBatch::to_incoming));
     let proofs = Vec::from_iter(batches.iter().map(SelectedBatch::build_proof));
-    let partial_batch = batches.iter().find_map(SelectedBatch::find_partial_id);
     let input = ChunkInput::new(context, shard, &selector.demands, &incoming, &transactions);
     let input = ChunkInput { is_pruning, partial_batch, ..input };
     let mut payments = ChunkPayments::new(&input, selector.payments);
@@ -126,13 +128,11 @@ pub fn build_chunk(
         witness = prepend_hints(&witness, &compute_signature_hints(&execution.signature_claims));
     }
     assert!(witness.len() <= selector.size.byte_count(), "the witness exceeds its size bound");
-    validate_witness_bytes(spec, witness.len())?;
+    validate_witness_bytes(context, witness.len())?;
 
     let deliveries = execution.outgoing.build_deliveries(&transactions);
-    let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };
-    let chunk = Chunk { header: execution.header, body };
-    let transfer_state =
-        TransferState { accounts: execution.state, trie, witness_bytes: witness.len() };
+    let (chunk, accounts) = execution.into_chunk(incoming, transactions);
+    let transfer_state = TransferState { accounts, trie, witness_bytes: witness.len() };
     Ok(BuiltChunk { chunk, witness, credit_witness: None, transfer_state, deliveries, invalid })
 }
 
@@ -147,10 +147,10 @@ struct Selector<'a> {
     payments: PaymentView,
     payment_paths: PathCounter,
     payment_keys: HashSet<RecordKey>,
-    /// The net effect of the selected batches and transfers on this shard's balances.
-    balance_changes: HashMap<CreditKey, i128>,
-    /// The authority of each sender after its selected transactions, by leaf index.
-    senders: HashMap<u32, Authority>,
+    /// The accounts after the selected batches and transactions.
+    draft: DraftState<'a>,
+    /// Whether the selected batches include every counted one.
+    may_decline_for_funds: bool,
     /// Every credit that counts toward `demands`, and whether it occupies a grant.
     credits: HashMap<CreditKey, bool>,
     credit_limits: CreditLimits,
@@ -166,18 +166,20 @@ impl<'a> Selector<'a> {
         candidate_count: usize,
         has_hints: bool,
     ) -> Self {
+        let input = ChunkInput::new(context, state.shard, &[], &[], &[]);
+        let record_height = input.find_record_height();
         Self {
             context,
             state,
-            input: ChunkInput::new(context, state.shard, &[], &[], &[]),
-            size: WitnessSizeCounter::new(&context.spec, state, has_hints),
+            input,
+            size: WitnessSizeCounter::new(&context.spec, state, has_hints, record_height),
             payments: state.payments.create_view(),
             payment_paths: PathCounter::new(crate::get_max_chunk_pages(
                 context.ledger.rules().version,
             )),
             payment_keys: HashSet::default(),
-            balance_changes: HashMap::with_capacity(2 * candidate_count),
-            senders: HashMap::with_capacity(candidate_count),
+            draft: DraftState::new(context, input, state, 2 * candidate_count),
+            may_decline_for_funds: false,
             credits: HashMap::with_capacity(candidate_count),
             credit_limits: context.ledger.get_credit_limits(&context.spec),
             remaining_grants: context.ledger.get_grants(&context.spec, state.shard),
@@ -237,8 +239,13 @@ impl<'a> Selector<'a> {
         self.demands[shard.as_index()] = max_window.min(window.max(1)) as u16;
     }
 
-    fn change_balance(&mut self, key: CreditKey, amount: i128) {
-        *self.balance_changes.entry(key).or_default() += amount;
+    /// Applies the batches of `input` to the draft.
+    fn apply_batches(&mut self, input: &ChunkInput) -> Result<(), ExecutionError> {
+        self.may_decline_for_funds = input.compute_inbox_progress().unapplied_batch.is_none();
+        input.incoming.iter().flat_map(|batch| &batch.credits).try_for_each(|&credit| {
+            let result = apply_posting(input.spec, &mut self.draft, credit.into());
+            result.ok_or(ExecutionError::Credit { credit })
+        })
     }
 
     /// Returns the selected transactions and the hashes of the invalid candidates.
@@ -261,34 +268,65 @@ impl<'a> Selector<'a> {
         (selected, invalid)
     }
 
-    /// Returns the credit of `transaction` if it is a transfer that would be applied next.
-    fn find_applied_credit(&self, transaction: &Transaction, sender_index: u32) -> Option<Credit> {
-        let credit = transaction.operation.get_credit()?;
-        let balances = &self.state.get_leaf(sender_index).balances;
-        let balance = balances.get_unmasked(self.input.spec, transaction.from, credit.currency);
-        let balance = i128::from(balance.0)
-            + self.balance_changes.get(&(transaction.from, credit.currency)).unwrap_or(&0);
-        let has_funds = balance >= credit.amount.0.into();
-        (has_funds && self.context.ledger.has_account(credit.account)).then_some(credit)
-    }
-
-    /// Returns whether `transaction` has an unknown recipient on another shard, and an account has
-    /// been opened since this shard's last chunk. That may have invalidated a late chunk, so without
-    /// this delay a sender could invalidate every chunk of a shard whose chunks are all late.
-    fn is_decline_deferred(&self, transaction: &Transaction) -> bool {
+    /// Returns whether `transaction`, which would be declined for `reason`, waits for a later chunk.
+    fn is_decline_deferred(&self, transaction: &Transaction, reason: DeclineReason) -> bool {
         let ChunkInput { spec, shard, version, before, .. } = self.input;
-        version.has(Feature::UnknownRecipientLists)
-            && before.last_chunk.height < self.context.last_opening_height
-            && transaction.operation.get_credit().is_some_and(|Credit { account, .. }| {
-                spec.get_shard(account) != shard && !self.context.ledger.has_account(account)
-            })
+        match reason {
+            DeclineReason::InsufficientFunds => !self.may_decline_for_funds,
+            // In version 4 an opening since this shard's last chunk may have invalidated a late
+            // chunk, so a sender could invalidate every chunk of a shard whose chunks are all late.
+            DeclineReason::UnknownRecipient => {
+                version.has_unknown_recipients()
+                    && before.last_chunk.height < self.context.last_opening_height
+                    && transaction
+                        .list_credits()
+                        .any(|credit| spec.get_shard(credit.account) != shard)
+            }
+            DeclineReason::ShardFull => false,
+        }
     }
 
-    fn lacks_grant(&self, credit: Credit) -> bool {
-        let destination = self.context.spec.get_shard(credit.account);
-        destination != self.state.shard
-            && self.remaining_grants[destination.as_index()] == 0
-            && self.credits.get(&credit.get_key()) != Some(&true)
+    /// Returns the distinct credits that `transaction` sends to other shards with `outcome`.
+    fn list_outgoing_credits(
+        &self,
+        transaction: &Transaction,
+        outcome: Outcome,
+    ) -> SmallVec<[CreditKey; 1]> {
+        let mut keys = SmallVec::new();
+        for credit in transaction.list_credits().filter(|_| outcome == Outcome::Applied) {
+            let key = credit.get_key();
+            if self.input.spec.get_shard(credit.account) != self.input.shard && !keys.contains(&key)
+            {
+                keys.push(key);
+            }
+        }
+        keys
+    }
+
+    /// Returns whether the remaining grants cover those of `keys` that occupy none yet.
+    fn has_grants(&self, keys: &[CreditKey]) -> bool {
+        let get_destination = |key: &CreditKey| self.input.spec.get_shard(key.0).as_index();
+        keys.iter().map(get_destination).all(|destination| {
+            let remaining_grant = usize::from(self.remaining_grants[destination]);
+            let needs_grant = |key: &&CreditKey| {
+                get_destination(key) == destination && self.credits.get(key) != Some(&true)
+            };
+            keys.len() <= remaining_grant
+                || keys.iter().filter(needs_grant).count() <= remaining_grant
+        })
+    }
+
+    /// Counts the credit with `key` toward the demands, and takes its grant if it `is_selected`.
+    fn record_credit(&mut self, key: CreditKey, is_selected: bool) {
+        let destination = self.input.spec.get_shard(key.0).as_index();
+        let is_granted = self.credits.entry(key).or_insert_with(|| {
+            let demand = &mut self.demands[destination];
+            *demand = (*demand + 1).min(self.credit_limits.max_batch_credits);
+            false
+        });
+        if is_selected && !std::mem::replace(is_granted, true) {
+            self.remaining_grants[destination] -= 1;
+        }
     }
 
     /// Returns the proof bytes of the payment with `key`, or `None` if it is used or has to wait.
@@ -309,69 +347,52 @@ impl<'a> Selector<'a> {
         let height = self.input.get_last_inclusion_height();
         let (transaction, parameters) = (&candidate.signed.transaction, spec.parameters());
         self.input.validate_transaction(transaction).ok()?;
-        if self.is_decline_deferred(transaction) {
+        let sender_index = self.state.find_leaf_index(spec, transaction.from)?;
+        let outcome = transaction.decide_outcome(&self.draft);
+        if let Outcome::Declined(reason) = outcome
+            && self.is_decline_deferred(transaction, reason)
+        {
             return None;
         }
-        let sender_index = self.state.find_leaf_index(spec, transaction.from)?;
-        let credit = self.find_applied_credit(transaction, sender_index);
+        let credit_keys = self.list_outgoing_credits(transaction, outcome);
+        let has_grants = self.has_grants(&credit_keys);
         // A transfer that only adds to the demand must not use one of the chunk's page reads.
-        let payment_key =
-            payment_key.filter(|_| !credit.is_some_and(|credit| self.lacks_grant(credit)));
+        let payment_key = payment_key.filter(|_| has_grants);
         let proof_bytes = payment_key.map_or(Some(0), |key| self.measure_payment(&key))?;
 
-        let stored = &self.state.get_leaf(sender_index).authority;
-        let sender = self.senders.entry(sender_index);
-        let (authority, is_new_sender) = match &sender {
-            Entry::Occupied(entry) => (entry.get(), false),
-            Entry::Vacant(_) => (stored, true),
-        };
+        let changed_authority = self.draft.find_authority(sender_index);
+        let authority = changed_authority.unwrap_or(&self.state.get_leaf(sender_index).authority);
         if authority.public_key != candidate.public_key {
             return None;
         }
         if let Some(nonce) = transaction.replay_key.get_nonce() {
             authority.nonces.validate(nonce, height, parameters.max_expiry_blocks).ok()?;
         }
-
-        let mut needed_grant = None;
-        if let Some(Credit { account, currency, .. }) = credit
-            && spec.get_shard(account) != shard
-        {
-            let destination = spec.get_shard(account).as_index();
-            let is_granted = self.credits.entry((account, currency)).or_insert_with(|| {
-                let demand = &mut self.demands[destination];
-                *demand = (*demand + 1).min(self.credit_limits.max_batch_credits);
-                false
-            });
-            if !*is_granted {
-                let remaining_grant = self.remaining_grants[destination].checked_sub(1)?;
-                needed_grant = Some((is_granted, destination, remaining_grant));
-            }
-        }
-        if !self.size.try_add_transaction(
-            &candidate.signed,
-            sender_index,
-            is_new_sender,
-            proof_bytes,
-            max_bytes,
-        ) {
+        let is_selected = has_grants
+            && self.size.try_add_transaction(
+                &candidate.signed,
+                sender_index,
+                changed_authority.is_none(),
+                proof_bytes,
+                max_bytes,
+            );
+        credit_keys.into_iter().for_each(|key| self.record_credit(key, is_selected));
+        if !is_selected {
             return None;
         }
 
-        if let Some((is_granted, destination, remaining_grant)) = needed_grant {
-            (*is_granted, self.remaining_grants[destination]) = (true, remaining_grant);
-        }
-        let authority = sender.or_insert_with(|| stored.clone());
-        authority.apply_transaction(transaction, height, parameters).expect("the nonce is valid");
+        let authority = self.draft.load_authority(sender_index);
+        use_nonce(authority, transaction, height, parameters).expect("the nonce is valid");
         if let Some(key) = payment_key {
             self.payment_keys.insert(key);
             self.payment_paths.include_path();
         }
-        if let Some(Credit { account, currency, amount }) = credit {
-            self.change_balance((transaction.from, currency), -i128::from(amount.0));
-            if spec.get_shard(account) == shard {
-                self.change_balance((account, currency), amount.0.into());
+        transaction.visit_postings(outcome, |posting| {
+            if spec.get_shard(posting.account) == shard {
+                // Only a forged supply can overflow a balance, and `apply_chunk` reports that.
+                let _ = apply_posting(spec, &mut self.draft, posting);
             }
-        }
+        });
         Some(())
     }
 
@@ -384,7 +405,7 @@ impl<'a> Selector<'a> {
         let (spec, height) = (self.input.spec, self.input.get_last_inclusion_height());
         let transaction = &candidate.signed.transaction;
         let Some(account) = self.state.get_account(spec, transaction.from) else { return true };
-        let Authority { public_key, nonces } = &account.authority;
+        let Authority { public_key, nonces, .. } = &account.authority;
         let validate_nonce =
             |nonce| nonces.validate(nonce, height, spec.parameters().max_expiry_blocks);
         let nonce = transaction.replay_key.get_nonce().map(validate_nonce);

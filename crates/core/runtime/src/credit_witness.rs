@@ -18,16 +18,16 @@
 
 use std::sync::Arc;
 
+use basalt_ledger::validate_state_root;
 use basalt_trie::{PartialTrie, compute_root_from_bytes};
 use basalt_types::encoding::decode;
 use basalt_types::{
     BatchId, ChainSpec, Chunk, CreditedSources, DroppedCredits, Hash, HashDomain, ReceiptBatch,
 };
 
-use crate::account::validate_state_root;
 use crate::hashing::hash_large_value;
 use crate::header_rules::validate_previous;
-use crate::partial_state::{LeafAccess, PartialState, find_leaf_index};
+use crate::partial_state::{LeafAccess, LeafStore, PartialState, find_leaf_index};
 use crate::witness::{Varint, validate_witness_bytes, write_batch, write_leaves};
 use crate::witness_reader::{Extent, WitnessReader};
 use crate::witness_size::WitnessSizeCounter;
@@ -58,7 +58,7 @@ impl TransferState {
         mut chunk: Chunk,
         witness: &[u8],
     ) -> Result<Chunk, WitnessError> {
-        validate_witness_bytes(&context.spec, self.witness_bytes + witness.len())?;
+        validate_witness_bytes(context, self.witness_bytes + witness.len())?;
         let mut reader = WitnessReader { spec: &context.spec, remaining: witness };
         self.apply_batches(context, &mut chunk, &mut reader)?;
         let (actual, expected) = (decode(reader.remaining)?, chunk.header.compute_hash());
@@ -90,14 +90,14 @@ impl TransferState {
         }
 
         let indexes = list_credited_leaves(spec, chunk, &batches);
-        let missing = reader.read_leaves(self.list_missing_leaves(&indexes))?;
+        let missing = reader.read_leaves(self.list_missing_leaves(&indexes), None)?;
         let mut accounts = PartialState::default();
         for &index in &indexes {
             let leaf = [&self.accounts, &missing]
                 .into_iter()
                 .find_map(|state| Some(&state.leaves[state.find_position(index)?]))
                 .expect("one of the two witnesses has each leaf");
-            accounts.push_recipient(index, leaf.authority_hash).clone_from(&leaf.balances);
+            accounts.push_recipient(index, leaf.authority_hash).balances.clone_from(&leaf.balances);
         }
         let summary = chunk.header.compute_summary();
         let read_node = |_, _| reader.read_hashes(1).map(|hashes| hashes[0]);
@@ -108,10 +108,9 @@ impl TransferState {
         };
         validate_state_root(&summary, compute_root(&mut accounts)?)?;
 
+        let mut store = LeafStore::new(spec, destination, summary.account_count, &mut accounts);
         for &credit in batches.iter().flat_map(|batch| &batch.credits) {
-            let index = find_leaf_index(spec, destination, summary.account_count, credit.account);
-            let position = index.and_then(|index| accounts.find_position(index));
-            accounts.apply_credit(spec, position, credit)?;
+            store.apply_credit(credit)?;
         }
         let sources = batches.iter().map(|batch| batch.id.source).zip(roots);
         let sources = CreditedSources::new(spec.shard_count(), sources);
@@ -165,7 +164,7 @@ impl BuiltChunk {
         let indexes =
             list_credited_leaves(spec, &self.chunk, batches.iter().map(|batch| batch.batch()));
         let missing = state.extract_leaves(transfer_state.list_missing_leaves(&indexes));
-        write_leaves(&mut witness, &missing);
+        write_leaves(&mut witness, &missing, None);
         // A node that the transfer witness lacks has no changed leaf below it.
         let write_node = |level, index: u32| {
             let Hash(bytes) = state.trie.get_level(level)[index as usize];
@@ -207,7 +206,7 @@ impl BuiltChunk {
         }
         // A supply is below 2^63, so a balance cannot overflow while the credits sum to no more.
         let mut supplies = Vec::from_iter(spec.iter_currencies().map(|currency| currency.supply.0));
-        let mut size = WitnessSizeCounter::new(spec, state, false);
+        let mut size = WitnessSizeCounter::new(spec, state, false, None);
         let mut try_select = |batch: &ReceiptBatch| {
             let grant = grants.get_mut(batch.id.source.as_index())?;
             if (batch.id.height, batch.id.destination) != (header.height, header.shard)

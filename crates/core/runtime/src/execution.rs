@@ -1,28 +1,30 @@
 //! `apply_chunk`: the state transition of one shard at one height.
 //!
-//! Batches from the inbox apply first, then transactions in order, then batches of the same height.
-//! An account exists for a chunk if it existed at the parent block, on every shard alike, so an
-//! opened account is usable from the next height. A key rotation applies to the later transactions
-//! of the same chunk.
+//! Batches from the inbox apply first, then transactions in order. Before version 5, batches of the
+//! same height follow; from then on, each changed account gets a record. An account exists for a
+//! chunk if it existed at the parent block, on every shard alike, so an opened account is usable
+//! from the next height.
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use basalt_ledger::{
+    AccountStore, ChunkItems, LedgerView, RecordError, apply_posting, apply_record, use_nonce,
+};
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
-    AccountId, BatchId, ChainSpec, Chunk, ChunkHeader, Credit, DeclineReason, Feature, Hash,
-    HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Operation, Outcome, PartialBatch, ProtocolVersion,
-    PublicKey, ReceiptBatch, SameBlockCredits, ShardId, ShardSummary, SignedTransaction,
-    Transaction,
+    AccountId, Amount, BatchId, BorrowedBody, ChainSpec, Chunk, ChunkBody, ChunkHeader, Credit,
+    CurrencyId, DeclineReason, Feature, Hash, HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Outcome,
+    PartialBatch, ProtocolVersion, ReceiptBatch, SameBlockCredits, ShardId, ShardSummary,
+    SignedTransaction, StoredRecord, Transaction,
 };
-use foldhash::HashMap;
 
-use crate::hashing::{hash_large_value, hash_transactions, hash_values};
-use crate::partial_state::{PartialState, find_leaf_index};
+use crate::hashing::{hash_large_value, hash_outcomes, hash_transactions};
+use crate::partial_state::{LeafStore, PartialState, find_leaf_index};
 use crate::payments::{ChunkPayments, EditableTree};
 use crate::receipts::OutgoingReceipts;
 use crate::{
-    Account, HeaderError, LedgerState, PaymentSetError, TransactionError, validate_expiry,
+    HeaderError, LedgerState, PaymentSetError, TransactionError, TransactionRules, validate_expiry,
     validate_payment_time, validate_transaction,
 };
 
@@ -49,6 +51,8 @@ pub enum ExecutionError {
     Transaction { index: usize, error: TransactionError },
     #[error("{credit:?} names an unknown account or currency, or overflows the balance")]
     Credit { credit: Credit },
+    #[error("transaction {index} overflows a balance")]
+    Posting { index: usize },
     #[error("incoming batch {id:?} is out of order or does not match the inbox")]
     IncomingBatch { id: BatchId },
     #[error("a transaction has an invalid signature")]
@@ -61,12 +65,18 @@ pub enum ExecutionError {
     StateRoot { actual: Hash, expected: Hash },
     #[error("the chunk's outcomes differ from those of execution")]
     Outcomes,
+    #[error("the chunk's credit_heights or records differ from those of execution")]
+    Records,
+    #[error("the chunk declines for insufficient funds without applying the counted batch {id:?}")]
+    PrematureDecline { id: BatchId },
     #[error("the chunk has hash {actual}, execution yields {expected}")]
     ChunkHash { actual: Hash, expected: Hash },
     #[error(transparent)]
     Header(#[from] HeaderError),
     #[error(transparent)]
     PaymentSet(#[from] PaymentSetError),
+    #[error(transparent)]
+    Record(#[from] RecordError),
 }
 
 /// A chunk's position in the chain and the choices of its producer. The rest of the chunk follows.
@@ -84,7 +94,7 @@ pub(crate) struct ChunkInput<'a> {
     pub before: ShardSummary,
     /// Whether the chunk prunes the payment set, which must be due.
     pub is_pruning: bool,
-    pub recipients: RecipientSource<'a>,
+    pub parent: ParentSource<'a>,
     pub credit_demands: &'a [u16],
     pub incoming: &'a [ReceiptBatch],
     /// The batch of `incoming` that stays in the inbox.
@@ -94,13 +104,22 @@ pub(crate) struct ChunkInput<'a> {
     pub same_block_credits: Option<&'a SameBlockCredits>,
 }
 
-/// Decides whether a recipient on another shard exists.
+/// Tells which accounts of other shards exist, and which batches are counted, at the parent block.
 #[derive(Clone, Copy)]
-pub(crate) enum RecipientSource<'a> {
-    /// The account counts of the parent block.
+pub(crate) enum ParentSource<'a> {
+    /// The ledger after that block.
     Ledger(&'a LedgerState),
-    /// The outcomes of a certified chunk.
-    CertifiedOutcomes(&'a [Outcome]),
+    /// The outcomes and credit heights of a certified chunk.
+    CertifiedBody(&'a ChunkBody),
+}
+
+/// How the batches of a chunk relate to those that were counted at its parent block.
+#[derive(Default)]
+pub(crate) struct InboxProgress {
+    /// The body's `credit_heights`.
+    pub credit_heights: Vec<Height>,
+    /// A counted batch that the chunk leaves in the inbox. It forbids declines for insufficient funds.
+    pub unapplied_batch: Option<BatchId>,
 }
 
 impl<'a> ChunkInput<'a> {
@@ -122,7 +141,7 @@ impl<'a> ChunkInput<'a> {
             version: context.ledger.rules().version,
             is_pruning: false,
             before: context.ledger.shards()[shard.as_index()],
-            recipients: RecipientSource::Ledger(&context.ledger),
+            parent: ParentSource::Ledger(&context.ledger),
             credit_demands,
             incoming,
             partial_batch: None,
@@ -145,11 +164,12 @@ impl<'a> ChunkInput<'a> {
     /// Checks the rules of `transaction` that depend on neither an account nor the payment set.
     pub fn validate_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
         validate_transaction(self.spec, transaction)?;
-        if let Some(Credit { currency, .. }) = transaction.operation.get_credit()
-            && currency.as_index() >= self.spec.genesis().currencies.len()
-            && currency.as_index() >= self.spec.count_currencies(self.height)
-        {
-            return Err(TransactionError::UnknownCurrency { currency });
+        for Credit { currency, .. } in transaction.list_credits() {
+            if currency.as_index() >= self.spec.genesis().currencies.len()
+                && currency.as_index() >= self.spec.count_currencies(self.height)
+            {
+                return Err(TransactionError::UnknownCurrency { currency });
+            }
         }
         for height in [self.height, self.get_last_inclusion_height()] {
             validate_expiry(self.spec, transaction.expiry_height, height)?;
@@ -171,31 +191,58 @@ impl<'a> ChunkInput<'a> {
 
     /// Returns the header's `unknown_recipients`, given the `outcomes` of the transactions.
     fn list_unknown_recipients(&self, outcomes: &[Outcome]) -> Vec<AccountId> {
-        let mut lowest_accounts = BTreeMap::new();
-        for (signed, &outcome) in self.transactions.iter().zip(outcomes) {
-            if outcome == Outcome::Declined(DeclineReason::UnknownRecipient)
-                && self.version.has(Feature::UnknownRecipientLists)
-                && let Operation::Transfer { to, .. } = signed.transaction.operation
-                && self.spec.get_shard(to) != self.shard
-            {
-                let lowest = lowest_accounts.entry(self.spec.get_shard(to)).or_insert(to);
-                *lowest = to.min(*lowest);
-            }
+        if !self.version.has_unknown_recipients() {
+            return Vec::new();
         }
+        let mut lowest_accounts = BTreeMap::new();
+        let declined =
+            self.transactions.iter().zip(outcomes).filter(|(_, outcome)| {
+                **outcome == Outcome::Declined(DeclineReason::UnknownRecipient)
+            });
+        for Credit { account, .. } in
+            declined.flat_map(|(signed, _)| signed.transaction.list_credits())
+        {
+            let lowest = lowest_accounts.entry(self.spec.get_shard(account)).or_insert(account);
+            *lowest = account.min(*lowest);
+        }
+        lowest_accounts.remove(&self.shard);
         lowest_accounts.into_values().collect()
     }
 
-    fn has_recipient(&self, transaction_index: usize, recipient: AccountId) -> bool {
-        match self.recipients {
-            RecipientSource::Ledger(ledger) => ledger.has_account(recipient),
-            _ if self.spec.get_shard(recipient) == self.shard => {
-                self.find_leaf_index(recipient).is_some()
+    /// Returns the height that the record pointers of a witness are relative to, if it has any.
+    pub fn find_record_height(&self) -> Option<Height> {
+        self.version.has(Feature::AccountRecords).then_some(self.height)
+    }
+
+    /// Returns the account that the shard opens after `account_count` others, unless it is full.
+    pub fn find_next_account(&self, account_count: u32) -> Option<AccountId> {
+        (account_count < MAX_ACCOUNTS_PER_SHARD)
+            .then(|| AccountId::from_leaf_index(self.shard, account_count, self.spec.shard_count()))
+    }
+
+    /// Compares `incoming`, which must be in inbox order, with the inbox.
+    pub fn compute_inbox_progress(&self) -> InboxProgress {
+        let mut progress = InboxProgress::default();
+        match self.parent {
+            _ if !self.version.has(Feature::CreditOverlay) => {}
+            ParentSource::CertifiedBody(body) => {
+                progress.credit_heights.clone_from(&body.credit_heights)
             }
-            RecipientSource::CertifiedOutcomes(outcomes) => {
-                let unknown = Outcome::Declined(DeclineReason::UnknownRecipient);
-                outcomes.get(transaction_index) != Some(&unknown)
+            ParentSource::Ledger(ledger) => {
+                let mut batches = self.incoming.iter().peekable();
+                for entry in ledger.iter_inbox(self.shard) {
+                    let is_included = batches.next_if(|batch| batch.id == entry.id).is_some();
+                    if is_included {
+                        progress.credit_heights.push(entry.credit_height.unwrap_or_default());
+                    }
+                    let is_applied = is_included && self.partial_batch != Some(entry.id);
+                    if entry.credit_height.is_some() && !is_applied {
+                        progress.unapplied_batch.get_or_insert(entry.id);
+                    }
+                }
             }
         }
+        progress
     }
 }
 
@@ -203,6 +250,8 @@ impl<'a> ChunkInput<'a> {
 pub(crate) struct Execution {
     pub header: ChunkHeader,
     pub outcomes: Vec<Outcome>,
+    pub credit_heights: Vec<Height>,
+    pub records: Vec<StoredRecord>,
     pub transaction_hashes: Vec<Hash>,
     /// The unverified signature of each transaction, with the key that its sender had at the time.
     pub signature_claims: Vec<SignatureClaim>,
@@ -211,6 +260,17 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
+    /// Returns the executed chunk, given the `incoming` batches and the `transactions` of its input.
+    pub fn into_chunk(
+        self,
+        incoming: Vec<ReceiptBatch>,
+        transactions: Vec<SignedTransaction>,
+    ) -> (Chunk, PartialState) {
+        let Self { header, outcomes, credit_heights, records, state, .. } = self;
+        let body = ChunkBody { incoming, transactions, outcomes, credit_heights, records };
+        (Chunk { header, body }, state)
+    }
+
     /// Checks that `actual` is the hash of the executed chunk.
     pub fn validate_chunk_hash(&self, actual: Hash) -> Result<(), ExecutionError> {
         let expected = self.header.compute_hash();
@@ -230,6 +290,11 @@ impl Execution {
         if actual != expected {
             return Err(ExecutionError::StateRoot { actual, expected });
         }
+        if (&chunk.body.credit_heights, &chunk.body.records)
+            != (&self.credit_heights, &self.records)
+        {
+            return Err(ExecutionError::Records);
+        }
         self.validate_chunk_hash(chunk.header.compute_hash())
     }
 }
@@ -248,9 +313,7 @@ pub(crate) fn apply_chunk(
 ) -> Result<Execution, ExecutionError> {
     let mut executor = Executor {
         input,
-        leaf_positions: state.leaves.iter().map(|leaf| leaf.index).zip(0..).collect(),
-        state: &mut state,
-        account_count: input.before.account_count,
+        store: LeafStore::new(input.spec, input.shard, input.before.account_count, &mut state),
         signature_claims: Vec::with_capacity(input.transactions.len()),
     };
     let (inbox_batches, same_block_batches) =
@@ -263,7 +326,16 @@ pub(crate) fn apply_chunk(
         outcomes.push(executor.apply_transaction(index, digest)?);
     }
     executor.apply_same_block_batches(same_block_batches)?;
-    let Executor { account_count, signature_claims, .. } = executor;
+    let InboxProgress { credit_heights, unapplied_batch } = input.compute_inbox_progress();
+    if let Some(id) = unapplied_batch
+        && outcomes.contains(&Outcome::Declined(DeclineReason::InsufficientFunds))
+    {
+        return Err(ExecutionError::PrematureDecline { id });
+    }
+    let outcome_leaves = hash_outcomes(&transaction_hashes, &outcomes);
+    let (records, records_root) =
+        executor.apply_records(&credit_heights, &outcomes, &outcome_leaves)?;
+    let Executor { store: LeafStore { account_count, .. }, signature_claims, .. } = executor;
 
     let state_root = if state.leaves.is_empty() {
         input.before.state_root
@@ -271,8 +343,6 @@ pub(crate) fn apply_chunk(
         compute_state_root(account_count, &state.compute_leaf_hashes())
             .expect("a proof keeps its shape when leaves change or are appended")
     };
-    let outcome_leaves =
-        hash_values(HashDomain::TransactionOutcome, transaction_hashes.iter().zip(&outcomes));
     let outgoing = OutgoingReceipts::new(
         input.spec,
         input.version,
@@ -282,8 +352,13 @@ pub(crate) fn apply_chunk(
         &outcomes,
         &transaction_hashes,
     );
-    // The tuple has the encoding of a `ChunkBody`, without a copy of the borrowed lists.
-    let body = (input.incoming, input.transactions, &outcomes);
+    let body = BorrowedBody {
+        incoming: input.incoming,
+        transactions: input.transactions,
+        outcomes: &outcomes,
+        credit_heights: &credit_heights,
+        records: &records,
+    };
     let header = ChunkHeader {
         version: input.version,
         height: input.height.saturating_add(input.delay_blocks.into()),
@@ -304,26 +379,61 @@ pub(crate) fn apply_chunk(
         payments: payments.apply_chunk(input, &transaction_hashes, &outcomes)?,
         same_block_credits: input.same_block_credits.cloned(),
         unknown_recipients: input.list_unknown_recipients(&outcomes),
+        records_root,
     };
-    Ok(Execution { header, outcomes, transaction_hashes, signature_claims, outgoing, state })
+    Ok(Execution {
+        header,
+        outcomes,
+        credit_heights,
+        records,
+        transaction_hashes,
+        signature_claims,
+        outgoing,
+        state,
+    })
 }
 
 struct Executor<'a> {
     input: &'a ChunkInput<'a>,
-    /// Maps the index of each leaf that existed before the chunk to its position in `state`.
-    leaf_positions: HashMap<u32, u32>,
-    state: &'a mut PartialState,
-    account_count: u32,
+    store: LeafStore<'a>,
     signature_claims: Vec<SignatureClaim>,
 }
 
-impl Executor<'_> {
-    /// Returns the position of `account` in `self.state.leaves`.
-    fn find_position(&self, account: AccountId) -> Option<usize> {
-        let position = self.leaf_positions.get(&self.input.find_leaf_index(account)?);
-        Some(*position.expect("the partial state has every existing account of the input") as usize)
+/// What the transaction at `index` reads.
+struct TransactionView<'a> {
+    executor: &'a Executor<'a>,
+    index: usize,
+}
+
+impl LedgerView for TransactionView<'_> {
+    #[inline]
+    fn has_account(&self, account: AccountId) -> bool {
+        let input = self.executor.input;
+        match input.parent {
+            ParentSource::Ledger(ledger) => ledger.has_account(account),
+            _ if input.spec.get_shard(account) == input.shard => {
+                input.find_leaf_index(account).is_some()
+            }
+            ParentSource::CertifiedBody(body) => {
+                let unknown = Outcome::Declined(DeclineReason::UnknownRecipient);
+                body.outcomes.get(self.index) != Some(&unknown)
+            }
+        }
     }
 
+    #[inline]
+    fn get_balance(&self, account: AccountId, currency: CurrencyId) -> Amount {
+        let Executor { input, store, .. } = self.executor;
+        let position = store.find_position(account).expect("the state has each accessed account");
+        store.state.leaves[position].balances.get_unmasked(input.spec, account, currency)
+    }
+
+    fn find_next_account(&self) -> Option<AccountId> {
+        self.executor.input.find_next_account(self.executor.store.account_count)
+    }
+}
+
+impl Executor<'_> {
     /// Returns the header's `applied_ages` and `partial_batch`.
     fn apply_inbox_batches(
         &mut self,
@@ -353,7 +463,7 @@ impl Executor<'_> {
             } else {
                 *applied_age = age;
             }
-            credits.iter().try_for_each(|&credit| self.apply_credit(credit))?;
+            credits.iter().try_for_each(|&credit| self.store.apply_credit(credit))?;
         }
         Ok((applied_ages, partial_batch))
     }
@@ -365,89 +475,73 @@ impl Executor<'_> {
             if id != (BatchId { height, source, destination }) {
                 return Err(ExecutionError::IncomingBatch { id });
             }
-            credits.iter().try_for_each(|&credit| self.apply_credit(credit))?;
+            credits.iter().try_for_each(|&credit| self.store.apply_credit(credit))?;
         }
         Ok(())
     }
 
-    fn apply_credit(&mut self, credit: Credit) -> Result<(), ExecutionError> {
-        self.state.apply_credit(self.input.spec, self.find_position(credit.account), credit)
-    }
-
     fn apply_transaction(&mut self, index: usize, hash: Hash) -> Result<Outcome, ExecutionError> {
-        let SignedTransaction { ref transaction, signature } = self.input.transactions[index];
-        let (sender_position, public_key) = self
-            .authorize_transaction(transaction)
+        let ChunkInput { spec, shard, transactions, .. } = *self.input;
+        self.authorize_transaction(&transactions[index], hash)
             .map_err(|error| ExecutionError::Transaction { index, error })?;
-        let domain = self.input.spec.get_signing_domain(self.input.height);
-        let digest = domain.compute_transaction_digest(&hash);
-        self.signature_claims.push(SignatureClaim { public_key, digest, signature });
-        match transaction.operation {
-            Operation::Transfer { to, .. } if !self.input.has_recipient(index, to) => {
-                Ok(Outcome::Declined(DeclineReason::UnknownRecipient))
+        let transaction = &transactions[index].transaction;
+        let outcome = transaction.decide_outcome(&TransactionView { executor: self, index });
+        let mut is_applied = true;
+        transaction.visit_postings(outcome, |posting| {
+            if spec.get_shard(posting.account) == shard {
+                is_applied &= apply_posting(spec, &mut self.store, posting).is_some();
             }
-            Operation::Transfer { to, currency, amount, .. } => self.apply_transfer(
-                transaction.from,
-                sender_position,
-                Credit { account: to, currency, amount },
-            ),
-            Operation::OpenAccount { public_key } => Ok(self.open_account(public_key)),
-            Operation::RotateKey { .. } => Ok(Outcome::Applied),
-        }
+        });
+        if is_applied { Ok(outcome) } else { Err(ExecutionError::Posting { index }) }
     }
 
-    /// Checks `transaction` and applies it to its sender's authority. Returns the sender's
-    /// position and the key that must have signed.
+    /// Checks `signed` apart from its signature, which it claims, and uses its nonce.
     fn authorize_transaction(
         &mut self,
-        transaction: &Transaction,
-    ) -> Result<(usize, PublicKey), TransactionError> {
-        let (spec, height, from) =
-            (self.input.spec, self.input.get_last_inclusion_height(), transaction.from);
-        self.input.validate_transaction(transaction)?;
-        let position = self.find_position(from).ok_or(TransactionError::UnknownSender { from })?;
-        let authority_position = self.state.leaves[position].authority_position;
-        let authority_position = authority_position.expect("every sender has its authority");
-        let (_, authority) = &mut self.state.authorities[authority_position as usize];
+        SignedTransaction { transaction, signature }: &SignedTransaction,
+        hash: Hash,
+    ) -> Result<(), TransactionError> {
+        let (input, from) = (self.input, transaction.from);
+        input.validate_transaction(transaction)?;
+        let sender =
+            self.store.find_account_mut(from).ok_or(TransactionError::UnknownSender { from })?;
+        let authority = sender.authority.expect("every sender has its authority");
         let public_key = authority.public_key;
-        authority.apply_transaction(transaction, height, spec.parameters())?;
-        Ok((position, public_key))
+        let digest = input.spec.get_signing_domain(input.height).compute_transaction_digest(&hash);
+        self.signature_claims.push(SignatureClaim { public_key, digest, signature: *signature });
+        let height = input.get_last_inclusion_height();
+        Ok(use_nonce(authority, transaction, height, input.spec.parameters())?)
     }
 
-    fn apply_transfer(
+    /// Points each changed account to its record. Returns the body's `records` and `records_root`.
+    fn apply_records(
         &mut self,
-        sender: AccountId,
-        sender_position: usize,
-        credit: Credit,
-    ) -> Result<Outcome, ExecutionError> {
-        let balances = &mut self.state.leaves[sender_position].balances;
-        if balances
-            .subtract_amount(self.input.spec, sender, credit.currency, credit.amount)
-            .is_none()
-        {
-            return Ok(Outcome::Declined(DeclineReason::InsufficientFunds));
+        credit_heights: &[Height],
+        outcomes: &[Outcome],
+        outcome_leaves: &[Hash],
+    ) -> Result<(Vec<StoredRecord>, Hash), ExecutionError> {
+        let ChunkInput { spec, shard, incoming, transactions, .. } = *self.input;
+        let Some(height) = self.input.find_record_height() else { return Ok(Default::default()) };
+        let (batches, results) = ((incoming, credit_heights), (transactions, outcomes));
+        let items = ChunkItems::new(spec, shard, batches, results, outcome_leaves.into())?;
+        let state = &mut *self.store.state;
+        let (mut records, mut position) = (Vec::with_capacity(state.leaves.len()), 0);
+        for (account, has_lock) in items.iter_accounts() {
+            // Both lists ascend, and execution has changed the leaf of each account with items.
+            let index = account.get_leaf_index(spec.shard_count());
+            while u64::from(state.leaves[position].index) != index {
+                position += 1;
+            }
+            records.push(apply_record(state.get_account_mut(position), height, has_lock));
         }
-        if self.input.spec.get_shard(credit.account) == self.input.shard {
-            self.apply_credit(credit)?;
-        }
-        Ok(Outcome::Applied)
-    }
-
-    fn open_account(&mut self, public_key: PublicKey) -> Outcome {
-        let index = self.account_count;
-        if index >= MAX_ACCOUNTS_PER_SHARD {
-            return Outcome::Declined(DeclineReason::ShardFull);
-        }
-        self.state.push_account(index, Account::new(public_key, []).authority.convert_storage());
-        self.account_count += 1;
-        let shard_count = self.input.spec.shard_count();
-        Outcome::Opened(AccountId::from_leaf_index(self.input.shard, index, shard_count))
+        let records_root = items.build_trie(&records).root();
+        Ok((records, records_root))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use basalt_types::Nonce;
+    use basalt_types::{Nonce, Operation};
 
     use super::*;
     use crate::partial_state::list_leaf_accesses;

@@ -14,7 +14,6 @@
 //!
 //! [`LedgerState`] is the part that every node derives from chunk headers alone.
 
-mod account;
 mod batch_selection;
 #[cfg(feature = "benchmarking")]
 pub mod benchmarking;
@@ -24,14 +23,13 @@ mod chunk_forms;
 mod counting;
 mod credit_limits;
 mod credit_witness;
+mod draft_state;
 mod execution;
 mod grants;
-mod hashing;
 mod header_rules;
 mod inbox_proof;
 mod ledger;
 mod mandatory_credits;
-mod nonces;
 mod partial_state;
 mod payments;
 mod receipts;
@@ -42,12 +40,17 @@ mod snapshot;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
-mod transaction_rules;
 mod witness;
 mod witness_reader;
 mod witness_size;
 
-pub use account::{Account, AccountProof, AccountProofError, Authority, Balances};
+pub use basalt_ledger::{
+    Account, AccountProof, AccountProofError, Authority, Debit, Effect, MAX_NONCE_RANGES,
+    NonceError, NonceSet, Posting, TransactionError, TransactionRules, VerifiedTransaction,
+    validate_expiry, validate_transaction,
+};
+use basalt_ledger::{append_encoded, hashing};
+pub use basalt_types::Balances;
 pub use block_history::{
     HistoryFrontier, build_block_history, build_chunks_trie, hash_history_nodes,
 };
@@ -61,7 +64,6 @@ pub use inbox_proof::{BatchProof, InboxProof};
 pub use ledger::{
     InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS, OVERDUE_AGE_BLOCKS, STALL_BLOCKS,
 };
-pub use nonces::{MAX_NONCE_RANGES, NonceError, NonceSet};
 pub use payments::{
     MAX_PAYMENT_ID_LEAD_MS, MAX_PAYMENT_PATH_BYTES, PageWriter, PaymentPart, PaymentRecord,
     PaymentSet, PaymentSetError, ProofEstimate, StoredPage, SubtreeDescriptor,
@@ -78,17 +80,8 @@ pub use snapshot::{
     verify_snapshot_part,
 };
 pub use state::{ShardState, StateUpdate};
-pub use transaction_rules::{
-    TransactionError, VerifiedTransaction, validate_expiry, validate_transaction,
-};
 pub use witness::{WITNESS_VERSION, WitnessError, validate_transfer_witness, validate_witness};
 pub use witness_size::{
-    WitnessLimitError, compute_max_mandatory_witness_bytes, validate_added_currencies,
-    validate_witness_limit,
+    WitnessLimitError, compute_max_mandatory_witness_bytes, get_max_witness_bytes,
+    validate_added_currencies, validate_witness_limit,
 };
-
-/// Appends the canonical encoding of `value` to `buffer`.
-#[inline]
-fn append_encoded(buffer: &mut Vec<u8>, value: &impl borsh::BorshSerialize) {
-    value.serialize(buffer).expect("writing to a Vec cannot fail");
-}

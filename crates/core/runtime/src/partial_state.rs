@@ -1,11 +1,14 @@
 //! The leaves that a chunk touches. Execution reads no other account.
 
-use basalt_types::{AccountAccess, AccountId, ChainSpec, Credit, Hash, ShardId};
+use basalt_ledger::{
+    AccountAccess, AccountMut, AccountStore, InlineRanges, apply_posting, hash_authorities,
+    hash_leaves,
+};
+use basalt_types::{AccountId, ChainSpec, Credit, Hash, Height, ShardId};
+use foldhash::HashMap;
 
-use crate::account::{hash_authorities, hash_leaves};
 use crate::execution::ChunkInput;
-use crate::nonces::InlineRanges;
-use crate::{Authority, Balances, ExecutionError};
+use crate::{Authority, Balances, ExecutionError, TransactionRules};
 
 /// Returns the leaf index of `account` if it is among the first `account_count` of `shard`.
 #[inline]
@@ -36,7 +39,7 @@ pub(crate) fn list_leaf_accesses(input: &ChunkInput) -> Vec<LeafAccess> {
         keys.extend(batch.credits.iter().filter_map(|credit| build_key(credit.account, 1)));
     }
     for signed in input.transactions {
-        signed.transaction.list_accessed_accounts().for_each(|access| match access {
+        signed.transaction.visit_accesses(|access| match access {
             AccountAccess::Sender(account) => keys.extend(build_key(account, 0)),
             AccountAccess::Recipient(account) => keys.extend(build_key(account, 1)),
             // The path of the last leaf has every sibling that appended leaves need.
@@ -57,6 +60,7 @@ pub(crate) struct Leaf {
     /// With an `authority_position`, valid only after [`PartialState::compute_leaf_hashes`].
     pub authority_hash: Hash,
     pub balances: Balances,
+    pub last_record_height: Height,
 }
 
 /// The touched leaves. Two lists keep unpredictable branches out of the loops that hash them.
@@ -78,30 +82,35 @@ impl PartialState {
         }
     }
 
-    /// Appends a leaf that only receives credits, and returns its balances, which are empty.
+    /// Appends a leaf that only receives credits, and returns it without balances.
     #[inline]
-    pub fn push_recipient(&mut self, index: u32, authority_hash: Hash) -> &mut Balances {
-        &mut self.push_leaf(index, authority_hash).balances
+    pub fn push_recipient(&mut self, index: u32, authority_hash: Hash) -> &mut Leaf {
+        self.leaves.push_mut(Leaf {
+            index,
+            authority_position: None,
+            authority_hash,
+            balances: Balances::default(),
+            last_record_height: Height(0),
+        })
     }
 
-    /// Appends a leaf with its `authority`, and returns its balances, which are empty.
+    /// Appends a leaf with its `authority`, and returns it without balances.
     #[inline]
-    pub fn push_account(
-        &mut self,
-        index: u32,
-        authority: Authority<InlineRanges>,
-    ) -> &mut Balances {
+    pub fn push_account(&mut self, index: u32, authority: Authority<InlineRanges>) -> &mut Leaf {
         let authority_position = self.authorities.len() as u32;
         self.authorities.push((self.leaves.len(), authority));
-        let leaf = self.push_leaf(index, Hash::default());
+        let leaf = self.push_recipient(index, Hash::default());
         leaf.authority_position = Some(authority_position);
-        &mut leaf.balances
+        leaf
     }
 
+    /// Borrows the parts of the leaf at `position`.
     #[inline]
-    fn push_leaf(&mut self, index: u32, authority_hash: Hash) -> &mut Leaf {
-        let balances = Balances::default();
-        self.leaves.push_mut(Leaf { index, authority_position: None, authority_hash, balances })
+    pub fn get_account_mut(&mut self, position: usize) -> AccountMut<'_, InlineRanges> {
+        let Leaf { authority_position, balances, last_record_height, .. } =
+            &mut self.leaves[position];
+        let authority = authority_position.map(|index| &mut self.authorities[index as usize].1);
+        AccountMut { authority, balances, last_record_height }
     }
 
     /// Returns the key and nonces of `leaf`, unless it only receives credits.
@@ -112,21 +121,6 @@ impl PartialState {
     /// Returns the position in `leaves` of the leaf with `index`.
     pub fn find_position(&self, index: u32) -> Option<usize> {
         self.leaves.binary_search_by_key(&index, |leaf| leaf.index).ok()
-    }
-
-    /// Adds `credit` to the leaf at `position`, which is `None` for an unknown account.
-    #[inline]
-    pub fn apply_credit(
-        &mut self,
-        spec: &ChainSpec,
-        position: Option<usize>,
-        credit: Credit,
-    ) -> Result<(), ExecutionError> {
-        let mut add_amount = || {
-            spec.get_currency(credit.currency)?;
-            self.leaves[position?].balances.add_credit(spec, credit)
-        };
-        add_amount().ok_or(ExecutionError::Credit { credit })
     }
 
     /// Returns the index of each leaf.
@@ -140,8 +134,60 @@ impl PartialState {
         for ((position, _), hash) in self.authorities.iter().zip(hashes) {
             self.leaves[*position].authority_hash = hash;
         }
-        let hashes =
-            hash_leaves(self.leaves.iter().map(|leaf| (&leaf.authority_hash, &leaf.balances)));
+        let leaves = self.leaves.iter();
+        let hashes = hash_leaves(
+            leaves.map(|leaf| (&leaf.authority_hash, &leaf.balances, leaf.last_record_height)),
+        );
         self.leaves.iter().zip(&hashes).map(|(leaf, hash)| (leaf.index, *hash)).collect()
+    }
+}
+
+/// A [`PartialState`] that finds its leaves by account.
+pub(crate) struct LeafStore<'a> {
+    spec: &'a ChainSpec,
+    shard: ShardId,
+    /// Maps the index of each leaf that existed before the chunk to its position in `state`.
+    positions: HashMap<u32, u32>,
+    pub state: &'a mut PartialState,
+    /// Includes the opened accounts.
+    pub account_count: u32,
+}
+
+impl<'a> LeafStore<'a> {
+    pub fn new(
+        spec: &'a ChainSpec,
+        shard: ShardId,
+        account_count: u32,
+        state: &'a mut PartialState,
+    ) -> Self {
+        let positions = state.leaves.iter().map(|leaf| leaf.index).zip(0..).collect();
+        Self { spec, shard, positions, state, account_count }
+    }
+
+    /// Returns the position of `account` in `self.state.leaves`, if it existed before the chunk.
+    #[inline]
+    pub fn find_position(&self, account: AccountId) -> Option<usize> {
+        let index = find_leaf_index(self.spec, self.shard, self.account_count, account)?;
+        self.positions.get(&index).map(|&position| position as usize)
+    }
+
+    /// Adds `credit` of an incoming batch.
+    #[inline]
+    pub fn apply_credit(&mut self, credit: Credit) -> Result<(), ExecutionError> {
+        apply_posting(self.spec, self, credit.into()).ok_or(ExecutionError::Credit { credit })
+    }
+}
+
+impl AccountStore for LeafStore<'_> {
+    type Ranges = InlineRanges;
+
+    #[inline]
+    fn find_account_mut(&mut self, account: AccountId) -> Option<AccountMut<'_, InlineRanges>> {
+        self.find_position(account).map(|position| self.state.get_account_mut(position))
+    }
+
+    fn push_account(&mut self, authority: Authority<InlineRanges>) {
+        self.state.push_account(self.account_count, authority);
+        self.account_count += 1;
     }
 }

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use crate::hashing::hash_transactions;
 use crate::segments::{compute_batch_hash, find_divisible_hash, hash_batches, is_divisible};
-use crate::{InboxEntry, append_encoded};
+use crate::{InboxEntry, TransactionRules, append_encoded};
 
 /// A batch with up to this many transfers lists them without an allocation.
 const INLINE_TRANSFER_COUNT: usize = 14;
@@ -39,10 +39,15 @@ pub fn compute_details_hash(spec: &ChainSpec, transfers: &[Transaction]) -> Hash
     Hash::from_value(HashDomain::ReceiptDetails, &hash_transactions(spec, transfers.iter()))
 }
 
-/// Sums `transfers` by recipient and currency.
-fn sum_credits<'a>(transfers: impl ExactSizeIterator<Item = &'a Transaction>) -> Vec<Credit> {
+/// Sums the credits of `transfers` for `destination` by recipient and currency.
+fn sum_credits<'a>(
+    spec: &ChainSpec,
+    destination: ShardId,
+    transfers: impl ExactSizeIterator<Item = &'a Transaction>,
+) -> Vec<Credit> {
     let mut credits = Vec::with_capacity(transfers.len());
-    credits.extend(transfers.filter_map(|transfer| transfer.operation.get_credit()));
+    let is_included = |credit: &Credit| spec.get_shard(credit.account) == destination;
+    transfers.for_each(|transfer| credits.extend(transfer.list_credits().filter(is_included)));
     credits.sort_unstable_by_key(Credit::get_key);
     credits.dedup_by(|credit, sum| {
         let is_duplicate = credit.get_key() == sum.get_key();
@@ -84,7 +89,7 @@ impl VerifiedBatch {
     ) -> Result<Self, BatchError> {
         let batch = ReceiptBatch {
             id: delivery.id,
-            credits: sum_credits(delivery.transfers.iter()),
+            credits: sum_credits(spec, delivery.id.destination, delivery.transfers.iter()),
             details_hash: compute_details_hash(spec, &delivery.transfers),
         };
         let id = batch.id;
@@ -157,15 +162,17 @@ impl OutgoingReceipts {
         transaction_hashes: &[Hash],
     ) -> Self {
         let shard_count = usize::from(spec.shard_count());
-        let create_list = |_| SmallVec::with_capacity(2 * transactions.len() / shard_count);
+        let create_list = |_| SmallVec::<_>::with_capacity(2 * transactions.len() / shard_count);
         let mut transfer_indexes = Vec::from_iter((0..shard_count).map(create_list));
-        for (index, (signed, outcome)) in transactions.iter().zip(outcomes).enumerate() {
-            if let Some(Credit { account: to, .. }) = signed.transaction.operation.get_credit()
-                && *outcome == Outcome::Applied
-                && spec.get_shard(to) != source
-            {
-                transfer_indexes[spec.get_shard(to).as_index()].push(index as u32);
-            }
+        for ((index, signed), &outcome) in (0..).zip(transactions).zip(outcomes) {
+            // Only credits reach other shards. A batch lists each of its transactions once.
+            signed.transaction.visit_postings(outcome, |posting| {
+                let destination = spec.get_shard(posting.account);
+                let indexes = &mut transfer_indexes[destination.as_index()];
+                if destination != source && indexes.last() != Some(&index) {
+                    indexes.push(index);
+                }
+            });
         }
         let groups = spec.iter_shards().zip(&transfer_indexes);
         let groups = Vec::from_iter(groups.filter(|(_, indexes)| !indexes.is_empty()));
@@ -182,8 +189,11 @@ impl OutgoingReceipts {
         let details_hashes = details_hasher.finalize();
         let mut batches = Vec::with_capacity(groups.len());
         for ((destination, indexes), details_hash) in groups.into_iter().zip(details_hashes) {
-            let credits =
-                sum_credits(indexes.iter().map(|&index| &transactions[index as usize].transaction));
+            let credits = sum_credits(
+                spec,
+                destination,
+                indexes.iter().map(|&index| &transactions[index as usize].transaction),
+            );
             batches.push(ReceiptBatch {
                 id: BatchId { height, source, destination },
                 credits,

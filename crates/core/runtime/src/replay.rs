@@ -3,15 +3,21 @@
 
 use std::ops::Range;
 
+use basalt_ledger::{
+    AccountMut, AccountStore, ChunkItems, HeapRanges, apply_posting, apply_record, hash_accounts,
+    use_nonce,
+};
 use basalt_trie::Trie;
 use basalt_types::{
-    AccountId, ChainSpec, Chunk, ChunkPointer, Credit, Effect, Hash, Posting, ShardSummary,
+    AccountId, Balances, ChainSpec, Chunk, ChunkPointer, Feature, Hash, Height, ShardSummary,
 };
 
-use crate::account::hash_accounts;
 use crate::snapshot::{PART_ACCOUNTS, PART_LEVEL};
 use crate::state::PAGE_ACCOUNTS;
-use crate::{Account, AccountProof, ShardState, SnapshotPart, count_account_parts};
+use crate::{
+    Account, AccountProof, Authority, ShardState, SnapshotPart, TransactionRules,
+    count_account_parts,
+};
 
 /// More subtrees make a replay faster, and the roots that a replica stores per chunk larger.
 pub const MAX_SUBTREE_COUNT: usize = 32;
@@ -65,36 +71,41 @@ impl SubtreeReplay {
     }
 
     /// Returns `None` if `chunk` is not the next one, or if one of its outcomes is impossible.
-    pub fn apply_chunk(mut self, spec: &ChainSpec, Chunk { header, body }: &Chunk) -> Option<Self> {
+    pub fn apply_chunk(mut self, spec: &ChainSpec, chunk: &Chunk) -> Option<Self> {
+        let Chunk { header, body } = chunk;
         if header.previous != self.summary.last_chunk {
             return None;
         }
+        let (leaves, shard_count) = (self.leaves.clone(), spec.shard_count());
+        let is_stored = |account: AccountId| {
+            spec.get_shard(account) == header.shard
+                && find_position(&leaves, shard_count, account).is_some()
+        };
+        let store = &mut SubtreeStore { shard_count, replay: &mut self };
         // The outcomes are given, so same-block credits may apply early.
-        for &Credit { account, currency, amount } in
-            body.incoming.iter().flat_map(|batch| &batch.credits)
-        {
-            self.apply_posting(
-                spec,
-                Posting { account, effect: Effect::Credit(currency, amount) },
-            )?;
+        let credits = body.incoming.iter().flat_map(|batch| &batch.credits);
+        for &credit in credits.filter(|credit| is_stored(credit.account)) {
+            apply_posting(spec, store, credit.into())?;
         }
         for (signed, &outcome) in body.transactions.iter().zip(&body.outcomes) {
-            let transaction = &signed.transaction;
-            let position = self.find_position(spec, transaction.from);
-            if let Some(sender) = position.and_then(|position| self.accounts.get_mut(position)) {
-                sender
-                    .authority
-                    .apply_transaction(
-                        transaction,
-                        header.get_last_inclusion_height(),
-                        spec.parameters(),
-                    )
-                    .ok()?;
+            let (transaction, height) = (&signed.transaction, header.get_last_inclusion_height());
+            if let Some(sender) = store.find_account_mut(transaction.from) {
+                use_nonce(sender.authority?, transaction, height, spec.parameters()).ok()?;
             }
             for posting in transaction.list_postings(outcome) {
-                if spec.get_shard(posting.account) == header.shard {
-                    self.apply_posting(spec, posting)?;
+                if is_stored(posting.account) {
+                    apply_posting(spec, store, posting)?;
                 }
+            }
+        }
+        if header.version.has(Feature::AccountRecords) {
+            let items = ChunkItems::from_chunk(spec, chunk).ok()?;
+            for (account, has_lock) in items.iter_accounts().filter(|item| is_stored(item.0)) {
+                apply_record(
+                    store.find_account_mut(account)?,
+                    header.get_execution_height(),
+                    has_lock,
+                );
             }
         }
         Some(Self { summary: header.compute_summary(), trie: None, ..self })
@@ -107,7 +118,7 @@ impl SubtreeReplay {
         id: AccountId,
         subtree_roots: &[Hash],
     ) -> Option<AccountProof> {
-        let position = self.find_position(spec, id)?;
+        let position = find_position(&self.leaves, spec.shard_count(), id)?;
         let account = self.accounts.get(position)?.clone();
         let subtree_index = self.leaves.start as usize / self.leaves.len();
         subtree_roots.get(subtree_index)?;
@@ -119,26 +130,29 @@ impl SubtreeReplay {
         let proof = AccountProof { account, path };
         proof.verify(id, spec.shard_count(), &self.summary).is_ok().then_some(proof)
     }
+}
 
-    /// Returns the position of `id`, an account of this shard, if it belongs to this subtree.
-    fn find_position(&self, spec: &ChainSpec, id: AccountId) -> Option<usize> {
-        let index = u32::try_from(id.get_leaf_index(spec.shard_count())).ok()?;
-        self.leaves.contains(&index).then(|| (index - self.leaves.start) as usize)
+/// Returns the position of `id` in the subtree of `leaves` of its shard, if it belongs to that.
+fn find_position(leaves: &Range<u32>, shard_count: u16, id: AccountId) -> Option<usize> {
+    let index = u32::try_from(id.get_leaf_index(shard_count)).ok()?;
+    leaves.contains(&index).then(|| (index - leaves.start) as usize)
+}
+
+struct SubtreeStore<'a> {
+    shard_count: u16,
+    replay: &'a mut SubtreeReplay,
+}
+
+impl AccountStore for SubtreeStore<'_> {
+    type Ranges = HeapRanges;
+
+    fn find_account_mut(&mut self, account: AccountId) -> Option<AccountMut<'_, HeapRanges>> {
+        let position = find_position(&self.replay.leaves, self.shard_count, account)?;
+        self.replay.accounts.get_mut(position).map(Account::as_parts_mut)
     }
 
-    fn apply_posting(&mut self, spec: &ChainSpec, posting: Posting) -> Option<()> {
-        let Some(position) = self.find_position(spec, posting.account) else { return Some(()) };
-        let account = self.accounts.get_mut(position);
-        match posting.effect {
-            Effect::Debit(currency, amount) => {
-                account?.balances.subtract_amount(spec, posting.account, currency, amount)?
-            }
-            Effect::Credit(currency, amount) => account?
-                .balances
-                .add_credit(spec, Credit { account: posting.account, currency, amount })?,
-            Effect::Opening(public_key) => self.accounts.push(Account::new(public_key, [])),
-            Effect::KeyRotation(public_key) => account?.authority.public_key = public_key,
-        }
-        Some(())
+    fn push_account(&mut self, authority: Authority) {
+        let (balances, last_record_height) = (Balances::default(), Height(0));
+        self.replay.accounts.push(Account { authority, balances, last_record_height });
     }
 }

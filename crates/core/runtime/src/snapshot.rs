@@ -3,11 +3,11 @@
 //! An account part is one subtree of the trie: a version byte, its accounts, and the path from the
 //! subtree to the root. The parts of the payment set follow those.
 
+use basalt_ledger::verify_leaves;
 use basalt_trie::Trie;
 use basalt_types::encoding::{DecodeError, decode, encode};
 use basalt_types::{Hash, ShardId, ShardSummary};
 
-use crate::account::verify_leaves;
 use crate::payments::{PART_RECORDS, PaymentPart};
 use crate::state::{PAGE_ACCOUNTS, Page, build_pages};
 use crate::{Account, AccountProofError, PaymentSet, PaymentSetError, ShardState};

@@ -2,14 +2,14 @@
 
 use std::{hint::black_box, sync::Arc};
 
+use basalt_ledger::{hash_accounts, hash_authorities};
 use basalt_trie::{Trie, TrieUpdate, compute_update};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
     AccountId, ChainSpec, Chunk, ChunkPointer, CurrencyId, Hash, ShardId, ShardSummary,
 };
 
-use crate::account::{hash_accounts, hash_authorities};
-use crate::execution::{ChunkInput, Execution, RecipientSource, apply_chunk};
+use crate::execution::{ChunkInput, Execution, ParentSource, apply_chunk};
 use crate::header_rules::validate_previous;
 use crate::partial_state::{LeafAccess, PartialState, find_leaf_index, list_leaf_accesses};
 use crate::payments::{ChunkPayments, is_pruning_due};
@@ -139,11 +139,12 @@ impl ShardState {
     /// misses, which selection would otherwise incur one at a time.
     pub(crate) fn prefetch_accounts(&self, spec: &ChainSpec, ids: impl Iterator<Item = AccountId>) {
         let accounts: Vec<&Account> = ids.filter_map(|id| self.get_account(spec, id)).collect();
-        for Account { authority, balances } in accounts {
+        for Account { authority, balances, last_record_height } in accounts {
             black_box((
                 authority.public_key,
                 authority.nonces.floor(),
                 balances.get(CurrencyId(0)),
+                *last_record_height,
             ));
         }
     }
@@ -160,13 +161,14 @@ impl ShardState {
         let mut state = PartialState::with_capacity(&accesses);
         for access in accesses {
             let account = self.get_leaf(access.index);
-            let balances = if access.is_sender {
+            let leaf = if access.is_sender {
                 state.push_account(access.index, account.authority.convert_storage())
             } else {
                 let hash = recipient_hashes.next().expect("each recipient has a hash");
                 state.push_recipient(access.index, hash)
             };
-            balances.clone_from(&account.balances);
+            leaf.balances.clone_from(&account.balances);
+            leaf.last_record_height = account.last_record_height;
         }
         state
     }
@@ -230,7 +232,7 @@ impl ShardState {
         let input = ChunkInput {
             parent_hash: context.parent_hash,
             parent_timestamp_ms: context.parent_timestamp_ms,
-            recipients: RecipientSource::Ledger(&context.ledger),
+            parent: ParentSource::Ledger(&context.ledger),
             ..self.build_certified_input(&context.spec, chunk)?
         };
         let partial_state = self.extract_partial_state(&input);
@@ -240,7 +242,7 @@ impl ShardState {
         let payment_proof = payments.build_proof()?;
         let witness_bytes =
             count_witness_bytes(&input, &inbox, &partial_state, proof.len(), &payment_proof)?;
-        validate_witness_bytes(input.spec, witness_bytes)?;
+        validate_witness_bytes(context, witness_bytes)?;
         self.execute_chunk(&input, partial_state, payments, &proof, chunk)
     }
 
@@ -285,7 +287,7 @@ impl ShardState {
             before: self.summary(),
             is_pruning: is_pruning_due(spec, &self.payments.summary())
                 && header.payments.unpruned_chunk_count == 0,
-            recipients: RecipientSource::CertifiedOutcomes(&body.outcomes),
+            parent: ParentSource::CertifiedBody(body),
             credit_demands: &header.credit_demands,
             incoming: &body.incoming,
             partial_batch: header.partial_batch.map(|partial| partial.id),
@@ -302,13 +304,18 @@ impl ShardState {
         assert_eq!(update.before, self.summary(), "the update was computed from another state");
         let mut opened_accounts = Vec::new();
         for leaf in &update.state.leaves {
-            let balances = leaf.balances.clone();
-            match update.state.get_authority(leaf).map(Authority::convert_storage) {
-                None => self.get_leaf_mut(leaf.index).balances = balances,
-                Some(authority) if leaf.index >= update.before.account_count => {
-                    opened_accounts.push(Account { authority, balances });
-                }
-                Some(authority) => *self.get_leaf_mut(leaf.index) = Account { authority, balances },
+            let (balances, last_record_height) = (leaf.balances.clone(), leaf.last_record_height);
+            let authority = update.state.get_authority(leaf).map(Authority::convert_storage);
+            let Some(authority) = authority else {
+                let account = self.get_leaf_mut(leaf.index);
+                (account.balances, account.last_record_height) = (balances, last_record_height);
+                continue;
+            };
+            let account = Account { authority, balances, last_record_height };
+            if leaf.index < update.before.account_count {
+                *self.get_leaf_mut(leaf.index) = account;
+            } else {
+                opened_accounts.push(account);
             }
         }
         if !opened_accounts.is_empty() {

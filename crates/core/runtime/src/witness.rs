@@ -20,6 +20,9 @@
 //! if the payment set may be pruned: 01 to prune it, or 00
 //! proof of the payment ids against the previous payment set
 //! for each touched leaf, by index: (authority of a sender, otherwise P(17, authority)) || balances
+//!   or, from version 5 on:
+//!     (public key || nonces || v(last_lock_height) of a sender, otherwise P(17, authority))
+//!     || balances || v(height - last_record_height, or 0 without a record)
 //! proof of the touched leaves against the previous state_root
 //! chunk hash
 //! ```
@@ -27,7 +30,7 @@
 //! The touched leaves are the credited accounts, the senders, the existing same-shard recipients,
 //! and the last leaf if the chunk has an opening. The validator derives their indexes, the credit
 //! count of each whole batch, the outcomes and the header. A missing, surplus or altered byte after
-//! the hints makes the witness invalid, as does a size above `max_witness_bytes`.
+//! the hints makes the witness invalid, as does a size above [`get_max_witness_bytes`].
 //! `validate_witness_limit` checks for a genesis that the mandatory credits always fit.
 //!
 //! A signature hint is two 32-byte little-endian coordinates. It saves a validator without AVX-512
@@ -40,8 +43,7 @@ use basalt_trie::{PartialTrie, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
-    BatchId, ChainSpec, Chunk, ChunkBody, Credit, Hash, Height, ReceiptBatch, ShardId,
-    SignedTransaction,
+    BatchId, ChainSpec, Chunk, Credit, Hash, Height, ReceiptBatch, ShardId, SignedTransaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -50,10 +52,10 @@ use crate::partial_state::{PartialState, list_leaf_accesses};
 use crate::payments::{ChunkPayments, ProvedTree, is_pruning_due};
 use crate::signatures::verify_signatures;
 use crate::witness_reader::WitnessReader;
-use crate::witness_size::HASH_BYTES;
+use crate::witness_size::{HASH_BYTES, get_max_witness_bytes};
 use crate::{
-    AccountProofError, BatchError, ChunkContext, ExecutionError, HeaderError, InboxEntry,
-    TransferState, append_encoded,
+    AccountProofError, Authority, BatchError, ChunkContext, ExecutionError, HeaderError,
+    InboxEntry, TransferState, append_encoded,
 };
 
 /// The first byte of a witness.
@@ -173,7 +175,7 @@ pub(crate) fn write_witness(
         append_encoded(buffer, &input.is_pruning);
     }
     buffer.extend_from_slice(payment_proof);
-    write_leaves(buffer, state);
+    write_leaves(buffer, state, input.find_record_height());
     Ok(())
 }
 
@@ -191,13 +193,36 @@ pub(crate) fn write_batch(
     write_hashes(buffer, proof);
 }
 
-pub(crate) fn write_leaves(buffer: &mut Vec<u8>, state: &PartialState) {
+/// Returns the witness form of `last_record_height` in a chunk that executes at `height`. The
+/// distance is shorter than the height, most of all for active accounts.
+#[inline]
+pub(crate) fn pack_pointer(height: Height, last_record_height: Height) -> Height {
+    match last_record_height {
+        Height(0) => Height(0),
+        _ => Height(height.count_blocks_since(last_record_height)),
+    }
+}
+
+/// Appends the leaves of `state`. `record_height` is [`ChunkInput::find_record_height`].
+pub(crate) fn write_leaves(
+    buffer: &mut Vec<u8>,
+    state: &PartialState,
+    record_height: Option<Height>,
+) {
     for leaf in &state.leaves {
-        match state.get_authority(leaf) {
-            Some(authority) => append_encoded(buffer, authority),
-            None => append_encoded(buffer, &leaf.authority_hash),
+        if let Some(Authority { public_key, nonces, last_lock_height }) = state.get_authority(leaf)
+        {
+            append_encoded(buffer, &(public_key, nonces));
+            if record_height.is_some() {
+                append_encoded(buffer, last_lock_height);
+            }
+        } else {
+            append_encoded(buffer, &leaf.authority_hash);
         }
         append_encoded(buffer, &leaf.balances);
+        if let Some(height) = record_height {
+            append_encoded(buffer, &pack_pointer(height, leaf.last_record_height));
+        }
     }
 }
 
@@ -248,12 +273,12 @@ pub(crate) fn count_witness_bytes(
     Ok(buffer.len() + (state_proof_hash_count + 1) * HASH_BYTES)
 }
 
-/// Checks `witness_bytes` against `max_witness_bytes`.
+/// Checks `witness_bytes` against the limit of the chunk that follows `context`.
 pub(crate) fn validate_witness_bytes(
-    spec: &ChainSpec,
+    context: &ChunkContext,
     witness_bytes: usize,
 ) -> Result<(), ExecutionError> {
-    let max_witness_bytes = spec.parameters().max_witness_bytes;
+    let max_witness_bytes = get_max_witness_bytes(&context.spec, context.ledger.rules().version);
     if witness_bytes > max_witness_bytes as usize {
         return Err(ExecutionError::WitnessTooLarge { witness_bytes, max_witness_bytes });
     }
@@ -272,7 +297,7 @@ pub fn validate_transfer_witness(
     witness: &[u8],
 ) -> Result<(Chunk, TransferState), WitnessError> {
     let ChunkContext { spec, ledger, .. } = context;
-    validate_witness_bytes(spec, witness.len())?;
+    validate_witness_bytes(context, witness.len())?;
     let mut reader = WitnessReader { spec, remaining: witness };
     let hints = reader.read_hints()?;
     let version = reader.read()?;
@@ -299,14 +324,13 @@ pub fn validate_transfer_witness(
     input.is_pruning = is_pruning_due(spec, &input.before.payments) && reader.read()?;
     let mut payments =
         ChunkPayments::from_proof(&input, &mut reader.remaining).map_err(ExecutionError::from)?;
-    let mut state = reader.read_leaves(list_leaf_accesses(&input))?;
+    let mut state = reader.read_leaves(list_leaf_accesses(&input), input.find_record_height())?;
     let proof = reader.read_state_proof(&input, &mut state)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
     let (execution, trie) = apply_proved_chunk(&input, state, &mut payments, proof)?;
     ledger.validate_header(spec, &execution.header)?;
     verify_signatures(&execution.signature_claims, hints)?;
     execution.validate_chunk_hash(chunk_hash)?;
-    let body = ChunkBody { incoming, transactions, outcomes: execution.outcomes };
-    let state = TransferState { accounts: execution.state, trie, witness_bytes: witness.len() };
-    Ok((Chunk { header: execution.header, body }, state))
+    let (chunk, accounts) = execution.into_chunk(incoming, transactions);
+    Ok((chunk, TransferState { accounts, trie, witness_bytes: witness.len() }))
 }

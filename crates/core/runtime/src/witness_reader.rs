@@ -2,14 +2,15 @@
 
 use std::io;
 
+use basalt_ledger::{Authority, validate_state_root};
 use basalt_trie::{ProofError, compute_path_roots, compute_root_from_bytes};
 use basalt_types::ed25519::SignatureHint;
+use basalt_types::encoding::build_invalid_data;
 use basalt_types::{
-    AccountId, BatchId, ChainSpec, Credit, Hash, ProtocolVersion, ReceiptBatch, ShardId,
+    AccountId, BatchId, ChainSpec, Credit, Hash, Height, ProtocolVersion, ReceiptBatch, ShardId,
 };
 use borsh::BorshDeserialize;
 
-use crate::account::validate_state_root;
 use crate::execution::ChunkInput;
 use crate::partial_state::{LeafAccess, PartialState};
 use crate::receipts::validate_receipts_root;
@@ -141,17 +142,37 @@ impl<'a> WitnessReader<'a> {
         Ok((batches, compute_path_roots(shard_count.into(), shard.0.into(), &leaves, &paths)))
     }
 
-    pub fn read_leaves(&mut self, accesses: Vec<LeafAccess>) -> io::Result<PartialState> {
+    /// Reads the output of `write_leaves`.
+    pub fn read_leaves(
+        &mut self,
+        accesses: Vec<LeafAccess>,
+        record_height: Option<Height>,
+    ) -> io::Result<PartialState> {
         let mut state = PartialState::with_capacity(&accesses);
         for access in accesses {
-            let balances = if access.is_sender {
-                state.push_account(access.index, self.read()?)
+            let leaf = if access.is_sender {
+                let (public_key, nonces) = self.read()?;
+                let last_lock_height = record_height.map_or(Ok(Height(0)), |_| self.read())?;
+                state.push_account(access.index, Authority { public_key, nonces, last_lock_height })
             } else {
                 state.push_recipient(access.index, Hash(self.read_hashes(1)?[0]))
             };
-            balances.read_in_place(&mut self.remaining)?;
+            leaf.balances.read_in_place(&mut self.remaining)?;
+            if let Some(height) = record_height {
+                leaf.last_record_height = self.read_pointer(height)?;
+            }
         }
         Ok(state)
+    }
+
+    /// Reads the result of `pack_pointer`.
+    #[inline]
+    fn read_pointer(&mut self, height: Height) -> io::Result<Height> {
+        match self.read()? {
+            Height(0) => Ok(Height(0)),
+            distance if distance < height => Ok(height.saturating_sub(distance.0)),
+            _ => Err(build_invalid_data("a record pointer must name a height above 0")),
+        }
     }
 
     /// Borrows all remaining hashes but the last, and verifies that they prove `state` against the

@@ -1,15 +1,16 @@
 //! Upper bounds on witness size: while a chunk is built, and for the mandatory credits of a genesis.
 
+use basalt_ledger::{AccountAccess, Authority, TransactionRules};
 use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountAccess, ChainSpec, Credit, Currency, Feature, Genesis, MAX_ACCOUNTS_PER_SHARD,
-    ProtocolVersion, SignedTransaction,
+    ChainSpec, Credit, Currency, Feature, Genesis, Height, MAX_ACCOUNTS_PER_SHARD, ProtocolVersion,
+    SignedTransaction,
 };
 
 use crate::segments::{SEGMENT_CREDITS, count_max_part_bytes};
-use crate::witness::{count_receipt_proof_hashes, pack_credit};
+use crate::witness::{count_receipt_proof_hashes, pack_credit, pack_pointer};
 use crate::{CreditLimits, ShardState};
 
 pub(crate) const HASH_BYTES: usize = 32;
@@ -21,6 +22,18 @@ const MAX_CREDIT_KEY_BYTES: usize = 5;
 const MAX_PREAMBLE_BYTES: usize = 1 + 9 + 2 + 3 + 3 + 1;
 /// Maximum size of the tag and the count of the signature hints.
 const MAX_HINTS_PREAMBLE_BYTES: usize = 1 + 5;
+/// Maximum size of a leaf's `last_record_height`.
+const MAX_POINTER_BYTES: usize = 10;
+
+/// Returns the size limit of a witness of `version`. It exceeds the genesis's `max_witness_bytes` by
+/// the record pointers of the mandatory credits, which therefore fit under every valid genesis.
+pub fn get_max_witness_bytes(spec: &ChainSpec, version: ProtocolVersion) -> u32 {
+    let pointer_count = match version.has(Feature::AccountRecords) {
+        true => CreditLimits::new(spec.genesis(), version).get_max_mandatory_credits(),
+        false => 0,
+    };
+    spec.parameters().max_witness_bytes + pointer_count * MAX_POINTER_BYTES as u32
+}
 
 /// Returns the usual size of one of `credit_count` credits to random leaves among `leaf_count`.
 pub(crate) fn estimate_credit_bytes(leaf_count: u32, credit_count: usize) -> usize {
@@ -47,19 +60,27 @@ pub(crate) struct WitnessSizeCounter<'a> {
     item_bytes: usize,
     /// The size of the signature hint of one transaction, or 0 without hints.
     hint_bytes: usize,
+    /// The execution height, if leaves have record pointers.
+    record_height: Option<Height>,
     proof: ProofSizeCounter,
     /// The leaves that the current item added, for removal if it does not fit.
     added_indexes: Vec<u32>,
 }
 
 impl<'a> WitnessSizeCounter<'a> {
-    pub fn new(spec: &'a ChainSpec, state: &'a ShardState, has_hints: bool) -> Self {
+    pub fn new(
+        spec: &'a ChainSpec,
+        state: &'a ShardState,
+        has_hints: bool,
+        record_height: Option<Height>,
+    ) -> Self {
         Self {
             spec,
             state,
             item_bytes: count_max_empty_witness_bytes(spec.shard_count().into())
                 + usize::from(has_hints) * MAX_HINTS_PREAMBLE_BYTES,
             hint_bytes: usize::from(has_hints) * size_of::<SignatureHint>(),
+            record_height,
             proof: ProofSizeCounter::new(state.trie.leaf_count()),
             added_indexes: Vec::new(),
         }
@@ -117,7 +138,10 @@ impl<'a> WitnessSizeCounter<'a> {
         let mut item_bytes = count_encoded_bytes(signed) + self.hint_bytes + payment_proof_bytes;
         if is_new_sender {
             // The full authority replaces its hash.
-            item_bytes += count_encoded_bytes(&self.state.get_leaf(sender_index).authority);
+            let Authority { public_key, nonces, last_lock_height } =
+                &self.state.get_leaf(sender_index).authority;
+            item_bytes += count_encoded_bytes(&(public_key, nonces))
+                + self.record_height.map_or(0, |_| count_encoded_bytes(last_lock_height));
             item_bytes -= HASH_BYTES;
         }
         let (spec, state) = (self.spec, self.state);
@@ -142,7 +166,12 @@ impl<'a> WitnessSizeCounter<'a> {
         self.added_indexes.clear();
         self.added_indexes.extend(leaf_indexes.filter(|&index| self.proof.insert(index)));
         for &index in &self.added_indexes {
-            item_bytes += HASH_BYTES + count_encoded_bytes(&self.state.get_leaf(index).balances);
+            let account = self.state.get_leaf(index);
+            let pointer =
+                self.record_height.map(|height| pack_pointer(height, account.last_record_height));
+            item_bytes += HASH_BYTES
+                + count_encoded_bytes(&account.balances)
+                + pointer.map_or(0, |pointer| count_encoded_bytes(&pointer));
         }
         if self.byte_count() + item_bytes > max_bytes {
             self.added_indexes.iter().for_each(|&index| self.proof.remove(index));

@@ -8,15 +8,17 @@ use crate::encoding::{
     build_invalid_data, read_value, read_varint, read_varints, write_varint, write_varints,
 };
 use crate::{
-    AccountId, BatchId, CreditKey, GenesisShard, Hash, HashDomain, Height, MAX_CREDIT_KEY, Outcome,
-    PartialBatch, PaymentSetSummary, ProtocolVersion, ReceiptBatch, SameBlockCredits, ShardId,
-    SignedTransaction,
+    AccountId, Balances, BatchId, CreditKey, Feature, GenesisShard, Hash, HashDomain, Height,
+    MAX_CREDIT_KEY, Outcome, PartialBatch, PaymentSetSummary, ProtocolVersion, ReceiptBatch,
+    SameBlockCredits, ShardId, SignedTransaction,
 };
 
 /// Precedes the version of a header. A version-1 header starts with its height, which is above 0.
 const VERSION_MARKER: u8 = 0;
 /// Set in the encoded `account_count` of a summary that ends with its `payments`.
 const PAYMENTS_FLAG: u32 = 1 << 31;
+/// Set in the encoded batch count of a body that ends with its `credit_heights` and `records`.
+const RECORDS_FLAG: u32 = 1 << 31;
 
 /// Refers to a chunk of a known shard. Height 0 with the zero hash stands for the genesis state.
 #[derive(
@@ -70,11 +72,13 @@ pub struct ChunkHeader {
     pub partial_batch: Option<PartialBatch>,
     /// The payment set after the chunk. Absent in version 1.
     pub payments: PaymentSetSummary,
-    /// Present if the chunk applies batches of its own height. Absent in version 1.
+    /// Present if the chunk applies batches of its own height. Only in versions 2 to 4.
     pub same_block_credits: Option<SameBlockCredits>,
     /// For each other shard, the lowest of its accounts that a transfer was declined for as unknown,
-    /// if there is one. In ascending order of shard. Absent before version 4.
+    /// if there is one. In ascending order of shard. Only in version 4.
     pub unknown_recipients: Vec<AccountId>,
+    /// Merkle root of the record of each account that the chunk changes. Absent before version 5.
+    pub records_root: Hash,
 }
 
 impl BorshSerialize for ChunkHeader {
@@ -89,14 +93,27 @@ impl BorshSerialize for ChunkHeader {
         write_varints(&self.credit_counts, writer)?;
         write_varints(&self.credit_demands, writer)?;
         write_varints(&self.applied_ages, writer)?;
-        let added_fields = (self.payments, &self.same_block_credits);
-        self.version.write_field(ProtocolVersion::V2, &added_fields, writer)?;
-        self.version.write_field(
+        let version = self.version;
+        version.write_field(ProtocolVersion::V2, &self.payments, writer)?;
+        if !version.has(Feature::CreditOverlay) {
+            version.write_field(ProtocolVersion::V2, &self.same_block_credits, writer)?;
+        }
+        version.write_field(
             ProtocolVersion::V3,
             &(self.delay_blocks, self.partial_batch),
             writer,
         )?;
-        self.version.write_field(ProtocolVersion::V4, &self.unknown_recipients, writer)
+        if version.has_unknown_recipients() {
+            self.unknown_recipients.serialize(writer)?;
+        }
+        version.write_field(ProtocolVersion::V5, &self.records_root, writer)
+    }
+}
+
+impl ProtocolVersion {
+    /// Returns whether chunk headers of this version have [`ChunkHeader::unknown_recipients`].
+    pub fn has_unknown_recipients(self) -> bool {
+        self.has(Feature::UnknownRecipientLists) && !self.has(Feature::DelayedOpenings)
     }
 }
 
@@ -132,10 +149,17 @@ impl BorshDeserialize for ChunkHeader {
             credit_demands: read_varints(reader)?,
             applied_ages: read_varints(reader)?,
             payments: version.read_field(ProtocolVersion::V2, reader)?,
-            same_block_credits: version.read_field(ProtocolVersion::V2, reader)?,
+            same_block_credits: match version.has(Feature::CreditOverlay) {
+                true => None,
+                false => version.read_field(ProtocolVersion::V2, reader)?,
+            },
             delay_blocks: version.read_field(ProtocolVersion::V3, reader)?,
             partial_batch: version.read_field(ProtocolVersion::V3, reader)?,
-            unknown_recipients: version.read_field(ProtocolVersion::V4, reader)?,
+            unknown_recipients: match version.has_unknown_recipients() {
+                true => read_value(reader)?,
+                false => Vec::new(),
+            },
+            records_root: version.read_field(ProtocolVersion::V5, reader)?,
         })
     }
 }
@@ -201,8 +225,19 @@ impl ChunkHeader {
     }
 }
 
-/// Everything that a replica needs to re-execute a chunk on the full state.
+/// The fields of an account's record that do not follow from the rest of the chunk's body.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredRecord {
+    /// The execution height of the account's previous record, or 0.
+    pub previous_record_height: Height,
+    /// If the account sent a lock in this chunk, the execution height of its previous one, else 0.
+    pub previous_lock_height: Height,
+    /// The balances of the leaf after the chunk.
+    pub balances: Balances,
+}
+
+/// Everything that a replica needs to re-execute a chunk on the full state.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChunkBody {
     /// The applied credit batches, in inbox order. See [`Chunk::split_incoming`].
     pub incoming: Vec<ReceiptBatch>,
@@ -210,6 +245,58 @@ pub struct ChunkBody {
     pub transactions: Vec<SignedTransaction>,
     /// The outcome of each transaction, so that outgoing receipts follow from the body alone.
     pub outcomes: Vec<Outcome>,
+    /// For each batch of `incoming`, the block from which its credits count, or 0 if that includes
+    /// this chunk. Empty before version 5.
+    pub credit_heights: Vec<Height>,
+    /// One for each account that the chunk changes, in ascending order. Empty before version 5.
+    pub records: Vec<StoredRecord>,
+}
+
+/// A [`ChunkBody`] with borrowed lists, which has the same encoding.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct BorrowedBody<'a> {
+    pub incoming: &'a [ReceiptBatch],
+    pub transactions: &'a [SignedTransaction],
+    pub outcomes: &'a [Outcome],
+    pub credit_heights: &'a [Height],
+    pub records: &'a [StoredRecord],
+}
+
+impl BorshSerialize for BorrowedBody<'_> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { incoming, transactions, outcomes, credit_heights, records } = *self;
+        if credit_heights.is_empty() && records.is_empty() {
+            return (incoming, transactions, outcomes).serialize(writer);
+        }
+        (incoming.len() as u32 | RECORDS_FLAG).serialize(writer)?;
+        incoming.iter().try_for_each(|batch| batch.serialize(writer))?;
+        (transactions, outcomes, credit_heights, records).serialize(writer)
+    }
+}
+
+impl BorshSerialize for ChunkBody {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { incoming, transactions, outcomes, credit_heights, records } = self;
+        BorrowedBody { incoming, transactions, outcomes, credit_heights, records }.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ChunkBody {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let flagged_count: u32 = read_value(reader)?;
+        let batches = (0..flagged_count & !RECORDS_FLAG).map(|_| read_value(reader));
+        let incoming = batches.collect::<io::Result<_>>()?;
+        let (transactions, outcomes) = read_value(reader)?;
+        let mut body = Self { incoming, transactions, outcomes, ..Self::default() };
+        if flagged_count & RECORDS_FLAG != 0 {
+            (body.credit_heights, body.records) = read_value(reader)?;
+            if body.credit_heights.is_empty() && body.records.is_empty() {
+                return Err(build_invalid_data("empty credit_heights and records must be omitted"));
+            }
+        }
+        Ok(body)
+    }
 }
 
 impl ChunkBody {

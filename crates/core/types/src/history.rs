@@ -28,7 +28,7 @@ impl ChunkHistory {
     /// Returns `None` for a chunk from before the history.
     pub fn from_chunk(IncludedChunk { header, inbox, .. }: &IncludedChunk) -> Option<Self> {
         let execution_height = header.get_execution_height();
-        inbox.map(|inbox| Self { execution_height, records_root: Hash::default(), inbox })
+        inbox.map(|inbox| Self { execution_height, records_root: header.records_root, inbox })
     }
 
     /// Returns the shard's leaf in [`BlockHistory::chunks_root`].

@@ -7,6 +7,7 @@ extern crate basalt_crypto;
 mod macros;
 
 mod address_record;
+mod balances;
 mod bitmap;
 mod block;
 pub mod bls;
@@ -24,7 +25,6 @@ mod inbox;
 mod late;
 mod payment_id;
 mod placement;
-mod posting;
 mod receipt;
 mod redaction;
 mod restart;
@@ -37,6 +37,7 @@ mod validator_set;
 mod vote;
 
 pub use address_record::AddressRecord;
+pub use balances::Balances;
 pub use basalt_crypto::{
     BlsPublicKey, BlsSecretKey, BlsSignature, Hash, HashDomain, PublicKey, SecretKey, Signature,
     SignatureShare, ed25519,
@@ -52,7 +53,9 @@ pub use change::{
     Change, ChangeError, Edit, EpochConfig, MAX_CHANGE_BYTES, MAX_CHANGE_EDITS, MAX_REGION_BYTES,
     SignedChange, ValidatorKeys,
 };
-pub use chunk::{Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary};
+pub use chunk::{
+    BorrowedBody, Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary, StoredRecord,
+};
 pub use confirmation::{
     MAX_CONFIRMATION_AGE_BLOCKS, MAX_CONFIRMATIONS_PER_BLOCK, ShardConfirmation,
 };
@@ -73,7 +76,6 @@ pub use inbox::{CountedBatch, InboxSummary, ShardLeaf, compute_inbox_root};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use placement::{Placement, Readiness, ShardPlacement};
-pub use posting::{AccountAccess, Effect, Posting};
 pub use receipt::{
     BatchId, Credit, CreditDetails, CreditKey, MAX_CREDIT_KEY, PartialBatch, ReceiptBatch,
     ReceiptDelivery,

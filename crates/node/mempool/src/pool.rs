@@ -4,11 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
 use basalt_runtime::{
-    LedgerState, MAX_NONCE_RANGES, NonceError, ShardState, TransactionError, VerifiedTransaction,
-    validate_payment_time,
+    Effect, LedgerState, MAX_NONCE_RANGES, NonceError, Posting, ShardState, TransactionError,
+    TransactionRules, VerifiedTransaction, validate_payment_time,
 };
 use basalt_types::{
-    AccountId, ChainSpec, Credit, Hash, Height, PaymentId, ShardId, SignedTransaction, Transaction,
+    AccountId, ChainSpec, Credit, Hash, Height, Outcome, PaymentId, ShardId, SignedTransaction,
+    Transaction,
 };
 use foldhash::{HashMap, HashSet};
 
@@ -268,11 +269,11 @@ impl Mempool {
         let mut has_rotation =
             HashMap::from_iter(self.heavy_senders.iter().map(|&from| (from, false)));
         for SignedTransaction { transaction, .. } in executed {
-            if transaction.operation.get_replacement_key().is_some()
-                && self.queues.contains_key(&transaction.from)
-            {
-                has_rotation.insert(transaction.from, true);
-            }
+            transaction.visit_postings(Outcome::Applied, |Posting { account, effect }| {
+                if matches!(effect, Effect::KeyRotation(_)) && self.queues.contains_key(&account) {
+                    has_rotation.insert(account, true);
+                }
+            });
         }
         let (height, max_expiry_blocks) =
             (self.chunk_height.next(), self.spec.parameters().max_expiry_blocks);

@@ -75,7 +75,8 @@ fn compute_proved_root(indexes: &[u32], encoded_accounts: &[u8], proof: &[Hash])
     let accounts: Vec<Account> = decode(encoded_accounts).unwrap();
     let [mut authorities, mut leaves] = [(); 2].map(|()| LeafHasher::with_capacity(accounts.len()));
     for account in &accounts {
-        let input = (HashDomain::AccountAuthority as u8, &account.authority);
+        let input =
+            (HashDomain::AccountAuthority as u8, account.public_key(), &account.authority.nonces);
         authorities.push(|buffer| input.serialize(buffer).unwrap());
     }
     for (account, authority_hash) in accounts.iter().zip(authorities.finalize()) {

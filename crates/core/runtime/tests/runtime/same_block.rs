@@ -37,7 +37,8 @@ fn invent_batch(fixture: &TestLedger, id: BatchId, operations: &[Operation]) -> 
     let build =
         |operation: &Operation| fixture.build_transaction(AccountId(3), 0, operation.clone());
     let transfers = Vec::from_iter(operations.iter().map(build));
-    let credits = operations.iter().filter_map(Operation::get_credit).collect();
+    let credits = transfers.iter().flat_map(basalt_runtime::TransactionRules::list_credits);
+    let credits = credits.filter(|credit| credit.account.get_shard(4) == id.destination).collect();
     let details_hash = compute_details_hash(fixture.spec(), &transfers);
     let mut leaves = vec![Hash::default(); 4];
     leaves[id.destination.as_index()] = compute_batch_hash(

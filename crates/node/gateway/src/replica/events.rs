@@ -8,9 +8,9 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_api::{Cursor, Problem};
 use basalt_history::Activity;
+use basalt_runtime::{Effect, Posting, TransactionRules};
 use basalt_types::{
-    AccountId, ChainSpec, CreditDetails, CurrencyId, Effect, Height, Outcome, Posting,
-    ReceiptBatch, Transaction,
+    AccountId, ChainSpec, CreditDetails, CurrencyId, Height, Outcome, ReceiptBatch, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -5,7 +5,8 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use basalt_api::{
     Cursor, EventKind, HeightRange, LedgerEvent, OperationJson, Problem, TransactionStatus,
 };
-use basalt_types::{AccountId, ChainSpec, Effect, Height, ShardId};
+use basalt_runtime::{Effect, TransactionRules};
+use basalt_types::{AccountId, ChainSpec, Height, ShardId};
 use tokio::time::{Instant, sleep};
 
 use super::cross_check::{Comparison, confirm_reply};

@@ -1,8 +1,9 @@
 //! The fixed-size records of the history index, and their derivation from a chunk.
 
+use basalt_runtime::{Posting, TransactionRules};
 use basalt_types::{
-    AccountId, Chunk, CurrencyId, DeclineReason, Height, Outcome, PaymentId, Posting, ShardId,
-    Transaction, TransactionId,
+    AccountId, Chunk, CurrencyId, DeclineReason, Height, Outcome, PaymentId, ShardId, Transaction,
+    TransactionId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::SipHasher13;

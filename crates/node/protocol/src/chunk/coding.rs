@@ -6,9 +6,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_chain::Duties;
+use basalt_runtime::get_max_witness_bytes;
 use basalt_trie::{Trie, compute_root};
 use basalt_types::{
-    Bitmap, ChainSpec, Hash, HashDomain, Height, SecretKey, ShardId, Signature, ValidatorId,
+    Bitmap, ChainSpec, Hash, HashDomain, Height, ProtocolVersion, SecretKey, ShardId, Signature,
+    ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -197,7 +199,8 @@ impl WitnessPart {
         let layout = self.manifest.layout;
         let digest = compute_digest(spec, &self.manifest, &self.parts_root);
         self.manifest.growth_index <= MAX_GROWTH_COUNT
-            && (1..=spec.parameters().max_witness_bytes).contains(&layout.witness_bytes)
+            && (1..=get_max_witness_bytes(spec, ProtocolVersion::LATEST))
+                .contains(&layout.witness_bytes)
             && (1..=MAX_DATA_PART_COUNT).contains(&layout.data_part_count.into())
             && spec
                 .get_validator_set(self.manifest.height)

@@ -1,12 +1,12 @@
 //! Validity rules of a single transaction.
 
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Operation, PaymentId, PublicKey,
-    SignedTransaction, Transaction,
+    AccountId, ChainSpec, CurrencyId, Hash, Height, PaymentId, PublicKey, SignedTransaction,
+    Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::NonceError;
+use crate::{NonceError, operations::validate_operation};
 
 /// A transaction whose signature of `hash` is valid under `public_key`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,25 +54,10 @@ pub fn validate_transaction(
     spec: &ChainSpec,
     transaction: &Transaction,
 ) -> Result<(), TransactionError> {
-    match transaction.operation {
-        Operation::Transfer { amount: Amount(0), .. } => Err(TransactionError::ZeroAmount),
-        Operation::Transfer { currency, .. } => spec
-            .get_currency(currency)
-            .map(drop)
-            .ok_or(TransactionError::UnknownCurrency { currency }),
-        Operation::OpenAccount { public_key } => {
-            let from = transaction.from;
-            let registrar = spec.get_registrar_account(spec.get_shard(from));
-            if from != registrar {
-                return Err(TransactionError::NotRegistrar { from, registrar });
-            }
-            validate_key(public_key)
-        }
-        Operation::RotateKey { public_key } => validate_key(public_key),
-    }
+    validate_operation(spec, transaction)
 }
 
-fn validate_key(public_key: PublicKey) -> Result<(), TransactionError> {
+pub(crate) fn validate_key(public_key: PublicKey) -> Result<(), TransactionError> {
     if public_key.is_usable() { Ok(()) } else { Err(TransactionError::UnusableKey { public_key }) }
 }
 

@@ -45,8 +45,11 @@ pub struct UsedRange {
 
 /// The storage of a set's ranges.
 pub trait RangeList: DerefMut<Target = [UsedRange]> + for<'a> From<&'a [UsedRange]> {
+    /// Creates an empty list.
     fn with_capacity(range_count: usize) -> Self;
+    /// Inserts `range` before `index`.
     fn insert(&mut self, index: usize, range: UsedRange);
+    /// Keeps the first `range_count` ranges.
     fn truncate(&mut self, range_count: usize);
 
     /// Removes `removed_count` ranges, starting at `index`.

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use basalt_trie::LeafHasher;
-use basalt_types::{ChainSpec, Hash, HashDomain, Transaction};
+use basalt_types::{ChainSpec, Hash, HashDomain, Outcome, Transaction};
 use borsh::BorshSerialize;
 
 use crate::append_encoded;
@@ -12,7 +12,7 @@ use crate::append_encoded;
 const SEGMENT_BYTES: usize = 32 << 10;
 
 /// Returns [`Hash::from_value`] of each of `values`, with one value per SIMD lane.
-pub(crate) fn hash_values<T: BorshSerialize>(
+pub fn hash_values<T: BorshSerialize>(
     domain: HashDomain,
     values: impl ExactSizeIterator<Item = T>,
 ) -> Vec<Hash> {
@@ -24,7 +24,7 @@ pub(crate) fn hash_values<T: BorshSerialize>(
 }
 
 /// Returns [`Transaction::compute_hash`] of each of `transactions`.
-pub(crate) fn hash_transactions<'a>(
+pub fn hash_transactions<'a>(
     spec: &ChainSpec,
     transactions: impl ExactSizeIterator<Item = &'a Transaction>,
 ) -> Vec<Hash> {
@@ -32,8 +32,13 @@ pub(crate) fn hash_transactions<'a>(
     hash_values(HashDomain::Transaction, transactions.map(|transaction| (chain_id, transaction)))
 }
 
+/// Returns [`Outcome::compute_leaf_hash`] of each transaction.
+pub fn hash_outcomes(transaction_hashes: &[Hash], outcomes: &[Outcome]) -> Vec<Hash> {
+    hash_values(HashDomain::TransactionOutcome, transaction_hashes.iter().zip(outcomes))
+}
+
 /// Returns [`Hash::from_value`] of `value`, without a buffer for its whole encoding.
-pub(crate) fn hash_large_value(domain: HashDomain, value: &impl BorshSerialize) -> Hash {
+pub fn hash_large_value(domain: HashDomain, value: &impl BorshSerialize) -> Hash {
     let mut writer = SegmentWriter {
         hasher: blake3::Hasher::new(),
         buffer: Vec::with_capacity(2 * SEGMENT_BYTES),

@@ -1,0 +1,168 @@
+//! The rules of each operation, one file each.
+//!
+//! A new operation needs a variant of [`Operation`], a file that implements `OperationRules`, and
+//! an arm in `with_rules`. The executor, the builder and the mempool use only [`TransactionRules`].
+
+mod open_account;
+mod rotate_key;
+mod transfer;
+
+use basalt_types::{
+    AccountId, Amount, ChainSpec, Credit, CurrencyId, Operation, Outcome, Transaction,
+};
+use smallvec::SmallVec;
+
+use self::{open_account::OpenAccount, rotate_key::RotateKey, transfer::Transfer};
+use crate::{Debit, Effect, Posting, TransactionError};
+
+/// A transfer to this leaf index, which no account can have, is a payout's lock.
+pub const LOCK_LEAF_INDEX: u32 = u32::MAX;
+
+/// An account that execution may read or write, whatever the outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AccountAccess {
+    /// The authority and the balances of the sender.
+    Sender(AccountId),
+    /// The balances of an account, which may be unopened or belong to another shard.
+    Recipient(AccountId),
+    /// The last account of the sender's shard, after which a new one is appended.
+    LastAccount,
+}
+
+/// What the outcome of a transaction can depend on.
+pub trait LedgerView {
+    /// Returns whether `account`, of any shard, existed before the chunk.
+    fn has_account(&self, account: AccountId) -> bool;
+
+    /// Returns the current balance of `account`, which must exist in this shard and be accessed.
+    fn get_balance(&self, account: AccountId, currency: CurrencyId) -> Amount;
+
+    /// Returns the account that an opening creates, or `None` if the shard is full.
+    fn find_next_account(&self) -> Option<AccountId>;
+}
+
+/// An operation together with its sender.
+trait OperationRules {
+    /// Checks the rules that depend on no state.
+    fn validate(&self, spec: &ChainSpec) -> Result<(), TransactionError>;
+
+    /// Visits the accounts, apart from the sender, that execution accesses.
+    fn visit_accesses(&self, visit: impl FnMut(AccountAccess));
+
+    /// Returns an outcome all of whose postings can be applied.
+    fn decide_outcome(&self, view: &impl LedgerView) -> Outcome;
+
+    /// Visits the postings of `outcome`, debits before credits.
+    fn visit_postings(&self, outcome: Outcome, visit: impl FnMut(Posting));
+}
+
+/// Evaluates `$body` with `$rules` bound to the `OperationRules` of `$transaction`.
+macro_rules! with_rules {
+    ($transaction:expr, $rules:ident => $body:expr) => {{
+        let from = $transaction.from;
+        match $transaction.operation {
+            Operation::Transfer { to, currency, amount, .. } => {
+                let $rules = Transfer { from, to, currency, amount };
+                $body
+            }
+            Operation::OpenAccount { public_key } => {
+                let $rules = OpenAccount { from, public_key };
+                $body
+            }
+            Operation::RotateKey { public_key } => {
+                let $rules = RotateKey { from, public_key };
+                $body
+            }
+        }
+    }};
+}
+
+/// Checks the rules that depend only on `transaction`, the genesis and the known currencies.
+pub(crate) fn validate_operation(
+    spec: &ChainSpec,
+    transaction: &Transaction,
+) -> Result<(), TransactionError> {
+    with_rules!(transaction, rules => rules.validate(spec))
+}
+
+/// The accesses, the outcome and the postings of a [`Transaction`].
+pub trait TransactionRules {
+    /// Visits the accounts that execution accesses, starting with the sender.
+    fn visit_accesses(&self, visit: impl FnMut(AccountAccess));
+
+    /// Returns the outcome of executing the valid transaction on `view`.
+    fn decide_outcome(&self, view: &impl LedgerView) -> Outcome;
+
+    /// Visits the effects of executing with `outcome`, debits before credits. A decline has none,
+    /// and neither has an outcome that the operation cannot produce.
+    fn visit_postings(&self, outcome: Outcome, visit: impl FnMut(Posting));
+
+    /// Returns whether this is a plain transfer to [`LOCK_LEAF_INDEX`] of any shard.
+    fn is_lock(&self, shard_count: u16) -> bool;
+
+    /// Lists the accounts of [`Self::visit_accesses`].
+    #[inline]
+    fn list_accessed_accounts(&self) -> smallvec::IntoIter<[AccountAccess; 2]> {
+        let mut accesses = SmallVec::new();
+        self.visit_accesses(|access| accesses.push(access));
+        accesses.into_iter()
+    }
+
+    /// Lists the postings of [`Self::visit_postings`].
+    #[inline]
+    fn list_postings(&self, outcome: Outcome) -> smallvec::IntoIter<[Posting; 2]> {
+        let mut postings = SmallVec::new();
+        self.visit_postings(outcome, |posting| postings.push(posting));
+        postings.into_iter()
+    }
+
+    /// Lists the credits, on any shard, that the transaction causes if it is applied.
+    #[inline]
+    fn list_credits(&self) -> smallvec::IntoIter<[Credit; 1]> {
+        let mut credits = SmallVec::new();
+        self.visit_postings(Outcome::Applied, |Posting { account, effect }| {
+            if let Effect::Credit(currency, amount) = effect {
+                credits.push(Credit { account, currency, amount });
+            }
+        });
+        credits.into_iter()
+    }
+
+    /// Lists the debits that the transaction causes if it is applied.
+    #[inline]
+    fn list_debits(&self) -> smallvec::IntoIter<[Debit; 1]> {
+        let mut debits = SmallVec::new();
+        self.visit_postings(Outcome::Applied, |Posting { account, effect }| {
+            if let Effect::Debit(currency, amount) = effect {
+                debits.push(Debit { account, currency, amount });
+            }
+        });
+        debits.into_iter()
+    }
+}
+
+impl TransactionRules for Transaction {
+    #[inline]
+    fn visit_accesses(&self, mut visit: impl FnMut(AccountAccess)) {
+        visit(AccountAccess::Sender(self.from));
+        with_rules!(self, rules => rules.visit_accesses(visit));
+    }
+
+    #[inline]
+    fn decide_outcome(&self, view: &impl LedgerView) -> Outcome {
+        with_rules!(self, rules => rules.decide_outcome(view))
+    }
+
+    #[inline]
+    fn visit_postings(&self, outcome: Outcome, visit: impl FnMut(Posting)) {
+        with_rules!(self, rules => rules.visit_postings(outcome, visit));
+    }
+
+    #[inline]
+    fn is_lock(&self, shard_count: u16) -> bool {
+        matches!(
+            self.operation,
+            Operation::Transfer { to, .. } if to.get_leaf_index(shard_count) == u64::from(LOCK_LEAF_INDEX)
+        )
+    }
+}

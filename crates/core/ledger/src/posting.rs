@@ -1,0 +1,53 @@
+//! The effects that a transaction can have on an account.
+
+use basalt_types::{AccountId, Amount, Credit, CurrencyId, PublicKey};
+
+/// One effect of an executed transaction on one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Posting {
+    pub account: AccountId,
+    pub effect: Effect,
+}
+
+/// How a [`Posting`] changes its account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// The balance decreases. The account is on the sender's shard.
+    Debit(CurrencyId, Amount),
+    /// The balance increases. This is the only effect that can reach another shard, in a batch.
+    Credit(CurrencyId, Amount),
+    /// The account is created with this key.
+    Opening(PublicKey),
+    /// The account's key is replaced with this one.
+    KeyRotation(PublicKey),
+}
+
+/// An amount that leaves an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Debit {
+    pub account: AccountId,
+    pub currency: CurrencyId,
+    pub amount: Amount,
+}
+
+impl Effect {
+    /// Returns the signed change of a balance. An applied amount is below 2^63, like the supply.
+    pub fn get_balance_change(self) -> Option<(CurrencyId, i64)> {
+        match self {
+            Self::Debit(currency, amount) => {
+                Some((currency, amount.0.cast_signed().wrapping_neg()))
+            }
+            Self::Credit(currency, amount) => Some((currency, amount.0.cast_signed())),
+            Self::Opening(_) | Self::KeyRotation(_) => None,
+        }
+    }
+}
+
+impl From<Credit> for Posting {
+    #[inline]
+    fn from(Credit { account, currency, amount }: Credit) -> Self {
+        Self { account, effect: Effect::Credit(currency, amount) }
+    }
+}

@@ -1,0 +1,89 @@
+//! The accounts of a shard after what a producer has selected so far, copied on first write.
+
+use basalt_ledger::{AccountMut, AccountStore, HeapRanges, LedgerView};
+use basalt_types::{AccountId, Amount, Balances, CurrencyId, Height};
+use foldhash::{HashMap, HashMapExt};
+
+use crate::execution::ChunkInput;
+use crate::{Authority, ChunkContext, ShardState};
+
+struct DraftAccount {
+    /// Present for the sender of a selected transaction.
+    authority: Option<Authority>,
+    balances: Balances,
+    last_record_height: Height,
+}
+
+pub(crate) struct DraftState<'a> {
+    context: &'a ChunkContext,
+    input: ChunkInput<'a>,
+    state: &'a ShardState,
+    /// By leaf index. It is never iterated, so selection is deterministic.
+    accounts: HashMap<u32, DraftAccount>,
+    /// Includes the opened accounts, which no transaction of the same chunk can access.
+    account_count: u32,
+}
+
+impl<'a> DraftState<'a> {
+    pub fn new(
+        context: &'a ChunkContext,
+        input: ChunkInput<'a>,
+        state: &'a ShardState,
+        capacity: usize,
+    ) -> Self {
+        let (accounts, account_count) =
+            (HashMap::with_capacity(capacity), input.before.account_count);
+        Self { context, input, state, accounts, account_count }
+    }
+
+    /// Returns the authority of leaf `index` if [`Self::load_authority`] has copied it.
+    pub fn find_authority(&self, index: u32) -> Option<&Authority> {
+        self.accounts.get(&index)?.authority.as_ref()
+    }
+
+    /// Returns the draft's copy of the authority of leaf `index`.
+    pub fn load_authority(&mut self, index: u32) -> &mut Authority {
+        let stored = &self.state.get_leaf(index).authority;
+        self.load_account(index).authority.get_or_insert_with(|| stored.clone())
+    }
+
+    fn load_account(&mut self, index: u32) -> &mut DraftAccount {
+        self.accounts.entry(index).or_insert_with(|| {
+            let stored = self.state.get_leaf(index);
+            let (balances, last_record_height) =
+                (stored.balances.clone(), stored.last_record_height);
+            DraftAccount { authority: None, balances, last_record_height }
+        })
+    }
+}
+
+impl LedgerView for DraftState<'_> {
+    fn has_account(&self, account: AccountId) -> bool {
+        self.context.ledger.has_account(account)
+    }
+
+    fn get_balance(&self, account: AccountId, currency: CurrencyId) -> Amount {
+        let index = self.input.find_leaf_index(account).expect("the account exists in this shard");
+        let changed = self.accounts.get(&index).map(|account| &account.balances);
+        let balances = changed.unwrap_or_else(|| &self.state.get_leaf(index).balances);
+        balances.get_unmasked(self.input.spec, account, currency)
+    }
+
+    fn find_next_account(&self) -> Option<AccountId> {
+        self.input.find_next_account(self.account_count)
+    }
+}
+
+impl AccountStore for DraftState<'_> {
+    type Ranges = HeapRanges;
+
+    fn find_account_mut(&mut self, account: AccountId) -> Option<AccountMut<'_, HeapRanges>> {
+        let DraftAccount { authority, balances, last_record_height } =
+            self.load_account(self.input.find_leaf_index(account)?);
+        Some(AccountMut { authority: authority.as_mut(), balances, last_record_height })
+    }
+
+    fn push_account(&mut self, _: Authority) {
+        self.account_count += 1;
+    }
+}
