@@ -116,9 +116,17 @@ fn main() -> ExitCode {
         eprint!("{}", redact_error_message(error.to_string()));
         std::process::exit(error.exit_code())
     });
+    let is_node = matches!(arguments.command, Command::Node(_));
     run_command(arguments.command).unwrap_or_else(|error| {
         // The error may be a full disk that also holds the log.
-        _ = writeln!(std::io::stderr(), "error: {}", redact_error_message(format!("{error:#}")));
+        let message = redact_error_message(format!("{error:#}"));
+        let write_error = move || _ = writeln!(std::io::stderr(), "error: {message}");
+        // A node must exit, so that its supervisor restarts it, even if nobody reads its log.
+        if is_node {
+            basalt_node::run_before_exit(write_error)
+        } else {
+            write_error()
+        }
         ExitCode::FAILURE
     })
 }

@@ -5,6 +5,7 @@ use std::{io::IsTerminal, path::PathBuf};
 use anyhow::{Context, Result};
 use basalt_config::{Home, LogConfig, LogFormat, ProcessLock};
 use basalt_files::revoke_public_access;
+use basalt_node::LogWriter;
 use clap::Args;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -32,18 +33,21 @@ impl NodeArguments {
         let _lock = ProcessLock::acquire(&home.lock_path())?;
         revoke_public_access(home.path());
         revoke_public_access(&home.data_directory());
-        install_logger(&loaded_home.config.log)?;
+        let log_writer = LogWriter::start()?;
+        install_logger(&loaded_home.config.log, log_writer.clone())?;
 
-        Ok(basalt_node::run_node(loaded_home, crate::opening_copy::restore_opening_states)?)
+        let result =
+            basalt_node::run_node(loaded_home, crate::opening_copy::restore_opening_states);
+        log_writer.flush_before_exit();
+        Ok(result?)
     }
 }
 
-fn install_logger(config: &LogConfig) -> Result<()> {
+fn install_logger(config: &LogConfig, writer: LogWriter) -> Result<()> {
     let filter = EnvFilter::try_new(&config.filter)
         .with_context(|| format!("log.filter {:?} is invalid", config.filter))?;
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    // On a full disk, reporting a failed log write to stderr would panic.
-    let builder = builder.log_internal_errors(false);
+    let builder =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || writer.clone());
     match config.format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),

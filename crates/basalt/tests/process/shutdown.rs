@@ -76,3 +76,20 @@ async fn survives_sighup_and_more_connections_than_file_descriptors() {
     ledger.send_transfer(0, 1, 5).await;
     node.terminate().await;
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn finalizes_and_stops_while_nobody_reads_its_log() {
+    let mut network = Network::start(NetworkOptions::default()).await;
+    network.stop_node(0).await;
+    // The node inherits both ends of a pipe that `dd` has filled.
+    let prelude = "mkfifo log.pipe && exec 2<>log.pipe && \
+        ! dd if=/dev/zero of=log.pipe oflag=nonblock bs=1k count=4k status=none 2>/dev/null";
+    let arguments = format!("node --home {} --set log.filter=debug", network.get_home(0));
+    let node = network.workspace.spawn_with_prelude("blocked", prelude, &arguments);
+
+    network.ledger.send_transfer(0, 1, 5).await;
+
+    assert_eq!(network.ledger.select_node(0).get_balance_changes([0, 1]).await, [-5, 5]);
+    node.terminate().await;
+}

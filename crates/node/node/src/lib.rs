@@ -16,6 +16,7 @@ mod error;
 mod event_loop;
 mod executor;
 mod filter;
+mod log_writer;
 mod membership;
 mod metrics;
 mod process;
@@ -27,6 +28,7 @@ mod thread_pool;
 
 pub use error::NodeError;
 pub use filter::MessageFilter;
+pub use log_writer::{LogWriter, run_before_exit};
 pub use membership::{AddressBook, read_address_records};
 pub use process::{PrepareStore, run_filtered_node, run_node};
 pub use signals::listen_for_stop_signal;

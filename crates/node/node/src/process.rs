@@ -69,7 +69,7 @@ pub fn run_filtered_node(
     prepare_store: PrepareStore,
     filter: Option<Box<dyn MessageFilter>>,
 ) -> Result<(), NodeError> {
-    install_panic_hook();
+    crate::log_writer::install_panic_hook();
     configure_allocator();
     let threads = home.config.threads;
     let network_runtime = SchedulingClass::Critical
@@ -356,13 +356,4 @@ fn build_server_options(home: &LoadedHome) -> ServerOptions {
         );
     }
     ServerOptions { max_connections, trusted_proxies: home.config.api.trusted_proxies[..].into() }
-}
-
-/// In a build that unwinds, a panic would otherwise leave the node running without one component.
-fn install_panic_hook() {
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |information| {
-        report_panic(information);
-        std::process::abort();
-    }));
 }

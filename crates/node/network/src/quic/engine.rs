@@ -236,16 +236,12 @@ impl Engine {
             DatagramEvent::NewConnection(incoming) => return Some(incoming),
             DatagramEvent::Response(transmit) => self.responses.push((transmit, packet)),
             DatagramEvent::ConnectionEvent(handle, event) => {
-                if !self.entries.get_mut(&handle)?.link.admit_datagram(mesh, byte_count, now) {
+                if self.entries.get_mut(&handle)?.link.admit_datagram(mesh, event, byte_count, now)
+                {
+                    self.activate_entry(handle);
+                } else {
                     mesh.metrics.limited_inputs.inc();
-                    return None;
                 }
-                let link = &mut self.activate_entry(handle)?.link;
-                // A stateless reset would replace the reason for which the peer has closed.
-                if !link.connection.is_closed() {
-                    link.connection.handle_event(event);
-                }
-                link.owes_acknowledgement = true;
             }
         }
         None

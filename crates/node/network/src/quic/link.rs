@@ -7,7 +7,10 @@ use std::{
 };
 
 use basalt_types::PeerId;
-use quinn_proto::{Connection, Dir, Event, StreamEvent, StreamId, crypto::rustls::HandshakeData};
+use quinn_proto::{
+    Connection, ConnectionEvent, Dir, Event, FrameStats, StreamEvent, StreamId,
+    crypto::rustls::HandshakeData,
+};
 use tokio::sync::mpsc;
 
 use super::{
@@ -66,6 +69,8 @@ pub(super) struct Link {
     unread_streams: Vec<StreamId>,
     /// Whether a packet has arrived since the last one was sent.
     pub owes_acknowledgement: bool,
+    /// The number of all received frames, which only an authenticated packet raises.
+    received_frame_count: u64,
     /// The number of received frames with data or pings when the last packet was sent.
     answered_frame_count: u64,
     /// The deadline of a delayed acknowledgement that the next poll sends instead.
@@ -91,6 +96,7 @@ impl Link {
             handshake_limit: RateLimit::new(HANDSHAKE_INPUT),
             unread_streams: Vec::new(),
             owes_acknowledgement: false,
+            received_frame_count: 0,
             answered_frame_count: 0,
             early_acknowledgement: None,
             uncharged_bytes: 0,
@@ -102,13 +108,33 @@ impl Link {
         self.attachment.as_ref().map(|attachment| attachment.peer)
     }
 
-    /// Returns whether a datagram of `byte_count` is within the sender's limit, and charges for it.
-    pub fn admit_datagram(&mut self, mesh: &Mesh, byte_count: usize, now: Instant) -> bool {
-        let unit_count = count_input_units(byte_count);
-        match self.authenticated_peer {
-            Some(peer) => mesh.peers[peer].input_limit.lock().admit_units(unit_count, now),
-            None => self.handshake_limit.admit_units(unit_count, now),
+    /// Handles a datagram of `byte_count`, unless its sender has exceeded its input limit.
+    ///
+    /// Anyone who knows a connection id can forge a datagram for it. One that yields no frame is
+    /// therefore not charged to the peer, and does not show that the peer is alive.
+    pub fn admit_datagram(
+        &mut self,
+        mesh: &Mesh,
+        event: ConnectionEvent,
+        byte_count: usize,
+        now: Instant,
+    ) -> bool {
+        let mut peer_limit =
+            self.authenticated_peer.map(|peer| mesh.peers[peer].input_limit.lock());
+        let limit = peer_limit.as_deref_mut().unwrap_or(&mut self.handshake_limit);
+        if !limit.compute_delay(now).is_zero() {
+            return false;
         }
+        // A stateless reset would replace the reason for which the peer has closed.
+        if !self.connection.is_closed() {
+            self.connection.handle_event(event);
+        }
+        let frame_count = sum_frame_counts(&self.connection.stats().frame_rx);
+        if frame_count != std::mem::replace(&mut self.received_frame_count, frame_count) {
+            limit.charge_units(count_input_units(byte_count));
+            self.owes_acknowledgement = true;
+        }
+        true
     }
 
     /// Ends stream 0. Its receiver never reads it, so its end admits no further stream.
@@ -334,4 +360,25 @@ pub(super) fn convert_error(error: quinn_proto::ConnectionError) -> io::Error {
         _ => false,
     };
     if is_rejection { io::Error::new(io::ErrorKind::InvalidData, error) } else { error.into() }
+}
+
+/// Returns the number of frames of every kind except padding.
+fn sum_frame_counts(frames: &FrameStats) -> u64 {
+    let data = frames.stream + frames.datagram + frames.crypto + frames.new_token;
+    let acknowledgements = frames.acks + frames.ack_frequency + frames.immediate_ack + frames.ping;
+    let limits =
+        frames.max_data + frames.max_stream_data + frames.max_streams_bidi + frames.max_streams_uni;
+    let blocked = frames.data_blocked
+        + frames.stream_data_blocked
+        + frames.streams_blocked_bidi
+        + frames.streams_blocked_uni;
+    let paths = frames.new_connection_id
+        + frames.retire_connection_id
+        + frames.path_challenge
+        + frames.path_response;
+    let ends = frames.reset_stream
+        + frames.stop_sending
+        + frames.connection_close
+        + u64::from(frames.handshake_done);
+    data + acknowledgements + limits + blocked + paths + ends
 }

@@ -27,7 +27,7 @@ use crate::context::{Context, job::JobResult};
 use crate::{Event, Lane, Message, peer::retry::Retry};
 
 /// Age of the head from which the chain counts as stalled.
-const STALL_TIMEOUT_MS: u32 = 2000;
+pub(super) const STALL_TIMEOUT_MS: u32 = 2000;
 /// Time between the reports of a node that stays below a certified head without advancing.
 const REPORT_INTERVAL_MS: u32 = 10_000;
 /// Time between two accepted headers of a banned peer. Each may cost a signature verification.

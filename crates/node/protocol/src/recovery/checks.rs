@@ -5,6 +5,8 @@
 //! round's collectors if its head is 2 s old. An observer with such a head sends it to all
 //! validators. Each kind of evidence needs a signature that a faulty peer cannot produce.
 
+use std::time::Duration;
+
 use basalt_store::VoteReset;
 use basalt_types::{FinalizedHeader, Hash, Height, PeerId, Round};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,6 +18,8 @@ use crate::consensus::{Consensus, write_ahead::VoteRecord};
 use crate::{Event, HeightMessage, Message, SignedVote, context::Context};
 
 const CHECK_INTERVAL_MS: u32 = 500;
+/// Restarted validators wait for the observers' checks, so long blocks do not delay those.
+pub(super) const MAX_OBSERVER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A voting validator checks with one peer for this many blocks. The height selects the peer, so
 /// that two processes of one validator select the same.
 const BLOCKS_PER_PEER: u64 = 4;
@@ -159,6 +163,8 @@ impl Recovery {
         let head = context.chain.head.clone();
         let (validators, is_stalled) = (head.validators(), self.heads.is_stalled(context));
         let Some(own_id) = context.chain.validator_id() else {
+            self.next_check_at =
+                self.next_check_at.min(context.timers.now() + MAX_OBSERVER_CHECK_INTERVAL);
             if is_stalled {
                 self.heads.send_own_head(context, validators.iter_validators());
             }

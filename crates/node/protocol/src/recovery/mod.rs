@@ -487,10 +487,11 @@ impl ValidatorTally {
     }
 }
 
-/// Returns [`OBSERVER_RECONNECT_MS`], which only longer blocks scale.
+/// Returns [`OBSERVER_RECONNECT_MS`], or the time in which an observer reports a stall of long blocks.
 fn compute_reconnect_time(context: &Context) -> Duration {
+    let stall_timeout = context.timers.scale_ms(certified_heads::STALL_TIMEOUT_MS);
     Duration::from_millis(OBSERVER_RECONNECT_MS.into())
-        .max(context.timers.scale_ms(OBSERVER_RECONNECT_MS))
+        .max(stall_timeout + checks::MAX_OBSERVER_CHECK_INTERVAL)
 }
 
 /// Returns whether `stake` is at least a third of that of `validators`, and so includes an honest one.

@@ -712,6 +712,19 @@ fn chain_with_long_blocks_starts_and_executes_transfers() -> TestResult {
 }
 
 #[test]
+fn chain_with_long_blocks_resumes_within_three_intervals_of_a_restart_at_height_1() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 8, 2);
+    scenario.parameters.block_interval_ms = 60_000;
+    scenario.parameters.endorsement_timeout_ms = 36_000;
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_until(180 * SECOND, |state| state.blocks().len() == 1)?;
+    simulation.run_for(SECOND)?;
+    inject_everywhere(&mut simulation, FaultKind::Outage(Outage::PowerLoss), SECOND);
+    simulation.run_until(180 * SECOND, |state| state.blocks().len() == 2).map(drop)
+}
+
+#[test]
 fn running_minority_gives_up_a_lead_that_the_restarted_validators_refuse() -> TestResult {
     let mut scenario =
         Scenario { time_confirmation_start: Duration::MAX, ..Scenario::new(get_seed(), 7, 2) };

@@ -240,3 +240,14 @@ fn drops_no_datagram_at_twice_the_rate_of_sync_data() {
     let (delivered_count, dropped_count) = send_steady_load(1, (64 << 20) / 1000);
     assert!(delivered_count > 2900 && dropped_count == 0, "{delivered_count}, {dropped_count}");
 }
+
+#[test]
+fn forged_datagrams_cost_their_claimed_sender_nothing() {
+    let mut simulation = Simulation::new(1, 1, 4).connect_nodes();
+    simulation.send_message(0, 1, Priority::Sync, 8);
+    simulation.advance_time(1);
+    simulation.forge_datagrams(2 * PEER_INPUT.burst_count as usize);
+    simulation.advance_time(3);
+    assert_eq!(simulation.nodes[1].latencies_ms, [2]);
+    assert_eq!(simulation.get_metrics(1).limited_inputs.get(), 0);
+}

@@ -202,6 +202,16 @@ impl Simulation {
         }
     }
 
+    /// Precedes each datagram in transit by `copy_count` copies with a wrong authentication tag.
+    pub fn forge_datagrams(&mut self, copy_count: usize) {
+        for packets in self.packets.values_mut() {
+            let mut forged = packets.clone();
+            forged.iter_mut().for_each(|(_, _, datagram)| *datagram.last_mut().unwrap() ^= 1);
+            let copies = std::iter::repeat_n(forged, copy_count).flatten();
+            packets.splice(..0, copies);
+        }
+    }
+
     fn get_elapsed_ms(&self) -> u64 {
         (self.now - self.started_at).as_millis() as u64
     }
