@@ -51,7 +51,12 @@ impl SecretKey {
 
     /// Signs `digest` deterministically.
     pub fn sign(&self, digest: &Hash) -> Signature {
-        Signature(self.0.sign(&build_message(digest)).to_bytes())
+        self.sign_message(&build_message(digest))
+    }
+
+    /// Signs the whole `message`, which [`build_message`] derives from a digest.
+    pub fn sign_message(&self, message: &[u8]) -> Signature {
+        Signature(self.0.sign(message).to_bytes())
     }
 }
 

@@ -4,28 +4,27 @@
 //! submissions only schedule resubmissions.
 
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{HashSet, VecDeque},
     error::Error,
     io,
 };
 
-use basalt_api::{BatchItem, ReadQuery, TransactionState};
+use basalt_api::TransactionState;
 use basalt_runtime::compute_payment_sort_key;
-use basalt_types::{Height, Operation, PaymentId, SignedTransaction};
-use rayon::prelude::*;
+use basalt_types::{Operation, PaymentId};
 use tokio::time::Instant;
 
 use crate::{
-    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Rejection, Sender,
-    client::build_call_options,
+    Attempt, Client, ClientError, Receipt, Rejection, Sender,
+    outbox::{MAX_PENDING_TRANSACTIONS, Outbox},
     outcomes::OpenAttempts,
-    submission::{MAX_ATTEMPT_COUNT, RESUBMISSION_BLOCKS},
+    submission::MAX_ATTEMPT_COUNT,
 };
 
-/// Maximum number of signed transactions that have not executed. Further entries wait unsigned.
-/// It covers two full chunks, because new transactions can miss the block after an outcome.
-const MAX_PENDING_TRANSACTIONS: usize = 28_672;
-const TRANSACTIONS_PER_REQUEST: usize = 2048;
+/// Each call of the signer has at most this many times the messages of the previous one.
+const SIGNING_GROWTH_FACTOR: f64 = 32.0;
+/// The intended duration of one call of a slow signer, in block intervals.
+const SIGNING_BLOCKS: u32 = 2;
 
 type Interruption = Box<dyn Error + Send + Sync>;
 
@@ -107,13 +106,14 @@ impl Client {
             journal,
             open: OpenAttempts::new(self, sender.account(), &attempts)?,
             unsigned,
-            pending: BTreeMap::new(),
+            resumed: attempts.into(),
+            outbox: Outbox::new(self, self.spec.get_shard(sender.account())),
+            messages_per_call: 1,
             attempt_counts: vec![0; entries.len()],
             receipts: vec![None; entries.len()],
             progressed_at: Instant::now(),
-            last_error: None,
         };
-        run.execute_entries(attempts).await.map_err(ClientError::BatchInterrupted)
+        run.execute_entries().await.map_err(ClientError::BatchInterrupted)
     }
 
     /// Fails if `transaction_timeout` has passed since `progressed_at`.
@@ -135,14 +135,6 @@ fn compute_sort_key(sender: &Sender, payment_id: Option<PaymentId>) -> impl Ord 
     payment_id.map(|id| compute_payment_sort_key(sender.account(), id))
 }
 
-struct PendingTransaction<'a> {
-    signed: SignedTransaction,
-    /// The height from which the next submission is due.
-    due_height: Height,
-    /// The node that claimed to accept the last submission.
-    accepted_by: Option<&'a NodeClient>,
-}
-
 struct BatchRun<'a, J> {
     client: &'a Client,
     sender: &'a Sender,
@@ -151,36 +143,67 @@ struct BatchRun<'a, J> {
     open: OpenAttempts,
     /// Entry indexes with their payment ids, unless those are still to be generated.
     unsigned: VecDeque<(usize, Option<PaymentId>)>,
-    pending: BTreeMap<usize, PendingTransaction<'a>>,
+    /// The journaled attempts that this run has not signed.
+    resumed: VecDeque<(usize, Attempt)>,
+    outbox: Outbox<'a>,
+    /// The number of transactions that the signer is expected to sign within `SIGNING_BLOCKS`.
+    messages_per_call: usize,
     attempt_counts: Vec<u8>,
     receipts: Vec<Option<Receipt>>,
     progressed_at: Instant,
-    last_error: Option<String>,
 }
 
-impl<'a, J: BatchJournal> BatchRun<'a, J> {
-    async fn execute_entries(
-        mut self,
-        resumed: Vec<(usize, Attempt)>,
-    ) -> Result<Vec<Receipt>, Interruption> {
+impl<J: BatchJournal> BatchRun<'_, J> {
+    async fn execute_entries(mut self) -> Result<Vec<Receipt>, Interruption> {
         self.client.get_recent_height().await?;
-        self.sign_attempts(resumed).await?;
         self.collect_receipts().await?;
         while !(self.unsigned.is_empty() && self.open.is_empty()) {
-            let last_error = self.open.get_lookup_error().or(self.last_error.as_deref());
+            let last_error = self.open.get_lookup_error().or(self.outbox.last_error.as_deref());
             self.client.check_progress(self.progressed_at, last_error)?;
-            self.start_attempts().await?;
-            self.submit_due_transactions().await;
+            self.sign_next_entries().await?;
+            // The outbox keeps the error, and the next iteration retries.
+            let _ = self.outbox.submit_due_transactions().await;
             self.client.wait_for_height(self.client.get_verified_height().next()).await?;
             self.collect_receipts().await?;
         }
         Ok(self.receipts.into_iter().map(|receipt| receipt.expect("every entry ended")).collect())
     }
 
-    async fn start_attempts(&mut self) -> Result<(), Interruption> {
-        let capacity = MAX_PENDING_TRANSACTIONS.saturating_sub(self.pending.len());
+    /// Starts calls of the signer for one block interval, so that no transaction expires while a slow signer works
+    /// on later ones.
+    async fn sign_next_entries(&mut self) -> Result<(), Interruption> {
+        let interval = self.client.get_block_interval();
+        let (end_time, max_call_duration) = (Instant::now() + interval, interval * SIGNING_BLOCKS);
+        while Instant::now() < end_time {
+            let capacity = MAX_PENDING_TRANSACTIONS.saturating_sub(self.outbox.len());
+            let (indexes, attempts): (Vec<_>, Vec<_>) =
+                self.start_attempts(capacity.min(self.messages_per_call))?.into_iter().unzip();
+            if indexes.is_empty() {
+                break;
+            }
+            let started_at = Instant::now();
+            let signed_attempts = self.client.sign_attempts(self.sender, attempts).await?;
+            let speed_ratio = max_call_duration.div_duration_f64(started_at.elapsed());
+            let count = indexes.len() as f64 * speed_ratio.min(SIGNING_GROWTH_FACTOR);
+            if speed_ratio < 1.0 || count as usize > self.messages_per_call {
+                self.messages_per_call = (count as usize).max(1);
+            }
+            for (index, signed) in indexes.into_iter().zip(signed_attempts) {
+                self.attempt_counts[index] += 1;
+                self.outbox.add_transaction(index, signed.to_signed_transaction());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns up to `max_count` journaled attempts to sign.
+    fn start_attempts(&mut self, max_count: usize) -> io::Result<Vec<(usize, Attempt)>> {
+        self.resumed.retain(|&(index, _)| self.receipts[index].is_none());
+        if !self.resumed.is_empty() {
+            return Ok(self.resumed.drain(..max_count.min(self.resumed.len())).collect());
+        }
         let (client, mut attempts) = (self.client, Vec::new());
-        for (index, payment_id) in self.unsigned.drain(..capacity.min(self.unsigned.len())) {
+        for (index, payment_id) in self.unsigned.drain(..max_count.min(self.unsigned.len())) {
             let (from, operation) = (self.sender.account(), self.entries[index].get_operation());
             let payment_id =
                 payment_id.unwrap_or_else(|| client.generate_operation_id(from, operation));
@@ -191,86 +214,7 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
         if !attempts.is_empty() {
             self.journal.record_attempts(&attempts)?;
         }
-        self.sign_attempts(attempts).await
-    }
-
-    async fn sign_attempts(&mut self, attempts: Vec<(usize, Attempt)>) -> Result<(), Interruption> {
-        let (domain, secret_key) =
-            (*self.client.spec.signing_domain(), self.sender.secret_key.clone());
-        let sign_attempt = move |(index, Attempt { transaction, .. })| {
-            (index, transaction.sign(&domain, &secret_key))
-        };
-        let sign_all = move || attempts.into_par_iter().map(sign_attempt).collect::<Vec<_>>();
-        for (index, signed) in tokio::task::spawn_blocking(sign_all).await? {
-            self.attempt_counts[index] += 1;
-            let pending = PendingTransaction { signed, due_height: Height(0), accepted_by: None };
-            self.pending.insert(index, pending);
-        }
-        Ok(())
-    }
-
-    async fn submit_due_transactions(&mut self) {
-        let (client, height) = (self.client, self.client.get_verified_height());
-        let mut due: Vec<_> =
-            self.pending.iter_mut().filter(|(_, pending)| pending.due_height <= height).collect();
-        // The node that accepted an overdue transaction may have dropped it.
-        for node in due.iter_mut().filter_map(|(_, pending)| pending.accepted_by.take()) {
-            client.pool.demote_node(node);
-        }
-        due.sort_by_cached_key(|(_, pending)| {
-            compute_sort_key(self.sender, pending.signed.transaction.replay_key.get_payment_id())
-        });
-        let (indexes, transactions): (Vec<_>, Vec<_>) =
-            due.into_iter().map(|(&index, pending)| (index, pending.signed.clone())).unzip();
-
-        let shard = client.spec.get_shard(self.sender.account());
-        let options = build_call_options(
-            Some(shard),
-            client.options.request_timeout,
-            client.get_block_interval(),
-        );
-        let query = ReadQuery { min_height: Some(height) };
-        for (indexes, transactions) in indexes
-            .chunks(TRANSACTIONS_PER_REQUEST)
-            .zip(transactions.chunks(TRANSACTIONS_PER_REQUEST))
-        {
-            let request = |node: &'a NodeClient| async move {
-                // A restore can precede any retry.
-                client.check_branch().await.map_err(NodeError::from_invalid_response)?;
-                Ok((node, node.submit_batch(client.spec.chain_id(), transactions, query).await?))
-            };
-            match client.pool.call_any(options, request).await {
-                Ok((node, response)) => {
-                    self.schedule_resubmissions(indexes, response.results, node)
-                }
-                Err(failures) => return self.last_error = Some(failures.to_string()),
-            }
-        }
-    }
-
-    fn schedule_resubmissions(
-        &mut self,
-        indexes: &[usize],
-        results: Vec<BatchItem>,
-        node: &'a NodeClient,
-    ) {
-        let interval_ms = self.client.spec.parameters().block_interval_ms;
-        if results.iter().any(|item| item.error.is_some()) {
-            self.client.pool.demote_node(node);
-        }
-        for (index, item) in indexes.iter().zip(results) {
-            let retry_after_ms = item.error.as_ref().and_then(|problem| problem.retry_after_ms);
-            let delay_blocks = retry_after_ms.map_or(RESUBMISSION_BLOCKS, |delay_ms| {
-                delay_ms.div_ceil(interval_ms).min(RESUBMISSION_BLOCKS)
-            });
-            let pending = self.pending.get_mut(index).expect("a submitted transaction is pending");
-            pending.due_height =
-                self.client.get_verified_height().saturating_add(delay_blocks.into());
-            match item.error {
-                Some(problem) => self.last_error = Some(NodeError::Problem(problem).to_string()),
-                None => pending.accepted_by = Some(node),
-            }
-        }
+        Ok(attempts)
     }
 
     async fn collect_receipts(&mut self) -> Result<(), Interruption> {
@@ -278,8 +222,9 @@ impl<'a, J: BatchJournal> BatchRun<'a, J> {
         let receipts = self.open.poll_receipts(self.client).await?;
         self.client.check_branch_within(self.client.options.transaction_timeout).await?;
         for (index, receipt) in receipts {
+            let receipt = receipt.mark_conflict(self.entries[index].get_operation());
             let (state, was_pending) =
-                (receipt.status.state, self.pending.remove(&index).is_some());
+                (receipt.status.state, self.outbox.remove_transaction(index));
             if state.is_executed() && (was_pending || state.is_final()) {
                 self.progressed_at = Instant::now();
             }

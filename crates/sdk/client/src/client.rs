@@ -16,18 +16,21 @@ use rand::seq::SliceRandom;
 
 use crate::{
     CallOptions, ClientError, Endpoint, EpochTracker, NodeClient, NodeError, NodePool,
+    TransportOptions,
     deadline::{apply_deadline, compute_deadline},
     head::HeadCache,
+    sender::KeyChecks,
     verification::{Verifier, check_min_height},
 };
 
 /// After this time without a response to a read, the next node is asked too.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
-/// Timeouts and limits of a [`Client`].
+/// Timeouts and limits of a [`Client`]. No timeout counts the time in which a response arrives at
+/// 2 KiB/s or more.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
-    /// Timeout of one HTTP request, in addition to its server-side wait.
+    /// Maximum silence within one HTTP request, in addition to its server-side wait.
     pub request_timeout: Duration,
     /// Total time of a read, with all its requests and retries.
     pub read_timeout: Duration,
@@ -40,6 +43,8 @@ pub struct ClientOptions {
     pub expiry_blocks: u32,
     /// Whether to spread clients over the nodes. Otherwise earlier endpoints are preferred.
     pub shuffle_endpoints: bool,
+    /// Certificates and the proxy.
+    pub transport: TransportOptions,
 }
 
 impl Default for ClientOptions {
@@ -51,6 +56,7 @@ impl Default for ClientOptions {
             max_staleness: Duration::from_secs(1),
             expiry_blocks: 48,
             shuffle_endpoints: true,
+            transport: TransportOptions::default(),
         }
     }
 }
@@ -65,6 +71,7 @@ pub struct Client {
     /// Locked during an update, so that concurrent calls share it.
     pub(crate) epochs_updated_at: tokio::sync::Mutex<Option<SystemTime>>,
     pub(crate) head_cache: HeadCache,
+    pub(crate) key_checks: KeyChecks,
     pub(crate) validator_urls: BTreeMap<ValidatorId, String>,
 }
 
@@ -80,7 +87,7 @@ impl Client {
         if options.shuffle_endpoints {
             endpoints.shuffle(&mut rand::rng());
         }
-        let pool = NodePool::new(endpoints, options.request_timeout)
+        let pool = NodePool::with_transport(endpoints, options.request_timeout, &options.transport)
             .map_err(|error| ClientError::Configuration(error.to_string()))?;
         let verifier = Verifier::new(spec.clone());
         Ok(Self {
@@ -91,6 +98,7 @@ impl Client {
             pool,
             verifier,
             head_cache: HeadCache::default(),
+            key_checks: KeyChecks::default(),
             validator_urls: BTreeMap::new(),
         })
     }

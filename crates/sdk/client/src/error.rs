@@ -5,7 +5,7 @@ use basalt_types::{
     AccountId, DeclineReason, Height, Operation, PaymentId, PublicKey, TransactionId,
 };
 
-use crate::{Attempt, NodeError};
+use crate::{Attempt, NodeError, SignerError};
 
 /// The failure of a [`crate::Client`] call. No variant rests on a node's unverified claim.
 #[derive(Debug, thiserror::Error)]
@@ -25,6 +25,9 @@ pub enum ClientError {
     /// No node gave a valid answer to a read. The call submitted nothing that may still execute.
     #[error("no node gave a valid answer; {api_url}: {last_error}")]
     Unavailable { api_url: String, last_error: Box<NodeError> },
+    /// The sender's [`crate::Signer`] failed. The call submitted nothing that may still execute.
+    #[error("the signer failed: {0}")]
+    Signer(SignerError),
     /// A batch stopped early. Its journal has every attempt that may have executed.
     #[error("the batch was interrupted: {0}")]
     BatchInterrupted(Box<dyn std::error::Error + Send + Sync>),
@@ -46,6 +49,13 @@ pub enum Rejection {
     UnknownSender { account: AccountId },
     #[error("the signing key has public key {public_key}, but account {account} has {expected}")]
     WrongKey { account: AccountId, public_key: PublicKey, expected: PublicKey },
+    #[error("account {account} has another key, {expected}, than the one that signed")]
+    KeyMismatch { account: AccountId, expected: PublicKey },
+    #[error(
+        "invalid signature: the signer's result does not verify under its public key {public_key}; \
+         expected pure Ed25519 of the whole message"
+    )]
+    InvalidSignature { public_key: PublicKey },
     #[error("payment id {payment_id} conflicts with transaction {id}, which has other terms")]
     PaymentConflict { payment_id: PaymentId, id: TransactionId, operation: Box<Operation> },
     #[error(
@@ -90,7 +100,9 @@ impl ClientError {
     pub fn get_disposition(&self) -> Disposition {
         match self {
             Self::Rejected(_) | Self::Configuration(_) => Disposition::Rejected,
-            Self::NotAccepted { .. } | Self::Unavailable { .. } => Disposition::NotAccepted,
+            Self::NotAccepted { .. } | Self::Unavailable { .. } | Self::Signer(_) => {
+                Disposition::NotAccepted
+            }
             Self::Unknown { .. } | Self::BatchInterrupted(_) | Self::TooManySuccessors { .. } => {
                 Disposition::Unknown
             }

@@ -4,8 +4,7 @@ use std::collections::HashMap;
 
 use basalt_api::{
     ErrorCode, PaymentKey, Problem, ProofError, ShardProof, TransactionQuery, TransactionResponse,
-    TransactionState, WaitStage, derive_successor_id, limits::MAX_STATUS_PAYMENTS,
-    select_registrar,
+    TransactionState, WaitStage, limits::MAX_STATUS_PAYMENTS,
 };
 use basalt_runtime::MAX_CREDIT_DELAY_BLOCKS;
 use basalt_types::{AccountId, Height, PaymentId, TransactionId};
@@ -27,8 +26,6 @@ const MAX_CONCURRENT_LINKS: usize = 16;
 const REQUEST_SIZE_DIVISOR: usize = 16;
 /// Number of nodes that are asked for the credit of a debited payment.
 const CREDIT_CONFIRMATION_COUNT: usize = 3;
-/// Six weeks of the default id window.
-const MAX_SUCCESSOR_COUNT: usize = 1024;
 
 /// What is proved about one payment id of one sender.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,45 +78,6 @@ impl Client {
             Ok(statuses.find(|one| one.get_state() == TransactionState::Credited).unwrap_or(status))
         })
         .await
-    }
-
-    /// Returns the id under which to send an order whose first id was `payment_id`: the first of
-    /// that id and its [successors](derive_successor_id) that is not proved to have expired. Every
-    /// process gets an id of the same sequence, of which at most one executes. It fails if no node
-    /// proves the status of an id, because a successor may then have executed.
-    pub async fn resolve_payment_id(
-        &self,
-        from: AccountId,
-        payment_id: PaymentId,
-    ) -> Result<PaymentId, ClientError> {
-        let registrars = Vec::from_iter(
-            self.spec.iter_shards().map(|shard| self.spec.get_registrar_account(shard)),
-        );
-        // An earlier attempt at an opening may have come from another registrar account.
-        let mut senders = match registrars.contains(&from) {
-            true if self.may_precede_upgrade(payment_id).await? => registrars,
-            true => vec![from, select_registrar(&self.spec, payment_id)],
-            false => vec![from],
-        };
-        senders.dedup();
-        let mut candidate = payment_id;
-        for _ in 0..MAX_SUCCESSOR_COUNT {
-            let build_key = |&from| PaymentKey { from, payment_id: candidate };
-            let keys = Vec::from_iter(senders.iter().map(build_key));
-            let statuses = apply_deadline(self.options.read_timeout, async {
-                self.get_head_height().await?;
-                self.fetch_payment_group(&keys).await
-            });
-            let statuses = statuses.await?;
-            if statuses.iter().any(|status| {
-                matches!(status, PaymentStatus::Executed(_) | PaymentStatus::Pending { .. })
-            }) {
-                return Ok(candidate);
-            }
-            check_decided(&statuses, candidate)?;
-            candidate = derive_successor_id(&self.spec, candidate);
-        }
-        Err(ClientError::TooManySuccessors { payment_id, next_id: candidate })
     }
 
     /// Returns the status of any transaction, which is `Unknown` if no node retains the history.
@@ -209,19 +167,18 @@ impl Client {
         from: AccountId,
         payment_ids: &[PaymentId],
     ) -> Result<Vec<PaymentStatus>, ClientError> {
-        self.fetch_payment_groups(from, payment_ids, false).await
+        let keys =
+            Vec::from_iter(payment_ids.iter().map(|&payment_id| PaymentKey { from, payment_id }));
+        self.fetch_payment_groups(&keys, false).await
     }
 
     /// With `accepts_part`, a group fails only if no status is proved. Its unavailable ones are then
     /// `Pending` through height 0, which claims nothing.
     pub(crate) async fn fetch_payment_groups(
         &self,
-        from: AccountId,
-        payment_ids: &[PaymentId],
+        keys: &[PaymentKey],
         accepts_part: bool,
     ) -> Result<Vec<PaymentStatus>, ClientError> {
-        let keys =
-            Vec::from_iter(payment_ids.iter().map(|&payment_id| PaymentKey { from, payment_id }));
         let lookups = Vec::from_iter(
             keys.chunks(MAX_STATUS_PAYMENTS).map(|keys| self.look_up_group(keys, accepts_part)),
         );

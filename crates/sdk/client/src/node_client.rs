@@ -56,7 +56,7 @@ impl NodeClient {
         Self { http_client, request_url, api_url, timeout: DEFAULT_REQUEST_TIMEOUT }
     }
 
-    /// Sets the timeout of each request, 10 s by default. A query's server-side wait is added.
+    /// Sets the maximum silence within a request, 10 s by default. A query's server-side wait is added.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }

@@ -147,6 +147,11 @@ impl NodeFailures {
         self.causes.remove(0)
     }
 
+    /// Returns whether a node has answered with an error code.
+    pub(crate) fn has_code(&self) -> bool {
+        self.causes.iter().any(|(_, error)| error.get_code().is_some())
+    }
+
     /// Returns whether any of the errors may end by itself.
     pub fn is_temporary(&self) -> bool {
         self.is_temporary

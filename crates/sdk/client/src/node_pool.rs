@@ -10,9 +10,9 @@ use basalt_api::ErrorCode;
 use basalt_types::ShardId;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
-use crate::{NodeClient, NodeError, NodeFailures, build_http_client};
+use crate::{NodeClient, NodeError, NodeFailures, TransportOptions, deadline::run_until_deadline};
 
 /// For this long after a failure, a replica also ranks below nodes that must route its requests.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
@@ -58,7 +58,7 @@ pub struct CallOptions {
     pub hedge_delay: Duration,
     /// No pass over the nodes starts after this time, except for the first.
     pub deadline: Instant,
-    /// Whether `deadline` also cancels the current pass.
+    /// Whether `deadline` also cancels the current pass. Arriving responses postpone that.
     pub cancels_at_deadline: bool,
 }
 
@@ -80,10 +80,19 @@ pub struct NodePool {
 impl NodePool {
     /// Creates a pool that prefers earlier `endpoints`.
     pub fn new(endpoints: Vec<Endpoint>, request_timeout: Duration) -> Result<Self, NodeError> {
+        Self::with_transport(endpoints, request_timeout, &TransportOptions::default())
+    }
+
+    /// Like [`Self::new`], with other certificates or another proxy.
+    pub fn with_transport(
+        endpoints: Vec<Endpoint>,
+        request_timeout: Duration,
+        transport: &TransportOptions,
+    ) -> Result<Self, NodeError> {
         if endpoints.is_empty() {
             return Err(NodeError::Configuration("the list of nodes is empty".to_owned()));
         }
-        let (http_client, mut nodes) = (build_http_client()?, Vec::new());
+        let (http_client, mut nodes) = (transport.build_http_client()?, Vec::new());
         for (index, Endpoint { api_url, shards }) in endpoints.into_iter().enumerate() {
             let url = reqwest::Url::parse(&api_url);
             if !url.is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
@@ -139,7 +148,7 @@ impl NodePool {
             }
         };
         if options.cancels_at_deadline {
-            let _ = timeout_at(options.deadline, passes).await;
+            run_until_deadline(options.deadline, passes).await;
         } else {
             passes.await;
         }

@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use basalt_api::{AccountResponse, TransactionState, TransactionStatus};
+use basalt_api::{AccountResponse, PaymentKey, TransactionState, TransactionStatus};
 use basalt_runtime::NonceError;
 use basalt_types::{AccountId, Height, PaymentId, ReplayKey, Transaction, TransactionId};
 use tokio::time::Instant;
 
 use crate::{Attempt, Client, ClientError, PaymentStatus, Receipt, Rejection, tracker::Tracker};
 
-/// The attempts of one sender that have no final receipt, by the caller's index.
+/// The attempts of one shard that have no final receipt, by the caller's index.
+#[derive(Default)]
 pub(crate) struct OpenAttempts {
+    /// The sender of the attempts with nonces.
     sender: AccountId,
     attempts: BTreeMap<usize, (TransactionId, Attempt)>,
     /// Follows the attempts with nonces, whose absence has no short proof.
@@ -50,6 +52,10 @@ impl OpenAttempts {
         self.attempts.insert(index, (id, attempt));
     }
 
+    pub fn remove_attempt(&mut self, index: usize) {
+        self.attempts.remove(&index);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.attempts.is_empty()
     }
@@ -60,16 +66,14 @@ impl OpenAttempts {
     }
 
     /// Returns the receipts that are proved at the client's verified height, and stops following
-    /// all but the `Debited` ones. A receipt is `Unknown` if no node retains the evidence.
+    /// all that [await no credit](awaits_credit). A receipt is `Unknown` if no node retains the evidence.
     pub async fn poll_receipts(
         &mut self,
         client: &Client,
     ) -> Result<Vec<(usize, Receipt)>, ClientError> {
-        let payment_ids = Vec::from_iter(
-            self.attempts.values().filter_map(|(_, attempt)| get_payment_id(attempt)),
-        );
-        let mut payments =
-            client.fetch_payment_groups(self.sender, &payment_ids, true).await?.into_iter();
+        let transactions = self.attempts.values().map(|(_, attempt)| &attempt.transaction);
+        let keys = Vec::from_iter(transactions.filter_map(PaymentKey::from_transaction));
+        let mut payments = client.fetch_payment_groups(&keys, true).await?.into_iter();
         let nonce_statuses = self.poll_nonce_statuses(client).await?;
         let mut receipts = Vec::new();
         self.lacks_evidence = false;
@@ -94,9 +98,7 @@ impl OpenAttempts {
                 }
                 Some(_) => Some(build_receipt(TransactionState::Expired.into())),
             };
-            let is_open = receipt
-                .as_ref()
-                .is_none_or(|receipt| receipt.status.state == TransactionState::Debited);
+            let is_open = receipt.as_ref().is_none_or(|one| awaits_credit(one, attempt));
             receipts.extend(receipt.map(|receipt| (index, receipt)));
             is_open
         });
@@ -137,6 +139,12 @@ impl OpenAttempts {
     }
 }
 
+/// Returns whether `receipt` is the debit of the transfer that `attempt` makes.
+pub(crate) fn awaits_credit(receipt: &Receipt, attempt: &Attempt) -> bool {
+    receipt.status.state == TransactionState::Debited
+        && receipt.operation == attempt.transaction.operation
+}
+
 pub(crate) fn get_payment_id(attempt: &Attempt) -> Option<PaymentId> {
     attempt.transaction.replay_key.get_payment_id()
 }
@@ -169,6 +177,7 @@ impl Client {
             height = self.wait_for_height(height).await?.next();
             receipts.extend(open.poll_receipts(self).await?);
         }
-        Ok(receipts.into_values().collect())
+        let pairs = receipts.into_values().zip(attempts);
+        Ok(pairs.map(|(receipt, one)| receipt.mark_conflict(&one.transaction.operation)).collect())
     }
 }

@@ -50,10 +50,14 @@ impl Receipt {
     }
 
     /// Converts the receipt of a payment id into that of `attempt`, whose transaction is `id`.
-    /// The state is `Refused` if the payment has other terms.
     pub(crate) fn relate_to_attempt(mut self, attempt: &Attempt, id: TransactionId) -> Self {
         self.is_repeat = self.id != id || self.status.debit_height <= Some(attempt.created_after);
-        if self.operation != attempt.transaction.operation {
+        self
+    }
+
+    /// Sets the state `Refused` if the payment has other terms than `operation`.
+    pub(crate) fn mark_conflict(mut self, operation: &Operation) -> Self {
+        if self.operation != *operation {
             self.status = TransactionState::Refused.into();
         }
         self

@@ -1,6 +1,11 @@
 //! Senders, and the preparation of their transactions with payment ids.
 
-use std::{sync::Arc, time::UNIX_EPOCH};
+use std::{
+    collections::HashMap,
+    fmt,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use basalt_api::{
     AccountResponse, PaymentKey, TransactionState, compute_min_signing_height, has_window_ended,
@@ -8,8 +13,8 @@ use basalt_api::{
 };
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Block, Feature, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ReplayKey,
-    SecretKey, ShardId, Transaction,
+    AccountId, Block, Feature, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, PublicKey,
+    ReplayKey, ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryFutureExt;
@@ -17,36 +22,79 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, NodeError, PaymentStatus, Rejection, client::HEDGE_DELAY,
+    Client, ClientError, NodeError, PaymentStatus, Rejection, Signer, client::HEDGE_DELAY,
     deadline::apply_deadline, lookup::check_decided,
 };
 
 /// A generated id's creation time is at most this far after the latest verified block.
 const MAX_CLOCK_LEAD_MS: u64 = 5000;
 
+/// [`KeyChecks`] forgets all accounts when it has this many.
+const MAX_CHECKED_KEYS: usize = 65_536;
+
 /// An account with its signing key. Any number of tasks and processes may send from one account.
-#[derive(Debug)]
+#[derive(Clone)]
 pub struct Sender {
     account: AccountId,
-    pub(crate) secret_key: SecretKey,
-    /// `None` while the key may be wrong.
-    key_checked_at: Mutex<Option<Instant>>,
+    pub(crate) signer: Arc<dyn Signer>,
+}
+
+impl fmt::Debug for Sender {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Sender({}, public_key={})", self.account, self.signer.get_public_key())
+    }
+}
+
+/// Decides when a sender's key is compared with its account before signing: at its first use, after
+/// a sign that it was replaced, and otherwise for one payment in each interval, which bounds the
+/// cost for a client of many senders.
+#[derive(Default)]
+pub(crate) struct KeyChecks {
+    keys: Mutex<HashMap<AccountId, PublicKey>>,
+    repeated_at: Mutex<Option<Instant>>,
+}
+
+impl KeyChecks {
+    fn start_check(&self, sender: &Sender, interval: Duration) -> bool {
+        let is_known =
+            self.keys.lock().get(&sender.account) == Some(&sender.signer.get_public_key());
+        let mut repeated_at = self.repeated_at.lock();
+        let is_due = !is_known || repeated_at.is_none_or(|time| time.elapsed() >= interval);
+        // Concurrent payments do not wait for the repeated check of a key that was right.
+        if is_due && (is_known || repeated_at.is_none()) {
+            *repeated_at = Some(Instant::now());
+        }
+        is_due
+    }
+
+    fn add_sender(&self, sender: &Sender) {
+        let mut keys = self.keys.lock();
+        if keys.len() >= MAX_CHECKED_KEYS {
+            keys.clear();
+        }
+        keys.insert(sender.account, sender.signer.get_public_key());
+    }
+
+    /// Makes the next payment of `account` read it before signing.
+    pub fn remove_account(&self, account: AccountId) {
+        self.keys.lock().remove(&account);
+    }
 }
 
 /// A transaction whose outcome can be proved later. Persist it before submitting it, unless its
 /// payment id is stored elsewhere.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attempt {
-    /// The fields to sign. Signing is deterministic, so every submission has the same bytes.
+    /// The fields to sign, which determine the transaction id.
     pub transaction: Transaction,
     /// A height that was finalized before the transaction was created.
     pub created_after: Height,
 }
 
 impl Sender {
-    /// Creates a sender.
-    pub fn new(account: AccountId, secret_key: SecretKey) -> Self {
-        Self { account, secret_key, key_checked_at: Mutex::default() }
+    /// Creates a sender. `signer` is a [`basalt_types::SecretKey`] or any other [`Signer`].
+    pub fn new(account: AccountId, signer: impl Signer + 'static) -> Self {
+        Self { account, signer: Arc::new(signer) }
     }
 
     /// The sending account.
@@ -54,15 +102,10 @@ impl Sender {
         self.account
     }
 
-    /// Makes the next payment read the account before it is signed.
-    pub(crate) fn invalidate_key_check(&self) {
-        *self.key_checked_at.lock() = None;
-    }
-
     fn check_account(&self, state: Option<AccountResponse>) -> Result<AccountResponse, Rejection> {
         let account = self.account;
         let state = state.ok_or(Rejection::UnknownSender { account })?;
-        let (public_key, expected) = (self.secret_key.get_public_key(), state.public_key);
+        let (public_key, expected) = (self.signer.get_public_key(), state.public_key);
         if public_key != expected {
             return Err(Rejection::WrongKey { account, public_key, expected });
         }
@@ -87,7 +130,7 @@ impl Client {
         sender: &Sender,
     ) -> Result<AccountResponse, ClientError> {
         let result = sender.check_account(self.get_account(sender.account).await?);
-        Ok(result.inspect_err(|_| sender.invalidate_key_check())?)
+        Ok(result.inspect_err(|_| self.key_checks.remove_account(sender.account))?)
     }
 
     /// Gives each of `operations` a new payment id and an expiry height. It submits nothing.
@@ -133,18 +176,58 @@ impl Client {
             };
             // A repeat gets its first outcome even after a key rotation or the end of its window.
             if let Some(rejection) = rejection
-                && self.get_payment(from, payment_id).await.is_ok_and(|status| {
-                    matches!(
-                        status.get_state(),
-                        TransactionState::Pending | TransactionState::Expired
-                    )
-                })
+                && self.is_proved_unused(from, payment_id).await
             {
                 return Err(rejection.into());
             }
             Ok(self.build_attempt(from, payment_id, operation))
         })
         .await
+    }
+
+    /// Prepares an attempt like [`Self::prepare_payment`], or with a new id. `expiry_blocks`
+    /// replaces the client's option, as in [`Self::choose_expiry_height`].
+    pub async fn prepare_attempt(
+        &self,
+        sender: &Sender,
+        payment_id: Option<PaymentId>,
+        operation: Operation,
+        expiry_blocks: Option<u32>,
+    ) -> Result<Attempt, ClientError> {
+        let mut attempt = match payment_id {
+            Some(payment_id) => self.prepare_payment(sender, payment_id, operation).await?,
+            None => self.prepare_attempts(sender, vec![operation]).await?.remove(0),
+        };
+        attempt.transaction.expiry_height =
+            self.draw_expiry_height(attempt.created_after, expiry_blocks);
+        Ok(attempt)
+    }
+
+    /// Returns the height `expiry_blocks` above a recent head, limited by the chain's
+    /// `max_expiry_blocks`. `None` selects the client's option.
+    pub async fn choose_expiry_height(
+        &self,
+        expiry_blocks: Option<u32>,
+    ) -> Result<Height, ClientError> {
+        let height = self.get_recent_height().await?;
+        Ok(height.saturating_add(self.limit_expiry_blocks(expiry_blocks).into()))
+    }
+
+    fn limit_expiry_blocks(&self, expiry_blocks: Option<u32>) -> u32 {
+        let chain_limit = self.spec.parameters().max_expiry_blocks;
+        let default = self.options.expiry_blocks.min((chain_limit / 2).max(MIN_EXPIRY_BLOCKS));
+        expiry_blocks.unwrap_or(default).min(chain_limit)
+    }
+
+    /// With random expiries, processes that race for one id can usually tell which of them won.
+    fn draw_expiry_height(&self, height: Height, expiry_blocks: Option<u32>) -> Height {
+        let max_lifetime = self.limit_expiry_blocks(expiry_blocks);
+        height.saturating_add((max_lifetime - rand::random_range(0..=max_lifetime / 3)).into())
+    }
+
+    pub(crate) async fn is_proved_unused(&self, from: AccountId, payment_id: PaymentId) -> bool {
+        let state = self.get_payment(from, payment_id).await.map(|status| status.get_state());
+        matches!(state, Ok(TransactionState::Pending | TransactionState::Expired))
     }
 
     /// Returns whether release 0.2.0 may have used `payment_id`. Only that release sent an opening
@@ -242,13 +325,7 @@ impl Client {
     /// It reveals a wrong or replaced key before anything is signed; afterward, only the expiry
     /// proves that the signature has no effect.
     pub(crate) async fn refresh_for_signing(&self, sender: &Sender) -> Result<(), ClientError> {
-        let is_check_due = {
-            let mut checked_at = sender.key_checked_at.lock();
-            let is_due = checked_at.is_none_or(|time| time.elapsed() >= self.options.max_staleness);
-            // Concurrent payments do not wait for the repeated check of a key that was right.
-            *checked_at = checked_at.map(|time| if is_due { Instant::now() } else { time });
-            is_due
-        };
+        let is_check_due = self.key_checks.start_check(sender, self.options.max_staleness);
         let is_key_suspect = async {
             is_check_due
                 && apply_deadline(HEDGE_DELAY, self.get_recent_account(sender.account))
@@ -262,7 +339,7 @@ impl Client {
                 self.get_sender_account(sender).await?;
             }
             if is_check_due {
-                *sender.key_checked_at.lock() = Some(Instant::now());
+                self.key_checks.add_sender(sender);
             }
             Ok(())
         })
@@ -322,12 +399,8 @@ impl Client {
         operation: Operation,
     ) -> Attempt {
         let created_after = self.get_verified_height();
-        let chain_limit = (self.spec.parameters().max_expiry_blocks / 2).max(MIN_EXPIRY_BLOCKS);
-        let max_lifetime = self.options.expiry_blocks.min(chain_limit);
-        // With random expiries, processes that race for one id can usually tell which of them won.
-        let lifetime = max_lifetime - rand::random_range(0..=max_lifetime / 3);
         let (replay_key, expiry_height) =
-            (ReplayKey::Payment(payment_id), created_after.saturating_add(lifetime.into()));
+            (ReplayKey::Payment(payment_id), self.draw_expiry_height(created_after, None));
         Attempt {
             transaction: Transaction { from, replay_key, expiry_height, operation },
             created_after,

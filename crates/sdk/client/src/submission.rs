@@ -8,16 +8,35 @@ use basalt_types::{Operation, PaymentId, TransactionId};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
-    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Rejection, Sender,
+    Attempt, Client, ClientError, NodeClient, NodeError, Receipt, Rejection, Sender, SignedAttempt,
     client::build_call_options,
     deadline::apply_deadline,
-    outcomes::{OpenAttempts, get_payment_id},
+    outcomes::{OpenAttempts, awaits_credit, get_payment_id},
 };
 
 /// Number of times that one call signs an operation.
 pub(crate) const MAX_ATTEMPT_COUNT: u8 = 8;
 /// A transaction that is not final after this many block intervals goes to another node.
 pub(crate) const RESUBMISSION_BLOCKS: u32 = 4;
+
+/// The final receipt of a signed attempt, or why it has none.
+pub type SubmissionResult = Result<Receipt, SubmissionError>;
+
+/// The failure of a signed attempt.
+#[derive(Debug, thiserror::Error)]
+#[error("{error}")]
+pub struct SubmissionError {
+    /// `Rejected`, `NotAccepted` or `Unknown`.
+    pub error: ClientError,
+    /// The proved decline, or the transaction that has used the payment id with other terms.
+    pub receipt: Option<Box<Receipt>>,
+}
+
+impl From<ClientError> for SubmissionError {
+    fn from(error: ClientError) -> Self {
+        Self { error, receipt: None }
+    }
+}
 
 impl Client {
     /// Executes `operation` at most once, and waits until it is final: for a transfer, credited.
@@ -78,8 +97,14 @@ impl Client {
                     }
                     result => result?,
                 };
+                let signed = match self.sign_attempts(sender, vec![attempt.clone()]).await {
+                    Ok(mut signed) => signed.remove(0),
+                    Err(error) => {
+                        return Err(self.classify_signing_error(&attempt, payment_id, error).await);
+                    }
+                };
                 before_submit(&attempt);
-                match self.submit_attempt(sender, &attempt).await {
+                match self.submit_for_sender(sender, &signed).await {
                     Err(ClientError::NotAccepted { .. }) if can_retry => {}
                     result => return result,
                 }
@@ -89,51 +114,183 @@ impl Client {
         .await
     }
 
-    /// Submits `attempt` until its final outcome is proved. Calling it again is always safe.
-    /// The error is `Rejected`, `NotAccepted` or `Unknown`.
+    /// A signer's `error` does not show whether an earlier call has used `supplied_id`.
+    async fn classify_signing_error(
+        &self,
+        attempt: &Attempt,
+        supplied_id: Option<PaymentId>,
+        error: ClientError,
+    ) -> ClientError {
+        match supplied_id {
+            Some(id) if !self.is_proved_unused(attempt.transaction.from, id).await => {
+                self.build_unknown(attempt, NodeError::Configuration(error.to_string()))
+            }
+            _ => error,
+        }
+    }
+
+    /// Signs `attempt` and submits it until its final outcome is proved. Calling it again is always
+    /// safe. The error is `Rejected`, `NotAccepted` or `Unknown`. A failure of the signer is
+    /// `Unknown`, because an earlier call may have submitted the attempt.
     pub async fn submit_attempt(
         &self,
         sender: &Sender,
         attempt: &Attempt,
     ) -> Result<Receipt, ClientError> {
-        let (chain_id, transaction) = (*self.spec.chain_id(), &attempt.transaction);
-        let signed = transaction.clone().sign(self.spec.signing_domain(), &sender.secret_key);
+        apply_deadline(self.options.transaction_timeout, async {
+            let signed =
+                self.sign_attempts(sender, vec![attempt.clone()]).await.map_err(|error| {
+                    self.build_unknown(attempt, NodeError::Configuration(error.to_string()))
+                })?;
+            self.submit_for_sender(sender, &signed[0]).await
+        })
+        .await
+    }
+
+    async fn submit_for_sender(
+        &self,
+        sender: &Sender,
+        signed: &SignedAttempt,
+    ) -> Result<Receipt, ClientError> {
+        self.submit_signed_attempt(signed).await.map_err(|failure| match failure.error {
+            ClientError::Rejected(Rejection::KeyMismatch { account, expected }) => {
+                let public_key = sender.signer.get_public_key();
+                Rejection::WrongKey { account, public_key, expected }.into()
+            }
+            error => error,
+        })
+    }
+
+    /// Like [`Self::submit_attempt`], without the key.
+    pub async fn submit_signed_attempt(&self, signed: &SignedAttempt) -> SubmissionResult {
+        let (chain_id, transaction) = (*self.spec.chain_id(), &signed.attempt.transaction);
         if matches!(transaction.operation, Operation::RotateKey { .. }) {
-            sender.invalidate_key_check();
+            self.key_checks.remove_account(transaction.from);
         }
+        let open = OpenAttempts::new(self, transaction.from, &[(0, signed.attempt.clone())]);
         let submission = Submission {
             client: self,
-            sender,
-            attempt,
+            signed,
             id: transaction.compute_id(&chain_id),
             request: SubmitRequest {
                 chain_id,
-                transaction: TransactionJson::from_signed(&self.spec, &signed),
+                transaction: TransactionJson::from_signed(
+                    &self.spec,
+                    &signed.to_signed_transaction(),
+                ),
             },
-            open: OpenAttempts::new(self, transaction.from, &[(0, attempt.clone())])?.into(),
+            open: open.map_err(ClientError::from)?.into(),
         };
         apply_deadline(self.options.transaction_timeout, submission.submit_until_final()).await
     }
+
+    pub(crate) fn build_unknown(&self, attempt: &Attempt, last_error: NodeError) -> ClientError {
+        ClientError::Unknown {
+            id: attempt.transaction.compute_id(self.spec.chain_id()),
+            attempt: attempt.clone().into(),
+            last_error: last_error.into(),
+        }
+    }
+
+    /// Converts the last `receipt` of an attempt into its result. A node's `refusal` explains an expiry.
+    pub(crate) async fn interpret_receipt(
+        &self,
+        signed: &SignedAttempt,
+        receipt: Receipt,
+        refusal: Option<NodeError>,
+    ) -> SubmissionResult {
+        let (Receipt { id, status, .. }, transaction) = (&receipt, &signed.attempt.transaction);
+        let (id, status) = (*id, *status);
+        if matches!(receipt.operation, Operation::RotateKey { .. }) {
+            self.key_checks.remove_account(id.from);
+        }
+        let build_cause = |code, detail| NodeError::Problem(Problem::new(code, detail));
+        let rejection = match (status.state, receipt.payment_id) {
+            (TransactionState::Unknown, _) => {
+                let cause = build_cause(ErrorCode::NotRetained, "no node retains its history");
+                return Err(self.build_unknown(&signed.attempt, refusal.unwrap_or(cause)).into());
+            }
+            (TransactionState::Expired, _) => {
+                let cause = refusal.unwrap_or(build_cause(ErrorCode::Expired, "it has expired"));
+                let error = match self.confirm_key_refusal(signed, &cause).await {
+                    Some(rejection) => rejection.into(),
+                    None => ClientError::NotAccepted { id, last_error: cause.into() },
+                };
+                return Err(error.into());
+            }
+            (_, Some(payment_id)) if receipt.operation != transaction.operation => {
+                let operation = receipt.operation.clone().into();
+                Rejection::PaymentConflict { payment_id, id, operation }
+            }
+            _ => match status.decline_reason.zip(status.debit_height) {
+                Some((reason, height)) => Rejection::Declined { id, height, reason },
+                None => return Ok(receipt),
+            },
+        };
+        Err(SubmissionError { error: rejection.into(), receipt: Some(receipt.into()) })
+    }
+
+    /// Returns the proved cause of a node's `refusal` of the key, if the account confirms it.
+    async fn confirm_key_refusal(
+        &self,
+        signed: &SignedAttempt,
+        refusal: &NodeError,
+    ) -> Option<Rejection> {
+        if !is_key_refusal(refusal) {
+            return None;
+        }
+        let (account, digest) = (
+            signed.attempt.transaction.from,
+            self.compute_signed_digest(&signed.attempt.transaction),
+        );
+        self.key_checks.remove_account(account);
+        match self.get_account(account).await.ok()? {
+            None => Some(Rejection::UnknownSender { account }),
+            Some(state) if state.public_key.verify(&digest, &signed.signature) => None,
+            Some(state) => Some(Rejection::KeyMismatch { account, expected: state.public_key }),
+        }
+    }
+
+    /// Checks a node's `refusal` of an attempt as invalid in every state of the ledger. A transfer
+    /// is exempt, because its currency can be newer than the client's epochs.
+    pub(crate) fn confirm_invalidity(
+        &self,
+        signed: &SignedAttempt,
+        refusal: &NodeError,
+    ) -> Option<Rejection> {
+        let transaction = &signed.attempt.transaction;
+        if refusal.get_code() != Some(ErrorCode::InvalidTransaction)
+            || matches!(transaction.operation, Operation::Transfer { .. })
+        {
+            return None;
+        }
+        let error = basalt_runtime::validate_transaction(&self.spec, transaction).err()?;
+        Some(Rejection::InvalidOperation(error.to_string()))
+    }
+}
+
+/// Returns whether a node claims that the signature does not belong to the sender's account.
+pub(crate) fn is_key_refusal(error: &NodeError) -> bool {
+    matches!(error.get_code(), Some(ErrorCode::InvalidSignature | ErrorCode::UnknownSender))
 }
 
 struct Submission<'a> {
     client: &'a Client,
-    sender: &'a Sender,
-    attempt: &'a Attempt,
+    signed: &'a SignedAttempt,
     id: TransactionId,
     request: SubmitRequest,
     open: Mutex<OpenAttempts>,
 }
 
 impl Submission<'_> {
-    async fn submit_until_final(&self) -> Result<Receipt, ClientError> {
+    async fn submit_until_final(&self) -> SubmissionResult {
         let (client, interval) = (self.client, self.client.get_block_interval());
         let (shard, timeout) =
             (client.spec.get_shard(self.id.from), client.options.transaction_timeout);
         let options = build_call_options(Some(shard), timeout, interval * RESUBMISSION_BLOCKS);
         let request = |node| async move {
             match self.submit_to_node(node).await {
-                Ok(receipt) => Ok(check_receipt(receipt)),
+                Ok(receipt) => Ok(client.interpret_receipt(self.signed, receipt, None).await),
                 Err(error) => self.find_outcome(&error).await.ok_or(error),
             }
         };
@@ -145,7 +302,7 @@ impl Submission<'_> {
             // A refusal is no proof, so the outcome remains open until the expiry.
             let retry_time = Instant::now() + interval;
             if retry_time >= options.deadline || error.get_code().is_none() {
-                return Err(self.build_unknown(error));
+                return Err(client.build_unknown(&self.signed.attempt, error).into());
             }
             tokio::time::sleep_until(retry_time).await;
         }
@@ -153,7 +310,7 @@ impl Submission<'_> {
 
     /// Returns the proved final receipt of an executed transaction. Any other answer is an error.
     async fn submit_to_node(&self, node: &NodeClient) -> Result<Receipt, NodeError> {
-        let Self { client, attempt, id, .. } = *self;
+        let Self { client, signed: SignedAttempt { attempt, .. }, id, .. } = *self;
         let timeout_ms = RESUBMISSION_BLOCKS * client.spec.parameters().block_interval_ms;
         let query = TransactionQuery {
             min_height: Some(client.verifier.get_min_height().max(attempt.created_after)),
@@ -185,57 +342,23 @@ impl Submission<'_> {
     }
 
     /// Returns the proved result of the attempt, if it has one after a node's `error`.
-    async fn find_outcome(&self, error: &NodeError) -> Option<Result<Receipt, ClientError>> {
-        let Self { client, id, .. } = *self;
+    async fn find_outcome(&self, error: &NodeError) -> Option<SubmissionResult> {
+        let Self { client, signed, id, .. } = *self;
         if client.get_recent_height().await.ok()? < id.expiry_height && error.is_temporary() {
             return None;
         }
+        if let Some(rejection) = client.confirm_invalidity(signed, error) {
+            return Some(Err(ClientError::from(rejection).into()));
+        }
         let mut open = self.open.lock().await;
         let mut receipts = open.poll_receipts(client).await.ok()?;
-        let mut expiry_error = ClientError::NotAccepted { id, last_error: error.clone().into() };
-        if receipts.is_empty()
-            && matches!(
-                error.get_code(),
-                Some(ErrorCode::InvalidSignature | ErrorCode::UnknownSender)
-            )
-            && let Err(rejection @ ClientError::Rejected(_)) =
-                client.get_sender_account(self.sender).await
-        {
+        if receipts.is_empty() && client.confirm_key_refusal(signed, error).await.is_some() {
             // The signature becomes valid if the account gets this key before the expiry.
             client.wait_for_height(id.expiry_height).await.ok()?;
-            (receipts, expiry_error) = (open.poll_receipts(client).await.ok()?, rejection);
+            receipts = open.poll_receipts(client).await.ok()?;
         }
-        let (_, receipt) = receipts.pop()?;
-        match receipt.status.state {
-            TransactionState::Debited => None,
-            TransactionState::Expired => Some(Err(expiry_error)),
-            TransactionState::Unknown => Some(Err(self.build_unknown(error.clone()))),
-            _ => Some(check_receipt(receipt)),
-        }
-    }
-
-    fn build_unknown(&self, last_error: NodeError) -> ClientError {
-        ClientError::Unknown {
-            id: self.id,
-            attempt: self.attempt.clone().into(),
-            last_error: last_error.into(),
-        }
-    }
-}
-
-/// Converts the receipt of a decline or a conflict into an error.
-fn check_receipt(receipt: Receipt) -> Result<Receipt, ClientError> {
-    let Receipt { id, status, .. } = receipt;
-    if let (TransactionState::Refused, Some(payment_id)) = (status.state, receipt.payment_id) {
-        return Err(Rejection::PaymentConflict {
-            payment_id,
-            id,
-            operation: receipt.operation.into(),
-        }
-        .into());
-    }
-    match status.decline_reason.zip(status.debit_height) {
-        Some((reason, height)) => Err(Rejection::Declined { id, height, reason }.into()),
-        None => Ok(receipt),
+        let (_, receipt) =
+            receipts.pop().filter(|(_, one)| !awaits_credit(one, &signed.attempt))?;
+        Some(client.interpret_receipt(signed, receipt, Some(error.clone())).await)
     }
 }

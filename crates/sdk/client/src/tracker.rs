@@ -24,6 +24,7 @@ struct DebitedTransfers {
     transfers: Vec<(CreditKey, TransactionId)>,
 }
 
+#[derive(Default)]
 pub(crate) struct Tracker {
     sender: AccountId,
     /// The blocks through this height have been applied.

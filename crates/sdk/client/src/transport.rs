@@ -1,14 +1,18 @@
 //! HTTP connections, and response bodies of bounded size.
 
-use std::time::Duration;
+use std::{env, fmt, time::Duration};
 
 use basalt_api::routes::BINARY_MEDIA_TYPE;
 use basalt_types::encoding;
 use borsh::BorshDeserialize;
-use reqwest::{RequestBuilder, Response, header, redirect};
+use reqwest::{Certificate, Identity, NoProxy, Proxy, RequestBuilder, Response, header, redirect};
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
-use crate::NodeError;
+use crate::{
+    NodeError,
+    deadline::{compute_transfer_time, record_transfer},
+};
 
 /// Limit of a block, chunk, snapshot part, genesis or list. A longer body is an invalid response.
 const MAX_BULK_BYTES: usize = 64 << 20;
@@ -18,15 +22,62 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Ends an event stream whose node has stopped sending. It exceeds every server-side wait.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Builds a connection pool for [`crate::NodeClient`]s to share. It uses no proxy, follows no
-/// redirect, and trusts the system's CA certificates or, on Linux, those of `SSL_CERT_FILE`.
+/// How a client reaches its nodes.
+#[derive(Clone)]
+pub struct TransportOptions {
+    /// The only trusted CA certificates. By default they are the system's or, on Linux, those of
+    /// `SSL_CERT_FILE`.
+    pub ca_certificates_pem: Option<Vec<u8>>,
+    /// A client certificate chain with its private key.
+    pub client_identity_pem: Option<Vec<u8>>,
+    /// The URL of the proxy for `https` nodes that `NO_PROXY` does not exclude. By default it is
+    /// `HTTPS_PROXY` or `https_proxy`. Connections to `http` nodes are always direct.
+    pub https_proxy: Option<String>,
+}
+
+impl Default for TransportOptions {
+    fn default() -> Self {
+        let mut urls = ["HTTPS_PROXY", "https_proxy"].into_iter().flat_map(env::var);
+        let https_proxy = urls.find(|url| !url.is_empty());
+        Self { ca_certificates_pem: None, client_identity_pem: None, https_proxy }
+    }
+}
+
+impl fmt::Debug for TransportOptions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let https_proxy = self.https_proxy.as_deref().map(redact_url);
+        write!(formatter, "TransportOptions {{ https_proxy: {https_proxy:?}, .. }}")
+    }
+}
+
+impl TransportOptions {
+    /// Builds a connection pool for [`crate::NodeClient`]s to share. It follows no redirect.
+    pub fn build_http_client(&self) -> Result<reqwest::Client, NodeError> {
+        let create_builder = || {
+            let mut builder = reqwest::Client::builder().no_proxy();
+            if let Some(url) = &self.https_proxy {
+                // The password of a malformed URL cannot be located, so the URL is not quoted.
+                let error = NodeError::Configuration("HTTPS_PROXY is no valid URL".to_owned());
+                let proxy = Proxy::https(url).map_err(|_| error)?;
+                builder = builder.proxy(proxy.no_proxy(NoProxy::from_env()));
+            }
+            if let Some(pem) = &self.ca_certificates_pem {
+                builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem)?);
+            }
+            if let Some(pem) = &self.client_identity_pem {
+                builder = builder.identity(Identity::from_pem(pem)?);
+            }
+            let builder = builder.redirect(redirect::Policy::none());
+            Ok::<_, NodeError>(builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT))
+        };
+        // A system without CA certificates can use `http`, and trusts no `https` node.
+        create_builder()?.build().or_else(|_| Ok(create_builder()?.tls_certs_only([]).build()?))
+    }
+}
+
+/// Builds a connection pool with the default [`TransportOptions`].
 pub fn build_http_client() -> Result<reqwest::Client, NodeError> {
-    let create_builder = || {
-        let builder = reqwest::Client::builder().no_proxy().redirect(redirect::Policy::none());
-        builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT)
-    };
-    // A system without CA certificates can use `http`, and trusts no `https` node.
-    Ok(create_builder().build().or_else(|_| create_builder().tls_certs_only([]).build())?)
+    TransportOptions::default().build_http_client()
 }
 
 /// Returns `url` without its user name, password and query, for messages and logs.
@@ -41,35 +92,72 @@ pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeErro
     serde_json::from_slice(body).map_err(NodeError::from_invalid_response)
 }
 
-pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response, NodeError> {
-    let response = request.send().await?;
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response);
-    }
-    let problem = read_body(response, MAX_JSON_BYTES).await.and_then(|body| parse_json(&body));
-    Err(problem.map_or(NodeError::Http(status), NodeError::Problem))
+/// Applies a request's timeout to each wait for its response instead of the whole transfer.
+struct IdleTimeout {
+    timeout: Duration,
+    /// The timeout plus the time that the received bytes may have taken.
+    deadline: Instant,
 }
 
-async fn read_body(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, NodeError> {
-    let mut body = Vec::new();
-    while let Some(bytes) = response.chunk().await? {
-        if body.len() + bytes.len() > max_bytes {
-            return Err(NodeError::InvalidResponse(format!("the body exceeds {max_bytes} bytes")));
-        }
-        body.extend_from_slice(&bytes);
+impl IdleTimeout {
+    async fn wait_for<T>(
+        &self,
+        future: impl Future<Output = reqwest::Result<T>>,
+    ) -> Result<T, NodeError> {
+        let result = timeout_at(self.deadline.min(Instant::now() + self.timeout), future).await;
+        Ok(result.map_err(|_| NodeError::Transport("operation timed out".to_owned()))??)
     }
-    Ok(body)
+
+    async fn read_body(
+        mut self,
+        mut response: Response,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, NodeError> {
+        let (mut body, mut start_time) = (Vec::new(), Instant::now());
+        while let Some(bytes) = self.wait_for(response.chunk()).await? {
+            if body.len() + bytes.len() > max_bytes {
+                let cause = format!("the body exceeds {max_bytes} bytes");
+                return Err(NodeError::InvalidResponse(cause));
+            }
+            body.extend_from_slice(&bytes);
+            self.deadline += compute_transfer_time(bytes.len());
+            record_transfer(std::mem::replace(&mut start_time, Instant::now()), bytes.len());
+        }
+        Ok(body)
+    }
+}
+
+async fn start_request(builder: RequestBuilder) -> Result<(Response, IdleTimeout), NodeError> {
+    let (http_client, request) = builder.build_split();
+    let mut request = request?;
+    let timeout = request.timeout_mut().take().unwrap_or(READ_TIMEOUT);
+    let idle_timeout = IdleTimeout { timeout, deadline: Instant::now() + timeout };
+    let response = idle_timeout.wait_for(http_client.execute(request)).await?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok((response, idle_timeout));
+    }
+    let body = idle_timeout.read_body(response, MAX_JSON_BYTES).await;
+    Err(body.and_then(|body| parse_json(&body)).map_or(NodeError::Http(status), NodeError::Problem))
+}
+
+pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response, NodeError> {
+    Ok(start_request(request).await?.0)
+}
+
+async fn fetch_body(request: RequestBuilder, max_bytes: usize) -> Result<Vec<u8>, NodeError> {
+    let (response, idle_timeout) = start_request(request).await?;
+    idle_timeout.read_body(response, max_bytes).await
 }
 
 pub(crate) async fn fetch_bytes(request: RequestBuilder) -> Result<Vec<u8>, NodeError> {
-    read_body(send_request(request).await?, MAX_BULK_BYTES).await
+    fetch_body(request, MAX_BULK_BYTES).await
 }
 
 pub(crate) async fn fetch_json<T: DeserializeOwned>(
     request: RequestBuilder,
 ) -> Result<T, NodeError> {
-    parse_json(&read_body(send_request(request).await?, MAX_JSON_BYTES).await?)
+    parse_json(&fetch_body(request, MAX_JSON_BYTES).await?)
 }
 
 pub(crate) async fn fetch_binary<T: BorshDeserialize>(

@@ -10,8 +10,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
 use basalt_client::{
-    Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Rejection, Sender,
-    apply_deadline,
+    Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Sender, apply_deadline,
 };
 use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_spec, save_epochs};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
@@ -258,27 +257,11 @@ impl Wallet {
         };
         let key = payment.verify_key(sender.account())?;
         let execution = async {
-            let execute = |payment_id| {
-                self.client.execute_with_callback(sender, payment_id, operation.clone(), print_ids)
-            };
-            let Some(PaymentKey { from, payment_id }) = key.filter(|_| payment.use_successor)
-            else {
-                return execute(key.map(|key| key.payment_id)).await;
-            };
-            let mut payment_id = self.client.resolve_payment_id(from, payment_id).await?;
-            loop {
-                // The window of `payment_id` can end between its look-up and its execution.
-                let error = match execute(Some(payment_id)).await {
-                    Err(
-                        error @ (ClientError::NotAccepted { .. }
-                        | ClientError::Rejected(Rejection::PaymentIdExpired { .. })),
-                    ) if Instant::now() < self.deadline => error,
-                    result => return result,
-                };
-                match self.client.resolve_payment_id(from, payment_id).await? {
-                    next_id if next_id == payment_id => return Err(error),
-                    next_id => payment_id = next_id,
+            match key.map(|key| key.payment_id) {
+                Some(id) if payment.use_successor => {
+                    self.client.execute_order(sender, id, operation, print_ids).await
                 }
+                id => self.client.execute_with_callback(sender, id, operation, print_ids).await,
             }
         };
         let result = self.apply_timeout(execution).await;

@@ -1,0 +1,141 @@
+//! The interface of a sender's key, and the only function of the SDK that signs.
+
+use std::{error::Error, num::NonZero, sync::Arc, thread};
+
+use basalt_types::{
+    Hash, PublicKey, SecretKey, Signature, SignedTransaction, Transaction,
+    ed25519::{SignatureClaim, build_message, verify_batch},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::{BoxFuture, join_all};
+use tokio::time::timeout_at;
+
+use crate::{Attempt, Client, ClientError, Rejection, Sender, deadline::compute_deadline};
+
+/// A thread gets at least this many signatures, which take a few milliseconds.
+const MIN_SIGNATURES_PER_THREAD: usize = 64;
+
+/// The error of a [`Signer`].
+pub type SignerError = Box<dyn Error + Send + Sync>;
+
+/// An Ed25519 key that may be outside this process, as in an HSM or a KMS.
+///
+/// The SDK verifies every signature before it sends it. A call may be slow, but must end within
+/// `transaction_timeout`, and well before the transactions expire (`expiry_blocks`). A batch starts
+/// with one message per call, and passes more while calls take less than two block intervals.
+pub trait Signer: Send + Sync {
+    /// Returns the public key. It is called often, so a remote signer stores it.
+    fn get_public_key(&self) -> PublicKey;
+
+    /// Returns the RFC 8032 signature of each of `messages`, in order: pure Ed25519, without
+    /// prehashing or a context. The future must not block its thread.
+    fn sign_messages<'a>(
+        &'a self,
+        messages: &'a [Vec<u8>],
+    ) -> BoxFuture<'a, Result<Vec<Signature>, SignerError>>;
+}
+
+impl Signer for SecretKey {
+    fn get_public_key(&self) -> PublicKey {
+        SecretKey::get_public_key(self)
+    }
+
+    fn sign_messages<'a>(
+        &'a self,
+        messages: &'a [Vec<u8>],
+    ) -> BoxFuture<'a, Result<Vec<Signature>, SignerError>> {
+        let key = self.clone();
+        let sign_slice = move |messages: &[Vec<u8>]| {
+            Vec::from_iter(messages.iter().map(|message| key.sign_message(message)))
+        };
+        Box::pin(async move { Ok(map_slices(messages, sign_slice).await.concat()) })
+    }
+}
+
+impl<T: Signer + ?Sized> Signer for Arc<T> {
+    fn get_public_key(&self) -> PublicKey {
+        T::get_public_key(self)
+    }
+
+    fn sign_messages<'a>(
+        &'a self,
+        messages: &'a [Vec<u8>],
+    ) -> BoxFuture<'a, Result<Vec<Signature>, SignerError>> {
+        T::sign_messages(self, messages)
+    }
+}
+
+/// An attempt that can be stored and submitted without its key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct SignedAttempt {
+    pub attempt: Attempt,
+    pub signature: Signature,
+}
+
+impl SignedAttempt {
+    pub(crate) fn to_signed_transaction(&self) -> SignedTransaction {
+        let transaction = self.attempt.transaction.clone();
+        SignedTransaction { transaction, signature: self.signature }
+    }
+}
+
+/// Applies `function` to consecutive slices of `items`, on the runtime's blocking threads. A global
+/// thread pool would not exist in a forked process.
+async fn map_slices<T: Clone + Send + 'static, U: Send + 'static>(
+    items: &[T],
+    function: impl Fn(&[T]) -> U + Clone + Send + 'static,
+) -> Vec<U> {
+    if items.len() <= MIN_SIGNATURES_PER_THREAD {
+        return vec![function(items)];
+    }
+    let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
+    let slice_length = items.len().div_ceil(thread_count).max(MIN_SIGNATURES_PER_THREAD);
+    let tasks = Vec::from_iter(items.chunks(slice_length).map(|slice| {
+        let (slice, function) = (slice.to_vec(), function.clone());
+        tokio::task::spawn_blocking(move || function(&slice))
+    }));
+    let results = join_all(tasks).await.into_iter();
+    results.map(|result| result.expect("the task neither panics nor is canceled")).collect()
+}
+
+impl Client {
+    /// Returns the digest that the sender of `transaction` signs.
+    pub(crate) fn compute_signed_digest(&self, transaction: &Transaction) -> Hash {
+        let hash = transaction.compute_hash(self.spec.chain_id());
+        self.spec.signing_domain().compute_transaction_digest(&hash)
+    }
+
+    /// Signs `attempts` with one call of the sender's [`Signer`], and verifies the signatures.
+    /// It sends no request to a node.
+    pub async fn sign_attempts(
+        &self,
+        sender: &Sender,
+        attempts: Vec<Attempt>,
+    ) -> Result<Vec<SignedAttempt>, ClientError> {
+        if attempts.is_empty() {
+            return Ok(Vec::new());
+        }
+        let transactions = attempts.iter().map(|attempt| &attempt.transaction);
+        let digests = Vec::from_iter(transactions.map(|one| self.compute_signed_digest(one)));
+        let messages = Vec::from_iter(digests.iter().map(build_message));
+        let deadline = compute_deadline(self.options.transaction_timeout);
+        let signatures = timeout_at(deadline, sender.signer.sign_messages(&messages))
+            .await
+            .unwrap_or_else(|_| Err("no signature before the timeout".into()))
+            .map_err(ClientError::Signer)?;
+        if signatures.len() != messages.len() {
+            let cause =
+                format!("signature count is {}, expected {}", signatures.len(), messages.len());
+            return Err(ClientError::Signer(cause.into()));
+        }
+        let public_key = sender.signer.get_public_key();
+        let build_claim = |(digest, &signature)| SignatureClaim { public_key, digest, signature };
+        let claims = Vec::from_iter(digests.into_iter().zip(&signatures).map(build_claim));
+        if map_slices(&claims, verify_batch).await.contains(&false) {
+            return Err(Rejection::InvalidSignature { public_key }.into());
+        }
+        let pairs = attempts.into_iter().zip(signatures);
+        Ok(pairs.map(|(attempt, signature)| SignedAttempt { attempt, signature }).collect())
+    }
+}
