@@ -4,10 +4,11 @@ use std::sync::LazyLock;
 
 use basalt_api::{
     AccountResponse, BatchResponse, BlockRangeResponse, BlockResponse, ChunkResponse, HeadResponse,
-    Problem, ProofVerifier, StatementResponse, StatusResponse, TransactionResponse, routes,
+    Problem, StatementResponse, StatusResponse, TransactionResponse, routes,
 };
 use basalt_trie::{Trie, compute_root};
 use basalt_types::{AccountId, Hash, encoding::encode};
+use basalt_verify::ProofVerifier;
 
 use crate::gateway_fixture::{GATEWAYS, REPLICA};
 use crate::round_trip::{decode_canonical, decode_json};

@@ -24,7 +24,6 @@ mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transaction;
-mod verifier;
 
 pub use account::{AccountResponse, describe_balances};
 pub use chain::{
@@ -67,4 +66,3 @@ pub use status::{
 pub use transaction::{
     BatchRequest, BinaryBatch, OperationJson, SubmitRequest, TransactionJson, get_currency_code,
 };
-pub use verifier::{ProofError, ProofVerifier};

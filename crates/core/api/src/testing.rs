@@ -1,6 +1,6 @@
 //! Finalized blocks for the tests of API servers and clients. Commits are valid; certificates are not.
 
-use std::{cell::Cell, sync::Arc};
+use std::sync::Arc;
 
 use basalt_runtime::build_shards_trie;
 use basalt_runtime::testing::{TestLedger, derive_consensus_key, derive_network_key};
@@ -12,11 +12,6 @@ use basalt_types::{
 };
 
 const LATER_KEY_OFFSET: u16 = 100;
-
-thread_local! {
-    /// The number of calls of [`crate::ProofVerifier::verify_header`] on this thread.
-    pub static HEADER_CHECK_COUNT: Cell<usize> = const { Cell::new(0) };
-}
 
 /// Builds the block of `chunks`, which `ledger` has just included, and makes it the parent of the
 /// next chunks. The first `signer_count` validators sign it.

@@ -6,12 +6,11 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use basalt_api::{
-    AccountQuery, AccountResponse, ErrorCode, ProofError, ReadQuery, ShardListResponse,
-};
+use basalt_api::{AccountQuery, AccountResponse, ErrorCode, ReadQuery, ShardListResponse};
 use basalt_types::{
     AccountId, Block, ChainSpec, Chunk, ChunkHeader, Hash, Height, ShardId, ValidatorId,
 };
+use basalt_verify::ProofError;
 use rand::seq::SliceRandom;
 
 use crate::{

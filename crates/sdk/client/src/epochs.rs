@@ -8,8 +8,9 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use basalt_api::{EpochQuery, ErrorCode, ProofError, ProofVerifier, limits::MAX_LISTED_EPOCHS};
+use basalt_api::{EpochQuery, ErrorCode, limits::MAX_LISTED_EPOCHS};
 use basalt_types::{CertificateError, ChainSpec, EpochProof, FinalizedHeader, Height};
+use basalt_verify::{ProofError, ProofVerifier};
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use tokio::time::{Instant, timeout_at};

@@ -1,8 +1,9 @@
 //! Hash links to blocks before version 3. These have no skip links, so a client follows their parent
 //! links in ranges of headers, from the nearest trusted hash.
 
-use basalt_api::{HeaderRangeQuery, ProofError, ProofVerifier, limits::MAX_RANGE_BLOCKS};
+use basalt_api::{HeaderRangeQuery, limits::MAX_RANGE_BLOCKS};
 use basalt_types::{BlockHeader, Feature, Hash, Height};
+use basalt_verify::{ProofError, ProofVerifier};
 
 use crate::client::{HEDGE_DELAY, build_call_options};
 use crate::{Client, ClientError, NodeClient, NodeError};

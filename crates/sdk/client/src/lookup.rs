@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 
 use basalt_api::{
-    ErrorCode, PaymentKey, Problem, ProofError, ShardProof, TransactionQuery, TransactionResponse,
+    ErrorCode, PaymentKey, Problem, ShardProof, TransactionQuery, TransactionResponse,
     TransactionState, WaitStage, limits::MAX_STATUS_PAYMENTS,
 };
 use basalt_runtime::MAX_CREDIT_DELAY_BLOCKS;
 use basalt_types::{AccountId, Height, PaymentId, TransactionId};
+use basalt_verify::ProofError;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;

@@ -1,7 +1,8 @@
 //! Verified reads of accounts at past heights.
 
-use basalt_api::{AccountQuery, ErrorCode, ProofError};
+use basalt_api::{AccountQuery, ErrorCode};
 use basalt_types::{AccountId, Height};
+use basalt_verify::ProofError;
 
 use crate::{Client, ClientError, NodeError};
 

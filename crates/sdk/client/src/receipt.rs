@@ -2,13 +2,12 @@
 
 use std::{collections::HashSet, fmt, sync::Arc};
 
-use basalt_api::{
-    Encoded, ProofError, ProofVerifier, TransactionResponse, TransactionState, TransactionStatus,
-};
+use basalt_api::{Encoded, TransactionResponse, TransactionState, TransactionStatus};
 use basalt_types::{
     ChainSpec, EpochError, EpochProof, FinalizedHeader, Operation, PaymentId, Transaction,
     TransactionId,
 };
+use basalt_verify::{ProofError, ProofVerifier};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use serde::{

@@ -8,10 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use basalt_api::{
-    Cursor, Direction, ErrorCode, ProofError, StatementEntry, StatementOrder, StatementQuery,
+    Cursor, Direction, ErrorCode, StatementEntry, StatementOrder, StatementQuery,
     StatementResponse, describe_balances, limits::MAX_STATEMENT_ENTRIES,
 };
 use basalt_types::{AccountId, Amount, Height};
+use basalt_verify::ProofError;
 use parking_lot::Mutex;
 
 use crate::client::{HEDGE_DELAY, build_call_options};

@@ -6,10 +6,11 @@ use std::sync::{
 };
 
 use basalt_api::{
-    AccountResponse, HeadResponse, PaymentKey, PaymentStatusResponse, Problem, ProofError,
-    ProofVerifier, TransactionResponse, TransactionState,
+    AccountResponse, HeadResponse, PaymentKey, PaymentStatusResponse, Problem, TransactionResponse,
+    TransactionState,
 };
 use basalt_types::{AccountId, Block, ChainSpec, FinalizedBlock, Height, TransactionId};
+use basalt_verify::{ProofError, ProofVerifier};
 
 use crate::{Client, NodeClient, NodeError, PaymentStatus, Receipt};
 
@@ -58,11 +59,8 @@ impl Verifier {
         finalized: &FinalizedBlock,
         height: Height,
     ) -> Result<Arc<Block>, ProofError> {
-        let FinalizedBlock { block, commit } = finalized;
-        if block.header.height != height || block.body.compute_hash() != block.header.body_hash {
-            return Err(ProofError::Mismatch { field: "block" });
-        }
-        self.proofs.verify_header(&block.header, commit)?;
+        self.proofs.verify_block(height, finalized)?;
+        let block = &finalized.block;
         self.raise_height(Some(height));
         self.timestamp_ms.fetch_max(block.header.timestamp_ms, Ordering::SeqCst);
         Ok(block.clone())

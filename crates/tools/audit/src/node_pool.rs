@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use basalt_api::{HeadQuery, HeadResponse, ProofVerifier};
+use basalt_api::{HeadQuery, HeadResponse};
 use basalt_chain::ChainHead;
 use basalt_client::{
     CallOptions, Endpoint, EpochTracker, NodeClient, NodeError, build_http_client,
 };
 use basalt_files::NetworkNode;
 use basalt_types::{BlockHeader, ChainSpec, Hash, Height, ShardId};
+use basalt_verify::ProofVerifier;
 use futures::{StreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::Instant;

@@ -12,8 +12,8 @@ use std::{
 };
 
 use basalt_api::{
-    AccountQuery, AccountResponse, HeadQuery, ProofVerifier, SubmitRequest, TransactionJson,
-    TransactionQuery, TransactionResponse, TransactionState, TransactionStatus, WaitStage,
+    AccountQuery, AccountResponse, HeadQuery, SubmitRequest, TransactionJson, TransactionQuery,
+    TransactionResponse, TransactionState, TransactionStatus, WaitStage,
 };
 use basalt_client::{NodeClient, NodeError, build_http_client};
 use basalt_files::{NetworkFile, TestAccounts};
@@ -21,6 +21,7 @@ use basalt_types::{
     AccountId, Amount, Block, ChainSpec, CurrencyId, Height, Operation, Reference, SecretKey,
     SignedTransaction, Transaction,
 };
+use basalt_verify::ProofVerifier;
 use futures::future::join_all;
 
 use super::wait_for_value;

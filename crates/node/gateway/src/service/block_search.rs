@@ -3,8 +3,9 @@
 
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
-use basalt_api::{ErrorCode, HeightRange, Problem, ProofError};
+use basalt_api::{ErrorCode, HeightRange, Problem};
 use basalt_types::{FinalizedBlock, Height, ShardId};
+use basalt_verify::ProofError;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::Instant;

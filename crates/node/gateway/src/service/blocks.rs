@@ -2,11 +2,12 @@
 
 use std::{num::NonZeroUsize, sync::Arc};
 
-use basalt_api::{ChunkProof, Encoded, ErrorCode, Problem, ProofVerifier};
+use basalt_api::{ChunkProof, Encoded, ErrorCode, Problem};
 use basalt_types::{
     BatchId, Block, ChainSpec, Chunk, ChunkHeader, CreditKey, FinalizedBlock, Height,
     MAX_CREDIT_KEY, ShardId,
 };
+use basalt_verify::ProofVerifier;
 use lru::LruCache;
 use parking_lot::Mutex;
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use basalt_api::{AbsenceProof, PaymentKey, Problem, TransactionState, has_window_ended};
 use basalt_types::{Height, PaymentId, ShardId};
+use basalt_verify::{is_absence_decisive, list_unused_payments};
 
 use crate::replica::{AnyPastPaymentSetQuery, PastPaymentSetQuery, PaymentSetQuery};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
@@ -36,7 +37,7 @@ impl Gateway {
                 shard: state_view.prove_shard(shard),
                 records: reply.records,
             };
-            match proof.list_unused_payments(&self.spec, keys, view.height()) {
+            match list_unused_payments(&proof, &self.spec, keys, view.height()) {
                 Ok(mut unused) => {
                     // The proof's block may be later than `view`, and past further windows.
                     let timestamp_ms = view.finalized.block.header.timestamp_ms;
@@ -82,8 +83,11 @@ impl Gateway {
             };
             let proof =
                 AbsenceProof { shard_id: shard, shard: shard_proof, records: reply.records };
-            if payment_ids.iter().any(|&payment_id| proof.is_decisive(&self.spec, payment_id))
-                && let Ok(expired) = proof.list_unused_payments(&self.spec, keys, Height(u64::MAX))
+            if payment_ids
+                .iter()
+                .any(|&payment_id| is_absence_decisive(&proof, &self.spec, payment_id))
+                && let Ok(expired) =
+                    list_unused_payments(&proof, &self.spec, keys, Height(u64::MAX))
             {
                 return Ok((proof, expired));
             }

@@ -12,6 +12,7 @@ use basalt_api::{
 };
 use basalt_history::Execution;
 use basalt_types::{Height, ShardId, Transaction};
+use basalt_verify::is_absence_decisive;
 use futures::future::join_all;
 
 use super::payment_set::UnusedPayments;
@@ -261,7 +262,8 @@ impl Gateway {
                 Ok((proof, expired)) => {
                     let expired = expired.into_iter().filter(|(key, _)| open_keys.contains(key));
                     findings.statuses.extend(expired.map(|(key, state)| (key, Ok(state.into()))));
-                    open_keys.retain(|key| !proof.is_decisive(&self.spec, key.payment_id));
+                    open_keys
+                        .retain(|key| !is_absence_decisive(&proof, &self.spec, key.payment_id));
                     findings.absences.push(proof);
                 }
                 Err(cause) => {

@@ -1,9 +1,10 @@
 //! Answers about transfers whose batch applies in several chunks.
 
-use basalt_api::{ChunkResponse, ProofVerifier, routes};
+use basalt_api::{ChunkResponse, routes};
 use basalt_runtime::SEGMENT_CREDITS;
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig};
 use basalt_types::{AccountId, Height, ShardId};
+use basalt_verify::ProofVerifier;
 use serde_json::Value;
 
 use crate::Cluster;

@@ -2,11 +2,11 @@
 
 use basalt_api::TransactionState::{Credited, Debited, Expired, Pending};
 use basalt_api::{
-    BlockRangeResponse, BlockResponse, ChunkResponse, PaymentKey, PaymentResponse, ProofVerifier,
-    routes,
+    BlockRangeResponse, BlockResponse, ChunkResponse, PaymentKey, PaymentResponse, routes,
 };
 use basalt_runtime::BuiltChunk;
 use basalt_types::{Height, ShardId};
+use basalt_verify::ProofVerifier;
 
 use crate::payments::{
     create_key, finalize_until_pruned, get_proved_state, sign_payment, start_gateways,

@@ -5,9 +5,10 @@ use std::time::Duration;
 use basalt_api::TransactionState::{Credited, Expired, Pending, Unknown};
 use basalt_api::{
     ErrorCode, PaymentKey, PaymentResponse, PaymentStatusRequest, PaymentStatusResponse, Problem,
-    ProofVerifier, TransactionState, routes,
+    TransactionState, routes,
 };
 use basalt_types::{Height, PaymentId, ShardId};
+use basalt_verify::ProofVerifier;
 use tokio::time::{sleep, timeout};
 
 use crate::payments::{

@@ -7,13 +7,14 @@ use basalt_api::TransactionState::{
 };
 use basalt_api::{
     BatchResponse, BinaryBatch, Disposition, ErrorCode, PaymentIdText, PaymentKey, PaymentResponse,
-    PaymentStatusRequest, PaymentStatusResponse, Problem, ProofVerifier, TransactionState, routes,
+    PaymentStatusRequest, PaymentStatusResponse, Problem, TransactionState, routes,
 };
 use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{TestConfig, build_transfer, derive_account_key};
 use basalt_types::{
     AccountId, Height, Operation, Parameters, PaymentId, ShardId, Transaction, encoding::encode,
 };
+use basalt_verify::ProofVerifier;
 
 use crate::retention::prune_replicas;
 use crate::transactions::post_binary;

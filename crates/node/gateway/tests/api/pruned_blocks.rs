@@ -4,10 +4,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use basalt_api::TransactionState::{Credited, Expired, Unknown};
 use basalt_api::{
-    AccountResponse, BlockResponse, ChunkResponse, ErrorCode, ProofVerifier, StatementEntry,
-    StatementResponse, StatusResponse, StoredHistory, routes,
+    AccountResponse, BlockResponse, ChunkResponse, ErrorCode, StatementEntry, StatementResponse,
+    StatusResponse, StoredHistory, routes,
 };
 use basalt_types::{AccountId, Height, ShardId, encoding::encode};
+use basalt_verify::ProofVerifier;
 
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::payments::{create_key, look_up_payments, sign_payment};

@@ -2,10 +2,11 @@
 
 use basalt_api::{
     AccountResponse, BlockRangeResponse, BlockResponse, ChunkResponse, ErrorCode, HeadResponse,
-    ProofError, ProofVerifier, ShardListResponse, SnapshotListResponse, routes,
+    ShardListResponse, SnapshotListResponse, routes,
 };
 use basalt_runtime::verify_snapshot_part;
 use basalt_types::{AccountId, Amount, Height, ShardId, encoding::encode};
+use basalt_verify::{ProofError, ProofVerifier};
 
 use crate::{OBSERVER, get_error_code, send_request, start_gateways};
 

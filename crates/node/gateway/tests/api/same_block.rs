@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use basalt_api::Direction::{Credit, Debit};
-use basalt_api::{AccountResponse, EventKind, ProofVerifier, routes};
+use basalt_api::{AccountResponse, EventKind, routes};
 use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig};
 use basalt_types::{AccountId, Height, ShardId};
+use basalt_verify::ProofVerifier;
 
 use crate::Cluster;
 use crate::history::{ACCOUNT, list_entries, read_events, request_events};

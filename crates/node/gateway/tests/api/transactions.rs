@@ -4,12 +4,13 @@ use basalt_api::TransactionState::{
     Accepted, Applied, Credited, Debited, Declined, Expired, Pending, Refused,
 };
 use basalt_api::{
-    BatchResponse, BinaryBatch, Disposition, ErrorCode, ProofError, ProofVerifier, StatusRequest,
-    StatusResponse, TransactionResponse, routes,
+    BatchResponse, BinaryBatch, Disposition, ErrorCode, StatusRequest, StatusResponse,
+    TransactionResponse, routes,
 };
 use basalt_runtime::testing::{build_transfer, derive_account_key};
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{AccountId, DeclineReason, Height, Operation, Outcome, SecretKey, ShardId};
+use basalt_verify::{ProofError, ProofVerifier};
 
 use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, get_error_code, start_gateways};
 

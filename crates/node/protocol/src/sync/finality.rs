@@ -3,9 +3,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_api::{ProofError, ProofVerifier};
 use basalt_history::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS};
 use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height};
+use basalt_verify::{ProofError, ProofVerifier};
 
 use super::block_sync::VerifiedBlocks;
 

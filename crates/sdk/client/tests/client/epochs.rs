@@ -2,11 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use basalt_api::testing::{HEADER_CHECK_COUNT, derive_later_keys, sign_commit};
-use basalt_api::{Encoded, ProofVerifier, TransactionResponse, TransactionState, limits};
+use basalt_api::testing::{derive_later_keys, sign_commit};
+use basalt_api::{Encoded, TransactionResponse, TransactionState, limits};
 use basalt_client::{Client, ClientOptions, SavedReceipt, verify_receipt};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer};
 use basalt_types::*;
+use basalt_verify::HEADER_CHECK_COUNT;
+use basalt_verify::ProofVerifier;
 use serde_json::{Value, json};
 
 use crate::mock_chain::{FinalizedHeight, MockChain};

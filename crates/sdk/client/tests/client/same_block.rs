@@ -1,11 +1,11 @@
 //! Proofs of credits in their debit's block, of credits that fell back, of late chunks and of divided batches.
 
 use basalt_api::{
-    ChunkProof, Encoded, PaymentKey, PaymentStatusResponse, ProofError, ProofVerifier,
-    TransactionResponse, TransactionState,
+    ChunkProof, Encoded, PaymentKey, PaymentStatusResponse, TransactionResponse, TransactionState,
 };
 use basalt_runtime::testing::build_transfer;
 use basalt_types::{AccountId, Height, PaymentId, ShardId};
+use basalt_verify::{ProofError, ProofVerifier};
 use serde::Serialize;
 
 use crate::mock_chain::MockChain;

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
-use basalt_api::{HeadQuery, PaymentKey, PaymentStatusQuery, ProofError, ProofVerifier, ReadQuery};
+use basalt_api::{HeadQuery, PaymentKey, PaymentStatusQuery, ReadQuery};
 use basalt_client::{EpochTracker, NodeClient, NodeError};
 use basalt_types::{
     AccountId, Height, Nonce, PaymentId, ReplayKey, SignedTransaction, Transaction,
 };
+use basalt_verify::{ProofError, ProofVerifier};
 use futures::TryFutureExt;
 use serde_json::json;
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use basalt_types::{BlockHeader, Commit, Feature, FinalizedHeader, Hash, Height, ValidatorSet};
 
-use super::{ProofError, ProofVerifier, check_field};
+use crate::{ProofError, ProofVerifier, error::check_field};
 
 /// Number of verified headers that a verifier remembers. It then forgets the lower half, and the
 /// other half holds the debit and credit blocks of four look-ups of 4,096 payments.
@@ -20,9 +20,15 @@ const MAX_LINKED_HASHES: usize = 65_536;
 /// It keeps those of multiples of this height, so that an ascending reader follows each link only twice.
 const KEPT_LINK_INTERVAL: u64 = 4096;
 
+#[cfg(feature = "testing")]
+thread_local! {
+    /// The number of calls of [`ProofVerifier::verify_header`] on this thread.
+    pub static HEADER_CHECK_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// Each key starts with the epoch that was the latest one, because a later one invalidates it.
 #[derive(Debug, Default)]
-pub(super) struct VerifiedHeaders {
+pub(crate) struct VerifiedHeaders {
     /// Verifying a commit takes about a millisecond, and many responses share one header.
     final_headers: BTreeSet<(u32, Height, Hash)>,
     /// The ancestors that verified descendants name.
@@ -41,7 +47,7 @@ impl ProofVerifier {
     /// Checks that `header` is finalized.
     pub fn verify_header(&self, header: &BlockHeader, commit: &Commit) -> Result<(), ProofError> {
         #[cfg(feature = "testing")]
-        crate::testing::HEADER_CHECK_COUNT.with(|count| count.update(|count| count + 1));
+        HEADER_CHECK_COUNT.with(|count| count.update(|count| count + 1));
         let latest_epoch = self.spec.get_latest_validators().epoch();
         let cache_key = (latest_epoch, header.height, header.compute_hash());
         if self.headers.lock().final_headers.contains(&cache_key) {

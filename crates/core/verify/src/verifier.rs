@@ -1,48 +1,22 @@
 //! Verification of responses from the genesis and the known epochs.
 
-mod finality;
-mod payments;
-
 use std::sync::Arc;
 
-use basalt_trie::compute_root;
+use basalt_api::{
+    AccountResponse, ChunkProof, HeadResponse, OperationJson, Problem, ShardProof,
+    TransactionResponse, TransactionStatus,
+};
 use basalt_types::{
-    AccountId, CertificateError, ChainSpec, ChunkHeader, Hash, Height, Outcome, ShardId,
+    AccountId, Block, ChainSpec, Chunk, ChunkHeader, FinalizedBlock, Height, Outcome, ShardId,
     ShardSummary, Transaction, TransactionId,
 };
 use parking_lot::Mutex;
 
-use self::finality::VerifiedHeaders;
-use crate::{
-    AccountResponse, ChunkProof, HeadResponse, OperationJson, Problem, ShardProof,
-    TransactionResponse, TransactionStatus,
-};
-
-/// A response that its proof does not support.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum ProofError {
-    #[error("the response has no proof")]
-    Missing,
-    #[error("the commit does not finalize the header: {0}")]
-    Commit(#[from] CertificateError),
-    /// The header may be authentic. See [`ProofVerifier::verify_descendant`].
-    #[error(
-        "no block of current validators links to block {height}, so retired keys could have forged it"
-    )]
-    RetiredKeys { height: Height },
-    #[error("the Merkle path does not yield {root_name}")]
-    Path { root_name: &'static str },
-    #[error("{field} differs from the proved value")]
-    Mismatch { field: &'static str },
-}
-
-fn check_field(field: &'static str, is_equal: bool) -> Result<(), ProofError> {
-    if is_equal { Ok(()) } else { Err(ProofError::Mismatch { field }) }
-}
+use crate::error::{ProofError, check_field, check_path};
+use crate::finality::VerifiedHeaders;
 
 /// Checks `stated`, from a response at `height`, against the `proved` status.
-fn check_status(
+pub(crate) fn check_status(
     stated: TransactionStatus,
     proved: TransactionStatus,
     height: Option<Height>,
@@ -52,25 +26,16 @@ fn check_status(
     check_field("height", height >= proved.credit_height.max(proved.debit_height))
 }
 
-fn check_path(
-    root_name: &'static str,
-    root: Hash,
-    leaf_count: u32,
-    leaf: (u32, Hash),
-    path: &[Hash],
-) -> Result<(), ProofError> {
-    if compute_root(leaf_count, &[leaf], path) == Ok(root) {
-        Ok(())
-    } else {
-        Err(ProofError::Path { root_name })
-    }
+/// Checks that `chunk` is the one of `header`, which must come from a verified block.
+pub fn check_chunk(header: &ChunkHeader, chunk: &Chunk) -> Result<(), ProofError> {
+    check_field("chunk", chunk.header == *header && chunk.body.compute_hash() == header.body_hash)
 }
 
 /// Checks that every field of a response follows from its proof.
 #[derive(Debug)]
 pub struct ProofVerifier {
-    spec: Arc<ChainSpec>,
-    headers: Mutex<VerifiedHeaders>,
+    pub(crate) spec: Arc<ChainSpec>,
+    pub(crate) headers: Mutex<VerifiedHeaders>,
 }
 
 impl ProofVerifier {
@@ -87,6 +52,18 @@ impl ProofVerifier {
         check_field("hash", response.hash == header.compute_hash())?;
         check_field("timestamp_ms", response.timestamp_ms == header.timestamp_ms)?;
         self.verify_header(header, &response.commit.0)
+    }
+
+    /// Checks that `finalized` is the final block at `height`.
+    pub fn verify_block(
+        &self,
+        height: Height,
+        finalized: &FinalizedBlock,
+    ) -> Result<(), ProofError> {
+        let FinalizedBlock { block, commit } = finalized;
+        let Block { header, body } = &**block;
+        check_field("block", header.height == height && body.compute_hash() == header.body_hash)?;
+        self.verify_header(header, commit)
     }
 
     /// Checks that `response` is the account `id` at `response.height`.
@@ -165,7 +142,7 @@ impl ProofVerifier {
 
     /// Returns the status of a transaction of the verified chunk `debit`. `find_credit` returns a
     /// verified chunk header of the given shard, if the proof has one.
-    fn derive_status<'a>(
+    pub(crate) fn derive_status<'a>(
         &self,
         transaction: &Transaction,
         outcome: Outcome,
@@ -212,7 +189,7 @@ impl ProofVerifier {
         Ok(summary)
     }
 
-    fn verify_chunk<'a>(
+    pub(crate) fn verify_chunk<'a>(
         &self,
         shard: ShardId,
         proof: &'a ChunkProof,

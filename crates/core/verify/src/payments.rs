@@ -2,50 +2,48 @@
 
 use std::collections::HashMap;
 
+use basalt_api::{
+    AbsenceProof, OperationJson, OutcomesProof, PaymentKey, PaymentResponse, PaymentStatus,
+    PaymentStatusResponse, PaymentsProof, TransactionState, has_window_ended,
+};
 use basalt_runtime::verify_payment_records;
 use basalt_trie::compute_root;
 use basalt_types::{ChainSpec, Height, PaymentId};
 
-use super::{ProofError, ProofVerifier, check_field, check_status};
-use crate::{
-    AbsenceProof, OperationJson, OutcomesProof, PaymentKey, PaymentResponse, PaymentStatus,
-    PaymentStatusResponse, PaymentsProof, TransactionState, has_window_ended,
-};
+use crate::{ProofError, ProofVerifier, error::check_field, verifier::check_status};
 
-impl AbsenceProof {
-    /// Returns whether the set has the record of `payment_id` if any block ever executes it.
-    pub fn is_decisive(&self, spec: &ChainSpec, payment_id: PaymentId) -> bool {
-        !self.shard.summary.0.payments.is_pruned(payment_id)
-            && has_window_ended(spec, payment_id, self.shard.header.0.timestamp_ms)
-    }
+/// Returns whether the set of `proof` has the record of `payment_id` if any block ever executes it.
+pub fn is_absence_decisive(proof: &AbsenceProof, spec: &ChainSpec, payment_id: PaymentId) -> bool {
+    !proof.shard.summary.0.payments.is_pruned(payment_id)
+        && has_window_ended(spec, payment_id, proof.shard.header.0.timestamp_ms)
+}
 
-    /// Returns those of `keys` that belong to the shard and are unused through `height`, each as
-    /// `Pending` or `Expired`. A set below `height` proves only the latter. The caller must verify
-    /// [`Self::shard`].
-    pub fn list_unused_payments(
-        &self,
-        spec: &ChainSpec,
-        keys: &[PaymentKey],
-        height: Height,
-    ) -> Result<Vec<(PaymentKey, TransactionState)>, ProofError> {
-        let (header, set) = (&self.shard.header.0, &self.shard.summary.0.payments);
-        let keys = keys.iter().filter(|key| spec.get_shard(key.from) == self.shard_id);
-        let pairs = Vec::from_iter(keys.clone().map(|key| (key.from, key.payment_id)));
-        let records = verify_payment_records(set, &pairs, &self.records)
-            .map_err(|_| ProofError::Path { root_name: "the root of the payment set" })?;
-        let unused = keys.zip(records).filter_map(|(key, record)| {
-            let is_pending = match record {
-                // A record has its execution height, which no block below it can include.
-                Some(record) => record.height > height,
-                None if self.is_decisive(spec, key.payment_id) => {
-                    return Some((*key, TransactionState::Expired));
-                }
-                None => !set.is_pruned(key.payment_id),
-            };
-            (is_pending && height <= header.height).then_some((*key, TransactionState::Pending))
-        });
-        Ok(unused.collect())
-    }
+/// Returns those of `keys` that belong to the shard and are unused through `height`, each as
+/// `Pending` or `Expired`. A set below `height` proves only the latter. The caller must verify
+/// `proof.shard`.
+pub fn list_unused_payments(
+    proof: &AbsenceProof,
+    spec: &ChainSpec,
+    keys: &[PaymentKey],
+    height: Height,
+) -> Result<Vec<(PaymentKey, TransactionState)>, ProofError> {
+    let (header, set) = (&proof.shard.header.0, &proof.shard.summary.0.payments);
+    let keys = keys.iter().filter(|key| spec.get_shard(key.from) == proof.shard_id);
+    let pairs = Vec::from_iter(keys.clone().map(|key| (key.from, key.payment_id)));
+    let records = verify_payment_records(set, &pairs, &proof.records)
+        .map_err(|_| ProofError::Path { root_name: "the root of the payment set" })?;
+    let unused = keys.zip(records).filter_map(|(key, record)| {
+        let is_pending = match record {
+            // A record has its execution height, which no block below it can include.
+            Some(record) => record.height > height,
+            None if is_absence_decisive(proof, spec, key.payment_id) => {
+                return Some((*key, TransactionState::Expired));
+            }
+            None => !set.is_pruned(key.payment_id),
+        };
+        (is_pending && height <= header.height).then_some((*key, TransactionState::Pending))
+    });
+    Ok(unused.collect())
 }
 
 impl ProofVerifier {
@@ -103,7 +101,7 @@ impl ProofVerifier {
         for absence in &proof.absences {
             self.verify_shard(absence.shard_id, &absence.shard)?;
             let is_later = absence.shard.header.0.height > height;
-            for (key, state) in absence.list_unused_payments(&self.spec, keys, height)? {
+            for (key, state) in list_unused_payments(absence, &self.spec, keys, height)? {
                 // An id that has expired in a later block may have been pending at `height`.
                 unused
                     .insert(key, [state, if is_later { TransactionState::Pending } else { state }]);
