@@ -33,7 +33,7 @@ pub use record::{
     compute_records_root, derive_records,
 };
 pub use validation::{
-    TransactionError, VerifiedTransaction, validate_expiry, validate_transaction,
+    TransactionError, VerifiedTransaction, validate_expiry, validate_sender, validate_transaction,
 };
 
 /// Appends the canonical encoding of `value` to `buffer`.

@@ -47,6 +47,10 @@ pub enum TransactionError {
     PaymentExpired { created_ms: u64, min_created_ms: u64 },
     #[error("the payment id has created_ms {created_ms}, above max_created_ms {max_created_ms}")]
     PaymentTooEarly { created_ms: u64, max_created_ms: u64 },
+    #[error(
+        "the chain has restarted, and executes only the registrars' transactions below resume_height {resume_height}"
+    )]
+    Restricted { resume_height: Height },
 }
 
 /// Checks the rules that depend only on `transaction`, the genesis and the known currencies.
@@ -73,6 +77,22 @@ pub fn validate_expiry(
     }
     if expiry_height > max_expiry_height {
         return Err(TransactionError::ExpiryTooFar { expiry_height, max_expiry_height });
+    }
+    Ok(())
+}
+
+/// Checks that `from` may send at `height`. After a restart, the registrars first open the issued
+/// account numbers again, so that no payment reaches another owner or misses its recipient.
+pub fn validate_sender(
+    spec: &ChainSpec,
+    from: AccountId,
+    height: Height,
+) -> Result<(), TransactionError> {
+    let Some(restart) = spec.find_restart(height).filter(|_| spec.is_restricted(height)) else {
+        return Ok(());
+    };
+    if from != spec.get_registrar_account(spec.get_shard(from)) {
+        return Err(TransactionError::Restricted { resume_height: restart.resume_height });
     }
     Ok(())
 }

@@ -416,7 +416,8 @@ impl<'a> Selector<'a> {
                 self.input.validate_transaction(transaction),
                 Ok(())
                     | Err(TransactionError::ExpiryTooFar { .. }
-                        | TransactionError::PaymentTooEarly { .. })
+                        | TransactionError::PaymentTooEarly { .. }
+                        | TransactionError::Restricted { .. })
             )
     }
 }

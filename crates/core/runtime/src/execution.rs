@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{
     AccountStore, ChunkItems, LedgerView, RecordError, apply_posting, apply_record, use_nonce,
+    validate_sender,
 };
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
@@ -174,6 +175,7 @@ impl<'a> ChunkInput<'a> {
         for height in [self.height, self.get_last_inclusion_height()] {
             validate_expiry(self.spec, transaction.expiry_height, height)?;
         }
+        validate_sender(self.spec, transaction.from, self.height)?;
         match transaction.replay_key.get_payment_id() {
             None => Ok(()),
             Some(_) if !self.version.has(Feature::PaymentIds) => {

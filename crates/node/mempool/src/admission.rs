@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use basalt_ledger::{Debit, TransactionRules, validate_sender};
 use basalt_runtime::{
     MAX_NONCE_RANGES, NonceError, NonceSet, PaymentRecord, PaymentSetError, ProofEstimate,
     ShardState, TransactionError, VerifiedTransaction, validate_expiry, validate_payment_time,
@@ -12,6 +13,7 @@ use basalt_types::{
     AccountId, Amount, ChainSpec, Height, PaymentId, ShardId, SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::CheckedBatch;
 
@@ -49,6 +51,7 @@ impl AdmissionError {
                     error,
                     TransactionError::Nonce(NonceError::TooManyGaps { .. })
                         | TransactionError::PaymentTooEarly { .. }
+                        | TransactionError::Restricted { .. }
                 )
             }
             _ => true,
@@ -67,8 +70,8 @@ pub struct CheckedTransaction {
     pub proof: ProofEstimate,
     /// The witness bytes of the sender's leaf, which grows with its nonce ranges.
     pub leaf_bytes: usize,
-    /// For a transfer, the sender's balance in its currency.
-    pub balance: Amount,
+    /// For each debit, the balance in the leaf of its account.
+    pub balances: SmallVec<[Amount; 1]>,
 }
 
 /// Checks that each of `transactions` could execute on `state` at the height after `head`.
@@ -92,6 +95,7 @@ pub fn check_transactions(
         let payment = payment_id.map(|id| (id, records.next().expect("each id has a result")));
         validate_transaction(spec, &signed.transaction)?;
         validate_expiry(spec, expiry_height, height)?;
+        validate_sender(spec, from, height)?;
         let account =
             state.get_account(spec, from).ok_or(TransactionError::UnknownSender { from })?;
         if let Some(nonce) = replay_key.get_nonce() {
@@ -108,16 +112,18 @@ pub fn check_transactions(
         }
         let proof = payment.map(|(id, record)| check_payment_id(spec, state, from, id, record));
         let proof = proof.transpose()?.unwrap_or_default();
-        let balance =
-            signed.transaction.operation.get_credit().map_or(Amount(0), |credit| {
-                account.balances.get_unmasked(spec, from, credit.currency)
+        let balances =
+            signed.transaction.list_debits().map(|Debit { account: id, currency, .. }| {
+                let debited = if id == from { Some(account) } else { state.get_account(spec, id) };
+                debited
+                    .map_or(Amount(0), |debited| debited.balances.get_unmasked(spec, id, currency))
             });
         let hash = signed.transaction.compute_hash(spec.chain_id());
         Ok(CheckedTransaction {
             witness_bytes: count_encoded_bytes(&signed) + proof.count_bytes(0),
             proof,
             leaf_bytes: *leaf_sizes.entry(from).or_insert_with(|| count_encoded_bytes(account)),
-            balance,
+            balances: balances.collect(),
             transaction: Arc::new(VerifiedTransaction {
                 signed,
                 hash,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, hash_map};
 use std::hash::Hash;
 
+use basalt_ledger::Debit;
 use basalt_types::{AccountId, CurrencyId, Height, ShardId};
 use foldhash::HashMap;
 
@@ -39,6 +40,8 @@ impl Usage {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ByteTotals {
     pub usage: Usage,
+    /// Like `usage`, without the expected declines.
+    pub funded_usage: Usage,
     pub by_class: [usize; DECLINE_CLASS + 1],
 }
 
@@ -49,11 +52,17 @@ impl ByteTotals {
     fn add_charge(&mut self, (origin, class, byte_count): Charge) {
         self.usage.add_amount(origin, byte_count);
         self.by_class[class] += byte_count;
+        if class != DECLINE_CLASS {
+            self.funded_usage.add_amount(origin, byte_count);
+        }
     }
 
     fn remove_charge(&mut self, (origin, class, byte_count): Charge) {
         self.usage.subtract_amount(origin, byte_count);
         self.by_class[class] -= byte_count;
+        if class != DECLINE_CLASS {
+            self.funded_usage.subtract_amount(origin, byte_count);
+        }
     }
 }
 
@@ -137,17 +146,18 @@ impl Backlog {
             self.bytes.remove_charge(previous);
         }
         self.bytes.add_charge((entry.origin, entry.class, entry.sender_bytes + entry.byte_count));
-        if let Some((currency, amount)) = entry.get_expected_debit() {
-            *self.debits.entry((entry.get_sender(), currency)).or_default() += amount;
+        for Debit { account, currency, amount } in entry.list_expected_debits() {
+            *self.debits.entry((account, currency)).or_default() += amount.0;
         }
-        if let Some(credit) = entry.get_expected_credit() {
+        for &credit in entry.get_expected_credits() {
             let transfer_count = self.transfer_counts.entry(credit).or_default();
             let destination = &mut self.destinations[credit.destination.as_index()];
             destination.transfers.add_amount(entry.origin, 1);
             destination.light_transfer_count += usize::from(entry.has_light_sender);
             destination.credit_count += usize::from(*transfer_count == 0);
             *transfer_count += 1;
-        } else if let Some(credit) = entry.credit {
+        }
+        for credit in entry.credits.iter().filter(|_| entry.expects_decline()) {
             self.destinations[credit.destination.as_index()].decline_count += 1;
         }
     }
@@ -166,16 +176,17 @@ impl Backlog {
             self.bytes.remove_charge(leaf_charge);
             self.senders.remove(&from);
         }
-        if let Some((currency, amount)) = entry.get_expected_debit() {
-            subtract_total(&mut self.debits, (from, currency), amount);
+        for Debit { account, currency, amount } in entry.list_expected_debits() {
+            subtract_total(&mut self.debits, (account, currency), amount.0);
         }
-        if let Some(credit) = entry.get_expected_credit() {
+        for &credit in entry.get_expected_credits() {
             let is_last = subtract_total(&mut self.transfer_counts, credit, 1);
             let destination = &mut self.destinations[credit.destination.as_index()];
             destination.transfers.subtract_amount(entry.origin, 1);
             destination.light_transfer_count -= usize::from(entry.has_light_sender);
             destination.credit_count -= usize::from(is_last);
-        } else if let Some(credit) = entry.credit {
+        }
+        for credit in entry.credits.iter().filter(|_| entry.expects_decline()) {
             self.destinations[credit.destination.as_index()].decline_count -= 1;
         }
     }

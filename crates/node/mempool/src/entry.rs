@@ -7,10 +7,11 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::VerifiedTransaction;
+use basalt_ledger::{Debit, TransactionRules, VerifiedTransaction};
 use basalt_types::{
-    AccountId, CurrencyId, Height, Nonce, Operation, ShardId, Transaction, ValidatorId,
+    AccountId, Amount, CurrencyId, Height, Nonce, ShardId, Transaction, ValidatorId,
 };
+use smallvec::SmallVec;
 
 /// Class 0 has a sender's transactions up to this many witness bytes, and each further class
 /// doubles that. It fits one ordinary transaction of any kind.
@@ -58,7 +59,10 @@ pub(crate) struct Entry {
     pub class: usize,
     /// Whether the sender had few pending transactions on arrival.
     pub has_light_sender: bool,
-    pub credit: Option<CreditKey>,
+    /// The distinct credits that it sends to other shards if it is applied.
+    pub credits: SmallVec<[CreditKey; 1]>,
+    /// See [`crate::CheckedTransaction::balances`].
+    pub balances: SmallVec<[Amount; 1]>,
     pub transaction: Arc<VerifiedTransaction>,
 }
 
@@ -77,17 +81,16 @@ impl Entry {
         self.transaction.signed.transaction.from
     }
 
-    /// Returns the credit that needs a grant. A declined transfer sends none.
-    pub fn get_expected_credit(&self) -> Option<CreditKey> {
-        self.credit.filter(|_| self.class != DECLINE_CLASS)
+    pub fn expects_decline(&self) -> bool {
+        self.class == DECLINE_CLASS
     }
 
-    pub fn get_expected_debit(&self) -> Option<(CurrencyId, u64)> {
-        match self.transaction.signed.transaction.operation {
-            Operation::Transfer { currency, amount, .. } if self.class != DECLINE_CLASS => {
-                Some((currency, amount.0))
-            }
-            _ => None,
-        }
+    /// Returns the credits that need a grant. A declined transaction sends none.
+    pub fn get_expected_credits(&self) -> &[CreditKey] {
+        if self.expects_decline() { &[] } else { &self.credits }
+    }
+
+    pub fn list_expected_debits(&self) -> impl Iterator<Item = Debit> {
+        self.transaction.signed.transaction.list_debits().filter(|_| !self.expects_decline())
     }
 }

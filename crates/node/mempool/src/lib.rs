@@ -13,6 +13,7 @@ mod admission;
 mod backlog;
 mod batch;
 mod entry;
+mod forecast;
 mod limits;
 mod policy;
 mod pool;

@@ -1,7 +1,7 @@
 //! The pool's fixed bounds, and the capacity that follows from each finalized block.
 
 use basalt_runtime::LedgerState;
-use basalt_types::{AccountId, ChainSpec, Height, ShardId};
+use basalt_types::{AccountId, ChainSpec, Height, MAX_ACCOUNTS_PER_SHARD, ShardId};
 
 /// Maximum number of transactions in a pool, about 130 MB. Further ones are refused retryably.
 pub const MAX_POOL_TRANSACTIONS: usize = 200_000;
@@ -25,6 +25,9 @@ pub(crate) struct Limits {
     /// Indexed by destination.
     pub grants: Vec<u16>,
     pub max_batch_credits: u16,
+    /// Whether the shard's last chunk left a batch unapplied that an earlier block had counted. The
+    /// next one then probably cannot decline for insufficient funds either.
+    pub defers_declines: bool,
     /// The grant when every source floods a destination with the smallest credit window.
     equal_grant: usize,
     pub byte_budget: usize,
@@ -44,8 +47,11 @@ impl Limits {
         let leaf_count = byte_budget / TYPICAL_BYTES_PER_LEAF + 1;
         let unshared_levels =
             (account_counts[shard.as_index()] as usize / leaf_count).max(1).ilog2();
+        let chunk_height = ledger.shards()[shard.as_index()].last_chunk.height;
+        let counted_batches = ledger.list_counted_batches(shard);
         Self {
             shard,
+            defers_declines: counted_batches.iter().any(|batch| batch.credit_height < chunk_height),
             height: ledger.height(),
             account_counts,
             is_stalled: spec.iter_shards().map(|shard| ledger.is_stalled(shard)).collect(),
@@ -61,6 +67,13 @@ impl Limits {
     pub fn has_account(&self, spec: &ChainSpec, account: AccountId) -> bool {
         let account_count = self.account_counts[spec.get_shard(account).as_index()];
         account.get_leaf_index(spec.shard_count()) < account_count.into()
+    }
+
+    /// Returns the account that the next opening creates, unless the shard is full.
+    pub fn find_next_account(&self, spec: &ChainSpec) -> Option<AccountId> {
+        let account_count = self.account_counts[self.shard.as_index()];
+        (account_count < MAX_ACCOUNTS_PER_SHARD)
+            .then(|| AccountId::from_leaf_index(self.shard, account_count, spec.shard_count()))
     }
 
     pub fn get_credits_per_height(&self, destination: ShardId) -> usize {

@@ -7,13 +7,14 @@
 //!
 //! The limits for retries and forwarded transactions count no forwarding replica above the
 //! transaction's own origin, so a faulty one cannot exclude the others. Expected declines may fill
-//! only one height of a full backlog.
+//! only one height of a full backlog. While the shard cannot decline for insufficient funds, they
+//! wait, and do not count as a backlog.
 
 use basalt_runtime::TransactionError;
 use basalt_types::{Hash, ShardId, Transaction};
 
 use crate::backlog::Backlog;
-use crate::entry::{DECLINE_CLASS, Entry, Origin, get_cost_class};
+use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin, get_cost_class};
 use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
 use crate::refusals::{Refusals, Tick};
 use crate::{AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
@@ -94,14 +95,14 @@ impl Policy {
         if expiry_height < height {
             return Err(TransactionError::Expired { expiry_height, height }.into());
         }
-        let destination = entry.credit.map(|credit| credit.destination);
-        for shard in [self.limits.shard].into_iter().chain(destination) {
+        let destinations = entry.credits.iter().map(|credit| credit.destination);
+        for shard in [self.limits.shard].into_iter().chain(destinations) {
             if stage == Stage::Submitted && self.limits.is_stalled[shard.as_index()] {
                 return Err(AdmissionError::Stalled { shard });
             }
         }
         self.check_bytes(entry, stage)?;
-        self.check_credits(entry, stage)
+        entry.credits.iter().try_for_each(|credit| self.check_credit(entry, credit, stage))
     }
 
     /// Refuses a retry that [`Self::check_bytes`] would refuse whatever the state of its sender is.
@@ -137,7 +138,7 @@ impl Policy {
         let open_bytes = OPEN_HEIGHTS * backlog.estimate_bytes_per_height(limits);
         let is_open = sender.byte_count.max(class_bytes[..=entry.class].iter().sum()) < open_bytes;
         let has_extra_capacity = || {
-            (entry.class != DECLINE_CLASS || class_bytes[DECLINE_CLASS] < open_bytes / OPEN_HEIGHTS)
+            (!entry.expects_decline() || class_bytes[DECLINE_CLASS] < open_bytes / OPEN_HEIGHTS)
                 && self
                     .find_higher_limit(entry, stage, self.byte_cutoff)
                     .is_some_and(|limit| self.count_byte_heights(entry.origin) < limit)
@@ -161,20 +162,24 @@ impl Policy {
         }
     }
 
-    fn check_credits(&self, entry: &Entry, stage: Stage) -> Result<(), AdmissionError> {
-        let Some(credit) = entry.credit else { return Ok(()) };
+    fn check_credit(
+        &self,
+        entry: &Entry,
+        credit: &CreditKey,
+        stage: Stage,
+    ) -> Result<(), AdmissionError> {
         let destination = credit.destination;
         let backlog = self.backlog.get_destination(destination);
         let grant = self.limits.get_credits_per_height(destination);
         // Light senders have one more grant, so one sender's burst cannot close a destination.
         let open_credits = grant * (OPEN_HEIGHTS + usize::from(entry.has_light_sender));
         let cutoff = self.credit_cutoffs[destination.as_index()];
-        let is_admitted = if entry.class == DECLINE_CLASS {
+        let is_admitted = if entry.expects_decline() {
             backlog.decline_count < grant.max(open_credits.saturating_sub(backlog.credit_count))
         } else {
             backlog.credit_count < open_credits
                 || (entry.has_light_sender && backlog.light_transfer_count < grant)
-                || self.backlog.has_credit(&credit)
+                || self.backlog.has_credit(credit)
                 || self.find_higher_limit(entry, stage, cutoff).is_some_and(|limit| {
                     self.count_credit_heights(destination, entry.origin) < limit
                 })
@@ -202,8 +207,9 @@ impl Policy {
     }
 
     fn count_byte_heights(&self, origin: Origin) -> usize {
-        self.backlog.bytes.usage.count_competing(origin)
-            / self.backlog.estimate_bytes_per_height(&self.limits)
+        let bytes = &self.backlog.bytes;
+        let usage = if self.limits.defers_declines { &bytes.funded_usage } else { &bytes.usage };
+        usage.count_competing(origin) / self.backlog.estimate_bytes_per_height(&self.limits)
     }
 
     fn count_credit_heights(&self, destination: ShardId, origin: Origin) -> usize {

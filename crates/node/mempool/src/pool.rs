@@ -8,12 +8,14 @@ use basalt_runtime::{
     TransactionRules, VerifiedTransaction, validate_payment_time,
 };
 use basalt_types::{
-    AccountId, ChainSpec, Credit, Hash, Height, Outcome, PaymentId, ShardId, SignedTransaction,
-    Transaction,
+    AccountId, Amount, ChainSpec, Credit, Hash, Height, Outcome, PaymentId, ShardId,
+    SignedTransaction, Transaction,
 };
 use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
 
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms};
+use crate::forecast::{CountedCredits, Forecast};
 use crate::limits::{Limits, clamp_byte_budget};
 use crate::policy::{Policy, Stage};
 use crate::selection::select_candidates;
@@ -37,6 +39,7 @@ fn find_payment_key(entry: &Entry) -> Option<PaymentKey> {
 pub struct Mempool {
     spec: Arc<ChainSpec>,
     policy: Policy,
+    counted_credits: CountedCredits,
     next_sequence_number: u64,
     /// The nonempty queues, sorted by [`EntryKey`].
     queues: HashMap<AccountId, VecDeque<Entry>>,
@@ -57,6 +60,7 @@ impl Mempool {
         Self {
             spec,
             policy: Policy::new(limits),
+            counted_credits: CountedCredits::default(),
             next_sequence_number: 0,
             queues: HashMap::default(),
             locations: HashMap::default(),
@@ -187,18 +191,16 @@ impl Mempool {
         let byte_count = transaction_bytes
             + checked.proof.count_shared_bytes(sibling_count, limits.leaf_count as u64);
         let mut charged_bytes = transaction_bytes + checked.proof.count_bytes(sibling_count);
-        let (mut credit, mut expects_decline) = (None, false);
-        if let Some(Credit { account: to, currency, amount }) = transaction.operation.get_credit() {
-            let pending_debit = backlog.get_pending_debit(transaction.from, currency);
-            expects_decline = amount.0 > checked.balance.0.saturating_sub(pending_debit)
-                || !limits.has_account(&self.spec, to);
-            let destination = self.spec.get_shard(to);
-            if destination == limits.shard {
+        let mut credits = SmallVec::new();
+        for Credit { account, currency, .. } in transaction.list_credits() {
+            let credit = CreditKey { destination: self.spec.get_shard(account), account, currency };
+            if credit.destination == limits.shard {
                 charged_bytes += RECIPIENT_LEAF_BYTES + limits.path_bytes;
-            } else {
-                credit = Some(CreditKey { destination, account: to, currency });
+            } else if !credits.contains(&credit) {
+                credits.push(credit);
             }
         }
+        let expects_decline = self.forecast_decline(transaction, &checked.balances);
         let class = get_cost_class(sender_bytes + sender.charged_bytes + charged_bytes);
         Entry {
             key: (transaction.replay_key.get_nonce(), self.next_sequence_number),
@@ -211,8 +213,39 @@ impl Mempool {
             charged_bytes,
             class: if expects_decline { DECLINE_CLASS } else { class },
             has_light_sender: sender.transaction_count < LIGHT_SENDER_TRANSACTIONS,
-            credit,
+            credits,
+            balances: checked.balances,
             transaction: checked.transaction,
+        }
+    }
+
+    fn forecast_decline(&self, transaction: &Transaction, balances: &[Amount]) -> bool {
+        let Self { spec, policy, counted_credits, .. } = self;
+        Forecast { spec, policy, counted_credits, transaction, balances }.is_decline()
+    }
+
+    /// Adopts the unapplied `credits` of the shard's latest counted inbox. The transactions that
+    /// spend them then rank like any other, also if they arrived first.
+    pub fn observe_counted_credits(&mut self, credits: impl IntoIterator<Item = Credit>) {
+        self.counted_credits.push_inbox(credits);
+        let recipients = self.counted_credits.iter_recipients();
+        for from in BTreeSet::from_iter(recipients.filter(|from| self.queues.contains_key(from))) {
+            for position in 0..self.queues[&from].len() {
+                let entry = &self.queues[&from][position];
+                if !entry.expects_decline()
+                    || self.forecast_decline(&entry.transaction.signed.transaction, &entry.balances)
+                {
+                    continue;
+                }
+                let entry =
+                    &mut self.queues.get_mut(&from).expect("the sender has a queue")[position];
+                let backlog = &mut self.policy.backlog;
+                let class =
+                    get_cost_class(entry.sender_bytes + backlog.get_sender(from).charged_bytes);
+                backlog.remove_entry(entry);
+                entry.class = class;
+                backlog.add_entry(entry);
+            }
         }
     }
 

@@ -3,6 +3,9 @@
 //! Two orders get equal numbers of witness bytes. The cost order serves senders by the bytes that
 //! they need, so a light sender does not wait for heavy ones. The age order serves the oldest
 //! first, so nothing that is accepted waits more than twice as long as in a FIFO queue.
+//!
+//! While the shard defers declines for insufficient funds, the producer skips most expected
+//! declines. They then follow all other candidates, with a budget of their own.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -76,13 +79,17 @@ pub(crate) fn select_candidates<'a>(
     let mut is_visited = vec![false; ranked.len()];
     let mut selection = Selection::new(spec, policy);
     let (mut witness_bytes, mut charged_bytes) = (0, [0; 2]);
+    let is_waiting = |entry: &Entry| policy.limits.defers_declines && entry.expects_decline();
     while witness_bytes < byte_budget + byte_budget / SURPLUS_DIVISOR {
         let prefers_age =
             charged_bytes[AGE_ORDER] < charged_bytes[COST_ORDER] && orders[AGE_ORDER].len() > 0;
         let order = if prefers_age { AGE_ORDER } else { COST_ORDER };
         let Some(index) = orders[order].next() else { break };
         let RankedEntry { entry, sender_index, .. } = ranked[index];
-        if is_visited[index] || (order == AGE_ORDER && !selection.take_age_grant(entry)) {
+        if is_visited[index]
+            || is_waiting(entry)
+            || (order == AGE_ORDER && !selection.take_age_grant(entry))
+        {
             continue;
         }
         is_visited[index] = true;
@@ -92,6 +99,14 @@ pub(crate) fn select_candidates<'a>(
             witness_bytes += sender_bytes + entry.byte_count;
             charged_bytes[order] += sender_bytes + entry.charged_bytes;
         }
+    }
+    let mut waiting_bytes = 0;
+    for RankedEntry { entry, .. } in ranked.iter().filter(|ranked| is_waiting(ranked.entry)) {
+        if waiting_bytes >= byte_budget {
+            break;
+        }
+        waiting_bytes += entry.sender_bytes + entry.byte_count;
+        selection.add_entry(entry);
     }
     selection.candidates
 }
@@ -127,31 +142,42 @@ impl Selection {
         Self { candidates: Vec::new(), quotas, granted_credits: HashSet::default() }
     }
 
-    /// Returns the quota from which `entry` needs one more credit, if any.
-    fn find_quota(&mut self, entry: &Entry) -> Option<&mut DestinationQuota> {
-        let credit = entry.get_expected_credit()?;
+    /// Returns the quota from which `credit` needs one unit, if any.
+    fn find_quota(&mut self, credit: &CreditKey) -> Option<&mut DestinationQuota> {
         let quota = self.quotas[credit.destination.as_index()].as_mut();
-        quota.filter(|_| !self.granted_credits.contains(&credit))
+        quota.filter(|_| !self.granted_credits.contains(credit))
     }
 
     /// Returns false if `entry` needs a credit and the age order has used its part of the grant.
     fn take_age_grant(&mut self, entry: &Entry) -> bool {
-        let Some(quota) = self.find_quota(entry) else { return true };
-        quota.age_credits.checked_sub(1).map(|remainder| quota.age_credits = remainder).is_some()
+        entry.get_expected_credits().iter().all(|credit| {
+            let Some(quota) = self.find_quota(credit) else { return true };
+            quota
+                .age_credits
+                .checked_sub(1)
+                .map(|remainder| quota.age_credits = remainder)
+                .is_some()
+        })
     }
 
     /// Returns whether the chunk can include `entry`.
     fn add_entry(&mut self, entry: &Entry) -> bool {
-        if let Some(quota) = self.find_quota(entry) {
-            if quota.granted_credits == 0 {
+        let credits = entry.get_expected_credits();
+        for credit in credits {
+            if let Some(quota) = self.find_quota(credit).filter(|quota| quota.granted_credits == 0)
+            {
                 if quota.ungranted_transfers > 0 {
                     quota.ungranted_transfers -= 1;
                     self.candidates.push(entry.transaction.clone());
                 }
                 return false;
             }
-            quota.granted_credits -= 1;
-            self.granted_credits.extend(entry.credit);
+        }
+        for credit in credits {
+            if let Some(quota) = self.find_quota(credit) {
+                quota.granted_credits = quota.granted_credits.saturating_sub(1);
+                self.granted_credits.insert(*credit);
+            }
         }
         self.candidates.push(entry.transaction.clone());
         true

@@ -1,5 +1,6 @@
 //! Limits and fairness of the pool, together with the chunk builder.
 
+mod counted_credits;
 mod currencies;
 mod fairness;
 mod payments;
@@ -46,7 +47,10 @@ impl Producer {
     }
 
     fn from_config(config: &TestConfig, byte_budget: usize) -> Self {
-        let fixture = TestLedger::new(config);
+        Self::from_ledger(TestLedger::new(config), byte_budget)
+    }
+
+    fn from_ledger(fixture: TestLedger, byte_budget: usize) -> Self {
         let mut pool = Mempool::new(fixture.spec().clone(), SHARD);
         pool.advance(fixture.ledger(), byte_budget);
         Self { fixture, pool, byte_budget }
@@ -313,13 +317,12 @@ fn fill_pool(heavy_sender_count: u64) -> usize {
         let signed = SignedTransaction { transaction, signature: Signature([0; 64]) };
         let transaction =
             Arc::new(VerifiedTransaction { signed, hash, public_key: PublicKey([0; 32]) });
-        let balance = Amount(u64::MAX);
         let checked = CheckedTransaction {
             transaction,
             witness_bytes: 80,
             proof: Default::default(),
             leaf_bytes: 40,
-            balance,
+            balances: [Amount(u64::MAX)].into(),
         };
         pool.insert(checked, Origin::Replica(ValidatorId((from.0 / 100_000) as u16)))
     };
