@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use basalt_types::{
-    Bitmap, Hash, Height, Placement, ProtocolRules, ProtocolVersion, Round, Seed, ShardId,
+    Bitmap, Feature, Hash, Height, Placement, ProtocolRules, ProtocolVersion, Round, Seed, ShardId,
     ValidatorId, ValidatorSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -117,16 +117,22 @@ impl Duties {
         self.rules
     }
 
-    /// Returns the version of a new block at this height. It is never above what the genesis or a
-    /// change has activated, whatever else this release implements.
+    /// Returns the version of a new block at this height. It is never above what the genesis, a
+    /// change or a restart has activated, whatever else this release implements.
     pub fn get_block_version(&self) -> ProtocolVersion {
         let activated = ProtocolVersion::try_from(self.validators().config().min_version).ok();
-        self.rules.version.max(activated.unwrap_or(ProtocolVersion::FIRST_ROLLING))
+        let restarted = self.starts_incarnation().then_some(Feature::Restarts.get_first_version());
+        self.rules.version.max(activated.max(restarted).unwrap_or(ProtocolVersion::FIRST_ROLLING))
     }
 
-    /// Returns whether a new block at this height switches the version, and so has no chunks.
+    /// Returns whether a new block at this height switches the version or follows a restart, and so has
+    /// no chunks.
     pub fn is_switch_height(&self) -> bool {
-        self.get_block_version() > self.rules.version
+        self.get_block_version() > self.rules.version || self.starts_incarnation()
+    }
+
+    fn starts_incarnation(&self) -> bool {
+        self.topology.spec.starts_incarnation(self.height())
     }
 
     /// The validators of this height.

@@ -18,6 +18,10 @@ pub enum BlockError {
     OutdatedVersion { version: ProtocolVersion, min_version: u16 },
     #[error("the first block of version {version} has chunk_count {chunk_count}, expected 0")]
     ChunksInSwitchBlock { version: ProtocolVersion, chunk_count: usize },
+    #[error(
+        "the first block after a restart has version {version} and chunk_count {chunk_count}, expected at least version 5 and no chunks"
+    )]
+    RestartBlock { version: ProtocolVersion, chunk_count: usize },
     #[error("block has height {actual}, expected {expected}")]
     Height { actual: Height, expected: Height },
     #[error("{field} is {actual}, expected {expected}")]

@@ -465,7 +465,9 @@ impl ChainHead {
         }
         let mut state = self.state.apply_body(self.spec(), self.validators(), proposer, body)?;
         // No chunk crosses into an epoch, whose validators could not accept the earlier keys.
-        if state.epochs().find_starting_change(state.height()).is_none() {
+        if self.spec().starts_incarnation(state.height()) {
+            state.start_incarnation(body)?;
+        } else if state.epochs().find_starting_change(state.height()).is_none() {
             state.open_heights = self.list_next_open_heights(timestamp_ms);
         }
         body.chunks.iter().try_for_each(|chunk| self.check_chunk_position(chunk))?;

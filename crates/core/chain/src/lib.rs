@@ -15,6 +15,7 @@ mod participation;
 mod quorum_table;
 mod release;
 mod repair;
+mod restart;
 mod risk;
 mod seed;
 mod sizing;

@@ -34,7 +34,7 @@ pub struct ChainState {
     /// The latest heights, newest first, as long as their chunks are includable. Empty before
     /// version 3.
     pub(crate) open_heights: Vec<OpenHeight>,
-    snapshot_cycles: SnapshotCycles,
+    pub(crate) snapshot_cycles: SnapshotCycles,
     epochs: EpochState,
     /// The hashes of the ancestors to which this block or a later one has a skip link.
     ancestor_hashes: BTreeMap<Height, Hash>,

@@ -36,8 +36,6 @@ pub enum Feature {
     ChangeConsequences,
     /// The bound of a mandatory witness includes the proofs of partly applied batches.
     SegmentProofBound,
-    /// Large snapshot parts travel in ranges.
-    SnapshotPartRanges,
     /// The base of a backup has the chunks whose credits are in flight.
     PendingChunkBackups,
     /// Balances include the counted credit batches that their shard has not applied yet.
@@ -68,7 +66,6 @@ impl Feature {
             | Self::ShardConfirmations
             | Self::ChangeConsequences
             | Self::SegmentProofBound
-            | Self::SnapshotPartRanges
             | Self::PendingChunkBackups => ProtocolVersion::V4,
             Self::CreditOverlay | Self::AccountRecords | Self::DelayedOpenings | Self::Restarts => {
                 ProtocolVersion::V5

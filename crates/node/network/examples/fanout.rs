@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use basalt_network::{Network, NetworkConfig, Priority, Transport, ValidatorEndpoint};
-use basalt_types::{Hash, PeerId, SecretKey};
+use basalt_types::{Hash, PeerId, SecretKey, SigningDomain};
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use tokio::time::sleep;
@@ -63,7 +63,7 @@ fn build_config(arguments: &Arguments, index: u16) -> NetworkConfig {
     let indexes =
         if index == 0 { Vec::from_iter(0..=arguments.peer_count) } else { vec![0, index] };
     NetworkConfig {
-        chain_id: Hash([0; 32]),
+        domain: SigningDomain::from_chain_id(Hash([0; 32])),
         local_id: Some(PeerId(index)),
         secret_seed: derive_seed(index),
         listen_address: (index == 0).then_some(arguments.address),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use basalt_types::{Hash, PeerId, PublicKey};
+use basalt_types::{PeerId, PublicKey, SigningDomain};
 
 pub(crate) const PRIORITY_COUNT: usize = Priority::ALL.len();
 /// Added to the length of each queued message, so that byte limits also bound empty messages.
@@ -60,8 +60,8 @@ pub struct ValidatorEndpoint {
 /// The members of a mesh and the local node's identity in it.
 #[derive(Clone)]
 pub struct NetworkConfig {
-    /// Peers with another chain id fail the handshake.
-    pub chain_id: Hash,
+    /// Peers of another chain fail the handshake. Those of another incarnation get only a notice.
+    pub domain: SigningDomain,
     /// The local node's index in `validators`, or `None` for an observer.
     pub local_id: Option<PeerId>,
     /// RFC 8032 seed of the local key.

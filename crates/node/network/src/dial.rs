@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{io, net::SocketAddr, time::Duration};
 
-use basalt_types::PublicKey;
+use basalt_types::{PeerId, PublicKey};
 use tokio::{
     sync::{Mutex, Semaphore},
     time::{Instant, sleep, sleep_until},
@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     network::Mesh,
-    transport::{Dialed, Reached},
+    transport::{Dialed, Reached, connect_tcp},
 };
 
 /// Time between repeated dials to one region while none is answered.
@@ -149,6 +149,21 @@ impl DialTarget {
         }
         let failure_count = self.handshake_count.fetch_add(1, Ordering::Relaxed);
         reached.connect(mesh.authenticator.build_dial_config(&self.peer_key, failure_count)).await
+    }
+
+    /// Exchanges restart notices with `peer`, which has refused the protocol names of the mesh.
+    pub async fn exchange_notices(&self, mesh: &Mesh, peer: PeerId) -> io::Result<()> {
+        let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in self.resolve_address(false).await? {
+            result = connect_tcp(address).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        let failure_count = self.handshake_count.load(Ordering::Relaxed);
+        let config = mesh.authenticator.build_dial_config(&self.peer_key, failure_count);
+        let stream = mesh.authenticator.connect_for_notices(result?, config, peer).await?;
+        mesh.exchange_notices(peer, *stream).await
     }
 
     /// Returns the first of the peer's addresses that answers.

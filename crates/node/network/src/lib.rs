@@ -1,7 +1,7 @@
 //! A full mesh of mutually authenticated connections that carries byte messages.
 //!
 //! - Each pair of peers shares one QUIC or TCP connection. Both ends prove a pinned Ed25519 key in
-//!   TLS, and agree on the wire version and the chain id.
+//!   TLS, and agree on the wire version and the incarnation of the chain.
 //! - Delivery is at most once, and in order within one [`Priority`]. A message is lost when it
 //!   expires, when a queue overflows or when its connection fails. The caller retries.
 //! - Large messages are fragmented, so a message of higher priority overtakes them.
@@ -52,6 +52,7 @@ mod quic;
 mod rate_limit;
 mod reassembly_budget;
 mod request;
+mod restart_exchange;
 mod socket;
 #[cfg(test)]
 mod tests;

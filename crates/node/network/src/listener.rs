@@ -15,7 +15,7 @@ use tokio::{
 use crate::{
     network::Mesh,
     rate_limit::{Source, SourceFailures},
-    transport::Accepted,
+    transport::{Accepted, Session},
 };
 
 /// Pending handshakes allowed in addition to one per peer. At the limit, a new connection aborts
@@ -87,7 +87,13 @@ async fn run_handshake(
                 tracing::debug!(%peer, %address, "the peer exceeds its rate of handshakes");
                 return Err(Some(address.ip()));
             }
-            mesh.peers[peer].offer_session((session, started_at));
+            let notice_protocol = Some(mesh.authenticator.notice_protocol.as_slice());
+            match session {
+                Session::Tcp(stream) if stream.get_ref().1.alpn_protocol() == notice_protocol => {
+                    return mesh.exchange_notices(peer, *stream).await.map_err(|_| source);
+                }
+                session => mesh.peers[peer].offer_session((session, started_at)),
+            }
             Ok(())
         }
         Err(error) => {

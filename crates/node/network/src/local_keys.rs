@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use basalt_types::{PublicKey, SecretKey};
 use parking_lot::RwLock;
-use rand::seq::IndexedRandom;
 use rustls::{
     Error,
     crypto::aws_lc_rs,
@@ -72,11 +71,7 @@ impl LocalKeys {
 impl ResolvesServerCert for LocalKeys {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         let keys = self.0.read();
-        let key = match hello.server_name() {
-            Some(name) => keys.iter().find(|key| key.server_name == name),
-            // Release 0.3.0 names no key. A random choice cannot stay out of phase with its dials.
-            None => keys.choose(&mut rand::rng()).filter(|_| rand::random()),
-        };
+        let key = keys.iter().find(|key| Some(key.server_name.as_str()) == hello.server_name());
         Some(key.unwrap_or(&keys[0]).certified.clone())
     }
 

@@ -28,6 +28,7 @@ use crate::{
     quic::{self, QuicEndpoint},
     reassembly_budget::ReassemblyBudget,
     request::{PendingRequests, RequestError, RequestInbox},
+    restart_exchange::RestartExchange,
     socket,
     tls::{Authenticator, is_rejection},
     warnings::WarningLimit,
@@ -62,6 +63,7 @@ pub(crate) struct Mesh {
     pub reassembly_budget: Mutex<ReassemblyBudget>,
     pub pending_requests: PendingRequests,
     pub request_inbox: RequestInbox,
+    pub restart_exchange: RestartExchange,
     pub metrics: NetworkMetrics,
     pub dial_limits: DialLimits,
     pub unreachable_warnings: WarningLimit,
@@ -98,6 +100,7 @@ impl Mesh {
             reassembly_budget: Mutex::default(),
             pending_requests: PendingRequests::new(),
             request_inbox: RequestInbox::new(mesh.clone()),
+            restart_exchange: RestartExchange::new(),
             metrics: NetworkMetrics::default(),
             dial_limits: DialLimits::new(membership.count_regions()),
             membership: membership.into(),
@@ -220,7 +223,7 @@ impl Mesh {
         if is_rejection(error) && self.handshake_warnings.admit_warning() {
             tracing::warn!(
                 %peer, address, %error,
-                "handshake rejected: compare the genesis, version and allowed keys of both nodes"
+                "handshake rejected: compare the genesis, restarts, version and allowed keys of both nodes"
             );
         } else {
             tracing::debug!(%peer, address, %error, "outbound handshake failed");

@@ -72,6 +72,8 @@ pub(crate) struct Peer {
     pub loss_budget: Mutex<PeerLossBudget>,
     pub input_limit: Mutex<RateLimit>,
     pub handshake_limit: Mutex<RateLimit>,
+    /// Held during an exchange of restart notices.
+    pub notice_exchange: tokio::sync::Mutex<()>,
     pub is_connected: AtomicBool,
     /// The number of connections so far.
     pub connection_count: AtomicU64,
@@ -99,6 +101,7 @@ impl Peer {
             loss_budget: Mutex::default(),
             input_limit: RateLimit::new(PEER_INPUT).into(),
             handshake_limit: RateLimit::new(PEER_HANDSHAKES).into(),
+            notice_exchange: Default::default(),
             is_connected: AtomicBool::new(false),
             connection_count: AtomicU64::new(0),
             wire_version: Mutex::default(),
@@ -158,8 +161,12 @@ impl Peer {
             // Boxing keeps the state of the dial out of the task while the peer is connected.
             let is_retry = schedule.failure_count > 0;
             let dial = Box::pin(target.dial_peer(mesh, schedule.dial_time, is_retry));
-            let report_error = |error: &_| self.report_dial_failure(mesh, target, schedule, error);
-            Some((target, dial.await.inspect_err(report_error).ok()?))
+            let result = dial.await;
+            if let Err(error) = &result {
+                self.report_dial_failure(mesh, target, schedule, error);
+                self.compare_incarnations(mesh, target, error).await;
+            }
+            Some((target, result.ok()?))
         };
         let (target, dialed) = tokio::select! {
             biased;
@@ -173,8 +180,18 @@ impl Peer {
         };
         if let Err(error) = &result {
             mesh.report_handshake_failure(self.id, &target.address, error);
+            self.compare_incarnations(mesh, target, error).await;
         }
         Some((result.ok()?, started_at))
+    }
+
+    /// Exchanges restart notices if the `error` of a dial suggests another incarnation.
+    async fn compare_incarnations(&self, mesh: &Mesh, target: &DialTarget, error: &std::io::Error) {
+        if crate::tls::is_protocol_mismatch(error)
+            && let Err(error) = Box::pin(target.exchange_notices(mesh, self.id)).await
+        {
+            tracing::debug!(peer = %self.id, %error, "cannot exchange restart notices");
+        }
     }
 
     fn report_dial_failure(

@@ -1,15 +1,16 @@
 //! The handshake: TLS 1.3 with pinned raw Ed25519 keys (RFC 7250) on both ends.
 //!
-//! Each ALPN protocol name holds a wire version and the chain id. The dialer offers all its
+//! Each ALPN protocol name holds a wire version and the incarnation id. The dialer offers all its
 //! versions, and the listener selects the highest common one. Sessions are never resumed.
 
 use std::{any::Any, collections::HashMap, io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_types::{Hash, PeerId, PublicKey};
 use parking_lot::RwLock;
+use quinn_proto::{ConnectionError, TransportErrorCode};
 use rustls::{
-    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, ServerConfig, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, CommonState, DigitallySignedStruct,
+    DistinguishedName, Error, PeerIncompatible, ServerConfig, SignatureScheme,
     client::{
         ResolvesClientCert, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -33,7 +34,7 @@ use crate::local_keys::{LocalKey, LocalKeys, PUBLIC_KEY_PREFIX, format_server_na
 use crate::{config::NetworkConfig, socket};
 
 /// The peer protocol versions that this release speaks. Peers without a common one do not connect.
-pub const WIRE_VERSIONS: RangeInclusive<u16> = 4..=5;
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 5..=6;
 
 /// Applies once the peer has answered. A retry would repeat the work that made a busy peer slow.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -183,6 +184,8 @@ pub(crate) struct DialConfig {
 pub(crate) struct Authenticator {
     pub local_keys: Arc<LocalKeys>,
     pinned_keys: Arc<PinnedKeys>,
+    /// The name under which peers of different incarnations exchange their notices.
+    pub notice_protocol: Vec<u8>,
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
     pub socket_options: socket::SocketOptions,
@@ -199,7 +202,8 @@ impl Authenticator {
         let algorithms = provider.signature_verification_algorithms;
         let pinned_keys = Arc::new(PinnedKeys { peers_by_key: RwLock::default(), algorithms });
         let local_keys = Arc::new(LocalKeys::new(LocalKey::new(&config.secret_seed, local_key)?));
-        let protocols = list_protocol_names(WIRE_VERSIONS, &config.chain_id);
+        let protocols = list_protocol_names(WIRE_VERSIONS, config.domain.incarnation_id());
+        let notice_protocol = format!("basalt/restarts/{}", config.domain.chain_id()).into_bytes();
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
@@ -213,12 +217,13 @@ impl Authenticator {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(pinned_keys.clone())
             .with_cert_resolver(local_keys.clone());
-        server.alpn_protocols = protocols;
+        server.alpn_protocols = [protocols, vec![notice_protocol.clone()]].concat();
         server.send_tls13_tickets = 0;
 
         Ok(Self {
             pinned_keys,
             local_keys,
+            notice_protocol,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
             socket_options: socket::SocketOptions {
@@ -248,6 +253,28 @@ impl Authenticator {
         config: DialConfig,
         expected_peer: PeerId,
     ) -> io::Result<Box<TlsStream>> {
+        let mut stream = self.connect_stream(stream, config, expected_peer).await?;
+        timeout(HANDSHAKE_TIMEOUT, stream.read_u8()).await??;
+        Ok(stream)
+    }
+
+    /// Authenticates `expected_peer` for an exchange of restart notices.
+    pub async fn connect_for_notices(
+        &self,
+        stream: TcpStream,
+        mut config: DialConfig,
+        expected_peer: PeerId,
+    ) -> io::Result<Box<TlsStream>> {
+        Arc::make_mut(&mut config.tls).alpn_protocols = vec![self.notice_protocol.clone()];
+        self.connect_stream(stream, config, expected_peer).await
+    }
+
+    async fn connect_stream(
+        &self,
+        stream: TcpStream,
+        config: DialConfig,
+        expected_peer: PeerId,
+    ) -> io::Result<Box<TlsStream>> {
         socket::configure_stream(&stream, &self.socket_options)?;
         let mut tls = Arc::unwrap_or_clone(config.tls);
         tls.dangerous().set_certificate_verifier(Arc::new(ExpectedPeer {
@@ -258,12 +285,11 @@ impl Authenticator {
         let connector = TlsConnector::from(Arc::new(tls));
         let handshake = async {
             let server_name = ServerName::try_from(config.server_name).map_err(io::Error::other)?;
-            let mut stream =
+            let stream =
                 connector.connect(server_name, stream).await.map_err(extract_verifier_error)?;
             let peer =
                 self.pinned_keys.identify_peer(stream.get_ref().1).map_err(io::Error::other)?;
             check_peer(peer, expected_peer)?;
-            stream.read_u8().await?;
             Ok(Box::new(stream.into()))
         };
         // Boxing keeps the handshake state out of the long-lived task of the caller.
@@ -290,8 +316,14 @@ impl Authenticator {
 }
 
 /// Returns the ALPN names of `versions`, in descending order of preference.
-pub(crate) fn list_protocol_names(versions: RangeInclusive<u16>, chain_id: &Hash) -> Vec<Vec<u8>> {
-    versions.rev().map(|version| format!("basalt/{version}/{chain_id}").into_bytes()).collect()
+pub(crate) fn list_protocol_names(
+    versions: RangeInclusive<u16>,
+    incarnation_id: &Hash,
+) -> Vec<Vec<u8>> {
+    versions
+        .rev()
+        .map(|version| format!("basalt/{version}/{incarnation_id}").into_bytes())
+        .collect()
 }
 
 /// Returns the wire version in a name of [`list_protocol_names`].
@@ -317,6 +349,16 @@ fn extract_verifier_error(error: io::Error) -> io::Error {
 /// Returns whether a dial failed because one end rejected the key, chain or version of the other.
 pub(crate) fn is_rejection(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::Other)
+}
+
+/// Returns whether a dial failed because the two ends have no protocol name in common.
+pub(crate) fn is_protocol_mismatch(error: &io::Error) -> bool {
+    let (Some(source), alert) = (error.get_ref(), AlertDescription::NoApplicationProtocol) else {
+        return false;
+    };
+    source.downcast_ref() == Some(&Error::AlertReceived(alert))
+        || matches!(source.downcast_ref(), Some(ConnectionError::ConnectionClosed(close))
+            if close.error_code == TransportErrorCode::crypto(alert.into()))
 }
 
 /// Tells the dialer that its key is accepted and that `stream` now carries the pair's messages.

@@ -58,6 +58,10 @@ impl<'a> Reached<'a> {
     }
 }
 
+pub(crate) async fn connect_tcp(address: SocketAddr) -> io::Result<TcpStream> {
+    timeout(CONNECT_TIMEOUT, socket::connect_stream(address)).await?
+}
+
 /// Returns `None` if `address` must be dialed over TCP.
 fn choose_quic_endpoint(mesh: &Mesh, address: SocketAddr) -> Option<&quic::QuicEndpoint> {
     let endpoint = mesh.quic_endpoint.as_ref()?;

@@ -30,8 +30,8 @@ const MAX_UNANSWERED_REQUESTS: usize = 16_384;
 /// and a turn for each message would answer a burst of requests far slower than it arrives.
 const MAX_SEND_DELAY: Duration = Duration::from_micros(500);
 const PHASE_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
-/// The wire version of release 0.3.0, which cannot decode a block of protocol version 4.
-const OLD_WIRE_VERSION: u16 = 4;
+/// The wire version of release 0.4.0, which cannot decode a block of protocol version 5.
+const OLD_WIRE_VERSION: u16 = 5;
 
 pub(crate) type AdmissionResults = Vec<Result<(), AdmissionError>>;
 
@@ -93,6 +93,8 @@ pub(crate) struct EventLoop {
     /// The observers that the node was last told about.
     pub observers: Vec<PeerId>,
     pub filter: Option<Box<dyn MessageFilter>>,
+    /// Whether the network has the notice for peers of other incarnations.
+    pub has_restart_notice: bool,
 }
 
 impl EventLoop {
@@ -149,6 +151,9 @@ impl EventLoop {
             }
             message = self.network.receive_message(), if accepts_messages => {
                 Ok(self.decode_message(message))
+            }
+            (from, bytes) = self.network.receive_restart_notice() => {
+                Ok(encoding::decode(&bytes).ok().map(|notice| Input::RestartNotice { from, notice }))
             }
             Some(request) = self.client_requests.recv(), if accepts_requests => {
                 Ok(Some(self.pending_replies.register_request(request)))
@@ -220,6 +225,15 @@ impl EventLoop {
         });
     }
 
+    fn publish_restart_notice(&mut self) {
+        if !self.has_restart_notice
+            && let Some(notice) = self.node.build_restart_notice()
+        {
+            self.network.set_restart_notice(encoding::encode(&notice).into());
+            self.has_restart_notice = true;
+        }
+    }
+
     /// Returns whether any action sent a message.
     fn perform_actions(&mut self) -> bool {
         let mut has_sent = false;
@@ -255,6 +269,7 @@ impl EventLoop {
                     }
                     match &event {
                         Event::BlockFinalized { head, .. } => {
+                            self.publish_restart_notice();
                             self.membership.report_head(head.clone())
                         }
                         Event::RetirementsChanged(retirements) => {
@@ -280,7 +295,7 @@ fn avoid_undecodable_checkpoint(
 ) {
     if let Request::Blocks { min_skipped_blocks, .. } = request
         && wire_version == Some(OLD_WIRE_VERSION)
-        && version >= ProtocolVersion::V4
+        && version.has(basalt_types::Feature::Restarts)
     {
         *min_skipped_blocks = u64::MAX;
     }
@@ -307,12 +322,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn serves_blocks_instead_of_a_checkpoint_of_version_4_only_to_the_previous_release() {
-        use ProtocolVersion::{V3, V4};
+    fn serves_blocks_instead_of_a_checkpoint_of_version_5_only_to_the_previous_release() {
+        use ProtocolVersion::{V4, V5};
         let build_request =
             |min_skipped_blocks| Request::Blocks { first_height: Height(7), min_skipped_blocks };
         for (wire_version, version, expected) in
-            [(Some(4), V4, u64::MAX), (Some(4), V3, 256), (Some(5), V4, 256), (None, V4, 256)]
+            [(Some(5), V5, u64::MAX), (Some(5), V4, 256), (Some(6), V5, 256), (None, V5, 256)]
         {
             let mut request = build_request(256);
             avoid_undecodable_checkpoint(&mut request, wire_version, version);

@@ -205,6 +205,7 @@ impl RunningNode {
             client_requests,
             pending_replies,
             filter: None,
+            has_restart_notice: false,
             shard_views: backend.shard_views.clone(),
             may_have_replaced_blocks: backend.may_have_replaced_blocks.clone(),
             membership,
@@ -306,6 +307,7 @@ fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
         observers: (0..home.config.network.allowed_observers.len() as u16)
             .map(basalt_types::PeerId::from_observer_index)
             .collect(),
+        trust_confirmed_ms: Clock::start().read_time().unix_ms,
         random_seed: rand::random(),
     })
 }
@@ -314,7 +316,7 @@ fn build_network_config(home: &LoadedHome, validators: Vec<ValidatorEndpoint>) -
     let config = &home.config.network;
 
     NetworkConfig {
-        chain_id: *home.spec.chain_id(),
+        domain: *home.spec.signing_domain(),
         local_id: home.role.find_validator_id().map(Into::into),
         secret_seed: home.network_key.0,
         listen_address: home.config.observer.is_none().then_some(config.listen_address),

@@ -140,6 +140,20 @@ fn log_event(event: &Event) {
                  backup holds a replaced branch; delete this node's data/"
             )
         }
+        Event::Halted(HaltCause::ChainRestarted { height }) => {
+            error!(
+                height = height.0,
+                "halted: the validators have restarted the chain and replaced the blocks above this \
+                 height; copy data/ for the reconciliation, then run `basalt recovery join`"
+            )
+        }
+        Event::Halted(HaltCause::TrustExpired) => {
+            error!(
+                "halted: the known validators were last confirmed over 14 days ago, and may have \
+                 retired; check the clock, then install a current genesis.epochs.json or run \
+                 `basalt recovery confirm`, and start the node again"
+            )
+        }
         Event::Halted(HaltCause::DuplicateProcess) => {
             error!("halted: another process uses this validator's keys")
         }

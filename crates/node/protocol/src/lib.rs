@@ -42,7 +42,8 @@ pub use peer::message::{
 };
 pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{
-    HaltCause, NON_VOTING_BLOCK_COUNT, Objection, ProcessId, SafetyMessage, VotingState,
+    HaltCause, MAX_TRUST_AGE_MS, NON_VOTING_BLOCK_COUNT, Objection, ProcessId, SafetyMessage,
+    VotingState, adopt_restarts,
 };
 pub use sync::handover::{HistoryReport, HistoryReports};
 pub use sync::large_part::{PartKey, PartRange};

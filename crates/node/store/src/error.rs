@@ -26,6 +26,16 @@ pub enum StoreError {
     WrongChain { path: String, actual: Hash, expected: Hash },
     #[error("{path} has format version {version}, this release supports up to {supported_version}")]
     UnsupportedVersion { path: String, version: u32, supported_version: u32 },
+    #[error(
+        "data/ reaches height {stored_height}, but a restart has replaced the heights above {restart_height}; run `basalt recovery join`, or move data/ aside"
+    )]
+    ReplacedData { stored_height: Height, restart_height: Height },
+    #[error(
+        "data/ follows a restart at height {restart_height} that the trust file lacks; install the current genesis.epochs.json"
+    )]
+    LaterIncarnation { restart_height: Height },
+    #[error("{path} is corrupt, so the incarnation of this data is unknown; move the data aside")]
+    CorruptRestarts { path: String },
     #[error("a record of {byte_count} bytes for {path} exceeds the limit of {max_bytes} bytes")]
     RecordTooLarge { path: String, byte_count: usize, max_bytes: usize },
     #[error("{path} has no snapshot download at height {height}")]

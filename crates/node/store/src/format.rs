@@ -3,8 +3,7 @@
 //! Integers are little-endian, and keys and values use the canonical encoding. Checksums are
 //! CRC-32. Every file starts with 16 bytes: an 8-byte magic, the `u32` version and a checksum of
 //! both. The checksums of record headers, indexes and vote sectors also cover the chain id and the
-//! location. The version in `chain-id` is raised before any write that older releases cannot decode,
-//! so they exit.
+//! location. The version in `chain-id` is raised before any other write, so older releases exit.
 //!
 //! | File | Magic | After the file header |
 //! |---|---|---|
@@ -16,6 +15,8 @@
 //! | `HEIGHT-DESTINATION.batch` | `BSLTBTCH` | A restored credit batch and a checksum. Older releases ignore it |
 //! | `released-validators` | `BSLTRLSD` | The released and the restricted validators, each as a `u32` count and `u16` ids, and a checksum. It is derived data, which older releases ignore |
 //! | `branch` | `BSLTBRCH` | A [`BranchRecord`](crate::BranchRecord) and a checksum. Older releases ignore it |
+//! | `restarts` | `BSLTRSTS` | A [`RestartList`](basalt_types::RestartList) and a checksum. Absent before the first restart |
+//! | `restart-notice` | `BSLTNOTC` | The [`RestartNotice`](basalt_types::RestartNotice) that has halted the node, and a checksum |
 //! | `votes` | `BSLTVOTE` | Padding to 4,096 bytes, then two equal slots that are overwritten alternately. Each 512-byte sector has a `u64` sequence number, the `u32` record size, 496 record bytes and a checksum |
 //!
 //! A backup's `store/` has the same layout, but its checkpoints also hold the batches in flight.
@@ -24,9 +25,9 @@
 ///
 /// It covers the stored values too: a release that stores anything that its predecessor cannot
 /// decode must raise it, because an undecodable value counts as corrupt.
-pub const FORMAT_VERSION: u32 = 3;
-/// The version that every new file states. Version 3 differs only by the values of protocol version 4,
-/// so only `chain-id` states it, from their activation on. Until then an upgrade can be undone.
+pub const FORMAT_VERSION: u32 = 4;
+/// The version that every new file states. Later versions differ only by the stored values and by
+/// further files, so only `chain-id` states them.
 pub(crate) const FILE_VERSION: u32 = 2;
 /// Size of a file header: the magic, the format version and a checksum of both.
 pub(crate) const FILE_HEADER_BYTES: usize = 16;

@@ -1,19 +1,18 @@
 //! The data directory of one node.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use basalt_types::encoding::decode;
 use basalt_types::{
-    ChainSpec, Chunk, ChunkPointer, EpochProof, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT,
-    ProtocolVersion, ShardId, ValidatorId,
+    Chunk, ChunkPointer, EpochProof, FinalizedBlock, Hash, Height, MAX_SHARD_COUNT, RestartList,
+    RestartNotice, ShardId, ValidatorId,
 };
 use parking_lot::Mutex;
 
 use crate::error::allow_read_error;
 use crate::format::{
-    Checksummer, FILE_HEADER_BYTES, FILE_VERSION, FORMAT_VERSION, Magic, decode_file_header,
+    Checksummer, FILE_HEADER_BYTES, FORMAT_VERSION, Magic, decode_file_header,
     encode_versioned_header,
 };
 use crate::record_log::SegmentLimits;
@@ -29,6 +28,10 @@ const RELEASED_PATH: &str = "released-validators";
 const RELEASED_MAGIC: Magic = b"BSLTRLSD";
 const BRANCH_PATH: &str = "branch";
 const BRANCH_MAGIC: Magic = b"BSLTBRCH";
+const RESTARTS_PATH: &str = "restarts";
+const RESTARTS_MAGIC: Magic = b"BSLTRSTS";
+const NOTICE_PATH: &str = "restart-notice";
+const NOTICE_MAGIC: Magic = b"BSLTNOTC";
 const CHAIN_ID_PATH: &str = "chain-id";
 const CHAIN_ID_MAGIC: Magic = b"BSLTCHID";
 
@@ -75,8 +78,6 @@ pub struct Store {
     shards: Vec<OnceLock<Box<ShardStore>>>,
     /// Held while a shard is being opened.
     shard_limits: Mutex<SegmentLimits>,
-    /// Whether this process has seen `chain-id` state [`FORMAT_VERSION`].
-    has_latest_version: AtomicBool,
 }
 
 impl Store {
@@ -84,7 +85,7 @@ impl Store {
     /// durable. Data of shards outside `shards` is left unchanged.
     ///
     /// Refuses a store of another chain or a newer format version, and one that is already open. An
-    /// store of version 1 gets version 2 before any other write, so older releases refuse it.
+    /// older store gets [`FORMAT_VERSION`] before any other write, so older releases refuse it.
     ///
     /// On a read-only file system it neither locks nor repairs, so a writer may be active. The store
     /// then shows the records that existed when it was opened, until the writer prunes them.
@@ -96,7 +97,7 @@ impl Store {
     ) -> Result<Self> {
         let volume = &Volume::lock(file_system, chain_id)?;
         volume.check_versions("")?;
-        check_chain_id(volume, chain_id, FILE_VERSION)?;
+        check_chain_id(volume, chain_id)?;
         let history_limits = options.get_limits(options.history_segment_bytes);
         let checkpoint_limits = options.get_limits(options.checkpoint_segment_bytes);
         let endorsed_limits = options.get_limits(options.endorsed_segment_bytes);
@@ -111,25 +112,11 @@ impl Store {
             slice_parts: RecordLog::open(volume, "slice-parts", endorsed_limits)?,
             shards: (0..MAX_SHARD_COUNT).map(|_| OnceLock::new()).collect(),
             shard_limits: Mutex::new(history_limits),
-            has_latest_version: AtomicBool::new(false),
         };
         shards.iter().try_for_each(|&shard| store.open_shard(shard).map(drop))?;
         volume.sync_directory("")?;
         volume.finish_opening();
         Ok(store)
-    }
-
-    /// Makes releases without protocol version 4 refuse this directory, once `spec` has the change that
-    /// activates it. This must precede its first block. They cannot read a genesis of that version.
-    pub fn raise_version(&self, spec: &ChainSpec) -> Result<()> {
-        if !self.has_latest_version.load(Ordering::Relaxed)
-            && spec.genesis().version < ProtocolVersion::V4
-            && spec.get_latest_validators().config().min_version >= ProtocolVersion::V4.into()
-        {
-            check_chain_id(&self.volume, spec.chain_id(), FORMAT_VERSION)?;
-            self.has_latest_version.store(true, Ordering::Relaxed);
-        }
-        Ok(())
     }
 
     /// Returns the record of what this validator has signed.
@@ -201,6 +188,47 @@ impl Store {
         self.volume.replace_file(CONFLICTING_COMMITS_PATH, proof).map(drop)
     }
 
+    /// Returns the restarts that lead to the incarnation of the stored data.
+    pub fn read_restarts(&self) -> Result<RestartList> {
+        let Some(file) = self.volume.open_file(RESTARTS_PATH)? else { return Ok(<_>::default()) };
+        let value_file = ValueFile::new(&self.volume, RESTARTS_PATH, RESTARTS_MAGIC);
+        value_file.decode_value(&file.read_contents()?).ok_or_else(|| StoreError::CorruptRestarts {
+            path: self.volume.describe_path(RESTARTS_PATH),
+        })
+    }
+
+    /// Durably replaces those restarts. No stored record may be above the height at which the lists diverge.
+    pub fn write_restarts(&self, restarts: &RestartList) -> Result<()> {
+        ValueFile::new(&self.volume, RESTARTS_PATH, RESTARTS_MAGIC).write_value(restarts)
+    }
+
+    /// Returns the file with the proof that a later incarnation has replaced that of the stored data.
+    pub fn restart_notice(&self) -> ValueFile<RestartNotice> {
+        ValueFile::new(&self.volume, NOTICE_PATH, NOTICE_MAGIC)
+    }
+
+    /// Durably deletes the proofs of a fork and of a restart.
+    pub fn remove_halt_records(&self) -> Result<()> {
+        self.volume.remove_file(CONFLICTING_COMMITS_PATH)?;
+        self.volume.remove_file(NOTICE_PATH)?;
+        self.volume.sync_directory("")
+    }
+
+    /// Returns the highest height of any finalized record of the chain or of an open shard.
+    pub fn find_highest_height(&self) -> Height {
+        let shard_heights = self.iter_shards().flat_map(|shard| {
+            let snapshot_height = shard.snapshots().list_heights().into_iter().max();
+            [shard.chunks().get_last_key(), shard.credit_details().get_last_key(), snapshot_height]
+        });
+        [self.blocks.get_last_key(), self.checkpoints.get_last_key()]
+            .into_iter()
+            .chain([self.epoch_proofs.get_last_key()])
+            .chain(shard_heights)
+            .flatten()
+            .max()
+            .unwrap_or_default()
+    }
+
     /// Returns the file with the retired validators that this node has released, and those that may
     /// only supply history.
     pub fn released_validators(&self) -> ValueFile<[BTreeSet<ValidatorId>; 2]> {
@@ -251,8 +279,8 @@ impl Store {
 }
 
 /// Compares the stored chain id with `expected`, and stores it if it is missing, corrupt or below
-/// `min_version`. That is safe because the checksums of all other files cover the chain id.
-fn check_chain_id(volume: &Arc<Volume>, expected: &Hash, min_version: u32) -> Result<()> {
+/// [`FORMAT_VERSION`]. That is safe because the checksums of all other files cover the chain id.
+fn check_chain_id(volume: &Arc<Volume>, expected: &Hash) -> Result<()> {
     if let Some(file) = volume.open_file(CHAIN_ID_PATH)?
         && let Some(bytes) = allow_read_error(file.read_contents())?
         && volume.check_header(CHAIN_ID_PATH, CHAIN_ID_MAGIC, &bytes)?
@@ -263,7 +291,7 @@ fn check_chain_id(volume: &Arc<Volume>, expected: &Hash, min_version: u32) -> Re
             let path = volume.describe_path("");
             return Err(StoreError::WrongChain { path, actual, expected: *expected });
         }
-        if decode_file_header(CHAIN_ID_MAGIC, &bytes) >= Some(min_version) {
+        if decode_file_header(CHAIN_ID_MAGIC, &bytes) >= Some(FORMAT_VERSION) {
             return Ok(());
         }
     }
@@ -271,7 +299,7 @@ fn check_chain_id(volume: &Arc<Volume>, expected: &Hash, min_version: u32) -> Re
         return Ok(());
     }
     let mut bytes =
-        [&encode_versioned_header(CHAIN_ID_MAGIC, min_version), expected.0.as_slice()].concat();
+        [&encode_versioned_header(CHAIN_ID_MAGIC, FORMAT_VERSION), expected.0.as_slice()].concat();
     Checksummer::default().append_checksum(&mut bytes, FILE_HEADER_BYTES);
     volume.replace_file(CHAIN_ID_PATH, &bytes).map(drop)
 }

@@ -27,10 +27,15 @@ impl<T: BorshSerialize + BorshDeserialize> ValueFile<T> {
     pub fn read_value(&self) -> Result<Option<T>> {
         let Some(file) = self.volume.open_file(&self.path)? else { return Ok(None) };
         let bytes = allow_read_error(file.read_contents())?.unwrap_or_default();
+        Ok(self.decode_value(&bytes))
+    }
+
+    /// Returns `None` if the file's `bytes` are corrupt.
+    pub(crate) fn decode_value(&self, bytes: &[u8]) -> Option<T> {
         let checksummer = self.volume.get_checksummer(&self.path);
         let payload =
             bytes.get(FILE_HEADER_BYTES..).and_then(|rest| checksummer.strip_checksum(rest));
-        Ok(payload.and_then(|payload| decode(payload).ok()))
+        payload.and_then(|payload| decode(payload).ok())
     }
 
     /// Durably replaces the value.

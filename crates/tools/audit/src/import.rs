@@ -114,7 +114,6 @@ impl HistoryCopy<'_> {
     /// Durably copies `base` and the following heights, and returns the chain at the last one.
     pub async fn copy_records(&self, base: &Base) -> Result<Arc<ChainHead>> {
         let (store, spec) = (self.store, base.head.spec());
-        store.raise_version(spec)?;
         // A node opens only with the proof of every epoch through its head.
         let proofs = spec.list_epoch_proofs(0, usize::MAX).into_iter();
         for proof in proofs.filter(|proof| proof.last_header.header.height <= self.last_height) {

@@ -42,7 +42,10 @@ async fn rejects_dialer_without_secret_of_claimed_key() {
 #[tokio::test]
 async fn rejects_dialer_of_another_chain() {
     let (mesh, _node) = start_first_validator();
-    let config = NetworkConfig { chain_id: Hash([2; 32]), ..mesh.build_config(1) };
+    let config = NetworkConfig {
+        domain: SigningDomain::from_chain_id(Hash([2; 32])),
+        ..mesh.build_config(1)
+    };
     assert_eq!(get_dial_error(&config, 1).await, "received fatal alert: NoApplicationProtocol");
 }
 
@@ -190,7 +193,7 @@ async fn dial_with_versions(
 ) -> io::Result<Box<TlsStream>> {
     let mut authenticator = build_authenticator(config, 1);
     let mut client = authenticator.connector.config().as_ref().clone();
-    client.alpn_protocols = crate::tls::list_protocol_names(versions, &config.chain_id);
+    client.alpn_protocols = crate::tls::list_protocol_names(versions, config.domain.chain_id());
     authenticator.connector = std::sync::Arc::new(client).into();
     let stream = TcpStream::connect(&config.validators[0].addresses[0]).await.unwrap();
     let dial_config = authenticator.build_dial_config(&derive_public_key(0), 0);

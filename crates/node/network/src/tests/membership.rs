@@ -88,37 +88,16 @@ async fn accepts_the_pending_keys_of_both_ends(#[values(Tcp, Quic)] transport: T
 async fn dials_the_next_address_after_a_failure(#[values(Tcp, Quic)] transport: Transport) {
     // Nothing listens on the first address, and the second belongs to another chain.
     let other_mesh = TestMesh::new(2, transport);
-    let other_config = NetworkConfig { chain_id: Hash([2; 32]), ..other_mesh.build_config(1) };
+    let other_config = NetworkConfig {
+        domain: SigningDomain::from_chain_id(Hash([2; 32])),
+        ..other_mesh.build_config(1)
+    };
     let _other_node = TestNode::start(&other_config);
     let (_mesh, nodes) = start_listener_and_dialer(transport, |_, config| {
         let addresses = other_config.validators.iter().map(|one| one.addresses[0].clone());
         config.validators[0].addresses.splice(..0, addresses);
     });
     assert_delivery(&nodes).await;
-}
-
-#[tokio::test]
-async fn presents_each_key_to_a_dialer_that_names_none() {
-    let mesh = TestMesh::new(2, Tcp);
-    let (node, config) = (TestNode::start(&mesh.build_config(0)), mesh.build_config(1));
-    node.network.set_local_keys(&[[10; 32], [0; 32]]).unwrap();
-    let authenticator = build_authenticator(&config, 1);
-    let mut dial_config = authenticator.build_dial_config(&derive_public_key(0), 0);
-    // An IP address as the name suppresses SNI.
-    dial_config.server_name = "0.0.0.0".into();
-    run_with_timeout(async {
-        loop {
-            let address = config.validators[0].addresses[0].parse().unwrap();
-            let stream = socket::connect_stream(address).await.unwrap();
-            let handshake =
-                authenticator.authenticate_outbound(stream, dial_config.clone(), PeerId(0));
-            if handshake.await.is_ok() {
-                break;
-            }
-        }
-    })
-    .await;
-    assert!(node.network.is_connected(PeerId(1)));
 }
 
 #[tokio::test]

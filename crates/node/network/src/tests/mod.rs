@@ -2,6 +2,7 @@
 
 mod authentication;
 mod delivery;
+mod incarnations;
 mod membership;
 #[cfg(target_os = "linux")]
 pub(crate) mod namespaces;
@@ -15,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use basalt_types::{Hash, PeerId, PublicKey, SecretKey};
+use basalt_types::{Hash, PeerId, PublicKey, SecretKey, SigningDomain};
 use bytes::Bytes;
 use rstest::rstest;
 use tokio::net::TcpSocket;
@@ -62,7 +63,7 @@ pub(crate) fn build_config(
         stake: 1,
     });
     NetworkConfig {
-        chain_id: Hash([1; 32]),
+        domain: SigningDomain::from_chain_id(Hash([1; 32])),
         local_id: (usize::from(index) < addresses.len()).then_some(PeerId(index.into())),
         secret_seed: [index; 32],
         validators: validators.collect(),

@@ -31,7 +31,10 @@ async fn sends_one_packet_per_dial_to_dead_peer() {
 async fn rejects_unknown_key_other_chain_and_unexpected_listener() {
     let mesh = TestMesh::new(3, Quic);
     let node = TestNode::start(&mesh.build_config(0));
-    let other_chain = NetworkConfig { chain_id: Hash([2; 32]), ..mesh.build_config(1) };
+    let other_chain = NetworkConfig {
+        domain: SigningDomain::from_chain_id(Hash([2; 32])),
+        ..mesh.build_config(1)
+    };
     let mut unknown_listener = mesh.build_config(1);
     unknown_listener.validators[0].public_key = derive_public_key(9);
     let mut other_listener = unknown_listener.clone();

@@ -141,6 +141,7 @@ impl ProtocolMetrics {
             Event::ChunkApplied { .. }
             | Event::ChunkBuildFailed { .. }
             | Event::RetirementsChanged(_)
+            | Event::TrustConfirmed { .. }
             | Event::ReplacedBlockIgnored { .. }
             | Event::CreditDetailsStored { .. }
             | Event::BatchVerified(_) => return,

@@ -61,6 +61,11 @@ pub fn reset_vote_record(store: &Store, height: Height) -> Result<(), StoreError
     store.votes().write_synced(&encode(&VoteRecord { height, ..VoteRecord::default() }))
 }
 
+/// Keeps the validator from resuming from its vote record, if it has one.
+pub(crate) fn discard_vote_record(store: &Store) -> Result<(), StoreError> {
+    store.votes().write_synced(OUTDATED_MARKER)
+}
+
 /// Adds the stored epochs to `spec`, up to the first unreadable proof. Returns their number.
 pub fn load_epochs(spec: &ChainSpec, store: &Store) -> Result<u32, StoreError> {
     let mut stored_epoch = 0;
@@ -123,7 +128,7 @@ impl Batch {
 
     fn write_synced(&self, store: &Store) -> Result<(), StoreError> {
         if self.invalidates_log {
-            store.votes().write_synced(OUTDATED_MARKER)?;
+            discard_vote_record(store)?;
         }
         for proof in &self.epoch_proofs {
             store.epoch_proofs().put(proof.last_header.header.height, proof)?;
@@ -265,9 +270,8 @@ impl WriteAhead {
         self.pending.epoch_proofs =
             context.chain.spec.list_epoch_proofs(self.stored_epoch, usize::MAX);
         self.stored_epoch += self.pending.epoch_proofs.len() as u32;
-        let (batch, spec) = (std::mem::take(&mut self.pending), context.chain.spec.clone());
+        let batch = std::mem::take(&mut self.pending);
         context.outbox.spawn_job(Lane::ConsensusDisk, "write_votes", move |store| {
-            store.raise_version(&spec)?;
             batch.write_synced(store)?;
             Ok(JobResult::VotesWritten(batch.messages))
         });

@@ -55,6 +55,8 @@ pub enum Event {
     FinalizedBlocksMissing { peer: PeerId, height: Height },
     /// `peer` holds a block at `height` that the reset of this validator's votes has replaced.
     ReplacedBlockIgnored { peer: PeerId, height: Height },
+    /// The latest known validators are current. The driver should store the time for the next start.
+    TrustConfirmed { unix_ms: u64 },
     /// The node ignores its peers from now on. The driver should disconnect them.
     Halted(HaltCause),
     /// This validator has started to follow `shard`, usually as a learner.

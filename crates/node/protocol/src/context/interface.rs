@@ -6,7 +6,8 @@ use basalt_mempool::AdmissionError;
 use basalt_runtime::ShardState;
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    ChainSpec, Height, PeerId, SecretKey, ShardId, SignedChange, SignedTransaction, ValidatorId,
+    ChainSpec, Height, PeerId, RestartNotice, SecretKey, ShardId, SignedChange, SignedTransaction,
+    ValidatorId,
 };
 use parking_lot::RwLock;
 
@@ -57,6 +58,8 @@ pub struct NodeSetup {
     pub other_keys: Vec<(Arc<dyn ShareSigner>, SecretKey)>,
     /// The observers that may connect to this node.
     pub observers: Vec<PeerId>,
+    /// When the validators of `spec` were last known to be current, or 0. See [`crate::MAX_TRUST_AGE_MS`].
+    pub trust_confirmed_ms: u64,
     /// Must differ at every start: it makes replies to an earlier process recognizable.
     pub random_seed: [u8; 32],
 }
@@ -70,6 +73,8 @@ pub struct RequestId(pub u64);
 pub enum Input {
     /// An authenticated peer sent `message`.
     Message { from: PeerId, message: Message },
+    /// An authenticated peer of another incarnation sent `notice`. The driver passes on nothing else of it.
+    RestartNotice { from: PeerId, notice: Box<RestartNotice> },
     /// The time reached [`crate::Node::get_next_deadline`].
     Timeout,
     /// A job returned.

@@ -133,6 +133,10 @@ pub(crate) enum JobResult {
         /// Whether a gap separates the peer's head from the checked block.
         is_behind: bool,
     },
+    RestartNoticeVerified {
+        from: PeerId,
+        result: Result<Height, basalt_types::RestartError>,
+    },
     BranchRecordWritten,
     ConflictWritten,
     ReleaseWritten,

@@ -15,6 +15,9 @@ impl Node {
         let context = &mut self.context;
         match input {
             Input::Message { from, message } => self.dispatch_message(from, message),
+            Input::RestartNotice { from, notice } => {
+                self.recovery.handle_restart_notice(context, from, notice)
+            }
             Input::Timeout => {}
             Input::SubmitChange(signed) => context.handle_change(None, signed),
             Input::SetObservers(observers) => context.observers = observers,

@@ -43,6 +43,9 @@ impl Node {
             JobResult::RestoredBlockCompared { peer, conflict, is_behind } => {
                 self.recovery.finish_restore_comparison(context, peer, conflict, is_behind)
             }
+            JobResult::RestartNoticeVerified { from, result } => {
+                self.recovery.finish_notice_verification(context, from, result)
+            }
             JobResult::BranchRecordWritten
             | JobResult::ConflictWritten
             | JobResult::ReleaseWritten

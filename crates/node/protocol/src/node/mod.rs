@@ -10,7 +10,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use basalt_chain::ChainHead;
 use basalt_store::{Store, StoreError};
-use basalt_types::{FinalizedBlock, Height, Round, ShardId, SignatureShare, SigningPayload};
+use basalt_types::{
+    FinalizedBlock, Height, RestartNotice, Round, ShardId, SignatureShare, SigningPayload,
+};
 
 use crate::chunk::{ChunkPipelines, ProposalState};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_epochs, load_head};
@@ -20,7 +22,7 @@ use crate::consensus::{
 
 use crate::node::height_schedule::HeightSchedule;
 use crate::peer::isolation_detector::IsolationDetector;
-use crate::recovery::{ReadBarrier, Recovery};
+use crate::recovery::{ReadBarrier, Recovery, adopt_restarts, load_halt_cause};
 use crate::replica::handoff::MempoolHandoff;
 use crate::slices::Slices;
 use crate::sync::handover::Handover;
@@ -92,6 +94,7 @@ pub struct Node {
 impl Node {
     /// Loads the node from `store`, in which it opens its shards. This blocks.
     pub fn open(mut setup: NodeSetup, store: &Store, now: Now) -> Result<Self, StoreError> {
+        adopt_restarts(&setup.spec, store)?;
         // The marker keeps one start without the setting from deleting the only copy of the history.
         if setup.config.archive {
             store.mark_archive()?;
@@ -108,6 +111,7 @@ impl Node {
         };
         // A killed process leaves unsynced blocks, on which the next vote record will rely.
         store.blocks().sync()?;
+        let trust_confirmed_ms = setup.trust_confirmed_ms;
         let mut context = Context::new(setup, Arc::new(head), now);
         context.start_time_guard();
         context.report_latest_epoch();
@@ -128,10 +132,12 @@ impl Node {
             record.as_ref(),
             head_block.as_ref(),
             store.read_branch_record()?,
+            trust_confirmed_ms,
         );
-        if store.has_conflicting_commits()? {
-            recovery.halt_node(&mut context, HaltCause::StoredConflict);
+        if let Some(cause) = load_halt_cause(&context.chain.spec, store)? {
+            recovery.halt_node(&mut context, cause);
         }
+        recovery.poll_trust(&mut context);
         let write_ahead = WriteAhead::new(record.unwrap_or_default(), stored_epoch);
         Ok(Self {
             current: CurrentHeight::new(&mut context, write_ahead.record()),
@@ -259,6 +265,11 @@ impl Node {
     /// Returns whether the node has halted on a conflict, or the validators have yet to confirm its head.
     pub fn may_have_replaced_blocks(&self) -> bool {
         self.recovery.may_have_replaced_blocks()
+    }
+
+    /// Returns what the driver sends to peers of other incarnations, once this one has a block.
+    pub fn build_restart_notice(&self) -> Option<RestartNotice> {
+        self.context.chain.spec.build_restart_notice(self.recovery.own_head()?)
     }
 
     /// The latest finalized block.

@@ -355,9 +355,11 @@ fn record_conflict(context: &mut Context, peer: PeerId, heads: &[FinalizedHeader
 }
 
 /// Returns whether `head` is of the latest known epoch or a later one. The keys of ended epochs may
-/// have leaked, and must not be able to halt a node, even one that is behind.
+/// have leaked, and must not be able to halt a node, even one that is behind. Nor can a fork that a
+/// restart has ended.
 pub(super) fn is_comparable(context: &Context, head: &FinalizedHeader) -> bool {
     head.header.epoch >= context.chain.spec.get_latest_validators().epoch()
+        && head.header.height > context.chain.spec.get_restart_height()
 }
 
 /// Returns whether `second` is, or extends, another block of the height of `first`.

@@ -62,6 +62,10 @@ pub enum HaltCause {
     /// The validators have another block at `height` than the one that was restored or stored.
     #[strum(serialize = "conflicting_commits")]
     ReplacedBackup { height: Height },
+    /// A later incarnation has replaced the blocks above `height`.
+    ChainRestarted { height: Height },
+    /// The latest known validators may have retired more than [`crate::MAX_TRUST_AGE_MS`] ago.
+    TrustExpired,
     /// The next block must have `min_version`, which this release does not support.
     OutdatedRelease { min_version: u16 },
     /// An earlier process stored such a pair of commits.

@@ -15,9 +15,11 @@ mod duplicate;
 mod lost_epochs;
 mod probe;
 mod reset_reports;
+mod restarts;
 mod restore_check;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,15 +30,19 @@ use basalt_chain::ACTIVATION_DELAY_BLOCKS;
 use basalt_store::{BranchRecord, VoteReset};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::{
-    FinalizedBlock, Hash, Height, PeerId, Round, SigningPayload, ValidatorId, ValidatorSet,
-    VoteKind,
+    FinalizedBlock, FinalizedHeader, Hash, Height, PeerId, Round, SigningPayload, ValidatorId,
+    ValidatorSet, VoteKind,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::checks::{HaltCause, SafetyMessage};
 pub use self::duplicate::{Objection, ProcessId};
+pub use self::restarts::adopt_restarts;
+pub(crate) use self::restarts::load_halt_cause;
 pub(crate) use self::restore_check::BlockConflict;
 use self::restore_check::RestoreCheck;
+pub use self::trust::MAX_TRUST_AGE_MS;
+use self::trust::Trust;
 pub(crate) use self::{barrier::ReadBarrier, certified_heads::HeadComparison};
 use self::{certified_heads::CertifiedHeads, duplicate::DuplicateDetector, probe::Probe};
 use crate::consensus::Consensus;
@@ -128,6 +134,8 @@ pub(crate) struct Recovery {
     /// The validators that offer only a checkpoint after an epoch end whose proof this node has refused.
     checkpoint_senders: BTreeSet<PeerId>,
     duplicates: DuplicateDetector,
+    trust: Trust,
+    is_verifying_notice: bool,
     next_check_at: Duration,
 }
 
@@ -137,6 +145,7 @@ impl Recovery {
         record: Option<&VoteRecord>,
         head_block: Option<&FinalizedBlock>,
         branch: BranchRecord,
+        trust_confirmed_ms: u64,
     ) -> Self {
         let voting_state = match context.chain.find_own_id() {
             None => VotingState::Observing,
@@ -172,7 +181,21 @@ impl Recovery {
             resetting_validators: ValidatorTally::default(),
             checkpoint_senders: BTreeSet::new(),
             duplicates: DuplicateDetector::new(context),
+            trust: Trust::new(context, trust_confirmed_ms),
+            is_verifying_notice: false,
             next_check_at: Duration::ZERO,
+        }
+    }
+
+    pub fn own_head(&self) -> Option<&FinalizedHeader> {
+        self.heads.own_head.as_ref()
+    }
+
+    pub fn poll_trust(&mut self, context: &mut Context) {
+        if self.trust.is_expired(context) {
+            self.halt_node(context, HaltCause::TrustExpired);
+        } else if !self.is_halted {
+            self.trust.poll(context);
         }
     }
 
@@ -304,6 +327,7 @@ impl Recovery {
         from: ValidatorId,
         reply: &HeadReply,
     ) {
+        self.trust.handle_reply(from, reply.height);
         if let Some(check) = &mut self.restore_check {
             check.handle_reply(context, from, reply);
         }
@@ -357,9 +381,10 @@ impl Recovery {
 
     pub fn poll(&mut self, context: &mut Context, record: &VoteRecord, consensus: &mut Consensus) {
         let min_version = context.chain.head.validators().config().min_version;
-        if min_version > basalt_types::ProtocolVersion::LATEST.into() {
+        if min_version > u16::from(basalt_types::ProtocolVersion::LATEST) {
             self.halt_node(context, HaltCause::OutdatedRelease { min_version });
         }
+        self.poll_trust(context);
         self.poll_restore_check(context);
         if self.is_halted {
             return;

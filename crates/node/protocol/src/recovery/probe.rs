@@ -11,6 +11,7 @@
 //! The quorum must be one of the set that signs `h + 2`. A query therefore belongs to the latest known
 //! set, raises `h` to two below that set's first height, and starts again when a later set becomes
 //! known. Its result holds once the head has reached `h`, which shows that no other set signs `h + 2`.
+//! It also raises `h` to the height of the latest restart, up to which nothing new is signed.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -42,11 +43,12 @@ impl HeightStakes {
         if chain.get_latest_validators().epoch() != validators.epoch() {
             return None;
         }
+        let min_height =
+            validators.first_height().saturating_sub(2).max(chain.spec.get_restart_height());
         let mut stake = 0_u64;
         self.0.iter().find_map(|(&height, &height_stake)| {
             stake = stake.strict_add(height_stake);
-            (stake >= validators.quorum_stake())
-                .then_some(height.max(validators.first_height().saturating_sub(2)))
+            (stake >= validators.quorum_stake()).then_some(height.max(min_height))
         })
     }
 }

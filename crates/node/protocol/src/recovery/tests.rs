@@ -50,13 +50,20 @@ impl Fixture {
             config: Default::default(),
             role,
             observers: Vec::new(),
+            trust_confirmed_ms: build_time(0).unix_ms,
             random_seed: [start_ms; 32],
         };
         let mut context = Context::new(setup, head, build_time(start_ms.into()));
+        let unix_ms = context.timers.unix_ms();
         let record = VoteRecord { height: Height(1), ..VoteRecord::default() };
         let consensus = Consensus::new(&mut context, &record);
-        let recovery =
-            Recovery::new(&mut context, has_log.then_some(&record), None, Default::default());
+        let recovery = Recovery::new(
+            &mut context,
+            has_log.then_some(&record),
+            None,
+            Default::default(),
+            unix_ms,
+        );
         let mut fixture =
             Self { context, record, consensus, recovery, store, sent_messages: Vec::new() };
         fixture.poll_recovery();

@@ -3,16 +3,12 @@
 //! A server answers the request for such a part with its size only. The requester then fetches it
 //! range by range from one server, and verifies the whole. Its requests to other servers continue
 //! meanwhile, so a false size delays no part of an ordinary size.
-//!
-//! Release 0.3.0 knows no ranges. While the chain's version admits it, a part that fits a message is
-//! sent whole.
 
 use basalt_store::{MAX_PART_BYTES, Store, StoreError, ValueRange};
-use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{Feature, Height, PeerId, ProtocolVersion, ShardId};
+use basalt_types::{Height, PeerId, ShardId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{MAX_MESSAGE_BYTES, Message, Request, context::Context, peer::retry::Retry};
+use crate::{Message, Request, context::Context, peer::retry::Retry};
 
 /// A larger part is sent in ranges of this size.
 const RANGE_BYTES: usize = 1 << 20;
@@ -34,20 +30,14 @@ pub struct PartRange {
     pub bytes: Vec<u8>,
 }
 
-/// Returns the answer to a request for the part `key` on a chain of `version`.
+/// Returns the answer to a request for the part `key`.
 pub(super) fn read_part_answer(
     store: &Store,
     key @ (shard, height, index): PartKey,
-    version: ProtocolVersion,
 ) -> Result<Option<Message>, StoreError> {
     let build_message = |bytes| Message::SnapshotPart { shard, height, index, bytes };
-    let max_bytes = if version.has(Feature::SnapshotPartRanges) {
-        RANGE_BYTES
-    } else {
-        MAX_MESSAGE_BYTES - count_encoded_bytes(&build_message(Vec::new()))
-    };
-    Ok(read_range(store, key, 0..max_bytes)?.map(|ValueRange { value_bytes, bytes }| {
-        if value_bytes <= max_bytes {
+    Ok(read_range(store, key, 0..RANGE_BYTES)?.map(|ValueRange { value_bytes, bytes }| {
+        if value_bytes <= RANGE_BYTES {
             return build_message(bytes);
         }
         let part_bytes = value_bytes as u32;
@@ -146,7 +136,10 @@ mod tests {
     use basalt_runtime::{Account, MAX_NONCE_RANGES, ShardState};
     use basalt_types::{Amount, CurrencyId, MAX_CURRENCY_COUNT, Nonce, SecretKey};
 
+    use basalt_types::encoding::count_encoded_bytes;
+
     use super::*;
+    use crate::MAX_MESSAGE_BYTES;
 
     const KEY: PartKey = (ShardId(0), Height(0), 0);
 
@@ -163,7 +156,7 @@ mod tests {
 
     fn build_range(store: &Store, offset: Option<usize>) -> PartRange {
         let answer = match offset {
-            None => read_part_answer(store, KEY, ProtocolVersion::V4),
+            None => read_part_answer(store, KEY),
             Some(offset) => read_range_answer(store, KEY, offset as u32),
         };
         let answer = answer.unwrap().unwrap();
@@ -173,22 +166,13 @@ mod tests {
     }
 
     #[test]
-    fn sends_a_part_that_fits_a_message_whole_before_version_4() {
-        use ProtocolVersion::{V3, V4};
+    fn sends_a_part_whole_up_to_the_size_of_a_range() {
         let (shard, height, index) = KEY;
-        let build_message = |bytes| Message::SnapshotPart { shard, height, index, bytes };
-        let max_bytes = MAX_MESSAGE_BYTES - count_encoded_bytes(&build_message(Vec::new()));
-        for (version, part_bytes, expected) in [
-            (V3, max_bytes, true),
-            (V3, max_bytes + 1, false),
-            (V4, RANGE_BYTES, true),
-            (V4, RANGE_BYTES + 1, false),
-        ] {
-            let part = vec![7; part_bytes];
-            let answer = read_part_answer(&store_slice_part(&part), KEY, version).unwrap().unwrap();
-            assert!(count_encoded_bytes(&answer) <= MAX_MESSAGE_BYTES);
-            let is_whole = answer == build_message(part);
-            assert_eq!(is_whole, expected, "{version:?} with {part_bytes} bytes");
+        for (part_bytes, expected) in [(RANGE_BYTES, true), (RANGE_BYTES + 1, false)] {
+            let bytes = vec![7; part_bytes];
+            let answer = read_part_answer(&store_slice_part(&bytes), KEY).unwrap().unwrap();
+            let is_whole = answer == Message::SnapshotPart { shard, height, index, bytes };
+            assert_eq!(is_whole, expected, "{part_bytes} bytes");
         }
     }
 

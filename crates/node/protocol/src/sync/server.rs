@@ -8,8 +8,7 @@ use basalt_runtime::derive_deliveries;
 use basalt_store::{Store, StoreError};
 use basalt_types::{
     BatchId, Bitmap, ChainSpec, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, Height,
-    MAX_INCLUSION_DELAY_BLOCKS, PeerId, ProtocolVersion, ReceiptDelivery, ShardId,
-    iter_inclusion_heights,
+    MAX_INCLUSION_DELAY_BLOCKS, PeerId, ReceiptDelivery, ShardId, iter_inclusion_heights,
 };
 use borsh::BorshSerialize;
 
@@ -80,9 +79,9 @@ impl Server {
 
     fn start_request(&mut self, context: &mut Context) {
         let Some((peer, request)) = self.queue.start_request() else { return };
-        let (spec, version) = (context.chain.spec.clone(), context.chain.head.state().version());
+        let spec = context.chain.spec.clone();
         context.outbox.spawn_job(Lane::Serving, "serve_request", move |store| {
-            let answer = match read_answer(&spec, version, store, request) {
+            let answer = match read_answer(&spec, store, request) {
                 // The scrubber reports and repairs unreadable data.
                 Err(error) if error.is_read_error() => None,
                 result => result?,
@@ -125,12 +124,7 @@ impl Server {
     }
 }
 
-fn read_answer(
-    spec: &ChainSpec,
-    version: ProtocolVersion,
-    store: &Store,
-    request: Request,
-) -> Answer {
+fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
     match request {
         Request::Blocks { first_height, min_skipped_blocks } => {
             read_blocks(store, first_height, min_skipped_blocks)
@@ -184,7 +178,7 @@ fn read_answer(
             Ok(summary.map(|summary| Message::SnapshotOffer { shard, summary }))
         }
         Request::SnapshotPart { shard, height, index } => {
-            read_part_answer(store, (shard, height, index), version)
+            read_part_answer(store, (shard, height, index))
         }
         Request::SnapshotRange { key, offset } => read_range_answer(store, key, offset),
     }

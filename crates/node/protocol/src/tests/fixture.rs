@@ -97,6 +97,7 @@ impl TestNode {
             config: ProtocolConfig::default(),
             role,
             observers: Vec::new(),
+            trust_confirmed_ms: START_UNIX_MS,
             random_seed: [id.0 as u8; 32],
         };
         let now = Duration::ZERO;

@@ -117,6 +117,7 @@ impl Simulation {
             config,
             role: machine.role.clone(),
             observers: self.scenario.list_observers(id),
+            trust_confirmed_ms: machine.read_clocks(self.now).unix_ms,
             random_seed: self.rng.random(),
         };
         let store = self.chain.open_store(&machine.disk, &machine.role)?;
