@@ -158,11 +158,12 @@ fn get_next_account(fixture: &TestLedger) -> AccountId {
 }
 
 #[test]
-fn a_late_chunk_is_invalid_once_a_recipient_that_it_declined_is_opened() {
+fn only_a_late_version_4_chunk_is_invalid_once_a_recipient_that_it_declined_is_opened() {
     for (version, leaf_offset, is_valid) in [
         (ProtocolVersion::V4, 0, false),
         (ProtocolVersion::V4, 1, true),
         (ProtocolVersion::V3, 0, true),
+        (ProtocolVersion::V5, 0, true),
     ] {
         let mut fixture = TestLedger::from_version(&TestConfig::default(), version);
         let shard_count = u64::from(fixture.spec().shard_count());
@@ -196,8 +197,9 @@ fn the_chunk_after_an_omission_declines_an_unknown_recipient_if_no_account_was_o
 }
 
 #[test]
-fn the_chunk_after_an_omission_with_an_opening_leaves_an_unknown_recipient_to_the_next_one() {
-    let mut fixture = TestLedger::default();
+fn a_version_4_chunk_after_an_omission_with_an_opening_leaves_an_unknown_recipient_to_the_next_one()
+{
+    let mut fixture = TestLedger::from_version(&TestConfig::default(), ProtocolVersion::V4);
     let registrar = fixture.spec().get_registrar_account(DESTINATION);
     let public_key = derive_account_key(get_next_account(&fixture)).get_public_key();
     let opening = fixture.sign_operation(registrar, 0, Operation::OpenAccount { public_key });
@@ -212,9 +214,8 @@ fn the_chunk_after_an_omission_with_an_opening_leaves_an_unknown_recipient_to_th
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn declines_an_unknown_recipient_although_each_block_without_its_shard_opens_an_account() {
-    let mut fixture = TestLedger::default();
+    let mut fixture = TestLedger::from_version(&TestConfig::default(), ProtocolVersion::V5);
     let registrar = fixture.spec().get_registrar_account(DESTINATION);
     let transfers = [fixture.sign_transfer(SENDER, AccountId(1_000_001), 7, 0)];
     for nonce in 0..1000 {
@@ -226,7 +227,7 @@ fn declines_an_unknown_recipient_although_each_block_without_its_shard_opens_an_
         if built.chunk.body.outcomes == [Outcome::Declined(DeclineReason::UnknownRecipient)] {
             return;
         }
-        assert!(built.invalid.is_empty(), "known issue: {:?} after {nonce} cycles", built.invalid);
+        assert!(built.invalid.is_empty(), "{:?} after {nonce} cycles", built.invalid);
         fixture.include_chunks(&[built]);
     }
     panic!("the transfer is still pending");

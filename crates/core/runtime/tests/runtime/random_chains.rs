@@ -3,7 +3,7 @@
 
 use std::{collections::HashSet, sync::Arc};
 
-use basalt_runtime::testing::{TestConfig, TestLedger, derive_account_key};
+use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
 use basalt_runtime::{
     BuiltChunk, LedgerState, MAX_CREDIT_DELAY_BLOCKS, ShardState, VerifiedTransaction,
     derive_batches, derive_deliveries,
@@ -11,7 +11,8 @@ use basalt_runtime::{
 use basalt_trie::Trie;
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{
-    AccountId, Amount, CurrencyId, DeclineReason, Height, Operation, Outcome, Parameters,
+    AccountId, Amount, CurrencyId, DeclineReason, Feature, Height, Operation, Outcome, Parameters,
+    ProtocolVersion, ShardId,
 };
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::{RngExt, SeedableRng};
@@ -26,7 +27,12 @@ pub struct RandomChain {
 }
 
 impl RandomChain {
+    /// Even seeds have version 4, and odd ones version 5.
     pub fn new(seed: u64) -> Self {
+        Self::from_version(seed, [ProtocolVersion::V4, ProtocolVersion::V5][seed as usize % 2])
+    }
+
+    pub fn from_version(seed: u64, version: ProtocolVersion) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let config = TestConfig {
             shard_count: 3,
@@ -41,7 +47,7 @@ impl RandomChain {
             },
             ..TestConfig::default()
         };
-        Self { fixture: TestLedger::new(&config), random }
+        Self { fixture: TestLedger::from_version(&config, version), random }
     }
 
     fn generate_transaction(&mut self) -> Option<Arc<VerifiedTransaction>> {
@@ -58,7 +64,11 @@ impl RandomChain {
         if authority.public_key == shared_key {
             keys.reverse();
         }
-        let operation = match random.random_range(0..10) {
+        let operation = match random.random_range(0..11) {
+            10 => {
+                let shard = ShardId(random.random_range(0..3));
+                build_transfer(AccountId::from_leaf_index(shard, u32::MAX, 3), 1)
+            }
             0 => Operation::RotateKey { public_key: keys[1].get_public_key() },
             1..4 if from.0 < 3 => Operation::OpenAccount { public_key: shared_key },
             _ => Operation::Transfer {
@@ -85,7 +95,9 @@ impl RandomChain {
         }
         let mut batches = self.fixture.list_batches(&chunks);
         batches.retain(|_| self.random.random());
-        self.fixture.offer_batches(&mut chunks, &batches);
+        if !self.fixture.ledger().rules().has(Feature::CreditOverlay) {
+            self.fixture.offer_batches(&mut chunks, &batches);
+        }
         chunks.retain(|_| self.random.random_bool(inclusion_probability));
         chunks
     }

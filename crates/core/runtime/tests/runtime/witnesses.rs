@@ -171,7 +171,8 @@ fn rejects_a_skipped_repeated_or_missing_batch() {
 fn enforces_max_witness_bytes() {
     let max_witness_bytes = 4096;
     let parameters = Parameters { max_witness_bytes, ..Parameters::default() };
-    let mut fixture = TestLedger::new(&TestConfig { parameters, ..TestConfig::default() });
+    let config = TestConfig { parameters, ..TestConfig::default() };
+    let mut fixture = TestLedger::from_version(&config, ProtocolVersion::V4);
     let expected = ExecutionError::WitnessTooLarge { witness_bytes: 4097, max_witness_bytes };
     assert_eq!(validate_witness(&fixture.context, &[0; 4097]), Err(expected.into()));
     assert_eq!(
@@ -196,6 +197,21 @@ fn enforces_max_witness_bytes() {
     let required_bytes = compute_max_mandatory_witness_bytes(fixture.spec().genesis());
     let expected = WitnessLimitError { required_bytes, max_witness_bytes };
     assert_eq!(validate_witness_limit(fixture.spec().genesis()), Err(expected));
+}
+
+#[test]
+fn version_5_adds_the_pointers_of_the_mandatory_credits_to_the_limit() {
+    let parameters = Parameters {
+        max_witness_bytes: 4096,
+        min_applied_credits: 8,
+        max_batch_credits: 4,
+        ..Parameters::default()
+    };
+    let config = TestConfig { parameters, ..TestConfig::default() };
+    let context = TestLedger::from_version(&config, ProtocolVersion::V5).context;
+    let expected = ExecutionError::WitnessTooLarge { witness_bytes: 4197, max_witness_bytes: 4196 };
+    assert_eq!(validate_witness(&context, &[0; 4197]), Err(expected.into()));
+    assert_eq!(validate_witness(&context, &[0; 4196]), Err(WitnessError::Version { version: 0 }));
 }
 
 /// Returns the bytes that segment proofs add to the bound on a mandatory witness.
