@@ -199,6 +199,10 @@ pub struct LedgerEvent {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::AccountId>)]
     pub opened_account: Option<AccountId>,
+    /// The account's balance after a debit or a credit, in its currency. A node's stream may omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Amount>)]
+    pub balance: Option<Amount>,
 }
 
 /// The data of a server-sent event named `height`.

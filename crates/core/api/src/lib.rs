@@ -10,6 +10,7 @@ mod chain;
 mod encoded;
 mod epochs;
 mod history;
+mod history_proof;
 mod id_text;
 pub mod limits;
 mod node;
@@ -39,6 +40,11 @@ pub use epochs::{
 };
 pub use history::{
     Cursor, Direction, EventKind, HeightEvent, LedgerEvent, StatementEntry, StatementResponse,
+};
+pub use history_proof::{
+    AccountHistoryProof, AccountHistoryQuery, BatchDetails, BatchTransfer, ChunkEntry,
+    HistoryProof, InboxEvidence, LeafEvidence, LockHistoryProof, LockQuery, ProvedRecord,
+    RecordEvidence, ShardHistoryProof, ShardHistoryQuery, TimeProof, TimeQuery,
 };
 pub use id_text::TransactionIdText;
 pub use node::{NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus};

@@ -1,19 +1,20 @@
 //! Proofs that a client can verify from the genesis alone.
 
-use basalt_runtime::Account;
+use std::io::{self, Read, Write};
+
+use basalt_runtime::{Account, InboxProof};
 use basalt_types::{
-    BlockHeader, ChunkHeader, Commit, Hash, Outcome, ShardId, ShardSummary, Transaction,
+    BlockHeader, ChunkHeader, Commit, Hash, Outcome, ProtocolVersion, ShardId, ShardSummary,
+    Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Encoded, schema};
+use crate::{AccountHistoryProof, Encoded, schema};
 
 /// Proves the summary of one shard as of a finalized block.
-#[derive(
-    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ShardProof {
     /// The block header.
     #[schema(value_type = schema::Encoded)]
@@ -27,6 +28,27 @@ pub struct ShardProof {
     /// Merkle path from `summary` to the header's `shards_root`.
     #[schema(value_type = Vec<schema::Hash>)]
     pub path: Vec<Hash>,
+    /// Commits to the counted batches that the shard has not applied. Present from version 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Hash>)]
+    pub inbox_root: Option<Hash>,
+}
+
+impl BorshSerialize for ShardProof {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { header, commit, summary, path, inbox_root } = self;
+        BorshSerialize::serialize(&(header, commit, summary, path), writer)?;
+        header.0.version.write_field(ProtocolVersion::V5, inbox_root, writer)
+    }
+}
+
+impl BorshDeserialize for ShardProof {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (header, commit, summary, path): (Encoded<BlockHeader>, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let inbox_root = header.0.version.read_field(ProtocolVersion::V5, reader)?;
+        Ok(Self { header, commit, summary, path, inbox_root })
+    }
 }
 
 /// Proves an account.
@@ -40,6 +62,14 @@ pub struct AccountProof {
     /// Merkle path from the account to the state root.
     #[schema(value_type = Vec<schema::Hash>)]
     pub path: Vec<Hash>,
+    /// The shard's counted batches, whose credits the balances include. Absent if there are none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Encoded>)]
+    pub inbox: Option<Encoded<InboxProof>>,
+    /// Replaces `inbox` at a past height: the account's history without any height after that one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Encoded>)]
+    pub history: Option<Encoded<AccountHistoryProof>>,
 }
 
 /// Proves that a finalized block includes a chunk.
@@ -70,7 +100,7 @@ pub struct TransactionProof {
     /// Merkle path from the outcome to the chunk's `outcomes_root`.
     #[schema(value_type = Vec<schema::Hash>)]
     pub path: Vec<Hash>,
-    /// For a credited cross-shard transfer, the destination's chunk that covers its batch.
+    /// For a credited cross-shard transfer, the destination's chunk that counts or covers its batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credit: Option<ChunkProof>,
 }

@@ -99,6 +99,9 @@ pub struct AccountQuery {
     /// Whether to prove the answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<bool>,
+    /// With `false`, the answer has no balances, and so never waits for a credit batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub balances: Option<bool>,
 }
 
 /// Parameters for reading the head.

@@ -31,6 +31,16 @@ pub const PAYMENT_STATUS: &str = "/v1/payments/status";
 pub const ACCOUNT: &str = "/v1/accounts/{id}";
 /// `GET` [`crate::StatementQuery`] -> [`crate::StatementResponse`].
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
+/// `GET` [`crate::AccountHistoryQuery`] -> a binary [`crate::AccountHistoryProof`].
+pub const ACCOUNT_HISTORY: &str = "/v1/accounts/{id}/history";
+/// `GET` [`crate::LockQuery`] -> a binary [`crate::LockHistoryProof`].
+pub const LOCKS: &str = "/v1/accounts/{id}/locks";
+/// `GET` [`crate::ShardHistoryQuery`] -> a binary [`crate::ShardHistoryProof`].
+pub const SHARD_HISTORY: &str = "/v1/shards/{shard}/history";
+/// `GET` [`crate::TimeQuery`] -> a binary [`crate::TimeProof`].
+pub const HEIGHTS: &str = "/v1/heights";
+/// `GET` -> the binary `CreditDetails` of a chunk.
+pub const CHUNK_CREDITS: &str = "/v1/shards/{shard}/chunks/{height}/credits";
 /// `GET` [`crate::EventsQuery`] -> server-sent events named `transaction` ([`crate::LedgerEvent`]),
 /// `height` ([`crate::HeightEvent`]) and, last, `problem` ([`crate::Problem`]).
 pub const EVENTS: &str = "/v1/events";
@@ -98,6 +108,26 @@ pub fn format_account_path(account: AccountId) -> String {
 /// Fills in [`STATEMENT`].
 pub fn format_statement_path(account: AccountId) -> String {
     format!("/v1/accounts/{account}/statement")
+}
+
+/// Fills in [`ACCOUNT_HISTORY`].
+pub fn format_account_history_path(account: AccountId) -> String {
+    format!("/v1/accounts/{account}/history")
+}
+
+/// Fills in [`LOCKS`].
+pub fn format_locks_path(account: AccountId) -> String {
+    format!("/v1/accounts/{account}/locks")
+}
+
+/// Fills in [`SHARD_HISTORY`].
+pub fn format_shard_history_path(shard: ShardId) -> String {
+    format!("{SHARDS}/{shard}/history")
+}
+
+/// Fills in [`CHUNK_CREDITS`].
+pub fn format_chunk_credits_path(shard: ShardId, height: Height) -> String {
+    format!("{SHARDS}/{shard}/chunks/{height}/credits")
 }
 
 /// Fills in [`BLOCK`].

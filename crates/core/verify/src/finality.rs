@@ -8,7 +8,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basalt_types::{BlockHeader, Commit, Feature, FinalizedHeader, Hash, Height, ValidatorSet};
+use basalt_types::{
+    BlockHeader, Commit, Feature, FinalizedHeader, Hash, Height, ProtocolVersion, ValidatorSet,
+};
 
 use crate::{ProofError, ProofVerifier, error::check_field};
 
@@ -35,6 +37,8 @@ pub(crate) struct VerifiedHeaders {
     linked_hashes: BTreeMap<(u32, Height), Hash>,
     /// The highest such descendant before version 3. Blocks up to it have only parent links.
     max_legacy_height: Height,
+    /// The highest version of an accepted header.
+    max_version: Option<ProtocolVersion>,
     /// See [`ProofVerifier::track_branch`]. The heights ascend.
     branch_blocks: Option<Vec<(Height, Hash)>>,
 }
@@ -55,7 +59,9 @@ impl ProofVerifier {
         }
         self.spec.verify_commit(header, commit)?;
         self.check_finality(header)?;
-        let VerifiedHeaders { final_headers, branch_blocks, .. } = &mut *self.headers.lock();
+        let VerifiedHeaders { final_headers, branch_blocks, max_version, .. } =
+            &mut *self.headers.lock();
+        *max_version = Some(header.version).max(*max_version);
         if let Some(blocks) = branch_blocks
             && blocks.last().is_none_or(|&(height, _)| height < header.height)
         {
@@ -73,6 +79,11 @@ impl ProofVerifier {
     pub fn check_finality(&self, header: &BlockHeader) -> Result<(), ProofError> {
         let latest_epoch = self.spec.get_latest_validators().epoch();
         if header.epoch < latest_epoch { self.check_link(latest_epoch, header) } else { Ok(()) }
+    }
+
+    /// Returns whether the genesis or an accepted header has `feature`.
+    pub fn has_feature(&self, feature: Feature) -> bool {
+        self.headers.lock().max_version.unwrap_or(self.spec.genesis().version).has(feature)
     }
 
     /// Returns the height and hash of the highest header that [`Self::verify_header`] has accepted.

@@ -3,13 +3,28 @@
 //! A [`ProofVerifier`] trusts only the genesis and the known epochs, and performs no I/O. An answer
 //! that it accepts is true and complete. A node can still withhold one, which is an error.
 
+mod account;
+mod account_history;
+mod chunk_events;
 mod error;
+mod event;
 mod finality;
+mod history;
+mod listing;
 mod payments;
+mod record;
+mod shard_history;
 mod verifier;
 
+pub use account::{check_leaf, sum_balances};
+pub use account_history::{AccountHistory, LockHistory, read_account_history};
+pub use chunk_events::{check_credit_details, list_chunk_events};
 pub use error::ProofError;
+pub use event::AccountEvent;
 #[cfg(feature = "testing")]
 pub use finality::HEADER_CHECK_COUNT;
+pub use history::TimePosition;
 pub use payments::{is_absence_decisive, list_unused_payments};
-pub use verifier::{ProofVerifier, check_chunk};
+pub use record::{build_batch_details, build_record_evidence, check_record_evidence};
+pub use shard_history::{ShardHistory, read_shard_history};
+pub use verifier::{ProofVerifier, check_ancestors, check_chunk, proves_credit};

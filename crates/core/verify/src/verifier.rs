@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use basalt_api::{
-    AccountResponse, ChunkProof, HeadResponse, OperationJson, Problem, ShardProof,
-    TransactionResponse, TransactionStatus,
+    ChunkProof, HeadResponse, OperationJson, ShardProof, TransactionResponse, TransactionStatus,
 };
+use basalt_ledger::TransactionRules;
 use basalt_types::{
-    AccountId, Block, ChainSpec, Chunk, ChunkHeader, FinalizedBlock, Height, Outcome, ShardId,
-    ShardSummary, Transaction, TransactionId,
+    Block, BlockHeader, ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditKey, Feature,
+    FinalizedBlock, Height, Outcome, ShardId, ShardLeaf, ShardSummary, Transaction, TransactionId,
 };
 use parking_lot::Mutex;
 
@@ -26,9 +26,38 @@ pub(crate) fn check_status(
     check_field("height", height >= proved.credit_height.max(proved.debit_height))
 }
 
-/// Checks that `chunk` is the one of `header`, which must come from a verified block.
-pub fn check_chunk(header: &ChunkHeader, chunk: &Chunk) -> Result<(), ProofError> {
-    check_field("chunk", chunk.header == *header && chunk.body.compute_hash() == header.body_hash)
+/// Checks that `chunk` is the one that `pointer`, from a verified summary or header, names.
+pub fn check_chunk(
+    pointer: ChunkPointer,
+    Chunk { header, body }: &Chunk,
+) -> Result<(), ProofError> {
+    check_field(
+        "chunk",
+        header.compute_pointer() == pointer && body.compute_hash() == header.body_hash,
+    )
+}
+
+/// Checks that `ancestors` are the consecutive headers before the verified `header`, newest first.
+pub fn check_ancestors<'a>(
+    mut header: &'a BlockHeader,
+    ancestors: impl IntoIterator<Item = &'a BlockHeader>,
+) -> Result<(), ProofError> {
+    ancestors.into_iter().try_for_each(|parent| {
+        let child = std::mem::replace(&mut header, parent);
+        check_field("block hash", parent.compute_hash() == child.parent_hash)
+    })
+}
+
+/// Returns whether the finalized `destination` chunk shows that the credit with `key`, of the finalized
+/// `source` chunk, is final at its height. Under the credit overlay only the first such chunk does,
+/// so that a receipt has the same height as the recipient's statement.
+pub fn proves_credit(source: &ChunkHeader, destination: &ChunkHeader, key: CreditKey) -> bool {
+    if !destination.version.has(Feature::CreditOverlay) {
+        return destination.covers_credit(source.get_batch_id(destination.shard), key);
+    }
+    destination.counts_batch(destination.shard, source.height)
+        && (destination.previous.height < source.height
+            || !source.version.has(Feature::CreditOverlay))
 }
 
 /// Checks that every field of a response follows from its proof.
@@ -66,46 +95,8 @@ impl ProofVerifier {
         self.verify_header(header, commit)
     }
 
-    /// Checks that `response` is the account `id` at `response.height`.
-    pub fn verify_account(
-        &self,
-        id: AccountId,
-        response: &AccountResponse,
-    ) -> Result<(), ProofError> {
-        let proof = response.proof.as_ref().ok_or(ProofError::Missing)?;
-        let summary = self.verify_shard(self.spec.get_shard(id), &proof.shard)?;
-        let leaf = basalt_runtime::AccountProof {
-            account: proof.account.0.clone(),
-            path: proof.path.clone(),
-        };
-        leaf.verify(id, self.spec.shard_count(), &summary)
-            .map_err(|_| ProofError::Path { root_name: "state_root" })?;
-        let proved = AccountResponse::from_account(
-            &self.spec,
-            id,
-            proof.shard.header.0.height,
-            &leaf.account,
-        );
-        check_field("account", proved == AccountResponse { proof: None, ..response.clone() })
-    }
-
-    /// Checks that `problem` proves that the account `id` does not exist at `problem.height`.
-    pub fn verify_unopened_account(
-        &self,
-        id: AccountId,
-        problem: &Problem,
-    ) -> Result<(), ProofError> {
-        let proof = problem.proof.as_ref().ok_or(ProofError::Missing)?;
-        let summary = self.verify_shard(self.spec.get_shard(id), proof)?;
-        check_field("height", problem.height == Some(proof.header.0.height))?;
-        check_field(
-            "account",
-            id.get_leaf_index(self.spec.shard_count()) >= summary.account_count.into(),
-        )
-    }
-
-    /// Checks that the transaction `id` executed as `response` states. A proved `credit_height` is
-    /// an upper bound: the credit is final at that height, and may have been final earlier.
+    /// Checks that the transaction `id` executed as `response` states. For a debit from before the
+    /// credit overlay, `credit_height` is an upper bound: the credit may have been final earlier.
     pub fn verify_transaction(
         &self,
         id: &TransactionId,
@@ -147,23 +138,21 @@ impl ProofVerifier {
         transaction: &Transaction,
         outcome: Outcome,
         debit: &ChunkProof,
-        find_credit: impl FnOnce(ShardId) -> Result<Option<&'a ChunkHeader>, ProofError>,
+        find_credit: impl Fn(ShardId) -> Result<Option<&'a ChunkHeader>, ProofError>,
     ) -> Result<TransactionStatus, ProofError> {
-        let ChunkHeader { height, shard: source, .. } = debit.chunk_header.0;
-        let credit = transaction.operation.get_credit();
-        let credit_height = match credit.map(|credit| (self.spec.get_shard(credit.account), credit))
-        {
-            Some((destination, credit)) if destination != source => {
-                let batch = debit.chunk_header.0.get_batch_id(destination);
+        let source = &debit.chunk_header.0;
+        let (height, mut credit_height) = (source.height, Some(source.height));
+        for credit in transaction.list_credits() {
+            let destination = self.spec.get_shard(credit.account);
+            if destination != source.shard {
                 let header = find_credit(destination)?;
-                header
-                    .filter(|header| header.covers_credit(batch, credit.get_key()))
-                    .map(|header| header.height)
+                let header =
+                    header.filter(|header| proves_credit(source, header, credit.get_key()));
+                credit_height = credit_height.zip(header).map(|(one, other)| one.max(other.height));
             }
-            _ => Some(height),
-        };
-        let status =
-            TransactionStatus::from_outcome(outcome, credit.is_some(), height, credit_height);
+        }
+        let is_transfer = transaction.list_credits().next().is_some();
+        let status = TransactionStatus::from_outcome(outcome, is_transfer, height, credit_height);
         let block = &debit.shard.header.0;
         // A later block, whose shard has no newer chunk, proves the chunk but not its time.
         let timestamp_ms = (block.height == height).then_some(block.timestamp_ms);
@@ -177,7 +166,8 @@ impl ProofVerifier {
         proof: &ShardProof,
     ) -> Result<ShardSummary, ProofError> {
         let (header, summary) = (&proof.header.0, proof.summary.0);
-        let leaf = (shard.0.into(), summary.compute_hash());
+        let leaf =
+            (shard.0.into(), ShardLeaf { summary, inbox_root: proof.inbox_root }.compute_hash());
         check_path(
             "shards_root",
             header.shards_root,

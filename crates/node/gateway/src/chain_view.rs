@@ -42,6 +42,7 @@ impl BlockView {
             commit: Encoded(self.finalized.commit.clone()),
             summary: Encoded(self.summaries[shard.as_index()]),
             path: trie.prove(&[shard.0.into()]),
+            inbox_root: None,
         }
     }
 }

@@ -10,7 +10,7 @@ use basalt_api::{AccountQuery, AccountResponse, ErrorCode, ReadQuery, ShardListR
 use basalt_types::{
     AccountId, Block, ChainSpec, Chunk, ChunkHeader, Hash, Height, ShardId, ValidatorId,
 };
-use basalt_verify::ProofError;
+use basalt_verify::{ProofError, check_chunk};
 use rand::seq::SliceRandom;
 
 use crate::{
@@ -177,9 +177,7 @@ impl Client {
     pub async fn get_chunk(&self, header: &ChunkHeader) -> Result<Chunk, ClientError> {
         self.call_any(Some(header.shard), |node| async move {
             let chunk = node.get_chunk(header.shard, header.height).await?;
-            if chunk.header != *header || chunk.body.compute_hash() != header.body_hash {
-                return Err(NodeError::from_invalid_response("the chunk does not match its block"));
-            }
+            check_chunk(header.compute_pointer(), &chunk)?;
             Ok(chunk)
         })
         .await
@@ -243,7 +241,7 @@ impl Client {
         height: Option<Height>,
     ) -> Result<Option<AccountResponse>, NodeError> {
         let min_height = height.is_none().then(|| self.verifier.get_min_height());
-        let query = AccountQuery { min_height, height, proof: Some(true) };
+        let query = AccountQuery { min_height, height, proof: Some(true), balances: None };
         let check_height = |proved_height| match height {
             Some(height) if height != proved_height => {
                 Err(ProofError::Mismatch { field: "height" }.into())

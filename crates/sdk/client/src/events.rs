@@ -13,6 +13,7 @@ const MAX_EVENT_BYTES: NonZeroUsize = NonZeroUsize::new(64 << 10).unwrap();
 
 /// One server-sent event.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "most events are transactions")]
 pub enum StreamEvent {
     /// The position at which the stream starts. Resume from it if no other event follows.
     Start(Cursor),

@@ -13,7 +13,12 @@ impl Client {
         account: AccountId,
         height: Height,
     ) -> Result<bool, ClientError> {
-        let query = AccountQuery { min_height: None, height: Some(height), proof: Some(true) };
+        let query = AccountQuery {
+            min_height: None,
+            height: Some(height),
+            proof: Some(true),
+            balances: None,
+        };
         self.call_any(Some(self.spec.get_shard(account)), |node| async move {
             let (is_open, proved_height) = match node.get_account(account, query).await {
                 Ok(response) => {

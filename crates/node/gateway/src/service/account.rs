@@ -34,6 +34,8 @@ impl Gateway {
             shard: view.prove_shard(shard),
             account: Encoded(account),
             path,
+            inbox: None,
+            history: None,
         });
         Ok(AccountResponse { proof, ..response })
     }

@@ -73,6 +73,7 @@ impl ChunkEvent {
             operation: OperationJson::from_operation(spec, &transaction.operation),
             decline_reason: status.decline_reason,
             opened_account: status.opened_account,
+            balance: None,
         }
     }
 }

@@ -45,6 +45,7 @@ impl FinalizedHeight {
             commit: Encoded(self.block.commit.clone()),
             summary: Encoded(summaries[shard.as_index()]),
             path: build_shards_trie(&summaries).prove(&[shard.0.into()]),
+            inbox_root: None,
         };
         ChunkProof {
             shard: proof,
@@ -196,6 +197,8 @@ impl MockChain {
             shard: self.prove_shard_of(id),
             account: Encoded(proof.account),
             path: proof.path,
+            inbox: None,
+            history: None,
         };
         Some(AccountResponse { proof: Some(proof), ..response })
     }

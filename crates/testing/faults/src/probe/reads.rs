@@ -19,7 +19,7 @@ impl ProbeClient<'_> {
                 rand::random_bool(PAST_HEIGHT_PROBABILITY).then(|| self.choose_past_height());
             let min_height =
                 self.choose_min_height(BARRIER_PROBABILITY).filter(|_| height.is_none());
-            let query = AccountQuery { min_height, height, proof: None };
+            let query = AccountQuery { min_height, height, ..Default::default() };
             let request = json!({ "account": account, "min_height": min_height, "height": height });
             let reply =
                 self.call_random_node("account", request, |node| node.get_account(account, query));
@@ -41,7 +41,7 @@ impl ProbeClient<'_> {
                 AccountId(rand::random_range(..genesis_account_count))
             };
             let height = Some(self.choose_past_height());
-            let query = AccountQuery { min_height: None, height, proof: None };
+            let query = AccountQuery { min_height: None, height, ..Default::default() };
             let request = json!({ "account": account, "min_height": null, "height": height });
             let reply =
                 self.call_random_node("account", request, |node| node.get_account(account, query));

@@ -1,0 +1,77 @@
+//! The events of a chunk from before the account records, which only the whole chunk proves.
+//!
+//! They are in the order of execution. The credits from the inbox have the cursor indexes from 1, in
+//! the order of their batches. Transaction `i` has `2^31 + 2i`, and its credit within the shard the
+//! next index. Credits from other chunks of the same block follow, from `3 * 2^30`.
+
+use basalt_api::Cursor;
+use basalt_ledger::TransactionRules;
+use basalt_runtime::compute_details_hash;
+use basalt_types::{
+    AccountId, ChainSpec, Chunk, CreditDetails, Outcome, ReceiptBatch, Transaction,
+};
+
+use crate::error::{ProofError, check_field};
+use crate::event::{AccountEvent, Scope};
+
+const FIRST_TRANSACTION_INDEX: u32 = 1 << 31;
+const FIRST_SAME_BLOCK_INDEX: u32 = 3 << 30;
+
+/// Checks that `details` has the transfers of each batch of the verified `chunk`.
+pub fn check_credit_details(
+    spec: &ChainSpec,
+    chunk: &Chunk,
+    details: &CreditDetails,
+) -> Result<(), ProofError> {
+    let expected = chunk.body.incoming.iter().map(|batch| batch.details_hash);
+    let actual = details.batches.iter().map(|transfers| compute_details_hash(spec, transfers));
+    check_field("details_hash", actual.eq(expected))
+}
+
+/// Returns the events of the verified `chunk`, or those of one `account`, without times and balances.
+/// `details` must be verified too. If it is empty, the credits from other shards are left out.
+pub fn list_chunk_events(
+    spec: &ChainSpec,
+    chunk: &Chunk,
+    details: &CreditDetails,
+    account: Option<AccountId>,
+) -> Vec<AccountEvent> {
+    let (height, scope) = (chunk.header.height, Scope { shard: chunk.header.shard, account });
+    let build_event = |index, transaction: &Transaction, outcome, recipient| {
+        let hashed = (transaction.compute_hash(spec.chain_id()), transaction);
+        AccountEvent::new(Cursor { height, index }, hashed, outcome, recipient)
+    };
+    let list_credits = |first_index, batches: &[ReceiptBatch], skipped_count| {
+        let transfers = details.batches.iter().skip(skipped_count);
+        let credits = (first_index..).zip(iter_recipients(batches.iter().zip(transfers)));
+        let own_credits = credits.filter(|&(_, (recipient, _))| scope.contains(spec, recipient));
+        Vec::from_iter(own_credits.map(|(index, (recipient, transfer))| {
+            build_event(index, transfer, Outcome::Applied, Some(recipient))
+        }))
+    };
+    let (inbox_batches, same_block_batches) = chunk.split_incoming();
+    let mut events = list_credits(1, inbox_batches, 0);
+    let executions = chunk.body.transactions.iter().zip(&chunk.body.outcomes);
+    for (index, (signed, &outcome)) in (FIRST_TRANSACTION_INDEX..).step_by(2).zip(executions) {
+        events.extend(scope.iter_parties(spec, &signed.transaction, outcome).map(|recipient| {
+            let index = index + u32::from(recipient.is_some());
+            build_event(index, &signed.transaction, outcome, recipient)
+        }));
+    }
+    events.extend(list_credits(FIRST_SAME_BLOCK_INDEX, same_block_batches, inbox_batches.len()));
+    events
+}
+
+/// Iterates over the transfers that `batches` apply, each with its recipient. Each batch comes with
+/// all its transfers, including those that other chunks apply.
+fn iter_recipients<'a>(
+    batches: impl Iterator<Item = (&'a ReceiptBatch, &'a Vec<Transaction>)>,
+) -> impl Iterator<Item = (AccountId, &'a Transaction)> {
+    batches.flat_map(|(batch, transfers)| {
+        transfers.iter().flat_map(move |transfer| {
+            let credits = transfer.list_credits();
+            let applied = credits.filter(move |credit| batch.contains_key(credit.get_key()));
+            applied.map(move |credit| (credit.account, transfer))
+        })
+    })
+}
