@@ -6,8 +6,8 @@
 use basalt_ledger::RecordProof;
 use basalt_runtime::InboxProof;
 use basalt_types::{
-    BlockHistory, Chunk, ChunkHistory, CreditDetails, FinalizedHeader, Hash, Height, Outcome,
-    Transaction,
+    BlockHistory, ChainSpec, Chunk, ChunkHistory, CreditDetails, FinalizedHeader, Hash, HashDomain,
+    Height, Outcome, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,17 @@ pub enum BatchTransfer {
 pub struct BatchDetails {
     /// All transfers of the batch, in execution order.
     pub transfers: Vec<BatchTransfer>,
+}
+
+impl BatchDetails {
+    /// Returns the `details_hash` of the batch.
+    pub fn compute_hash(&self, spec: &ChainSpec) -> Hash {
+        let hashes = self.transfers.iter().map(|transfer| match transfer {
+            BatchTransfer::Omitted(hash) => *hash,
+            BatchTransfer::Listed(transaction) => transaction.compute_hash(spec.chain_id()),
+        });
+        Hash::from_value(HashDomain::ReceiptDetails, &Vec::from_iter(hashes))
+    }
 }
 
 /// A record with the contents of its items.

@@ -58,8 +58,8 @@ pub fn build_record_evidence(
     Some(RecordEvidence { proof: records.prove(record_index), transactions, details })
 }
 
-/// Checks that `evidence` is the record of `account` under the trusted `records_root`, with the
-/// contents of all its items.
+/// Checks that `evidence` is the record of `account` under the trusted `records_root`, with all
+/// its transactions. A credit's details may be absent, but otherwise must list all its transfers.
 pub fn check_record_evidence(
     spec: &ChainSpec,
     account: AccountId,
@@ -71,7 +71,7 @@ pub fn check_record_evidence(
     evidence.proof.record.items.iter().try_for_each(|item| match *item {
         RecordItem::Transaction { .. } => Ok(()),
         RecordItem::Credit { currency, amount, details_hash, .. } => {
-            let transfers = find_transfers(&batches, details_hash).ok_or(ProofError::Missing)?;
+            let Some(transfers) = find_transfers(&batches, details_hash) else { return Ok(()) };
             transfers.split_credits(&[Credit { account, currency, amount }]).map(drop)
         }
     })
