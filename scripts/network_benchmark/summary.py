@@ -48,7 +48,7 @@ def print_report(report: dict[str, Any]) -> None:
         f" block interval {report['mean_block_interval_ms']} ms,"
         f" witness {report['witness_bytes_per_transfer']} B"
     )
-    names = ["debit_ms", "credit_ms", "certified_after_ms", "last_certificate_ms"]
+    names = ["debit_ms", "credit_ms", "readable_ms", "certified_after_ms", "last_certificate_ms"]
     print("  p50/p99/max:", ", ".join(f"{n} {format_percentiles(report[n])}" for n in names))
     for name in ("same_block_credit_rate", "incomplete_block_rate", "late_chunk_rate"):
         print(f"  {name}:", "unknown" if report.get(name) is None else f"{report[name]:.3%}")

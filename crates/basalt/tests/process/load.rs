@@ -66,6 +66,7 @@ async fn checks_the_balances_of_contending_partitions_after_a_merge() {
     let report = read_complete_report(&network, "merged.json");
     assert_ne!(report["declined"], 0);
     assert_eq!(report["check"]["exact_balances"], 32);
+    assert!(report["readable_ms"]["max"].is_u64(), "readable_ms={}", report["readable_ms"]);
     for reads in ["reads_with_min_height", "reads_without_min_height"] {
         assert!(report[reads]["latency_ms"]["p50"].is_u64(), "{reads}={}", report[reads]);
     }

@@ -1,11 +1,11 @@
 //! The API requests of the load generator. Each one is recorded in the history, and each height in
 //! a response raises the highest known height.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_api::{
-    AccountQuery, BatchResponse, ErrorCode, HeadQuery, HeadResponse, NodeStatusResponse, Problem,
-    ReadQuery, StatusResponse,
+    AccountQuery, AccountResponse, BatchResponse, ErrorCode, HeadQuery, HeadResponse,
+    NodeStatusResponse, Problem, ReadQuery, StatusResponse,
 };
 use basalt_client::{NodeClient, NodeError, build_http_client};
 use basalt_files::NetworkNode;
@@ -13,6 +13,7 @@ use basalt_types::{
     AccountId, Amount, ChainSpec, Chunk, ChunkHeader, FinalizedBlock, Height, ShardId,
     TransactionId,
 };
+use basalt_verify::{ProofError, ProofVerifier};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
@@ -52,7 +53,8 @@ pub fn is_node_failure(problem: &Problem) -> bool {
 }
 
 pub struct Client {
-    pub spec: ChainSpec,
+    pub spec: Arc<ChainSpec>,
+    verifier: ProofVerifier,
     nodes: Vec<NodeClient>,
     partition_index: u32,
     history: Option<History>,
@@ -73,7 +75,9 @@ impl Client {
             entries.iter().map(|entry| NodeClient::new(http_client.clone(), &entry.api_url));
         let highest_height = watch::Sender::default();
         let newest_timestamp = Mutex::new((0, Instant::now()));
+        let spec = Arc::new(spec);
         Ok(Self {
+            verifier: ProofVerifier::new(spec.clone()),
             spec,
             nodes: nodes.collect(),
             partition_index,
@@ -168,6 +172,28 @@ impl Client {
         };
         self.observe_height(height);
         Ok((height, balances))
+    }
+
+    /// Returns the height at which the node has proved the balances of `account`.
+    pub async fn prove_balances(
+        &self,
+        call: Call,
+        min_height: Height,
+        account: AccountId,
+    ) -> Result<Result<Height, ProofError>, NodeError> {
+        let (node, min_height) = (self.get_node(call), Some(min_height));
+        let query = AccountQuery { min_height, proof: Some(true), ..Default::default() };
+        let (request, response) =
+            (|| Request::Account { account }, node.get_account(account, query));
+        let omit_proof =
+            |response: &AccountResponse| AccountResponse { proof: None, ..response.clone() };
+        let response = self.record_call(call, min_height, request, response, omit_proof).await?;
+        self.observe_height(response.height);
+        Ok(match self.verifier.verify_account(account, &response) {
+            // The generator does not follow changes of the validator set.
+            Err(ProofError::Commit(_) | ProofError::RetiredKeys { .. }) => Ok(response.height),
+            result => result.map(|()| response.height),
+        })
     }
 
     /// Returns the node's height once it reaches `min_height`. `wait` adds to the call's timeout.

@@ -90,6 +90,9 @@ pub struct Measurements {
     pub refusals: Vec<u64>,
     pub reads_with_min_height: Latencies<1>,
     pub reads_without_min_height: Latencies<1>,
+    /// From the scheduled time of a transfer. Reports before 0.5.0 lack it.
+    #[serde(default)]
+    pub reads_after_credit: Latencies<1>,
     pub failovers: u64,
     /// Time from a transfer's scheduled time until its first submission.
     pub submit_delay_ms: Histogram<1>,
@@ -111,6 +114,7 @@ impl_merge!(Measurements {
     refusals,
     reads_with_min_height,
     reads_without_min_height,
+    reads_after_credit,
     failovers,
     submit_delay_ms,
     debits,

@@ -6,6 +6,7 @@
 //! | `retryable_refusals` | Refused attempts. One transfer can have several |
 //! | `finalized_per_second`, `credited_per_second` | Credited and declined, or only credited, transfers, divided by the longer of the schedule and the time from the first to the last such result |
 //! | `debit_ms`, `credit_ms` | `p50`, `p99`, `p999` and `max`, by nearest rank |
+//! | `readable_ms` | The same until the proved balance has arrived, for 1% of the credited recipients |
 //! | `hot`, `unrelated`, `shards` | The fields above for each class and each source shard. A shard also has `received_per_second` |
 //! | `worst_shard_credit_p99_ms` | Highest p99 of a source shard |
 //! | `worst_10s_credit_p99_ms` | Highest p99 of the consecutive 10 s windows of the schedule |
@@ -112,6 +113,7 @@ struct Timeline {
 pub struct Report<'a> {
     #[serde(flatten)]
     pub total: GroupSummary,
+    pub readable_ms: Percentiles,
     pub worst_shard_credit_p99_ms: Option<u64>,
     pub worst_10s_credit_p99_ms: Option<u64>,
     pub same_block_credit_rate: Option<f64>,
@@ -145,6 +147,7 @@ impl<'a> Report<'a> {
         let total = Group::merge_all([&measurements.hot, &measurements.unrelated]);
         Self {
             total: GroupSummary::new(&total, seconds),
+            readable_ms: LatencySummary::from(&measurements.reads_after_credit).latency_ms,
             worst_shard_credit_p99_ms: find_worst_p99(
                 shards.iter().map(|shard| (shard.sent.scheduled, shard.sent.credit_ms)),
             ),
@@ -217,6 +220,7 @@ impl fmt::Display for Report<'_> {
         write_row("finalized_per_second", &self.total.finalized_per_second.round())?;
         write_row("debit_ms", &self.total.debit_ms)?;
         write_row("credit_ms", &self.total.credit_ms)?;
+        write_row("readable_ms", &self.readable_ms)?;
         if self.hot.scheduled > 0 {
             for (name, group) in [("hot", &self.hot), ("unrelated", &self.unrelated)] {
                 write_row(name, group)?;

@@ -26,6 +26,7 @@ use tokio::{
 use crate::{
     client::{Call, Caller, get_problem, is_node_failure},
     context::RunContext,
+    reads::RecipientReader,
     report::compute_latency_ms,
     transfer::SignedTransfer,
 };
@@ -83,6 +84,7 @@ pub struct ShardTask {
     /// Cancels the submissions in progress.
     cancellation: Arc<Notify>,
     probes: JoinSet<()>,
+    recipient_reader: RecipientReader,
     /// The head or status request in progress, always on `node`.
     poll: BoxFuture<'static, PollResult>,
     /// The greatest height in any response to this task.
@@ -109,6 +111,7 @@ impl ShardTask {
             submitted_count: 0,
             cancellation: Arc::default(),
             probes: JoinSet::new(),
+            recipient_reader: RecipientReader::default(),
             poll: async { PollResult::Repeat }.boxed(),
             min_height: height,
             status_height: height,
@@ -150,6 +153,7 @@ impl ShardTask {
         self.record_output();
         self.submissions.shutdown().await;
         self.probes.shutdown().await;
+        self.recipient_reader.finish_reads().await;
     }
 
     fn insert_transfers(&mut self, transfers: Vec<SignedTransfer>) {
@@ -336,6 +340,9 @@ impl ShardTask {
         let output = self.pending.take_output();
         if output == Output::default() {
             return;
+        }
+        for result in &output.results {
+            self.recipient_reader.handle_result(&self.context, result);
         }
         let mut results = self.context.results.lock();
         results.record_results(output.results);
