@@ -1,17 +1,15 @@
 #!/usr/bin/env python3
 """Upgrade a local network under load, one validator at a time, and activate the new version.
 
-The new build is a copy of this source that also has protocol version 5 and the next wire version.
-Version 5 hashes its headers in another domain, so this build cannot follow it. One validator stays
-on this build until after the activation, and must halt. The script fails unless every transfer is
-credited and the history check and the audit pass. With --previous-binary, it instead upgrades a
-network of that release to this source.
+The network starts on the previous release. One validator stays on it until after the activation,
+and must halt. The script fails unless every transfer is credited, statements read the same before
+and after the upgrade, and the history check and the audit pass.
 """
 
 import argparse
+import csv
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -30,40 +28,14 @@ NEXT_VERSION = 5
 TIMEOUT_SECONDS = 120
 NETWORK = "--network net/network.json"
 HALT_METRIC = b'basalt_halted{cause="outdated_release"} 1'
-# Each entry has a file under crates/, a pattern with exactly one match, and its replacement.
-SUCCESSOR_EDITS = [
-    ("core/types/src/rules.rs", r"V4 = 4,", r"\g<0> /** The successor. */ V5 = 5,"),
-    ("core/types/src/rules.rs", r"(LATEST: Self = Self::)V4", r"\1V5"),
-    ("core/types/src/rules.rs", r"4 => Ok\(Self::V4\),", r"\g<0> 5 => Ok(Self::V5),"),
-    ("core/types/src/rules.rs", r"; 3\]( =\s+\[.*V4)\];", r"; 4]\1, ProtocolVersion::V5];"),
-    (
-        "core/types/src/block.rs",
-        r"ProtocolVersion::V4 => HashDomain::BlockHeaderV4,",
-        r"\g<0> ProtocolVersion::V5 => HashDomain::BlockHeaderV2,",
-    ),
-    ("node/network/src/tls.rs", r"(WIRE_VERSIONS: .* = \d+\.\.=\d+);", r"\1 + 1;"),
-]
+# This release neither produces nor endorses the credited chunks of its predecessor.
+START_OPTIONS = {"old": "--set protocol.same_block_credits=false", "new": ""}
 
 
-def build_binary(source: Path, name: str, output_name: str) -> None:
-    environment = {"CARGO_TARGET_DIR": str(ROOT / "target"), **os.environ}
+def build_binary(name: str, output_name: str) -> None:
     command = ["cargo", "build", "--quiet", "--locked", "--workspace", "--bin", name]
-    subprocess.run(command, cwd=source, env=environment, check=True)
-    shutil.copy(source / environment["CARGO_TARGET_DIR"] / "debug" / name, output_name)
-
-
-def create_successor_source(source: Path) -> Path:
-    for name in ("crates", "docs", "fuzz"):
-        shutil.copytree(ROOT / name, source / name)
-    for name in ("Cargo.toml", "Cargo.lock"):
-        shutil.copy(ROOT / name, source)
-    for name, pattern, replacement in SUCCESSOR_EDITS:
-        path = source / "crates" / name
-        text, match_count = re.subn(pattern, replacement, path.read_text())
-        if match_count != 1:
-            raise SystemExit(f"{name} has {match_count} matches of {pattern}, expected 1")
-        path.write_text(text)
-    return source
+    subprocess.run(command, cwd=ROOT, check=True)
+    shutil.copy(ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug" / name, output_name)
 
 
 def fetch_body(url: str, media_type: str = "*/*") -> bytes:
@@ -110,7 +82,8 @@ def restart_node(stack: ExitStack, node: Node, binary: str, erases_data: bool = 
     wait_until(f"the exit of {home}", lambda: not Path(f"/proc/{node['pid']}/exe").exists())
     if erases_data:
         shutil.rmtree(f"{home}/data")
-    node["pid"] = start_process(stack, f"{home}/node.log", f"./{binary} node --home {home}").pid
+    command = f"./{binary} node --home {home} {START_OPTIONS[binary]}"
+    node["pid"] = start_process(stack, f"{home}/node.log", command).pid
     wait_until(f"{home} is ready", lambda: fetch_body(f"{node['api_url']}/readyz"))
     if erases_data:
         wait_until(f"{home} has its history", lambda: has_all_data(node))
@@ -132,11 +105,31 @@ def upgrade_network(stack: ExitStack, nodes: list[Node], version: int) -> None:
     restart_node(stack, first, "new", erases_data=True)
 
 
+def get_head_height(api_url: str) -> int:
+    return int(json.loads(fetch_body(f"{api_url}/v1/head"))["height"])
+
+
+def read_statements(binary: str, options: str = "") -> list[list[dict[str, str]]]:
+    """Return the rows of the first accounts' statements."""
+    commands = (f"./{binary} statement {NETWORK} --csv {options} {id_}" for id_ in range(16))
+    outputs = (subprocess.check_output(command.split(), text=True) for command in commands)
+    return [list(csv.DictReader(output.splitlines())) for output in outputs]
+
+
+def check_statements(old_statements: list[list[dict[str, str]]], old_height: int) -> None:
+    """Check that the old rows are unchanged, and also begin the statements of the whole history."""
+    if read_statements("new", f"--to-height {old_height}") != old_statements:
+        raise SystemExit(f"the statements through height {old_height} have changed")
+    statements = read_statements("new")
+    if any(new[: len(old)] != old for old, new in zip(old_statements, statements, strict=True)):
+        raise SystemExit("a statement across the activation differs from the earlier one")
+    print(f"{sum(map(len, old_statements))} old rows of {sum(map(len, statements))} are unchanged")
+
+
 def check_blocks(api_url: str, version: int) -> None:
     """Check that the version rises exactly at the epoch, and print the intervals of the blocks."""
-    head_height = json.loads(fetch_body(f"{api_url}/v1/head"))["height"]
     first_height = json.loads(fetch_body(f"{api_url}/v1/epochs"))["epochs"][0]["first_height"]
-    heights = range(2, head_height + 1)
+    heights = range(2, get_head_height(api_url) + 1)
     blocks = [json.loads(fetch_body(f"{api_url}/v1/blocks/{height}")) for height in heights]
     versions = [
         fetch_body(f"{api_url}/v1/blocks/{height}", "application/octet-stream")[0]
@@ -158,26 +151,28 @@ def main() -> None:
     parser.add_argument("--base-port", default=0, help="first port of the network")
     parser.add_argument("--rate", default=500, help="transfers per second")
     parser.add_argument("--seconds", default=240, help="duration of the load")
-    parser.add_argument("--previous-binary", type=Path, help="basalt of the previous release")
+    parser.add_argument("previous_binary", type=Path, help="basalt of the previous release")
     options = parser.parse_args()
     directory = options.dir.resolve()
     directory.mkdir()
-    if options.previous_binary:
-        shutil.copy(options.previous_binary, directory / "old")
+    shutil.copy(options.previous_binary, directory / "old")
     os.chdir(directory)
-    version = NEXT_VERSION - 1 if options.previous_binary else NEXT_VERSION
-    if not options.previous_binary:
-        build_binary(create_successor_source(directory / "source"), "basalt", "new")
-    build_binary(ROOT, "basalt", "new" if options.previous_binary else "old")
-    build_binary(ROOT, "basalt-check", "basalt-check")
+    build_binary("basalt", "new")
+    build_binary("basalt-check", "basalt-check")
     with ExitStack() as stack:
-        localnet = f"./old localnet --dir net --base-port {options.base_port}"
+        localnet = (
+            f"./old localnet --dir net --base-port {options.base_port} {START_OPTIONS['old']}"
+        )
         start_process(stack, "localnet.log", localnet)
         wait_until("the network runs", Path("net/network.json").exists)
         nodes = json.loads(Path("net/network.json").read_bytes())["nodes"]
         arguments = f"--rate {options.rate} --seconds {options.seconds} --history history.jsonl"
         load = start_process(stack, "load.log", f"./new load {NETWORK} {arguments} --report r.json")
-        upgrade_network(stack, nodes, version)
+        api_url = nodes[0]["api_url"]
+        wait_until("the load has history", lambda: get_head_height(api_url) >= 30)
+        old_height = get_head_height(api_url)
+        old_statements = read_statements("old", f"--to-height {old_height}")
+        upgrade_network(stack, nodes, NEXT_VERSION)
         if load.poll() is not None:
             raise SystemExit("the load ended before the upgrade; raise --seconds")
         load.wait()
@@ -185,7 +180,8 @@ def main() -> None:
         print({name: report[name] for name in ("credited", "credit_ms", "chunk_inclusion_rate")})
         if load.returncode or report["credited"] != report["scheduled"]:
             raise SystemExit(f"the load has failed; see {directory / 'load.log'}")
-        check_blocks(nodes[0]["api_url"], version)
+        check_blocks(api_url, NEXT_VERSION)
+        check_statements(old_statements, old_height)
         run_command(f"./basalt-check {NETWORK} --history history.jsonl --complete-for 0/1")
         run_command(f"./new audit {NETWORK}")
 
