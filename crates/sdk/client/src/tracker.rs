@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use basalt_api::{TransactionState, TransactionStatus};
 use basalt_types::{
-    AccountId, BatchId, Block, ChainSpec, Chunk, CreditKey, Height, Nonce, Outcome, ReplayKey,
-    TransactionId,
+    AccountId, BatchId, Block, ChainSpec, Chunk, CreditKey, Height, Nonce, Operation, Outcome,
+    ReplayKey, TransactionId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -103,8 +103,12 @@ impl Tracker {
                 }
                 continue;
             }
-            let credit = transaction.operation.get_credit();
-            let destination = credit.map(|credit| spec.get_shard(credit.account));
+            // A status has one credit height, so an operation with several credits needs more state.
+            let credit_key = match transaction.operation {
+                Operation::Transfer { to, currency, .. } => Some((to, currency)),
+                Operation::OpenAccount { .. } | Operation::RotateKey { .. } => None,
+            };
+            let destination = credit_key.map(|(account, _)| spec.get_shard(account));
             let credit_height = (destination == Some(source)).then_some(height);
             let status = TransactionStatus::from_outcome(
                 outcome,
@@ -112,12 +116,12 @@ impl Tracker {
                 height,
                 credit_height,
             );
-            if let (TransactionState::Debited, Some(credit)) = (status.state, credit) {
-                let batch = chunk.header.get_batch_id(spec.get_shard(credit.account));
+            if let (TransactionState::Debited, Some(key)) = (status.state, credit_key) {
+                let batch = chunk.header.get_batch_id(spec.get_shard(key.0));
                 let create_entry =
                     || DebitedTransfers { debit_height: height, transfers: Vec::new() };
                 let debited = self.uncredited.entry(batch).or_insert_with(create_entry);
-                debited.transfers.push((credit.get_key(), id));
+                debited.transfers.push((key, id));
             }
             self.statuses.push((id, status));
         }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::time::Duration;
 
+use basalt_ledger::TransactionRules;
 use basalt_types::{
     AccountId, Amount, BatchId, CreditKey, CurrencyId, Hash, Height, Nonce, Operation, PeerId,
     Reference, ShardId, Transaction,
@@ -217,7 +218,7 @@ impl LoadGenerator {
                 let record = &self.simulation.blocks()[height.0 as usize - 1];
                 debit_latencies.push(record.finalized_at - transfer.scheduled_at);
                 let transaction = &transfer.transaction;
-                let credit = transaction.operation.get_credit().expect("it is a transfer");
+                let credit = transaction.list_credits().next().expect("it is a transfer");
                 let [source, destination] =
                     [transaction.from, credit.account].map(|id| record.head.spec().get_shard(id));
                 let chunk =

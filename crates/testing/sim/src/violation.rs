@@ -70,6 +70,8 @@ pub enum Violation {
     WrongStateRoot { node: PeerId, shard: ShardId, height: Height },
     #[error("P6: account {account} on node {node} differs from the model at height {height}")]
     WrongAccount { node: PeerId, account: AccountId, height: Height },
+    #[error("P6: the records of shard {shard} at height {height} differ from the model")]
+    WrongRecords { shard: ShardId, height: Height },
     #[error("P6: transaction {hash} was ruled out at height {claim_height}, and final at {height}")]
     FalseClaim { hash: Hash, claim_height: Height, height: Height },
     #[error("node {node} signed two different values of {step} at height {height}, round {round}")]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use basalt_ledger::LOCK_LEAF_INDEX;
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
     AccountId, Amount, ChainSpec, CurrencyId, Height, Nonce, Operation, PaymentId, Reference,
@@ -146,7 +147,7 @@ impl Wallets {
         model.height().saturating_add(expiry_blocks)
     }
 
-    /// Some transfers exceed every balance, and some name the next account to be opened.
+    /// Some transfers exceed every balance, and some name the next account to be opened or are locks.
     fn draw_transfer(
         &mut self,
         model: &Model,
@@ -159,12 +160,13 @@ impl Wallets {
             Recipients::Shard(shard) => shard,
         };
         let max_amount = if self.rng.random_bool(0.2) { 3 * OPENING_BALANCE.0 } else { 100 };
-        Operation::Transfer {
-            to: self.draw_account(destination, model.count_accounts(destination) + 1),
-            currency: CurrencyId(self.rng.random_range(0..model.currency_count)),
-            amount: Amount(self.rng.random_range(1..=max_amount)),
-            reference: Reference::default(),
+        let mut to = self.draw_account(destination, model.count_accounts(destination) + 1);
+        let currency = CurrencyId(self.rng.random_range(0..model.currency_count));
+        let amount = Amount(self.rng.random_range(1..=max_amount));
+        if model.has_records && amount.0 > 2 * OPENING_BALANCE.0 && amount.0.is_multiple_of(2) {
+            to = AccountId::from_leaf_index(destination, LOCK_LEAF_INDEX, self.spec.shard_count());
         }
+        Operation::Transfer { to, currency, amount, reference: Reference::default() }
     }
 
     fn draw_account(&mut self, shard: ShardId, account_count: u32) -> AccountId {

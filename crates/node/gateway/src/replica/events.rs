@@ -235,9 +235,10 @@ fn iter_recipients<'a>(
     batches: impl Iterator<Item = (&'a ReceiptBatch, &'a Vec<Transaction>)>,
 ) -> impl Iterator<Item = (AccountId, &'a Transaction)> {
     batches.flat_map(|(batch, transfers)| {
-        transfers.iter().filter_map(|transfer| {
-            let credit = transfer.operation.get_credit()?;
-            batch.contains_key(credit.get_key()).then_some((credit.account, transfer))
+        transfers.iter().flat_map(move |transfer| {
+            let credits =
+                transfer.list_credits().filter(|credit| batch.contains_key(credit.get_key()));
+            credits.map(move |credit| (credit.account, transfer))
         })
     })
 }

@@ -2,8 +2,8 @@
 
 use basalt_runtime::{Posting, TransactionRules};
 use basalt_types::{
-    AccountId, Chunk, CurrencyId, DeclineReason, Height, Outcome, PaymentId, ShardId, Transaction,
-    TransactionId,
+    AccountId, Chunk, CurrencyId, DeclineReason, Height, Operation, Outcome, PaymentId, ShardId,
+    Transaction, TransactionId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::SipHasher13;
@@ -66,8 +66,12 @@ impl Execution {
         outcome: Outcome,
         shard_count: u16,
     ) -> Self {
-        let credit = transaction.operation.get_credit().filter(|_| outcome == Outcome::Applied);
-        let destination = credit.map(|credit| credit.account.get_shard(shard_count));
+        // The index stores one destination, so an operation with several needs a new format.
+        let recipient = match transaction.operation {
+            Operation::Transfer { to, .. } => (outcome == Outcome::Applied).then_some(to),
+            Operation::OpenAccount { .. } | Operation::RotateKey { .. } => None,
+        };
+        let destination = recipient.map(|account| account.get_shard(shard_count));
         Self { height, index, outcome, destination }
     }
 }

@@ -119,8 +119,10 @@ fn verifies_a_saved_receipt_and_refuses_each_edit() {
     let (spec, vectors) = (MockChain::new().ledger.spec().clone(), build_vectors());
     let saved = &vectors["payments"][0]["response"];
     let receipt = verify_receipt(spec.clone(), &saved.to_string()).unwrap();
-    let credit = receipt.operation.get_credit().unwrap();
-    assert_eq!((receipt.id.from.0, credit.account.0, credit.amount.0), (0, 5, 75));
+    let basalt_types::Operation::Transfer { to, amount, .. } = receipt.operation else {
+        panic!("expected a transfer")
+    };
+    assert_eq!((receipt.id.from.0, to.0, amount.0), (0, 5, 75));
     for (pointer, value, expected) in [
         ("/operation/amount", json!("7500"), "operation differs from the proved value"),
         ("/operation/to", json!("BP95-1"), "operation differs from the proved value"),

@@ -16,6 +16,7 @@
 //!   least every height finalized before the request.
 //! - P6: Every account of every honest replica equals the model. A transaction never executes after
 //!   a replica's state has shown it as expired, its nonce as used or its payment id as never used.
+//! - Records: Each chunk has exactly the model's records, with their pointers and credit heights.
 //! - Signing: No honest validator sends two votes or proposals for one round and step. In generated
 //!   scenarios, signatures lost with an old disk are exempt, as faulty stake.
 //! - Accusations: No honest node bans an honest peer, reports a rollback of an intact disk, or
@@ -26,6 +27,7 @@ mod claims;
 mod late_chunks;
 mod model;
 mod payment_model;
+mod records;
 mod signatures;
 
 use std::collections::BTreeMap;
@@ -43,6 +45,7 @@ use basalt_types::{
 use self::capture_risk::{CaptureRisk, is_within_risk};
 use self::claims::Claims;
 pub(crate) use self::model::Model;
+use self::records::RecordModel;
 use self::signatures::SignatureLog;
 use crate::Violation;
 use crate::genesis::TestChain;
@@ -70,6 +73,7 @@ pub(crate) struct Checker {
     /// The height of the head at each start of a process but the first ones.
     restart_heights: Vec<Height>,
     capture_risk: CaptureRisk,
+    records: RecordModel,
     pub claims: Claims,
     pub model: Model,
     pub signatures: SignatureLog,
@@ -84,6 +88,7 @@ impl Checker {
             view_heights: BTreeMap::new(),
             restart_heights: Vec::new(),
             capture_risk: CaptureRisk::default(),
+            records: RecordModel::default(),
             claims: Claims::default(),
             model: Model::new(chain),
             signatures: SignatureLog::new(*chain.spec.signing_domain()),
@@ -186,6 +191,8 @@ impl Checker {
             );
         }
         let result = self.model.apply_block(&chunks, finalized.block.header.timestamp_ms);
+        let result =
+            result.and_then(|()| self.records.check_block(head.spec(), &self.model, &chunks));
         self.model.currency_count = head.validators().config().currencies.len() as u8;
         self.capture_risk.record_block(&finalized.block);
         self.blocks.push(BlockRecord { finalized_at: now, finalized, chunks, head });
@@ -273,6 +280,11 @@ impl Checker {
             return Err(Violation::WrongAccount { node, account, height });
         }
         let spec = self.genesis_head.spec();
+        if height == self.model.height()
+            && let Some(account) = self.records.find_wrong_pointer(spec, &view.state)
+        {
+            return Err(Violation::WrongAccount { node, account, height });
+        }
         self.claims.record_view(spec, &self.model, (shard, height), &view.state);
         self.claims.check_outcomes(&self.model)
     }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use basalt_runtime::{CreditLimits, ShardState};
 use basalt_types::{
-    AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason, Hash, Height,
-    Nonce, Operation, Outcome, ProtocolVersion, PublicKey, ReplayKey, ShardId, SignedTransaction,
-    Transaction,
+    AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason, Feature, Hash,
+    Height, Nonce, Operation, Outcome, ProtocolVersion, PublicKey, ReplayKey, ShardId,
+    SignedTransaction, Transaction,
 };
 
 use super::payment_model::{PaymentModel, is_in_window};
@@ -61,6 +61,8 @@ pub(crate) struct Model {
     spec: Arc<ChainSpec>,
     /// The number of currencies at the next height.
     pub currency_count: u8,
+    /// Whether a transaction has executed with records.
+    pub has_records: bool,
     /// Every account, indexed by height, shard and leaf.
     history: Vec<Vec<Vec<AccountValue>>>,
     /// The execution height at which each nonce was used.
@@ -87,6 +89,7 @@ impl Model {
         Self {
             spec: chain.spec.clone(),
             currency_count: CURRENCY_CODES.len() as u8,
+            has_records: false,
             history: vec![accounts.collect()],
             used_nonces: BTreeMap::new(),
             payments: vec![PaymentModel::default(); chain.opening_states.len()],
@@ -212,8 +215,9 @@ impl Model {
             credit_result = credit_result.and(self.apply_credits(chunk, false));
             for (index, signed) in chunk.body.transactions.iter().enumerate() {
                 let hash = self.authorize_transaction(signed, execution_height)?;
-                // From version 4 on, a recipient is unknown only if it is so before the including block.
-                let has_current_recipients = chunk.header.version >= ProtocolVersion::V4;
+                // In version 4, a recipient is unknown only if it is so before the including block.
+                let has_current_recipients = chunk.header.version.has_unknown_recipients();
+                self.has_records = chunk.header.version.has(Feature::AccountRecords);
                 let expected = self.execute_transaction(
                     &signed.transaction,
                     execution_height,
@@ -272,9 +276,8 @@ impl Model {
             // Clients conclude from the header which transfers are credited.
             let (credited, remaining): (Vec<_>, Vec<_>) =
                 pending.into_iter().partition(|transfer| {
-                    let credit =
-                        transfer.operation.get_credit().expect("a batch has only transfers");
-                    chunk.header.covers_credit(batch.id, credit.get_key())
+                    let mut keys = sum_transfers(std::slice::from_ref(transfer)).into_keys();
+                    keys.all(|key| chunk.header.covers_credit(batch.id, key))
                 });
             if batch.id.destination != shard || sum_transfers(&credited) != sums {
                 result = result.and(Err(Violation::UnmatchedCredit { batch: batch.id, height }));
@@ -301,11 +304,10 @@ impl Model {
         let sender = self.find_account(from, height);
         let digest = self.spec.get_signing_domain(height).compute_transaction_digest(&hash);
         if !sender.is_some_and(|sender| sender.public_key.verify(&digest, &signed.signature))
-            || signed
-                .transaction
-                .operation
-                .get_credit()
-                .is_some_and(|credit| credit.currency.0 >= self.currency_count)
+            || matches!(
+                signed.transaction.operation,
+                Operation::Transfer { currency, .. } if currency.0 >= self.currency_count
+            )
             || !(height..=max_expiry_height).contains(&expiry_height)
             || replay_key.get_payment_id().is_some_and(|id| {
                 [execution_height, height].into_iter().any(|height| {

@@ -26,6 +26,7 @@ mod payments;
 mod planning;
 mod proposers;
 mod read_barrier;
+mod records;
 mod recovery;
 mod regions;
 mod relays;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use basalt_runtime::TransactionRules;
 use basalt_runtime::testing::OPENING_BALANCE;
 use basalt_runtime::{NonceError, TransactionError, validate_payment_time};
 use basalt_types::{
@@ -71,9 +72,10 @@ impl Observer {
         for Chunk { header, body } in chunks {
             for (signed, outcome) in body.transactions.iter().zip(&body.outcomes) {
                 assert_eq!(*outcome, Outcome::Applied);
-                let credit = signed.transaction.operation.get_credit().unwrap();
-                let key = (header.get_batch_id(DESTINATION), credit.account);
-                self.pending.entry(key).or_insert((height, 0)).1 += credit.amount.0;
+                for credit in signed.transaction.list_credits() {
+                    let key = (header.get_batch_id(DESTINATION), credit.account);
+                    self.pending.entry(key).or_insert((height, 0)).1 += credit.amount.0;
+                }
             }
         }
         let last_height = ledger.shards()[DESTINATION.as_index()].last_chunk.height;
