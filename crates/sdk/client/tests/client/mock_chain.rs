@@ -7,6 +7,7 @@ use basalt_api::{
     TransactionStatus,
     testing::{finalize_chunks, sign_commit},
 };
+use basalt_runtime::TransactionRules;
 use basalt_runtime::{
     BuiltChunk, VerifiedTransaction, build_shards_trie,
     testing::{TestConfig, TestLedger},
@@ -307,7 +308,7 @@ impl MockChain {
         let destination = self.find_destination(&transaction.operation);
         let credit = destination.filter(|_| outcome == Outcome::Applied).and_then(|destination| {
             let (batch, key) =
-                (header.get_batch_id(destination), transaction.operation.get_credit()?.get_key());
+                (header.get_batch_id(destination), transaction.list_credits().next()?.get_key());
             let later_heights = self.heights.iter().skip(header.height.0 as usize - 1);
             let mut proofs = later_heights.map(|at| at.prove_chunk(destination));
             proofs.find(|proof| proof.chunk_header.0.covers_credit(batch, key))

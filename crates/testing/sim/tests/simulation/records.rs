@@ -1,12 +1,14 @@
 //! Account records, which the checker compares with its model at every block.
 
+use std::time::Duration;
+
 use basalt_sim::{FaultKind, Outage, Scenario};
 use basalt_types::{Height, ProtocolVersion, ShardId};
 
 use crate::support::*;
 
 #[test]
-fn records_match_the_model_while_replicas_lose_power_and_chunks_are_late() -> TestResult {
+fn records_match_the_model_while_replicas_lose_power_and_chunks_are_late_or_lost() -> TestResult {
     let mut scenario =
         Scenario { genesis_version: ProtocolVersion::V5, ..Scenario::new(get_seed(), 16, 4) };
     (scenario.account_count, scenario.workload.requests_per_second) = (64, 40);
@@ -20,9 +22,13 @@ fn records_match_the_model_while_replicas_lose_power_and_chunks_are_late() -> Te
         3 * SECOND,
     );
     simulation.set_interceptor(build_filter(|_, _, message| {
-        let is_late = find_manifest(message)
-            .is_some_and(|manifest| manifest.shard == ShardId(1) && manifest.height.0 % 4 == 0);
-        Some(SECOND * 7 / 10 * is_late.into())
+        let manifest = find_manifest(message).filter(|manifest| manifest.shard == ShardId(1));
+        // After a lost chunk, the next one applies batches that no block has counted.
+        match manifest.map(|manifest| manifest.height.0 % 6) {
+            Some(0) => Some(SECOND * 7 / 10),
+            Some(3) => None,
+            _ => Some(Duration::ZERO),
+        }
     }));
     let blocks = finalize_blocks(&mut simulation, 20)?;
     let chunks = Vec::from_iter(blocks.iter().flat_map(|record| &record.chunks));
