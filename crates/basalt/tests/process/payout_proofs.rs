@@ -125,7 +125,7 @@ async fn pruned_node_and_one_archive_pay_once_but_list_no_statement() {
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
     let payout = format!("{PAYOUT} --payout-id a {nodes} --journal");
     assert_eq!(run_payout(workspace, &format!("{payout} first")), [1, 0]);
-    for options in ["second", "third --trust-statement"] {
+    for options in ["second", "third"] {
         assert_eq!(run_payout(workspace, &format!("{payout} {options}")), [0, 1], "{options}");
     }
     assert_failure(workspace, &format!("statement 0 {nodes}"), "or name only one archive");
@@ -181,7 +181,7 @@ async fn replicas_that_omit_debits_or_fail_cause_no_second_payment() {
     assert_eq!(run_payout(workspace, payout), [1, 0]);
     network.ledger.wait_for_blocks(10).await;
     let build_copy = |journal, nodes: &[&str]| {
-        format!("{payout} --journal {journal} --trust-statement --node {}", nodes.join(","))
+        format!("{payout} --journal {journal} --node {}", nodes.join(","))
     };
     // A minority lists the debit. Without that node, the first run's lock reveals it.
     for (journal, nodes) in [
@@ -227,8 +227,7 @@ async fn rerun_pays_nothing_although_every_node_omits_the_debit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn rerun_that_trusts_statements_pays_nothing_although_every_node_omits_the_debit() {
+async fn rerun_pays_nothing_although_every_node_omits_a_debit_and_an_equal_credit() {
     let init_arguments = "--payment-id-window-ms 10000";
     let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
@@ -238,13 +237,9 @@ async fn rerun_that_trusts_statements_pays_nothing_although_every_node_omits_the
     // The proved balances reveal an omitted debit, unless an omitted credit cancels it.
     network.ledger.send_transfer(2, 0, 100).await;
     wait_for_next_window(&network).await;
-    // A run whose statement times out uses the proof instead, and pays nothing.
-    for journal in ["first", "second", "third"] {
-        let arguments =
-            format!("{payout} {NETWORK} --journal {journal} --trust-statement --node {lying}");
-        workspace.spawn_command(journal, &arguments).wait_for_exit().await;
-        assert_eq!(network.ledger.get_balance_changes([1]).await, [100], "known issue: paid twice");
-    }
+    let arguments = format!("{payout} {NETWORK} --journal lost --node {lying}");
+    workspace.spawn_command("lost", &arguments).wait_for_exit().await;
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -46,7 +46,11 @@ async fn refuses_invalid_and_edited_files() {
     let (workspace, payout) =
         (&network.workspace, "payout rows.csv --from 0 --currency USD --payout-id a");
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
-    assert_failure(workspace, "payout rows.csv --from 0 --currency USD", "that run's journal");
+    assert_failure(
+        workspace,
+        "payout rows.csv --from 0 --currency USD",
+        "first remove the rows that it paid",
+    );
     for (row, expected) in [
         ("BP95-2,1", "check digits"),
         ("2,1.234", "thousands separator"),
@@ -148,9 +152,9 @@ async fn pays_a_file_once_for_each_name() {
     workspace
         .write_file("rows.csv", "to,amount,reference\n1,1.00,\n1,1.00,000123\n1,1.00,2027-01\n");
     assert_eq!(run_payout(workspace, &morning), [3, 0]);
-    assert_failure(workspace, payout, r#"its latest payout is "morning""#);
+    assert_failure(workspace, payout, r#"latest payout is "morning""#);
     assert_eq!(run_payout(workspace, &evening), [3, 0]);
-    assert_failure(workspace, payout, r#"its latest payout is "evening""#);
+    assert_failure(workspace, payout, r#"latest payout is "evening""#);
     for name in ["Morning", "mor ning", "mórning"] {
         let mut command = workspace.create_command(&format!("{payout} --journal lost {NETWORK}"));
         let output = command.args(["--payout-id", name]).output().unwrap();
@@ -266,14 +270,12 @@ async fn simultaneous_copies_pay_each_row_once() {
 pub enum Fault {
     /// The node has pruned the blocks and statements through this height, and all past transactions.
     Pruned(Height),
-    /// Like `Pruned`, but the node retains the block at this height and the one before it.
-    PrunedStatement(Height),
     /// The node decides no look-up whose last payment id is that of a payout's lock, and was created
     /// before this Unix time in ms.
     PrunedLocks(u64),
     /// Like `PrunedLocks`, but for every payment id, and the node serves no chunk. It serves every block.
     PrunedProofs(u64),
-    /// The replicas that have the statements through this height do not answer.
+    /// The replicas that have the history through this height do not answer.
     Outage(Height),
     /// The node claims that every statement is empty.
     OmitsEntries,
@@ -300,9 +302,7 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
         };
         let first_height = first_height.map(|text| Height(text.parse().unwrap()));
         let last = match fault {
-            Fault::PrunedStatement(height) if !is_statement => height.saturating_sub(2),
-            Fault::Pruned(height) | Fault::PrunedStatement(height) => height,
-            Fault::Outage(height) if is_statement => height,
+            Fault::Pruned(height) | Fault::Outage(height) => height,
             _ => Height(0),
         };
         let is_pruned = first_height.is_some_and(|height| (Height(1)..=last).contains(&height));
@@ -443,11 +443,6 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
             format!("history from height {checked_height}.")
         };
     assert_failure(workspace, &refused, &expected);
-    let fault = Fault::PrunedStatement(checked_height);
-    assert_eq!(
-        run_json(workspace, &build_rerun(fault, "--trust-statement --dry-run").await)["row_count"],
-        2
-    );
     let accepted = build_rerun(Fault::Pruned(checked_height.saturating_sub(1)), "").await;
     assert_eq!(run_payout(workspace, &accepted), [1, 1]);
     assert_eq!(network.ledger.get_balance_changes([1, 3]).await, [100, 100]);

@@ -250,7 +250,7 @@ impl RecordedNetwork {
         self.workspace.run_command(&format!(
             "transfer {options} --to BP95-1 --amount 1 --reference may --payment-id {id}"
         ));
-        let write_payout = |rows: &str, new_payments| {
+        let write_payout = |rows: &str, new_payments: &str| {
             self.workspace.write_file("rows.csv", format!("to,amount,reference\n{rows}"));
             format!("payout rows.csv {options} --payout-id renamed {new_payments}")
         };
@@ -261,6 +261,8 @@ impl RecordedNetwork {
         for row in ["BP95-1,1,may", "BP95-1,1,", "BP95-1,10,año-10"] {
             assert_earlier_payment(&write_payout(row, "--new-payments"));
         }
+        let lying = start_faulty_node(self.ledger.nodes[0].api_url(), Fault::OmitsEntries).await;
+        assert_earlier_payment(&write_payout("BP95-1,10,año-10", &format!("--node {lying}")));
         for row in ["BP95-1,1,May-27", "BP95-1,10,converted"] {
             assert_earlier_payment(&write_payout(row, ""));
         }

@@ -10,6 +10,7 @@ mod epochs;
 mod error;
 mod key_file;
 mod network;
+mod terms;
 
 pub use amount::{AmountError, AmountNotation, NotationError, format_amount, parse_amount};
 pub use csv_reader::{CsvError, CsvReader, CsvRow, is_refused_control};
@@ -26,3 +27,4 @@ pub use key_file::{
     parse_public_key, redact_error_message, refuse_unmarked_key,
 };
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};
+pub use terms::{TermError, parse_account, parse_currency, parse_positive_amount};

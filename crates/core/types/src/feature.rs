@@ -26,6 +26,8 @@ pub enum Feature {
     SnapshotCycles,
     /// A payment id selects the one registrar that may use it for an opening.
     RegistrarSelection,
+    /// Payouts with a name send transactions. Earlier blocks have none of them.
+    NamedPayouts,
     /// A block includes a late chunk only while the recipients that it declined are still unknown.
     UnknownRecipientLists,
     /// The committee of all validators may certify a chunk.
@@ -60,6 +62,7 @@ impl Feature {
             | Self::LargePaymentProofs
             | Self::ReplicaRepair
             | Self::SnapshotCycles
+            | Self::NamedPayouts
             | Self::RegistrarSelection => ProtocolVersion::V3,
             Self::UnknownRecipientLists
             | Self::FullCommittees

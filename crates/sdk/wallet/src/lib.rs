@@ -4,6 +4,7 @@ mod account;
 mod key;
 mod output;
 mod payout;
+mod payout_report;
 mod receipt;
 mod saved_height;
 mod statement;
@@ -11,7 +12,7 @@ mod status;
 mod transfer;
 mod wallet;
 
-pub use payout::MIN_PAYOUT_WINDOW_BLOCKS;
+pub use basalt_payout::MIN_PAYOUT_WINDOW_BLOCKS;
 
 use std::process::ExitCode;
 

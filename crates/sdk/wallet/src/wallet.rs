@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
 use basalt_client::{
     Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Sender, apply_deadline,
@@ -158,12 +158,7 @@ impl Wallet {
 
     /// Parses an account id. Only test networks accept a number without check digits.
     pub fn parse_account(&self, text: &str) -> anyhow::Result<AccountId> {
-        if self.is_test_network()
-            && let Ok(number) = text.parse()
-        {
-            return Ok(AccountId(number));
-        }
-        Ok(text.parse()?)
+        Ok(basalt_files::parse_account(text, self.is_test_network())?)
     }
 
     /// Like [`Self::parse_account`], with the argument's `name` and value in the error.
@@ -172,11 +167,7 @@ impl Wallet {
     }
 
     pub fn parse_currency(&self, code: &str) -> anyhow::Result<CurrencyId> {
-        self.spec().find_currency(code).with_context(|| {
-            let codes: Vec<&str> =
-                self.spec().iter_currencies().map(|entry| &entry.code[..]).collect();
-            format!("the currency is {code:?}, expected one of {}", codes.join(", "))
-        })
+        Ok(basalt_files::parse_currency(self.spec(), code)?)
     }
 
     /// Calls `parse`, and again if it fails and the network has a currency that the saved epochs lack.
@@ -195,9 +186,7 @@ impl Wallet {
 
     /// Parses a positive amount in major units.
     pub fn parse_amount(&self, text: &str, currency: CurrencyId) -> anyhow::Result<Amount> {
-        let amount = basalt_files::parse_amount(text, self.get_currency(currency))?;
-        ensure!(amount.0 > 0, "the amount must be greater than zero");
-        Ok(amount)
+        Ok(basalt_files::parse_positive_amount(text, self.get_currency(currency))?)
     }
 
     pub fn get_currency(&self, currency: CurrencyId) -> &Currency {

@@ -4,10 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use basalt_types::PaymentId;
 
-use super::{
+use crate::{
+    Outcome, Payment, PayoutRow,
     ids::{FIRST_HASHED_POSITION, Lock, PayoutIds, Positions, Round, RowKey, get_hashed_position},
-    input::{Payment, PayoutRow},
-    journal::Outcome,
 };
 
 pub struct RowMatcher<'a> {
@@ -95,7 +94,7 @@ impl<'a> RowMatcher<'a> {
     }
 
     /// Returns every id that a run of these rows can use in `round`, in the order of `sorted_rows`.
-    pub fn list_ids(&self, round: Round, positions: Positions) -> Vec<PaymentId> {
+    fn list_ids(&self, round: Round, positions: Positions) -> Vec<PaymentId> {
         let get_id = |(sorted_index, (key, index)): (usize, &(RowKey, usize))| match positions {
             Positions::Sorted => self.ids.get_row_id(round, sorted_index, key),
             Positions::Hashed => self.ids.get_row_id(round, self.hashed_positions[*index], key),
@@ -149,7 +148,7 @@ mod tests {
     use serde::Deserialize;
 
     use super::*;
-    use crate::payout::ids::parse_payout_id;
+    use crate::PayoutName;
 
     #[derive(Deserialize)]
     struct Vector {
@@ -166,10 +165,10 @@ mod tests {
 
     #[test]
     fn agrees_with_the_shared_vectors() {
-        let text = include_str!("../../../../../clients/payout-vectors.json");
+        let text = include_str!("../../../../clients/payout-vectors.json");
         for vector in serde_json::from_str::<Vec<Vector>>(text).unwrap() {
-            let name = parse_payout_id(&vector.payout_id).unwrap();
-            let ids = PayoutIds::new(vector.sender, &name, vector.window_ms);
+            let name: PayoutName = vector.payout_id.parse().unwrap();
+            let ids = PayoutIds::new(vector.sender, name.as_str(), vector.window_ms);
             let window_start_ms = ids.compute_window_start_ms(vector.chain_time_ms);
             let round = Round { window_start_ms, index: vector.round };
             let build_row = |(id, payment)| PayoutRow { line: 0, id, payment };
@@ -180,7 +179,7 @@ mod tests {
                 let transaction =
                     Transaction { from, replay_key, expiry_height: Height(1), operation };
                 let attempt = Attempt { transaction, created_after: Height(0) };
-                Outcome::from_attempt(&attempt, &Default::default())
+                Outcome::from_attempt(&attempt, &Default::default()).unwrap()
             };
             let paid = Vec::from_iter(vector.paid.into_iter().map(build_outcome));
             let matcher = RowMatcher::new(ids, &rows);

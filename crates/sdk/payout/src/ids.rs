@@ -13,15 +13,14 @@
 
 use std::str::FromStr;
 
-use anyhow::ensure;
-use basalt_types::{AccountId, Amount, CurrencyId, Operation, PaymentId};
+use basalt_types::{AccountId, Amount, CurrencyId, Operation, PaymentId, has_secret_key_prefix};
 use icu_properties::{
     CodePointMapData, CodePointSetData,
     props::{DefaultIgnorableCodePoint, GeneralCategory},
 };
 use unicode_normalization::{UnicodeNormalization, char::canonical_combining_class};
 
-use super::input::Payment;
+use crate::{Payment, PayoutError};
 
 /// Maximum number of rows in a file. The position after the last row is the lock's.
 pub const MAX_ROW_COUNT: usize = (1 << 24) - 1;
@@ -44,24 +43,42 @@ const FOLDED_CHARACTERS: [(&str, &str); 11] = [
     ("œ", "oe"),
     ("ŧ", "t"),
 ];
-/// Starts the name that a payout of an earlier release gets. Its earlier payments do not carry it.
+/// Starts the name under which releases 0.3.0 and 0.4.0 continued an unnamed payout.
 pub const DERIVED_NAME_PREFIX: &str = "unnamed-";
 
-/// Parses the value of `--payout-id`.
-pub fn parse_payout_id(text: &str) -> anyhow::Result<String> {
-    let name: String = text.nfc().collect();
-    ensure!(
-        (1..=MAX_NAME_BYTES).contains(&name.len())
-            && name.trim() == name
-            && !name.contains(is_invisible),
-        "expected 1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
-    );
-    ensure!(
-        !fold_name(&name).starts_with(DERIVED_NAME_PREFIX),
-        "names that start with {DERIVED_NAME_PREFIX} stand for payouts of earlier releases, which \
-         only their journal identifies; pass that journal and omit --payout-id"
-    );
-    Ok(name)
+/// The name of a payout, in NFC. Runs with one sender and name pay each row once.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PayoutName(String);
+
+impl PayoutName {
+    /// Returns the name.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for PayoutName {
+    type Err = PayoutError;
+
+    fn from_str(text: &str) -> Result<Self, PayoutError> {
+        let name: String = text.nfc().collect();
+        refuse_unless!(
+            (1..=MAX_NAME_BYTES).contains(&name.len())
+                && name.trim() == name
+                && !name.contains(is_invisible),
+            "expected 1 to {MAX_NAME_BYTES} bytes without invisible characters or surrounding spaces"
+        );
+        refuse_unless!(
+            !has_secret_key_prefix(name.as_bytes()),
+            "the payout's name is a secret key"
+        );
+        refuse_unless!(
+            !fold_name(&name).starts_with(DERIVED_NAME_PREFIX),
+            "names that start with {DERIVED_NAME_PREFIX} stand for payouts of releases before 0.3.0, \
+             which this release does not continue"
+        );
+        Ok(Self(name))
+    }
 }
 
 /// Returns whether `character` is not U+0020 and is shown as nothing or as a space, or is unassigned.
@@ -139,10 +156,7 @@ impl PayoutIds {
             let input = [&sender.0.to_be_bytes(), name.as_bytes()].concat();
             blake3::derive_key("basalt payout id", &input)
         });
-        let phase = match name.starts_with(DERIVED_NAME_PREFIX) {
-            true => sender.0 + 1,
-            false => u64::from_be_bytes(*seed.last_chunk().expect("a hash has 32 bytes")),
-        };
+        let phase = u64::from_be_bytes(*seed.last_chunk().expect("a hash has 32 bytes"));
         Self { seed, exact_seed, window_ms, phase_ms: phase % window_ms }
     }
 
@@ -153,13 +167,17 @@ impl PayoutIds {
         elapsed_ms / self.window_ms * self.window_ms + self.phase_ms
     }
 
+    /// Returns whether `id` belongs to a row or a lock of this payout.
+    pub fn has_prefix(&self, id: PaymentId) -> bool {
+        let round = Round::from_id(id);
+        round.window_start_ms % self.window_ms == self.phase_ms
+            && self.get_lock_id(round).0[..10] == id.0[..10]
+    }
+
     /// Returns whether `id` belongs to a row of this payout. A lock of release 0.3.0 executed if
     /// the sender had the greatest possible balance.
     pub fn contains(&self, id: PaymentId) -> bool {
-        let round = Round { window_start_ms: id.get_created_ms(), index: 0 };
-        round.window_start_ms % self.window_ms == self.phase_ms
-            && self.get_lock_id(round).0[..10] == id.0[..10]
-            && self.get_lock_id(round).0[11..] != id.0[11..]
+        self.has_prefix(id) && self.get_lock_id(Round::from_id(id)) != id
     }
 
     pub fn get_lock_id(&self, round: Round) -> PaymentId {
@@ -271,7 +289,8 @@ mod tests {
     #[test]
     fn lock_goes_to_an_account_that_cannot_be_opened() {
         let (sender, shard_count) = (AccountId(7), 4);
-        let to = Payment::from_operation(&Lock::default().to_operation(sender, shard_count)).to;
+        let to =
+            Payment::from_operation(&Lock::default().to_operation(sender, shard_count)).unwrap().to;
         assert_eq!(to.get_shard(shard_count), sender.get_shard(shard_count));
         assert_eq!(to.get_leaf_index(shard_count), u64::from(u32::MAX));
 
@@ -283,7 +302,7 @@ mod tests {
 
     #[test]
     fn folds_the_names_of_the_shared_vectors() {
-        let text = include_str!("../../../../../clients/payout-name-vectors.json");
+        let text = include_str!("../../../../clients/payout-name-vectors.json");
         for names in serde_json::from_str::<Vec<Vec<String>>>(text).unwrap() {
             assert!(names.iter().all(|name| fold_name(name) == names[0]), "{names:?}");
         }
@@ -292,12 +311,14 @@ mod tests {
     #[test]
     fn refuses_names_with_invisible_differences() {
         let long_name = "a".repeat(MAX_NAME_BYTES + 1);
-        for text in ["", " a", "a\r", "a\tb", "\u{feff}a", "a\u{200b}", "a\u{a0}b", &long_name] {
-            assert!(parse_payout_id(text).is_err(), "{text:?}");
+        for text in
+            ["", " a", "a\r", "a\tb", "\u{feff}a", "a\u{200b}", "a\u{a0}b", "Unnamed-1", &long_name]
+        {
+            assert!(text.parse::<PayoutName>().is_err(), "{text:?}");
         }
         for character in "\u{34f}\u{378}\u{115f}\u{180b}\u{2800}\u{3164}\u{fe0f}\u{e0100}".chars() {
-            assert!(parse_payout_id(&format!("a{character}")).is_err(), "{character:?}");
+            assert!(format!("a{character}").parse::<PayoutName>().is_err(), "{character:?}");
         }
-        assert_eq!(parse_payout_id("no\u{301}mina 1").unwrap(), "n\u{f3}mina 1");
+        assert_eq!("no\u{301}mina 1".parse::<PayoutName>().unwrap().0, "n\u{f3}mina 1");
     }
 }

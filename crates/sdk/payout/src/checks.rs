@@ -1,0 +1,57 @@
+//! Optional checks that find, before anything is sent, the rows that the ledger would decline.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use basalt_types::{Amount, CurrencyId};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+
+use crate::{Payment, Payout, PayoutError, PayoutRow, error::report_rows, row::format_money};
+
+const MAX_CONCURRENT_READS: usize = 16;
+
+impl Payout<'_> {
+    /// Checks that every recipient has been opened, with one proved read per shard.
+    pub async fn check_recipients(&self) -> Result<(), PayoutError> {
+        let (client, spec, rows) = (self.client, self.client.spec(), self.matcher.rows);
+        let shards = BTreeSet::from_iter(rows.iter().map(|row| spec.get_shard(row.payment.to)));
+        let account_counts: BTreeMap<_, _> = stream::iter(shards)
+            .map(|shard| client.get_account_count(shard).map_ok(move |count| (shard, count)))
+            .buffer_unordered(MAX_CONCURRENT_READS)
+            .try_collect()
+            .await?;
+        let mut errors = Vec::new();
+        for PayoutRow { line, payment: Payment { to, .. }, .. } in rows {
+            if to.get_leaf_index(spec.shard_count()) >= account_counts[&spec.get_shard(*to)].into()
+            {
+                errors.push(format!("line {line}: account {to} has not been opened"));
+            }
+        }
+        report_rows("the payout", &errors)
+    }
+
+    /// [Reconciles](Self::reconcile_rows) the rows, and checks that the sender can fund the unpaid
+    /// ones. Returns their total for each currency.
+    pub async fn check_funds(&mut self) -> Result<BTreeMap<CurrencyId, Amount>, PayoutError> {
+        let (spec, sender) = (self.client.spec(), self.sender);
+        // The balance precedes the reconciliation, so that a concurrent run's debits do not count twice.
+        let balances = self.client.get_account(sender).await?.map(|account| account.balances);
+        self.reconcile_rows().await?;
+        let mut totals = BTreeMap::<CurrencyId, Amount>::new();
+        for payment in self.iter_unsent_rows() {
+            let total = totals.entry(payment.currency).or_default();
+            refuse_unless!(total.0 <= u64::MAX - payment.amount.0, "the total exceeds 64 bits");
+            total.0 += payment.amount.0;
+        }
+        for (&currency, &total) in &totals {
+            let find_balance = || balances.as_ref()?.get(&spec.get_currency(currency)?.code);
+            let balance = find_balance().copied().unwrap_or_default();
+            refuse_unless!(
+                total <= balance,
+                "the unpaid rows total {}, but account {sender} has {}; nothing was sent",
+                format_money(spec, total, currency),
+                format_money(spec, balance, currency),
+            );
+        }
+        Ok(totals)
+    }
+}

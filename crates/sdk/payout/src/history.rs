@@ -1,0 +1,229 @@
+//! Proves which payments a payout has made, against one untrusted node.
+//!
+//! Every payment follows a lock of its window. From protocol version 5 on, the sender's leaf points
+//! to its locks, so only the sender's records from each of the payout's locks to the end of that
+//! window are read. Earlier heights have no pointers, and all of their chunks are scanned.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    pin::pin,
+};
+
+use basalt_api::TransactionState;
+use basalt_client::{Attempt, ClientError, PaymentStatus};
+use basalt_types::{Feature, Height, Outcome::Applied, PaymentId, Transaction};
+use futures::TryStreamExt;
+
+use crate::{Outcome, Payout, PayoutError, ids::Lock, scan::Scan};
+
+/// The heights of one id window in which the payout may have paid.
+struct LockedWindow {
+    from_height: Height,
+    /// The window's rounds end once the payout has this many payments, earlier ones included.
+    max_payment_count: usize,
+}
+
+/// The ids of a payout's payments, as far as a search has come.
+struct FoundPayments {
+    ids: HashSet<PaymentId>,
+    new_ids: Vec<PaymentId>,
+    /// Whether the sender has used any id of the payout in the searched heights.
+    has_used_id: bool,
+}
+
+impl FoundPayments {
+    fn count_through_window(&self, window_start_ms: u64) -> usize {
+        self.ids.iter().filter(|id| id.get_created_ms() <= window_start_ms).count()
+    }
+}
+
+impl Payout<'_> {
+    /// Returns a height through which the payout has no payment: the sender was not opened, or the
+    /// chain had a version before 3, under which no payout with a name sends anything.
+    pub(crate) async fn find_first_heights(&self) -> Result<[Height; 2], PayoutError> {
+        let (client, spec, sender) = (self.client, self.client.spec(), self.sender);
+        let height = client.get_verified_height();
+        let [mut min_height, mut upgrade_height] = [Height(0); 2];
+        if !spec.genesis().version.has(Feature::NamedPayouts) {
+            let has_version = |height| async move {
+                Ok(client.get_block(height).await?.header.version.has(Feature::NamedPayouts))
+            };
+            refuse_unless!(
+                has_version(height).await?,
+                "block {height} precedes protocol version 3, which a payout needs; nothing was \
+                 sent. Upgrade the nodes first"
+            );
+            [min_height, upgrade_height] = bisect_heights(height, has_version).await;
+        }
+        let genesis_count = spec.genesis().shards[spec.get_shard(sender).as_index()].account_count;
+        if self.state.checked_height == Height(0)
+            && !spec.genesis().version.has(Feature::AccountRecords)
+            && sender.get_leaf_index(spec.shard_count()) >= genesis_count.into()
+        {
+            let is_open = |height| client.is_account_open(sender, height);
+            min_height = min_height.max(bisect_heights(height, is_open).await[0]);
+        }
+        Ok([min_height, upgrade_height])
+    }
+
+    /// Returns the payments that the run lacks, from `from_height` through `to_height`. Fails unless
+    /// proofs show that there are no others.
+    pub(crate) async fn prove_new_payments(
+        &self,
+        from_height: Height,
+        to_height: Height,
+    ) -> Result<Vec<Outcome>, PayoutError> {
+        if from_height > to_height {
+            return Ok(Vec::new());
+        }
+        let ids = self.state.paid.iter().filter_map(|outcome| outcome.payment_id).collect();
+        let mut found = FoundPayments { ids, new_ids: Vec::new(), has_used_id: false };
+        let first_record_height = self.client.find_first_record_height().await?;
+        let pointer_height = first_record_height.unwrap_or(to_height.next()).max(from_height);
+        let scanned_heights = [from_height, pointer_height.saturating_sub(1).min(to_height)];
+        self.collect_payments(&mut found, scanned_heights, usize::MAX).await?;
+        if pointer_height <= to_height {
+            let may_be_locked = found.has_used_id || self.state.checked_height > Height(0);
+            let windows =
+                self.list_locked_windows([pointer_height, to_height], may_be_locked).await?;
+            for (start_ms, LockedWindow { from_height, max_payment_count }) in windows {
+                let missing_count =
+                    max_payment_count.saturating_sub(found.count_through_window(start_ms));
+                if missing_count > 0 {
+                    let last_height = self.find_last_height(start_ms, to_height).await?;
+                    self.collect_payments(&mut found, [from_height, last_height], missing_count)
+                        .await?;
+                }
+            }
+        }
+        self.fetch_credits(&found.new_ids).await
+    }
+
+    /// Returns the windows that have a lock within `heights`, by their start. With `may_be_locked`,
+    /// it adds the window that is open before those heights, whose lock may precede them.
+    async fn list_locked_windows(
+        &self,
+        [from_height, to_height]: [Height; 2],
+        may_be_locked: bool,
+    ) -> Result<BTreeMap<u64, LockedWindow>, ClientError> {
+        let (client, ids, mut windows) = (self.client, &self.matcher.ids, BTreeMap::new());
+        if may_be_locked {
+            let block = client.get_block(from_height.saturating_sub(1)).await?;
+            let window = LockedWindow { from_height, max_payment_count: usize::MAX };
+            windows.insert(ids.compute_window_start_ms(block.header.timestamp_ms), window);
+        }
+        for event in client.list_locks(self.sender, from_height, to_height).await? {
+            let Transaction { replay_key, operation, .. } = &event.transaction;
+            if let Some(id) = replay_key.get_payment_id().filter(|&id| ids.has_prefix(id)) {
+                let window =
+                    LockedWindow { from_height: event.cursor.height, max_payment_count: 0 };
+                let count =
+                    &mut windows.entry(id.get_created_ms()).or_insert(window).max_payment_count;
+                *count = Lock::from_operation(operation)
+                    .map_or(usize::MAX, |lock| lock.row_count)
+                    .max(*count);
+            }
+        }
+        Ok(windows)
+    }
+
+    /// Returns the last height through `max_height` that can include an id of the window: that of
+    /// the first block that is dated after it.
+    async fn find_last_height(
+        &self,
+        window_start_ms: u64,
+        max_height: Height,
+    ) -> Result<Height, ClientError> {
+        let end_ms = window_start_ms + self.client.spec().parameters().get_payment_id_window_ms();
+        if self.client.get_verified_timestamp_ms() <= end_ms {
+            return Ok(max_height);
+        }
+        Ok(self.client.find_height_before(end_ms + 1).await?.next().min(max_height))
+    }
+
+    /// Adds the payments within `heights`. It may stop once `max_count` of them are new.
+    async fn collect_payments(
+        &self,
+        found: &mut FoundPayments,
+        [from_height, to_height]: [Height; 2],
+        max_count: usize,
+    ) -> Result<(), ClientError> {
+        if from_height > to_height {
+            return Ok(());
+        }
+        let (ids, initial_count) = (&self.matcher.ids, found.new_ids.len());
+        let mut pages =
+            pin!(self.client.stream_sent_transactions(self.sender, from_height, to_height));
+        while found.new_ids.len() - initial_count < max_count
+            && let Some(events) = pages.try_next().await?
+        {
+            for event in events {
+                let Some(id) = event.transaction.replay_key.get_payment_id() else { continue };
+                found.has_used_id |= ids.has_prefix(id);
+                if ids.contains(id) && event.outcome == Applied && found.ids.insert(id) {
+                    found.new_ids.push(id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the transfers that have used `payment_ids`, once each is credited.
+    async fn fetch_credits(&self, payment_ids: &[PaymentId]) -> Result<Vec<Outcome>, PayoutError> {
+        let (client, from) = (self.client, self.sender);
+        let (mut receipts, mut attempts) = (Vec::new(), Vec::new());
+        for (&payment_id, status) in
+            payment_ids.iter().zip(client.fetch_payments(from, payment_ids).await?)
+        {
+            let PaymentStatus::Executed(receipt) = status else {
+                let message = format!("no node proves the outcome of payment {payment_id}");
+                return Err(PayoutError::Refused(message));
+            };
+            if receipt.status.state == TransactionState::Debited {
+                let (replay_key, operation) = (payment_id.into(), receipt.operation);
+                let expiry_height = receipt.id.expiry_height;
+                let transaction = Transaction { from, replay_key, expiry_height, operation };
+                attempts.push(Attempt { transaction, created_after: Height(0) });
+            } else {
+                receipts.push(receipt);
+            }
+        }
+        if !attempts.is_empty() {
+            let describe_error =
+                |error| format!("a row is debited, but its credit is not final: {error}");
+            let result = client.wait_for_outcomes(&attempts).await;
+            receipts.extend(result.map_err(|error| PayoutError::Stalled(describe_error(error)))?);
+        }
+        let convert_receipt = |receipt| {
+            let outcome = Outcome::from_receipt(receipt);
+            outcome.filter(|outcome| outcome.status.state == TransactionState::Credited).ok_or_else(
+                || {
+                    PayoutError::Refused(format!(
+                        "no node proves the credit of transfer {}",
+                        receipt.id
+                    ))
+                },
+            )
+        };
+        receipts.iter().map(convert_receipt).collect()
+    }
+}
+
+/// Returns a height at which `predicate` is false, or 0, and one from which it is true. It must be
+/// true at `high`, and stay true once it is.
+async fn bisect_heights<F: Future<Output = Result<bool, ClientError>>>(
+    mut high: Height,
+    predicate: impl Fn(Height) -> F,
+) -> [Height; 2] {
+    let (mut false_height, mut low) = (Height(0), Height(1));
+    while low < high {
+        let middle = Height(low.0.midpoint(high.0));
+        match predicate(middle).await {
+            Ok(true) => high = middle,
+            Ok(false) => (false_height, low) = (middle, middle.next()),
+            // An unavailable height tightens neither bound, but a later one may.
+            Err(_) => low = middle.next(),
+        }
+    }
+    [false_height, high]
+}
