@@ -39,4 +39,5 @@ use height::ChunkHeight;
 pub(crate) use pipeline::ChunkJobResult;
 pub(crate) use pipelines::{ChunkPipelines, ProposalState};
 pub(crate) use planner::Planner;
+pub(crate) use sent_chunk::MAX_PUSHED_BATCH_BYTES;
 pub(crate) use source::{BuildInput, ChunkSource};

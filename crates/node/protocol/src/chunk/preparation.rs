@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use basalt_runtime::{
     BuildError, BuiltChunk, ChunkContext, ShardState, VerifiedBatch, build_chunk,
 };
-use basalt_types::ShardId;
+use basalt_types::{Feature, ShardId};
 
 use super::batch_exchange::build_offers;
 use super::dissemination::{RelayAllowance, choose_layout};
@@ -131,7 +131,9 @@ impl ChunkSetup {
     ) -> PreparedChunk {
         let payload = Payload { bytes: std::mem::take(&mut built.witness), credit_bytes: 0 };
         // The other producers exchange their batches with the producer, not with its backup.
-        let has_exchange = self.config.same_block_credits && !self.is_backup;
+        let has_exchange = self.config.same_block_credits
+            && !self.is_backup
+            && !self.context.ledger.rules().has(Feature::CreditOverlay);
         let mut offers = Vec::new();
         if has_exchange {
             offers = build_offers(&self.context.spec, &self.identity.network_key, &built);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_runtime::BuildError;
-use basalt_types::{IncludedChunk, ReceiptBatch, ShardId};
+use basalt_types::{Feature, IncludedChunk, ReceiptBatch, ShardId};
 
 use super::batch_exchange::BatchExchange;
 use super::certificate_sender::CertificateSender;
@@ -92,7 +92,10 @@ impl Producer {
             (self.omission_cause, self.stage) = (Some(OmissionCause::UnderReplicated), Stage::Idle);
         } else {
             self.omission_cause = Some(OmissionCause::ProducerBehind);
-            if source.is_current(&context.chain) {
+            let may_wait = context.timers.poll_deadline(height.start).is_pending();
+            if source.is_current(&context.chain)
+                && !(may_wait && source.is_awaiting_batch(&context.chain))
+            {
                 self.stage = Stage::Idle;
                 start_transfer_build(context, height, source, self.shard, budget_divisor);
             }
@@ -179,7 +182,10 @@ impl Producer {
             // The replicas get the transfers of a divided batch with its first part.
             (batch.batch().credits.first() == credits.first()).then(|| batch.delivery().clone())
         };
-        let receipts = chunk.body.incoming.iter().filter_map(find_delivery).collect();
+        // Under the credit overlay, the replicas have had the batches since their debits.
+        let is_needed = !height.parent.rules().has(Feature::CreditOverlay);
+        let receipts =
+            chunk.body.incoming.iter().filter(|_| is_needed).filter_map(find_delivery).collect();
         self.omission_cause = None;
         self.stage = Stage::Sent(SentChunk::announce(context, height, prepared, receipts).into());
     }

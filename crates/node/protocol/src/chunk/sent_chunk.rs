@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use basalt_chain::Committee;
-use basalt_types::{Chunk, Height, IncludedChunk, ReceiptDelivery, ShardId};
+use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::{Chunk, Feature, Height, IncludedChunk, ReceiptDelivery, ShardId};
 
 use super::dissemination::Dissemination;
 use super::preparation::{ChunkSetup, Payload, PreparedChunk};
@@ -11,6 +12,9 @@ use super::progress::EVIDENCE_DIVISOR;
 use super::{ChunkHeight, aggregator::Aggregator, growth::Growth};
 use crate::context::Context;
 use crate::{Event, HeightMessage, HeightStep, Message, MulticastContent};
+
+/// A destination cannot verify a batch before a proposal has its chunk, so it requests a larger one.
+pub(crate) const MAX_PUSHED_BATCH_BYTES: usize = 256 << 10;
 
 /// Time from the start of a height at which results are sent even without a certificate.
 const RESULT_DELAY_MS: u32 = 450;
@@ -44,6 +48,17 @@ pub(super) struct SentChunk {
     delivered_height: Height,
 }
 
+/// Sends each of `deliveries` to its destination's next producer, which passes it on to all replicas.
+fn send_batches(context: &mut Context, height: &ChunkHeight, deliveries: Vec<ReceiptDelivery>) {
+    for delivery in deliveries {
+        if count_encoded_bytes(&delivery) <= MAX_PUSHED_BATCH_BYTES {
+            let producer =
+                height.parent.following_duties().get_chunk_producer(delivery.id.destination);
+            context.send([producer], Message::Receipts(vec![delivery]));
+        }
+    }
+}
+
 impl SentChunk {
     /// Announces `prepared`, whose payloads have been sent, and which applies `receipts`.
     pub fn announce(
@@ -52,13 +67,16 @@ impl SentChunk {
         prepared: PreparedChunk,
         receipts: Vec<ReceiptDelivery>,
     ) -> Self {
-        let PreparedChunk { setup, built, payload, sent_at, .. } = prepared;
+        let PreparedChunk { setup, mut built, payload, sent_at, .. } = prepared;
         let (header, witness_bytes) = (Box::new(built.chunk.header.clone()), payload.bytes.len());
         let (shard, transaction_count) = (header.shard, built.chunk.body.transactions.len());
         let announcement =
             HeightMessage::ChunkAnnouncement { header, witness_bytes: witness_bytes as u32 };
         let aggregators = height.duties().list_aggregators(shard, setup.is_backup);
         height.send(context, aggregators, announcement);
+        if height.parent.rules().has(Feature::CreditOverlay) {
+            send_batches(context, height, std::mem::take(&mut built.deliveries));
+        }
         context.report_step(HeightStep::ChunkBuilt);
         context.outbox.report_event(Event::ChunkProduced {
             shard,

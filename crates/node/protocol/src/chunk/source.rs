@@ -23,6 +23,10 @@ pub(crate) trait ChunkSource {
     /// Returns whether the state is the shard's state at the head.
     fn is_current(&self, chain: &HeightContext) -> bool;
 
+    /// Returns whether a counted batch is missing, and will probably arrive soon. Without it, a chunk
+    /// can neither spend its credits nor decline any transfer for insufficient funds.
+    fn is_awaiting_batch(&self, chain: &HeightContext) -> bool;
+
     /// Returns the material for a witness of about `byte_budget`.
     fn select_input(&self, byte_budget: usize) -> BuildInput;
 

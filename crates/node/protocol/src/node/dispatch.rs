@@ -85,6 +85,12 @@ impl Node {
                     context.send_answer(peer, Message::HistoryReports(answer));
                 }
             }
+            (Message::Request(Request::Receipts(ids)), _) => {
+                let find_batch = |id: basalt_types::BatchId| {
+                    self.replicas.get(&id.destination)?.receipts.find_verified(id)
+                };
+                self.server.handle_batch_request(context, peer, ids, find_batch)
+            }
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),
             (Message::Safety(message), _) => {
                 let (record, consensus) = (self.write_ahead.record(), &self.current.consensus);

@@ -64,7 +64,13 @@ impl Node {
                 current.assembler.finish_verification(context, offers, &invalid_indexes)
             }
             HeightJobResult::BlockVerified { block_hash, is_valid } => {
-                current.consensus.candidates.finish_verification(context, block_hash, is_valid)
+                current.consensus.candidates.finish_verification(context, block_hash, is_valid);
+                if let Some(block) = current.consensus.find_block(&block_hash).filter(|_| is_valid)
+                {
+                    for replica in self.replicas.values_mut() {
+                        replica.receipts.observe_proposal(&context.chain, &block);
+                    }
+                }
             }
             HeightJobResult::VotesAggregated(vote, output) => {
                 current.consensus.finish_aggregation(context, vote, output)

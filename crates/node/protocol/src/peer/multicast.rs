@@ -26,6 +26,8 @@ pub enum MulticastContent {
     Chunk { chunk: Arc<Chunk>, receipts: Vec<ReceiptDelivery> },
     /// As in [`Message::Transactions`].
     Transactions(Vec<(SignedTransaction, PublicKey)>),
+    /// Credit batches of chunks that are not final yet. Sent only under the credit overlay.
+    Receipts(Vec<ReceiptDelivery>),
 }
 
 /// A message from one replica of `shard` to all others.
@@ -49,6 +51,7 @@ impl Multicast {
             MulticastContent::Chunk { chunk, receipts } => {
                 vec![Message::Receipts(receipts), Message::Chunks(vec![chunk])]
             }
+            MulticastContent::Receipts(receipts) => vec![Message::Receipts(receipts)],
             MulticastContent::Transactions(transactions) => {
                 vec![Message::Transactions { shard: self.shard, transactions }]
             }

@@ -157,8 +157,8 @@ impl Context {
         known_holder.into_iter().chain(guesses).map(PeerId::from).chain(other_source).collect()
     }
 
-    /// `height` is the chunk's execution height or that of its block.
-    fn find_endorsers(&self, shard: ShardId, height: Height) -> Option<Vec<ValidatorId>> {
+    /// Returns the signers of a recent chunk. `height` is its execution height or that of its block.
+    pub fn find_endorsers(&self, shard: ShardId, height: Height) -> Option<Vec<ValidatorId>> {
         let find_recent = |height| {
             self.chain.recent_blocks.iter().find(|recent| recent.duties.height() == height)
         };

@@ -15,6 +15,10 @@ impl ChunkSource for Replica {
         self.follower.is_current(chain)
     }
 
+    fn is_awaiting_batch(&self, chain: &HeightContext) -> bool {
+        self.receipts.is_awaiting_batch(chain)
+    }
+
     fn select_input(&self, byte_budget: usize) -> BuildInput {
         BuildInput {
             view: self.follower.view.clone(),

@@ -11,7 +11,7 @@ use basalt_types::{
 };
 
 use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
-use super::{follower::get_shard_store, receipts::request_batches};
+use super::{batch_requests::request_batches, follower::get_shard_store};
 use crate::context::outbox::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};

@@ -1,5 +1,7 @@
 //! Everything that a node does for one shard that it stores.
 
+mod batch_forwarder;
+mod batch_requests;
 mod chunk_search;
 mod chunk_source;
 mod credit_check;
@@ -22,6 +24,7 @@ use basalt_types::{Block, Chunk, Height, PeerId, ReceiptDelivery, ShardId, Valid
 
 use self::source_history::SourceHistory;
 use self::{
+    batch_forwarder::BatchForwarder,
     chunk_search::{ChunkSearch, is_search_needed},
     credit_check::{CreditChecker, FalseCredit},
     credit_details::DetailsCollector,
@@ -43,6 +46,7 @@ pub(crate) struct Replica {
     /// Present while the replica replays chunks that no other replica serves.
     pub chunk_search: Option<ChunkSearch>,
     pub receipts: ReceiptPool,
+    forwarder: BatchForwarder,
     pub details: DetailsCollector,
     pub ingress: Ingress,
     planner: Planner,
@@ -59,6 +63,7 @@ impl Replica {
             snapshots: Snapshots::new(shard),
             chunk_search: None,
             receipts: ReceiptPool::new(shard),
+            forwarder: BatchForwarder::new(shard),
             details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
             planner: Planner::new(&context.chain.config),
@@ -66,7 +71,7 @@ impl Replica {
             credit_checker: CreditChecker::default(),
             cycle_snapshot: CycleSnapshotWriter::default(),
         };
-        replica.observe_head(&context.chain);
+        replica.observe_head(context);
         replica
     }
 
@@ -100,11 +105,12 @@ impl Replica {
         if let Some(recent) = context.chain.recent_blocks.back() {
             self.source_history.observe_block(recent);
         }
-        self.observe_head(&context.chain);
+        self.observe_head(context);
     }
 
-    fn observe_head(&mut self, chain: &HeightContext) {
-        self.receipts.observe_head(chain);
+    fn observe_head(&mut self, context: &mut Context) {
+        self.receipts.observe_head(context);
+        let chain = &context.chain;
         self.credit_checker.observe_ledger(
             chain.head.ledger(),
             self.shard,
@@ -141,7 +147,9 @@ impl Replica {
                 return;
             }
         }
-        self.receipts.handle_delivery(&context.chain, from, delivery);
+        if let Some(delivery) = self.receipts.handle_delivery(context, from, delivery) {
+            self.forwarder.handle_delivery(context, from, delivery);
+        }
     }
 
     fn collect_credits(&mut self, outbox: &mut Outbox, chunk: &Chunk) {
@@ -182,6 +190,7 @@ impl Replica {
         self.follower.poll(context);
         self.snapshots.poll(context, &mut self.follower, is_caught_up);
         self.poll_chunk_search(context);
+        self.forwarder.poll(context);
         self.receipts.poll(context);
         self.details.poll(context);
         self.ingress.poll(context, &self.follower, self.planner.plan().lead_time);

@@ -1,20 +1,28 @@
-//! The credit batches of a shard's inbox, and those that its chunks apply within their height.
+//! The credit batches of a shard's inbox.
+//!
+//! Balances include them from the block of their debits on, so every replica needs them by then.
+//! They usually arrive before that block (see [`super::batch_forwarder`]), and are kept unverified
+//! until a proposal or a block has their chunk's `receipts_root`. [`super::batch_requests`] fetches
+//! the others.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{BatchId, ChunkHeader, Hash, PeerId, ReceiptDelivery, ShardId, Transaction};
+use basalt_types::{
+    BatchId, Block, ChunkHeader, Feature, Hash, PeerId, ReceiptDelivery, ShardId, Transaction,
+    ValidatorId,
+};
 
+use super::batch_requests::BatchRequests;
+use crate::chunk::MAX_PUSHED_BATCH_BYTES;
 use crate::context::height_context::HeightContext;
-use crate::sync::server::MAX_REQUEST_ITEMS;
-use crate::{Message, Request, context::Context, peer::retry::Retry};
+use crate::{Event, context::Context};
 
-/// A larger batch is accepted only once its chunk is finalized and it can be verified.
-const MAX_UNVERIFIED_BYTES: usize = 256 << 10;
+/// Further unverified batches of a peer are dropped while its earlier ones have this size.
+const MAX_UNVERIFIED_BYTES_PER_PEER: usize = 4 << 20;
 /// A batch that has left the inbox stays this long, for the chunk that applies it.
 const APPLIED_RETENTION_BLOCKS: u64 = 32;
-const REQUEST_TIMEOUT_MS: u32 = 200;
 
 pub(crate) struct ReceiptPool {
     shard: ShardId,
@@ -23,25 +31,12 @@ pub(crate) struct ReceiptPool {
     /// The same for the same-block credits of the head's chunk.
     same_block_roots: BTreeMap<BatchId, Hash>,
     verified: BTreeMap<BatchId, Arc<VerifiedBatch>>,
-    /// Batches of chunks that are not finalized yet, by id and sender.
-    unverified: BTreeMap<(BatchId, PeerId), ReceiptDelivery>,
-    /// `None` unless this node produces one of the next two chunks and may lack a batch.
-    retry: Option<Retry>,
-}
-
-/// Asks the holders of the source chunks for the batches with `ids`.
-pub(super) fn request_batches(
-    context: &mut Context,
-    ids: impl Iterator<Item = BatchId>,
-    attempt_index: u32,
-) {
-    let mut ids_by_source: BTreeMap<ShardId, Vec<BatchId>> = BTreeMap::new();
-    ids.for_each(|id| ids_by_source.entry(id.source).or_default().push(id));
-    for (source, mut ids) in ids_by_source {
-        ids.truncate(MAX_REQUEST_ITEMS);
-        let peers = context.choose_chunk_holders(source, ids[0].height, attempt_index);
-        context.send(peers, Message::Request(Request::Receipts(ids)));
-    }
+    /// The batches that the latest proposal adds to the inbox, each with its `receipts_root`.
+    proposed: BTreeMap<BatchId, (Hash, Option<Arc<VerifiedBatch>>)>,
+    /// Batches of chunks that are not finalized yet, by id and sender, with their sizes.
+    unverified: BTreeMap<(BatchId, PeerId), (ReceiptDelivery, usize)>,
+    unverified_bytes: BTreeMap<PeerId, usize>,
+    requests: BatchRequests,
 }
 
 /// Returns whether no later block can include the chunk that emits the batch with `id`.
@@ -74,14 +69,24 @@ impl ReceiptPool {
             inbox: BTreeMap::new(),
             same_block_roots: BTreeMap::new(),
             verified: BTreeMap::new(),
+            proposed: BTreeMap::new(),
             unverified: BTreeMap::new(),
-            retry: None,
+            unverified_bytes: BTreeMap::new(),
+            requests: BatchRequests::new(shard),
         }
     }
 
     /// Returns the available batches of the inbox, oldest first.
     pub fn list_inbox_batches(&self) -> Vec<Arc<VerifiedBatch>> {
         self.inbox.keys().filter_map(|id| self.verified.get(id).cloned()).collect()
+    }
+
+    /// Returns whether the first request for a counted batch has yet to be answered or to time out.
+    pub(super) fn is_awaiting_batch(&self, chain: &HeightContext) -> bool {
+        self.requests.iter_new_ids().next().is_some() && {
+            let counted = chain.head.ledger().list_counted_batches(self.shard);
+            self.requests.iter_new_ids().any(|id| counted.iter().any(|batch| batch.id == id))
+        }
     }
 
     pub(super) fn same_block_roots(&self) -> &BTreeMap<BatchId, Hash> {
@@ -92,6 +97,7 @@ impl ReceiptPool {
         self.inbox.contains_key(&id)
     }
 
+    /// Returns the batch `id` if its debits are final.
     pub fn find_verified(&self, id: BatchId) -> Option<&VerifiedBatch> {
         self.verified.get(&id).map(Arc::as_ref)
     }
@@ -110,75 +116,122 @@ impl ReceiptPool {
         batch.map(|batch| batch.delivery().transfers.clone())
     }
 
+    /// Returns `delivery` if it is new and its chunk is not final yet.
     pub(super) fn handle_delivery(
         &mut self,
-        chain: &HeightContext,
+        context: &mut Context,
         from: PeerId,
         delivery: ReceiptDelivery,
-    ) {
-        let id = delivery.id;
-        let is_producer = |shard| chain.is_upcoming_producer(from, shard, id.height);
-        if id.source.0 >= chain.spec.shard_count()
-            || is_decided(chain, id)
-            || !(is_producer(id.source) || is_producer(self.shard))
-        {
-            self.verify_delivery(chain, delivery);
-        } else if count_encoded_bytes(&delivery) <= MAX_UNVERIFIED_BYTES {
-            self.unverified.insert((id, from), delivery);
+    ) -> Option<&ReceiptDelivery> {
+        let (chain, id) = (&context.chain, delivery.id);
+        if id.source.0 >= chain.spec.shard_count() || is_decided(chain, id) {
+            self.verify_finalized(context, delivery);
+            return None;
         }
+        self.verify_proposed(chain, &delivery);
+        let replicas = chain.head.placement().get_replicas(self.shard);
+        let is_trusted = chain.is_upcoming_producer(from, id.source, id.height)
+            || (replicas.contains(&ValidatorId(from.0)) && id.height <= chain.height().next());
+        let byte_count = count_encoded_bytes(&delivery);
+        if !is_trusted
+            || byte_count > MAX_PUSHED_BATCH_BYTES
+            || self.unverified.contains_key(&(id, from))
+        {
+            return None;
+        }
+        let total_bytes = self.unverified_bytes.entry(from).or_default();
+        (*total_bytes < MAX_UNVERIFIED_BYTES_PER_PEER).then(|| {
+            *total_bytes += byte_count;
+            &self.unverified.entry((id, from)).or_insert((delivery, byte_count)).0
+        })
     }
 
-    pub(super) fn observe_head(&mut self, chain: &HeightContext) {
+    /// Starts to collect the batches of `block`, a proposal whose certificates are verified.
+    pub fn observe_proposal(&mut self, chain: &HeightContext, block: &Arc<Block>) {
+        if !chain.head.rules().has(Feature::CreditOverlay) || !self.requests.is_replica(chain) {
+            return;
+        }
+        let mut previous = std::mem::take(&mut self.proposed);
+        for header in block.body.chunks.iter().map(|chunk| &chunk.header) {
+            if header.credit_counts[self.shard.as_index()] == 0 {
+                continue;
+            }
+            let (id, receipts_root) = (header.get_batch_id(self.shard), header.receipts_root);
+            let known = previous.remove(&id).filter(|&(root, _)| root == receipts_root);
+            let batch = known.and_then(|(_, batch)| batch).or_else(|| {
+                let copies = self.unverified.range((id, PeerId(0))..=(id, PeerId(u16::MAX)));
+                copies.map(|(_, (delivery, _))| delivery.clone()).find_map(|delivery| {
+                    VerifiedBatch::new(&chain.spec, delivery, &receipts_root).ok().map(Arc::new)
+                })
+            });
+            self.proposed.insert(id, (receipts_root, batch));
+        }
+        self.requests.proposal = Some(block.clone());
+        self.update_requests(chain);
+    }
+
+    pub(super) fn observe_head(&mut self, context: &mut Context) {
+        let chain = &context.chain;
         let head_height = chain.head.height();
         let previous_inbox = std::mem::take(&mut self.inbox);
         self.same_block_roots =
             list_same_block_roots(chain, self.shard, &previous_inbox).unwrap_or_default();
-        self.inbox = chain
-            .head
-            .ledger()
-            .get_inbox(self.shard)
-            .iter()
-            .map(|entry| (entry.id, entry.receipts_root))
-            .collect();
+        let entries = chain.head.ledger().get_inbox(self.shard);
+        self.inbox = entries.iter().map(|entry| (entry.id, entry.receipts_root)).collect();
         self.verified.retain(|id, _| {
             self.inbox.contains_key(id)
                 || previous_inbox.contains_key(id)
                 || head_height.count_blocks_since(id.height) < APPLIED_RETENTION_BLOCKS
         });
-        let finalized: Vec<_> =
-            self.unverified.extract_if(.., |&(id, _), _| is_decided(chain, id)).collect();
-        finalized.into_iter().for_each(|(_, delivery)| self.verify_delivery(chain, delivery));
-        let is_producer = |offset| {
-            Some(chain.head.predict_chunk_producer(self.shard, head_height.saturating_add(offset)))
-                == chain.validator_id()
-        };
-        self.retry = (is_producer(1) || is_producer(2)).then(Retry::default);
+        let decided =
+            Vec::from_iter(self.unverified.extract_if(.., |&(id, _), _| is_decided(chain, id)));
+        for (id, (receipts_root, batch)) in std::mem::take(&mut self.proposed) {
+            if let Some(batch) = batch.filter(|_| self.inbox.get(&id) == Some(&receipts_root)) {
+                self.insert_batch(context, batch);
+            }
+        }
+        for ((_, from), (delivery, byte_count)) in decided {
+            self.unverified_bytes.entry(from).and_modify(|total_bytes| *total_bytes -= byte_count);
+            self.verify_finalized(context, delivery);
+        }
+        self.requests.observe_head(&context.chain);
+        self.update_requests(&context.chain);
     }
 
     pub(super) fn poll(&mut self, context: &mut Context) {
-        let Some(attempt_index) = self
-            .retry
-            .as_mut()
-            .and_then(|retry| retry.poll(&mut context.timers, 0, REQUEST_TIMEOUT_MS))
-        else {
-            return;
-        };
-        let mut missing =
-            self.inbox.keys().copied().filter(|id| !self.verified.contains_key(id)).peekable();
-        if missing.peek().is_none() {
-            self.retry = None;
+        self.requests.poll(context);
+    }
+
+    fn update_requests(&mut self, chain: &HeightContext) {
+        let finalized = self.inbox.keys().filter(|id| !self.verified.contains_key(id));
+        let proposed = self.proposed.iter().filter(|(_, (_, batch))| batch.is_none());
+        self.requests.set_missing(chain, finalized.chain(proposed.map(|(id, _)| id)).copied());
+    }
+
+    fn verify_proposed(&mut self, chain: &HeightContext, delivery: &ReceiptDelivery) {
+        if let Some((receipts_root, entry @ None)) = self.proposed.get_mut(&delivery.id)
+            && let Ok(batch) = VerifiedBatch::new(&chain.spec, delivery.clone(), receipts_root)
+        {
+            *entry = Some(Arc::new(batch));
+            self.requests.remove(delivery.id);
         }
-        request_batches(context, missing, attempt_index);
     }
 
     /// A batch that fails is not proof of a fault: its sender may hold a chunk that conflicts with the finalized one.
-    fn verify_delivery(&mut self, chain: &HeightContext, delivery: ReceiptDelivery) {
+    fn verify_finalized(&mut self, context: &mut Context, delivery: ReceiptDelivery) {
         let id = delivery.id;
         if !self.verified.contains_key(&id)
             && let Some(receipts_root) = self.inbox.get(&id).or(self.same_block_roots.get(&id))
-            && let Ok(batch) = VerifiedBatch::new(&chain.spec, delivery, receipts_root)
+            && let Ok(batch) = VerifiedBatch::new(&context.chain.spec, delivery, receipts_root)
         {
-            self.verified.insert(id, Arc::new(batch));
+            self.insert_batch(context, Arc::new(batch));
         }
+    }
+
+    fn insert_batch(&mut self, context: &mut Context, batch: Arc<VerifiedBatch>) {
+        let id = batch.batch().id;
+        context.outbox.report_event(Event::BatchVerified(batch.clone()));
+        self.verified.insert(id, batch);
+        self.requests.remove(id);
     }
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use basalt_history::{MAX_HISTORY_RECORDS, collect_items, read_history};
-use basalt_runtime::derive_deliveries;
+use basalt_runtime::{VerifiedBatch, derive_deliveries};
 use basalt_store::{Store, StoreError};
 use basalt_types::{
     BatchId, Bitmap, ChainSpec, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, Height,
@@ -67,6 +67,28 @@ impl Server {
         let cost = item_count.max(1) as u128 * u128::from(context.get_share_divisor(from));
         self.queue.push_request(from, request, cost);
         self.start_request(context);
+    }
+
+    /// Answers at once with the batches that `find_batch` has, and reads the others from their chunks.
+    pub fn handle_batch_request<'a>(
+        &mut self,
+        context: &mut Context,
+        from: PeerId,
+        ids: Vec<BatchId>,
+        find_batch: impl Fn(BatchId) -> Option<&'a VerifiedBatch>,
+    ) {
+        let (pooled, stored): (Vec<_>, Vec<_>) =
+            ids.into_iter().partition(|&id| find_batch(id).is_some());
+        if !pooled.is_empty() && context.peers.quotas.admit_request(&context.timers, from, 1) {
+            let batches = pooled.into_iter().take(MAX_REQUEST_ITEMS).filter_map(find_batch);
+            let deliveries = batches.map(|batch| Ok(batch.delivery().clone()));
+            if let Ok(Some(answer)) = collect_answer(deliveries, Message::Receipts) {
+                split_answer(answer).into_iter().for_each(|part| context.send_answer(from, part));
+            }
+        }
+        if !stored.is_empty() {
+            self.handle_request(context, from, Request::Receipts(stored));
+        }
     }
 
     pub fn finish_request(&mut self, context: &mut Context, peer: PeerId, answer: Option<Message>) {

@@ -1,0 +1,66 @@
+//! Passes the batches of one height on to all replicas of their destination.
+//!
+//! As soon as a producer has built its chunk, it sends each batch to one replica: the destination's
+//! next producer, which needs it first. That replica multicasts the batches of many sources together.
+//! This takes up to three hops, while the chunk needs at least eight to become final. A message
+//! from each source to each replica would be an order of magnitude more messages.
+
+use std::time::Duration;
+
+use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::{Feature, PeerId, ReceiptDelivery, ShardId};
+
+use crate::MulticastContent;
+use crate::context::{Context, timers::Timers};
+
+/// A batch waits at most this long for those of other sources.
+const MAX_DELAY_MS: u32 = 20;
+/// Batches wait no longer once they have this size.
+const MAX_WAITING_BYTES: usize = 256 << 10;
+
+pub(super) struct BatchForwarder {
+    shard: ShardId,
+    deliveries: Vec<ReceiptDelivery>,
+    byte_count: usize,
+    deadline: Duration,
+}
+
+impl BatchForwarder {
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, deliveries: Vec::new(), byte_count: 0, deadline: Duration::ZERO }
+    }
+
+    /// Queues the unverified `delivery` if `from` is its producer and this node its forwarder.
+    pub fn handle_delivery(&mut self, context: &Context, from: PeerId, delivery: &ReceiptDelivery) {
+        let (chain, id) = (&context.chain, delivery.id);
+        if chain.head.rules().has(Feature::CreditOverlay)
+            && chain.is_upcoming_producer(from, id.source, id.height)
+            && chain.validator_id()
+                == Some(chain.head.predict_chunk_producer(self.shard, id.height.next()))
+        {
+            self.push_delivery(&context.timers, delivery);
+        }
+    }
+
+    fn push_delivery(&mut self, timers: &Timers, delivery: &ReceiptDelivery) {
+        if self.deliveries.is_empty() {
+            self.deadline = timers.compute_deadline(MAX_DELAY_MS);
+        }
+        self.byte_count += count_encoded_bytes(delivery);
+        self.deliveries.push(delivery.clone());
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        let is_full = self.byte_count >= MAX_WAITING_BYTES
+            || self.deliveries.len() + 1 >= context.chain.spec.shard_count().into();
+        if self.deliveries.is_empty()
+            || (!is_full && context.timers.poll_deadline(self.deadline).is_pending())
+        {
+            return;
+        }
+        let Self { deliveries, .. } = std::mem::replace(self, Self::new(self.shard));
+        if context.chain.validator_id().is_some() {
+            context.send_multicast(self.shard, MulticastContent::Receipts(deliveries));
+        }
+    }
+}
