@@ -11,7 +11,7 @@
 //! A late one could otherwise decline a transfer that was sent after its funds were reported.
 
 use basalt_trie::Trie;
-use basalt_types::{ChunkHeader, CountedBatch, Feature, InboxSummary, ShardId, ShardLeaf};
+use basalt_types::{CountedBatch, Feature, InboxSummary, ShardId, ShardLeaf};
 
 use crate::{InboxEntry, LedgerState};
 
@@ -45,13 +45,6 @@ impl LedgerState {
             inbox_root: self.find_inbox_summary(shard).map(|inbox| inbox.root),
         });
         leaves.collect()
-    }
-
-    /// Returns whether the chunk with `header`, which follows this ledger, applies every counted
-    /// batch through its last credit.
-    pub fn applies_counted_batches(&self, header: &ChunkHeader) -> bool {
-        self.iter_inbox(header.shard)
-            .all(|entry| entry.credit_height.is_none() || header.covers_inbox_batch(entry.id))
     }
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use basalt_ledger::TransactionRules;
 use basalt_types::{
-    AccountId, Amount, BatchId, CreditKey, CurrencyId, Hash, Height, Nonce, Operation, PeerId,
-    Reference, ShardId, Transaction,
+    AccountId, Amount, BatchId, Chunk, CreditKey, CurrencyId, Hash, Height, Nonce, Operation,
+    PeerId, Reference, ShardId, Transaction,
 };
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -93,6 +93,8 @@ pub struct LoadReport {
     pub debit_latencies: Vec<Duration>,
     /// The same from schedule to credit.
     pub credit_latencies: Vec<Duration>,
+    /// See [`Simulation::take_read_waits`].
+    pub read_waits: Vec<Duration>,
     /// The messages of one second, by kind and by whether they cross regions.
     pub traffic: BTreeMap<(&'static str, bool), Traffic>,
 }
@@ -125,6 +127,7 @@ impl LoadGenerator {
         let total_count = hot_count + (self.transfers_per_second / weight - hot_count) / ratio;
         let first_index = self.simulation.blocks().len();
         self.simulation.take_traffic();
+        self.simulation.take_read_waits();
         let (mut debit_latencies, mut credit_latencies) = (Vec::new(), Vec::new());
         for _ in 0..second_count * STEPS_PER_SECOND {
             self.due_count += total_count / f64::from(STEPS_PER_SECOND);
@@ -156,6 +159,7 @@ impl LoadGenerator {
             blocks: self.simulation.blocks()[first_index..].to_vec(),
             debit_latencies,
             credit_latencies,
+            read_waits: self.simulation.take_read_waits(),
             traffic,
         })
     }
@@ -205,7 +209,10 @@ impl LoadGenerator {
             let record =
                 self.simulation.blocks()[debit_height.0 as usize - 1..].iter().find(|record| {
                     batch.source == batch.destination
-                        || record.chunks.iter().any(|chunk| chunk.header.covers_credit(batch, key))
+                        || record.chunks.iter().any(|chunk| {
+                            chunk.header.covers_credit(batch, key)
+                                || chunk.header.counts_batch(batch.destination, debit_height)
+                        })
                 });
             credit_latencies.extend(record.map(|record| record.finalized_at - scheduled_at));
             record.is_none()
@@ -246,12 +253,21 @@ fn get_percentile<T: Copy + Default>(sorted_values: &[T], percent: usize) -> T {
 
 /// Returns the share of the credits sent in `blocks` that landed in the block of their debit.
 pub fn compute_same_block_share(blocks: &[BlockRecord]) -> f64 {
-    let chunks = || blocks.iter().flat_map(|record| &record.chunks);
-    let applied =
-        chunks().flat_map(|chunk| chunk.split_incoming().1).map(|batch| batch.credits.len() as f64);
-    let sent =
-        chunks().flat_map(|chunk| &chunk.header.credit_counts).map(|&count| f64::from(count));
-    applied.sum::<f64>() / sent.sum::<f64>()
+    let (mut counted_count, mut sent_count) = (0.0, 0.0);
+    for BlockRecord { chunks, finalized, head, .. } in blocks {
+        for Chunk { header, .. } in chunks.iter().map(AsRef::as_ref) {
+            for (destination, &count) in head.spec().iter_shards().zip(&header.credit_counts) {
+                let is_counted =
+                    finalized.block.body.find_chunk(destination).is_some_and(|chunk| {
+                        chunk.header.counts_batch(destination, header.height)
+                            || chunk.header.covers_batch(header.get_batch_id(destination))
+                    });
+                sent_count += f64::from(count);
+                counted_count += f64::from(count * u16::from(is_counted));
+            }
+        }
+    }
+    counted_count / sent_count
 }
 
 impl LoadReport {
@@ -295,7 +311,7 @@ impl Display for LoadReport {
         write!(
             formatter,
             "{:.0}/s, {} blocks, {:.1}% of chunks, debit p50 {:.2?} p99 {:.2?}, credit p50 {:.2?} p99 {:.2?}, \
-             {:.1}% in the same block, last certificate \
+             read wait p99 {:.0?}, {:.1}% in the same block, last certificate \
              p50 {} max {} ms, {:.0} crossing B/transfer, {} MB/s in {} messages",
             self.transfers_per_second,
             self.blocks.len(),
@@ -304,6 +320,7 @@ impl Display for LoadReport {
             self.get_debit_latency(99),
             self.get_credit_latency(50),
             self.get_credit_latency(99),
+            get_percentile(&self.read_waits, 99),
             100.0 * compute_same_block_share(&self.blocks).abs(),
             self.compute_last_certificate_ms(50),
             self.compute_last_certificate_ms(100),

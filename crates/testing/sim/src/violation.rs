@@ -56,6 +56,12 @@ pub enum Violation {
     WrongPaymentSet { shard: ShardId, height: Height },
     #[error("P4: {batch:?} at height {height} is not pending or differs from its debits")]
     UnmatchedCredit { batch: BatchId, height: Height },
+    #[error("P4: the counted credits of shard {shard} differ from the model at height {height}")]
+    WrongCountedCredits { shard: ShardId, height: Height },
+    #[error("P4: transaction {hash} was declined at height {height}, although credits covered it")]
+    PrematureDecline { hash: Hash, height: Height },
+    #[error("P5: the shards_root or history_root of block {height} differs from the model")]
+    WrongBlockRoots { height: Height },
     #[error("P4: {batch:?} is pending at height {height}, and its destination has not stalled")]
     LateCredit { batch: BatchId, height: Height },
     #[error(

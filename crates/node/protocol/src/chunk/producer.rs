@@ -93,9 +93,7 @@ impl Producer {
         } else {
             self.omission_cause = Some(OmissionCause::ProducerBehind);
             let may_wait = context.timers.poll_deadline(height.start).is_pending();
-            if source.is_current(&context.chain)
-                && !(may_wait && source.is_awaiting_batch(&context.chain))
-            {
+            if source.is_current(&context.chain) && !(may_wait && source.is_awaiting_batch()) {
                 self.stage = Stage::Idle;
                 start_transfer_build(context, height, source, self.shard, budget_divisor);
             }

@@ -25,7 +25,7 @@ pub(crate) trait ChunkSource {
 
     /// Returns whether a counted batch is missing, and will probably arrive soon. Without it, a chunk
     /// can neither spend its credits nor decline any transfer for insufficient funds.
-    fn is_awaiting_batch(&self, chain: &HeightContext) -> bool;
+    fn is_awaiting_batch(&self) -> bool;
 
     /// Returns the material for a witness of about `byte_budget`.
     fn select_input(&self, byte_budget: usize) -> BuildInput;

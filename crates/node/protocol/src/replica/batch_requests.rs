@@ -13,8 +13,10 @@ use crate::context::{Context, height_context::HeightContext};
 use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{Message, Request, peer::retry::Retry};
 
-/// On a fast network, a proposal can overtake the forwarded batches.
-const REPLICA_DELAY_MS: u32 = 15;
+/// The proposal can overtake the forwarded batches, and on a fast network so can the commit. A replica
+/// first asks this long after either.
+const PROPOSAL_DELAY_MS: u32 = 60;
+const COMMIT_DELAY_MS: u32 = 10;
 /// The timeout doubles in each of the first attempts, because a large batch needs longer.
 const FIRST_TIMEOUT_MS: u32 = 100;
 const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
@@ -63,12 +65,11 @@ impl BatchRequests {
         duties.iter().any(|one| Some(one.get_chunk_producer(self.shard)) == chain.validator_id())
     }
 
-    /// A producer of the next two chunks repeats its requests at once.
+    /// Restarts the delay of each first request, and of every request of an upcoming producer.
     pub fn observe_head(&mut self, chain: &HeightContext) {
         self.proposal = None;
-        if self.is_next_producer(chain) {
-            self.missing.clear();
-        }
+        let is_producer = self.is_next_producer(chain);
+        self.missing.retain(|_, retry| retry.attempt_count > 0 && !is_producer);
     }
 
     /// Replaces the missing batches by `ids`. Without the credit overlay, only producers need them.
@@ -83,9 +84,9 @@ impl BatchRequests {
         self.missing.remove(&id);
     }
 
-    /// Iterates over the missing batches whose first request has not timed out.
-    pub fn iter_new_ids(&self) -> impl Iterator<Item = BatchId> {
-        self.missing.iter().filter(|(_, retry)| retry.attempt_count <= 1).map(|(&id, _)| id)
+    /// Returns whether the batch `id` is missing, and its first request has not timed out.
+    pub fn is_new(&self, id: BatchId) -> bool {
+        self.missing.get(&id).is_some_and(|retry| retry.attempt_count <= 1)
     }
 
     pub fn poll(&mut self, context: &mut Context) {
@@ -93,7 +94,11 @@ impl BatchRequests {
             return;
         }
         let is_replica = self.is_replica(&context.chain);
-        let first_delay_ms = if is_replica { REPLICA_DELAY_MS } else { 0 };
+        let first_delay_ms = match self.proposal {
+            Some(_) => PROPOSAL_DELAY_MS,
+            None if is_replica => COMMIT_DELAY_MS,
+            None => 0,
+        };
         let mut ids_by_attempt: BTreeMap<u32, Vec<BatchId>> = BTreeMap::new();
         for (&id, retry) in &mut self.missing {
             let timeout_ms = FIRST_TIMEOUT_MS << retry.attempt_count.min(MAX_TIMEOUT_DOUBLINGS);

@@ -15,8 +15,8 @@ impl ChunkSource for Replica {
         self.follower.is_current(chain)
     }
 
-    fn is_awaiting_batch(&self, chain: &HeightContext) -> bool {
-        self.receipts.is_awaiting_batch(chain)
+    fn is_awaiting_batch(&self) -> bool {
+        self.receipts.is_awaiting_batch()
     }
 
     fn select_input(&self, byte_budget: usize) -> BuildInput {

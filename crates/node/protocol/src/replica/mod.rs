@@ -192,6 +192,9 @@ impl Replica {
         self.poll_chunk_search(context);
         self.forwarder.poll(context);
         self.receipts.poll(context);
+        if let Some(credits) = self.receipts.take_counted_credits() {
+            self.ingress.mempool.observe_counted_credits(credits);
+        }
         self.details.poll(context);
         self.ingress.poll(context, &self.follower, self.planner.plan().lead_time);
     }

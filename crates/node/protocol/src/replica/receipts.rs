@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    BatchId, Block, ChunkHeader, Feature, Hash, PeerId, ReceiptDelivery, ShardId, Transaction,
-    ValidatorId,
+    BatchId, Block, ChunkHeader, CountedBatch, Credit, Feature, Hash, Height, PeerId,
+    ReceiptDelivery, ShardId, Transaction, ValidatorId,
 };
 
 use super::batch_requests::BatchRequests;
@@ -37,6 +37,10 @@ pub(crate) struct ReceiptPool {
     unverified: BTreeMap<(BatchId, PeerId), (ReceiptDelivery, usize)>,
     unverified_bytes: BTreeMap<PeerId, usize>,
     requests: BatchRequests,
+    /// The height of the shard's latest chunk.
+    chunk_height: Height,
+    /// The counted batches after that chunk, until all have arrived.
+    counted: Option<Vec<CountedBatch>>,
 }
 
 /// Returns whether no later block can include the chunk that emits the batch with `id`.
@@ -73,6 +77,8 @@ impl ReceiptPool {
             unverified: BTreeMap::new(),
             unverified_bytes: BTreeMap::new(),
             requests: BatchRequests::new(shard),
+            chunk_height: Height(0),
+            counted: None,
         }
     }
 
@@ -82,11 +88,19 @@ impl ReceiptPool {
     }
 
     /// Returns whether the first request for a counted batch has yet to be answered or to time out.
-    pub(super) fn is_awaiting_batch(&self, chain: &HeightContext) -> bool {
-        self.requests.iter_new_ids().next().is_some() && {
-            let counted = chain.head.ledger().list_counted_batches(self.shard);
-            self.requests.iter_new_ids().any(|id| counted.iter().any(|batch| batch.id == id))
-        }
+    pub(super) fn is_awaiting_batch(&self) -> bool {
+        self.counted.iter().flatten().any(|batch| self.requests.is_new(batch.id))
+    }
+
+    /// Returns the unapplied counted credits once for each chunk, when all have arrived.
+    pub(super) fn take_counted_credits(&mut self) -> Option<impl Iterator<Item = Credit>> {
+        let verified = &self.verified;
+        let counted = self
+            .counted
+            .take_if(|counted| counted.iter().all(|batch| verified.contains_key(&batch.id)))?;
+        Some(counted.into_iter().flat_map(|CountedBatch { id, credit_count, .. }| {
+            verified[&id].batch().credits.iter().rev().take(credit_count.into()).copied()
+        }))
     }
 
     pub(super) fn same_block_roots(&self) -> &BTreeMap<BatchId, Hash> {
@@ -176,7 +190,12 @@ impl ReceiptPool {
         let previous_inbox = std::mem::take(&mut self.inbox);
         self.same_block_roots =
             list_same_block_roots(chain, self.shard, &previous_inbox).unwrap_or_default();
-        let entries = chain.head.ledger().get_inbox(self.shard);
+        let ledger = chain.head.ledger();
+        let chunk_height = ledger.shards()[self.shard.as_index()].last_chunk.height;
+        if std::mem::replace(&mut self.chunk_height, chunk_height) != chunk_height {
+            self.counted = Some(ledger.list_counted_batches(self.shard));
+        }
+        let entries = ledger.get_inbox(self.shard);
         self.inbox = entries.iter().map(|entry| (entry.id, entry.receipts_root)).collect();
         self.verified.retain(|id, _| {
             self.inbox.contains_key(id)

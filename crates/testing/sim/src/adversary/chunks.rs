@@ -17,13 +17,14 @@ use super::forgery::Forger;
 use super::{Adversary, Behavior, Envelope};
 use crate::checker::Checker;
 
-const PRODUCER_BEHAVIORS: [Behavior; 10] = [
+const PRODUCER_BEHAVIORS: [Behavior; 11] = [
     Behavior::Mint,
     Behavior::Overdraw,
     Behavior::ForgeSignature,
     Behavior::RepeatPayment,
     Behavior::ReplayReceipt,
     Behavior::SkipReceipt,
+    Behavior::DeclinePrematurely,
     Behavior::ConflictingChunks,
     Behavior::IncompleteWitness,
     Behavior::PaddedWitness,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use basalt_protocol::{HeadReply, HeightMessage, Message, VotingState};
+use basalt_protocol::{
+    HeadReply, HeightMessage, Message, Multicast, MulticastContent, VotingState,
+};
 use basalt_types::{Hash, Height, SigningPayload, ValidatorId, VoteKind};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -30,9 +32,12 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
             HeightMessage::Certificate(_) => &[ForgedCertificate, SelectiveCollector],
             _ => &[],
         },
-        Message::Chunks(_) | Message::Multicast { .. } | Message::Receipts(_) => {
-            &[CorruptData, WithholdData]
-        }
+        Message::Receipts(_)
+        | Message::Multicast {
+            multicast: Multicast { content: MulticastContent::Receipts(_), .. },
+            ..
+        } => &[CorruptData, WithholdData, WithholdBatches],
+        Message::Chunks(_) | Message::Multicast { .. } => &[CorruptData, WithholdData],
         Message::HeadReply(_) | Message::Head(_) => &[FalseHead],
         Message::Pong { .. } => &[FalseTime],
         Message::Blocks(_)
@@ -66,7 +71,9 @@ impl Adversary {
             (Behavior::FalseSnapshotOffers, Message::AtHeight(..)) => {
                 self.offer_snapshots(chain, sender)
             }
-            (Behavior::Silence | Behavior::FalseSnapshotOffers, _) => envelope.recipients.clear(),
+            (Behavior::Silence | Behavior::FalseSnapshotOffers | Behavior::WithholdBatches, _) => {
+                envelope.recipients.clear()
+            }
             (Behavior::FalseSyncData, _) if self.rng.random() => envelope.recipients.clear(),
             (Behavior::WithholdData | Behavior::SelectiveCollector, _) => {
                 let probability = *[0.0, 0.2, 0.7].choose(&mut self.rng).expect("it is not empty");

@@ -11,8 +11,8 @@ use basalt_runtime::{
 };
 use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Chunk, CurrencyId, Height, Operation, Reference, SecretKey,
-    ShardSummary, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, Chunk, Credit, CurrencyId, Height, Operation, Reference,
+    SecretKey, ShardSummary, SignedTransaction, Transaction,
 };
 
 use super::Behavior;
@@ -51,6 +51,12 @@ impl Forger<'_> {
             Behavior::SkipReceipt => {
                 self.replace_ledger(ledger.shards(), &LedgerState::from_genesis(&spec))?;
                 self.transactions.clear();
+            }
+            Behavior::DeclinePrematurely => {
+                let inbox = ledger.get_inbox(self.state.shard());
+                let entry = inbox.first().filter(|entry| entry.credit_height.is_some())?;
+                self.spend_credit(*batches.first()?.get_unapplied_credits(entry).first()?)?;
+                self.replace_ledger(ledger.shards(), &LedgerState::from_genesis(&spec))?;
             }
             _ => drop(self.transactions.pop()?),
         }
@@ -166,6 +172,27 @@ impl Forger<'_> {
             operation: Operation::Transfer { to, currency, amount, reference },
         };
         self.transactions = vec![transaction.sign(spec.signing_domain(), key)];
+    }
+
+    /// Replaces the transactions by a transfer of the recipient's whole balance with `credit`.
+    fn spend_credit(&mut self, Credit { account: from, currency, amount }: Credit) -> Option<()> {
+        let spec = &self.context.spec;
+        let sender = self.state.get_account(spec, from)?;
+        let amount = Amount(sender.balances.get_unmasked(spec, from, currency).0 + amount.0);
+        let transaction = Transaction {
+            from,
+            replay_key: sender.authority.nonces.get_next_nonce().into(),
+            expiry_height: self.get_min_expiry_height(),
+            operation: Operation::Transfer {
+                to: from,
+                currency,
+                amount,
+                reference: Reference::default(),
+            },
+        };
+        self.transactions =
+            vec![transaction.sign(spec.signing_domain(), get_account_key(sender.public_key()))];
+        Some(())
     }
 
     fn inflate_balance(&mut self) -> Option<()> {

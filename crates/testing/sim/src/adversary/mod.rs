@@ -63,6 +63,8 @@ pub enum Behavior {
     ReplayReceipt,
     /// Produces a chunk that applies no receipts, even overdue ones.
     SkipReceipt,
+    /// Produces a chunk that ignores the counted batches, and declines a transfer that they cover.
+    DeclinePrematurely,
     /// Produces two valid chunks, and sends each to some of the recipients.
     ConflictingChunks,
     /// Has relays forward all but one part of a large witness, which nobody can then validate.
@@ -77,6 +79,8 @@ pub enum Behavior {
     CorruptData,
     /// Withholds witness parts, chunk bodies, receipts and endorsements from some or all peers.
     WithholdData,
+    /// Sends no credit batch, as a producer, a forwarder or a signer.
+    WithholdBatches,
     /// Offers and proposes chunks that fewer than a quorum of seats endorsed.
     ShortCertificate,
     /// Offers and proposes chunks, and sends vote certificates, that claim honest signers.

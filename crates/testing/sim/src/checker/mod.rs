@@ -9,9 +9,9 @@
 //! - P3: Balances plus credits in flight equal each supply. Every signature, expiry and outcome
 //!   matches the model.
 //! - P4: Each nonce, payment id and credit batch applies once. An id executes only in its window,
-//!   and is not pruned early. A same-block credit matches debits of that block, and funds none of
-//!   its transactions. A credit lands within 10 blocks unless its shard stalls, and an inbox keeps
-//!   its bound. Stored credit details equal the debits.
+//!   and is not pruned early. A credit counts once, from its destination's next chunk, and no later
+//!   chunk declines a transfer that it covers. It is applied within 10 blocks unless its shard
+//!   stalls, and an inbox keeps its bound. Stored credit details equal the debits.
 //! - P5: A replica's state has the root of its height, which never decreases. A read barrier is at
 //!   least every height finalized before the request.
 //! - P6: Every account of every honest replica equals the model. A transaction never executes after
@@ -24,6 +24,7 @@
 
 mod capture_risk;
 mod claims;
+mod counting;
 mod late_chunks;
 mod model;
 mod payment_model;
@@ -44,6 +45,7 @@ use basalt_types::{
 
 use self::capture_risk::{CaptureRisk, is_within_risk};
 use self::claims::Claims;
+use self::counting::CountingChecker;
 pub(crate) use self::model::Model;
 use self::records::RecordModel;
 use self::signatures::SignatureLog;
@@ -74,6 +76,7 @@ pub(crate) struct Checker {
     restart_heights: Vec<Height>,
     capture_risk: CaptureRisk,
     records: RecordModel,
+    counting: CountingChecker,
     pub claims: Claims,
     pub model: Model,
     pub signatures: SignatureLog,
@@ -89,6 +92,7 @@ impl Checker {
             restart_heights: Vec::new(),
             capture_risk: CaptureRisk::default(),
             records: RecordModel::default(),
+            counting: CountingChecker::default(),
             claims: Claims::default(),
             model: Model::new(chain),
             signatures: SignatureLog::new(*chain.spec.signing_domain()),
@@ -193,6 +197,8 @@ impl Checker {
         let result = self.model.apply_block(&chunks, finalized.block.header.timestamp_ms);
         let result =
             result.and_then(|()| self.records.check_block(head.spec(), &self.model, &chunks));
+        let result =
+            result.and(self.counting.check_block(&self.model, &head, &finalized.block, &chunks));
         self.model.currency_count = head.validators().config().currencies.len() as u8;
         self.capture_risk.record_block(&finalized.block);
         self.blocks.push(BlockRecord { finalized_at: now, finalized, chunks, head });

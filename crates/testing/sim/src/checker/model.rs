@@ -45,7 +45,7 @@ pub(super) fn iter_account_values(
     })
 }
 
-type CreditSums = BTreeMap<(AccountId, CurrencyId), u64>;
+pub(super) type CreditSums = BTreeMap<(AccountId, CurrencyId), u64>;
 
 fn sum_transfers(transfers: &[Transaction]) -> CreditSums {
     let mut sums = CreditSums::new();
@@ -77,6 +77,8 @@ pub(crate) struct Model {
     pending_batches: BTreeMap<BatchId, (Height, Vec<Transaction>)>,
     /// All transfers of the pending batches that are credited in part.
     divided_batches: BTreeMap<BatchId, Vec<Transaction>>,
+    /// The height from which the balances include each counted one of the pending batches.
+    credit_heights: BTreeMap<BatchId, Height>,
     credit_details: BTreeMap<(ShardId, Height), CreditDetails>,
     last_chunk_heights: Vec<Height>,
     last_stall_heights: Vec<Height>,
@@ -98,6 +100,7 @@ impl Model {
             outcomes: BTreeMap::new(),
             pending_batches: BTreeMap::new(),
             divided_batches: BTreeMap::new(),
+            credit_heights: BTreeMap::new(),
             credit_details: BTreeMap::new(),
             last_chunk_heights: vec![Height(0); chain.opening_states.len()],
             last_stall_heights: vec![Height(0); chain.opening_states.len()],
@@ -125,7 +128,27 @@ impl Model {
         self.get_accounts(shard, self.height()).len() as u32
     }
 
+    /// Returns the balance with the counted credits that its leaf lacks.
     pub fn get_balance(&self, id: AccountId, currency: CurrencyId) -> u64 {
+        let counted = self.iter_counted_batches(self.spec.get_shard(id));
+        let amounts = counted.filter_map(|(_, _, sums)| sums.get(&(id, currency)).copied());
+        self.get_leaf_balance(id, currency) + amounts.sum::<u64>()
+    }
+
+    /// Iterates over the counted batches of `shard`, each with its credit height and unapplied credits.
+    pub(super) fn iter_counted_batches(
+        &self,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (BatchId, Height, CreditSums)> {
+        let counted = self.credit_heights.iter().filter(move |(id, _)| id.destination == shard);
+        counted.map(|(&id, &height)| (id, height, sum_transfers(&self.pending_batches[&id].1)))
+    }
+
+    pub(super) fn is_pending(&self, batch: BatchId) -> bool {
+        self.pending_batches.contains_key(&batch)
+    }
+
+    fn get_leaf_balance(&self, id: AccountId, currency: CurrencyId) -> u64 {
         self.find_account(id, self.height()).map_or(0, |value| value.balances[currency.as_index()])
     }
 
@@ -227,6 +250,12 @@ impl Model {
                 if actual != Some(expected) {
                     return Err(Violation::WrongOutcome { hash, actual, expected });
                 }
+                if let Operation::Transfer { currency, amount, .. } = signed.transaction.operation
+                    && expected == Outcome::Declined(DeclineReason::InsufficientFunds)
+                    && self.get_balance(signed.transaction.from, currency) >= amount.0
+                {
+                    return Err(Violation::PrematureDecline { hash, height });
+                }
                 self.outcomes.insert(hash, (self.height(), expected));
             }
             let parent_timestamp_ms = self.get_parent_timestamp_ms(execution_height);
@@ -236,6 +265,12 @@ impl Model {
         // A batch of a chunk's own height funds none of its transactions, and must match final debits.
         for chunk in chunks {
             credit_result = credit_result.and(self.apply_credits(chunk, true));
+            if chunk.header.version.has(Feature::CreditOverlay) {
+                let (shard, height) = (chunk.header.shard, self.height());
+                for &id in self.pending_batches.keys().filter(|id| id.destination == shard) {
+                    self.credit_heights.entry(id).or_insert(height);
+                }
+            }
         }
         self.check_supply().and(credit_result).and(self.check_credit_delays())?;
         self.check_inbox_sizes()
@@ -260,8 +295,9 @@ impl Model {
         // The batches after a false one apply too, so that later checks see the stated balances.
         let mut result = Ok(());
         let execution_height = height.saturating_sub(chunk.header.delay_blocks.into());
-        let batches = chunk.body.incoming.iter();
-        for batch in batches.filter(|batch| (batch.id.height == execution_height) == is_same_block)
+        let batches = chunk.body.incoming.iter().enumerate();
+        for (index, batch) in
+            batches.filter(|(_, batch)| (batch.id.height == execution_height) == is_same_block)
         {
             let mut sums = CreditSums::new();
             for credit in &batch.credits {
@@ -282,7 +318,14 @@ impl Model {
             if batch.id.destination != shard || sum_transfers(&credited) != sums {
                 result = result.and(Err(Violation::UnmatchedCredit { batch: batch.id, height }));
             }
+            let credit_height = self.credit_heights.remove(&batch.id);
+            if chunk.body.credit_heights.get(index).copied().unwrap_or_default()
+                != credit_height.unwrap_or_default()
+            {
+                result = result.and(Err(Violation::WrongCountedCredits { shard, height }));
+            }
             if !remaining.is_empty() {
+                self.credit_heights.extend(credit_height.map(|height| (batch.id, height)));
                 self.pending_batches.insert(batch.id, (debit_height, remaining));
                 self.divided_batches.insert(batch.id, transfers.clone());
             }
@@ -346,7 +389,7 @@ impl Model {
                 if self.find_account(to, lookup_height.saturating_sub(1)).is_none() {
                     return Outcome::Declined(DeclineReason::UnknownRecipient);
                 }
-                if self.get_balance(from, currency) < amount.0 {
+                if self.get_leaf_balance(from, currency) < amount.0 {
                     return Outcome::Declined(DeclineReason::InsufficientFunds);
                 }
                 self.get_account_mut(from).balances[currency.as_index()] -= amount.0;

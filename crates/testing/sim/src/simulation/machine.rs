@@ -44,6 +44,7 @@ pub(super) struct Process {
     pub retirements: std::sync::Arc<basalt_chain::Retirements>,
     /// The last report of each kind of record and shard.
     pub history_gaps: BTreeMap<(&'static str, Option<ShardId>), basalt_protocol::HistoryStatus>,
+    pub readability: super::readability::Readability,
     views: BTreeMap<ShardId, SharedShardView>,
     timer_deadline: Duration,
 }
@@ -131,6 +132,7 @@ impl Simulation {
             halt_cause: None,
             history_gaps: BTreeMap::new(),
             retirements: Default::default(),
+            readability: Default::default(),
             views,
             timer_deadline: deadline,
         });
@@ -316,6 +318,17 @@ impl Simulation {
         if let Event::BlockFinalized { block, head } = event {
             let last_endorsement = &mut self.machines[node.as_index()].last_endorsement;
             last_endorsement.take_if(|(_, pointer)| !head.is_includable_later(pointer.height));
+            if self.is_honest(node)
+                && let Some(Process { readability, views, .. }) =
+                    &mut self.machines[node.as_index()].process
+            {
+                readability.observe_head(
+                    self.now,
+                    &head,
+                    views.keys().copied(),
+                    &mut self.read_waits,
+                );
+            }
             self.checker.check_block(node, self.now, block, head)?;
             self.adversary.set_validators(self.checker.head().validators());
             return Ok(());
@@ -350,6 +363,11 @@ impl Simulation {
                 self.get_process(node).history_gaps.insert(key, status);
             }
             _ if !self.is_honest(node) => {}
+            Event::BatchVerified(verified) => {
+                let process = self.machines[node.as_index()].process.as_mut();
+                let readability = &mut process.expect("the node handled an input").readability;
+                readability.observe_batch(self.now, verified.batch().id, &mut self.read_waits);
+            }
             Event::CreditDetailsStored { shard, height, details } => {
                 self.checker.check_credit_details(node, shard, height, &details)?;
             }

@@ -10,6 +10,7 @@ mod host;
 mod machine;
 mod network;
 mod progress;
+mod readability;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
@@ -85,6 +86,8 @@ pub struct Simulation {
     interceptor: Option<Interceptor>,
     clients: Clients,
     checker: Checker,
+    /// The ended waits for counted batches.
+    read_waits: Vec<Duration>,
     trace_hasher: DefaultHasher,
     counters: Counters,
 }
@@ -111,6 +114,7 @@ impl Simulation {
             interceptor: None,
             clients: Clients::new(&scenario, &chain),
             checker: Checker::new(&chain),
+            read_waits: Vec::new(),
             trace_hasher: DefaultHasher::new(),
             counters: Counters::default(),
             scenario: scenario.clone(),

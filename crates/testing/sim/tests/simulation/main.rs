@@ -22,6 +22,7 @@ mod load;
 mod lying_sources;
 mod mutation;
 mod outages;
+mod overlay;
 mod payments;
 mod planning;
 mod proposers;
