@@ -148,7 +148,7 @@ impl Model {
         self.pending_batches.contains_key(&batch)
     }
 
-    fn get_leaf_balance(&self, id: AccountId, currency: CurrencyId) -> u64 {
+    pub(super) fn get_leaf_balance(&self, id: AccountId, currency: CurrencyId) -> u64 {
         self.find_account(id, self.height()).map_or(0, |value| value.balances[currency.as_index()])
     }
 

@@ -142,7 +142,7 @@ fn build_balances(model: &Model, account: AccountId) -> Balances {
     for currency in (0..=CURRENCY_CODES.len() as u8).map(CurrencyId) {
         let is_masked = (account, currency.as_index()) == (ADDED_TREASURY, CURRENCY_CODES.len());
         let mask = if is_masked { ADDED_SUPPLY.0 } else { 0 };
-        balances.set(currency, Amount(model.get_balance(account, currency) ^ mask));
+        balances.set(currency, Amount(model.get_leaf_balance(account, currency) ^ mask));
     }
     balances
 }
