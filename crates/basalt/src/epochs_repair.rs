@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use basalt_config::{Home, ProcessLock};
 use basalt_files::{
-    FileErrorKind, WithPath, get_epochs_path, load_epochs, read_genesis, save_epochs,
+    FileErrorKind, WithPath, get_epochs_path, read_genesis, read_spec, save_epochs,
 };
 use basalt_types::ChainSpec;
 
@@ -13,9 +13,7 @@ use crate::home_setup::open_store;
 pub fn repair_epochs_file(home: &Home) -> Result<()> {
     let genesis_path = home.genesis_path();
     let Ok(Ok(spec)) = read_genesis(&genesis_path).map(ChainSpec::new) else { return Ok(()) };
-    let Err(error) = load_epochs(&genesis_path, &spec.clone_without_epochs()) else {
-        return Ok(());
-    };
+    let Err(error) = read_spec(&genesis_path) else { return Ok(()) };
     let is_damaged = match &error.kind {
         FileErrorKind::Version { .. } => false,
         FileErrorKind::Io(cause) => cause.kind() != std::io::ErrorKind::PermissionDenied,

@@ -1,15 +1,13 @@
 //! The file that carries a change from its proposer to the validators and back.
 
-use std::{collections::BTreeMap, path::Path};
+use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use basalt_files::{check_version, read_json};
-use basalt_types::bls::{AggregateClaim, ShareSigner};
+use anyhow::Result;
+use basalt_files::{Approvals, check_version, read_json};
 use basalt_types::{
-    AggregateSignature, Bitmap, BlsPublicKey, BlsSecretKey, Change, Edit, Hash, SignatureShare,
-    SigningDomain, ValidatorKeys, ValidatorSet,
+    AggregateSignature, BlsSecretKey, Change, Edit, Hash, SigningDomain, ValidatorKeys,
+    ValidatorSet,
 };
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::output::print_line;
@@ -24,16 +22,9 @@ pub struct ChangeFile {
     pub chain_id: Hash,
     /// Absent in the first incarnation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    incarnation_id: Option<Hash>,
+    pub incarnation_id: Option<Hash>,
     pub change: Change,
-    pub approvals: Vec<Approval>,
-}
-
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Approval {
-    consensus_key: BlsPublicKey,
-    signature: SignatureShare,
+    pub approvals: Approvals,
 }
 
 impl ChangeFile {
@@ -45,7 +36,7 @@ impl ChangeFile {
             chain_id,
             incarnation_id,
             change,
-            approvals: Vec::new(),
+            approvals: Approvals::default(),
         }
     }
 
@@ -61,45 +52,17 @@ impl ChangeFile {
     }
 
     pub fn add_approval(&mut self, key: &BlsSecretKey) {
-        let (consensus_key, signature) =
-            (key.get_public_key(), key.sign_share(&self.compute_digest()));
-        self.approvals.retain(|approval| approval.consensus_key != consensus_key);
-        self.approvals.push(Approval { consensus_key, signature });
+        self.approvals.add_signature(key, &self.compute_digest());
     }
 
     /// Aggregates the valid approvals of `validators`, which must hold the required stake.
     pub fn aggregate_approvals(&self, validators: &ValidatorSet) -> Result<AggregateSignature> {
-        let (scheme, digest) = (validators.scheme(), self.compute_digest());
-        let verify_approval = |approval: &Approval| {
-            let mut ids = validators.iter_validators();
-            let id = ids
-                .find(|&id| validators.get_validator(id).consensus_key == approval.consensus_key)?;
-            let is_valid =
-                scheme.aggregate_shares(&[approval.signature]).is_some_and(|signature| {
-                    scheme.verify_claims(&[AggregateClaim { digest, signers: vec![id], signature }])
-                });
-            if !is_valid {
-                eprintln!("warning: an approval of validator {id} does not sign this change");
-            }
-            is_valid.then_some((id, approval.signature))
-        };
-        let shares: BTreeMap<_, _> =
-            self.approvals.par_iter().filter_map(verify_approval).collect();
-        let (stake, total_stake) =
-            (validators.sum_stake(shares.keys().copied()), validators.total_stake());
-        let required_stake = self.change.compute_required_stake(total_stake);
-        ensure!(
-            stake >= required_stake,
-            "{} validators with stake {stake} of {total_stake} have approved, expected a stake of at least {required_stake}",
-            shares.len()
-        );
-        let indexes = shares.keys().map(|id| id.as_index());
-        Ok(AggregateSignature {
-            signers: Bitmap::from_indexes(validators.validator_count(), indexes),
-            signature: scheme
-                .aggregate_shares(&Vec::from_iter(shares.into_values()))
-                .context("the approvals cannot be aggregated")?,
-        })
+        let required_stake = self.change.compute_required_stake(validators.total_stake());
+        Ok(self.approvals.aggregate_signatures(
+            validators,
+            self.compute_digest(),
+            required_stake,
+        )?)
     }
 }
 

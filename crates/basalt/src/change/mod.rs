@@ -11,7 +11,9 @@ use anyhow::{Context, Result, ensure};
 use basalt_api::{ShardListResponse, ValidatorJson, ValidatorListResponse};
 use basalt_client::{Client, ClientOptions};
 use basalt_config::Home;
-use basalt_files::{NetworkFile, WithPath, format_amount, read_genesis, save_epochs, write_json};
+use basalt_files::{
+    NetworkFile, format_amount, lock_parent, read_genesis, save_epochs, write_json,
+};
 use basalt_types::ChainSpec;
 use clap::{Args, Subcommand};
 
@@ -109,12 +111,7 @@ impl ChangeCommand {
 }
 
 fn approve_change(ApproveArguments { path, homes }: &ApproveArguments) -> Result<()> {
-    // A write replaces the file, so concurrent commands lock its directory.
-    let absolute_path = std::path::absolute(path).with_path(path)?;
-    let directory = absolute_path.parent().context("CHANGE must be a file")?;
-    let lock = std::fs::File::open(directory).with_path(directory)?;
-    lock.lock().with_path(directory)?;
-
+    let _lock = lock_parent(path)?;
     let mut file = ChangeFile::read(path)?;
     for edit in &file.change.edits {
         if let &basalt_types::Edit::ActivateVersion { version, .. } = edit {
@@ -138,7 +135,11 @@ fn approve_change(ApproveArguments { path, homes }: &ApproveArguments) -> Result
     }
     write_json(path, &file)?;
     print_change(&file.change);
-    print_line!("Approved. {} has {} signatures", path.display(), file.approvals.len());
+    print_line!(
+        "Approved. {} has {} signatures",
+        path.display(),
+        file.approvals.count_signatures()
+    );
     Ok(())
 }
 

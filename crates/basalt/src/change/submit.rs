@@ -53,15 +53,16 @@ pub fn print_snapshot_renewal(spec: &ChainSpec, listing: &ValidatorListResponse)
 fn merge_files(paths: &[PathBuf], spec: &ChainSpec) -> Result<ChangeFile> {
     let mut merged = ChangeFile::new(spec.signing_domain(), ChangeFile::read(&paths[0])?.change);
     for path in paths {
-        let ChangeFile { chain_id, change, approvals, .. } = ChangeFile::read(path)?;
+        let ChangeFile { chain_id, incarnation_id, change, approvals, .. } =
+            ChangeFile::read(path)?;
         let (name, expected) = (path.display(), merged.chain_id);
         ensure!(chain_id == expected, "{name} has chain id {chain_id}, expected {expected}");
         ensure!(change == merged.change, "{name} has another change than {}", paths[0].display());
-        for approval in approvals {
-            if !merged.approvals.contains(&approval) {
-                merged.approvals.push(approval);
-            }
-        }
+        ensure!(
+            incarnation_id == merged.incarnation_id,
+            "{name} belongs to another incarnation of the chain; propose the change again"
+        );
+        merged.approvals.merge_signatures(approvals);
     }
     Ok(merged)
 }

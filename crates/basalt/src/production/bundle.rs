@@ -8,8 +8,8 @@ use std::{
 use anyhow::{Context, Result};
 use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{
-    NETWORK_FILE_VERSION, NetworkFile, NetworkNode, WithPath, check_version, create_directory,
-    load_epochs, read_genesis, read_json, revoke_public_access, write_atomically, write_json,
+    NETWORK_FILE_VERSION, NetworkFile, NetworkNode, WithPath, build_spec, check_version,
+    create_directory, read_genesis, read_json, revoke_public_access, write_atomically, write_json,
 };
 use basalt_runtime::{FrozenState, ShardState, count_snapshot_parts, verify_snapshot_part};
 use basalt_types::{
@@ -58,15 +58,13 @@ impl Bundle<'_> {
         Ok(write_json(&self.genesis_path(), spec.genesis())?)
     }
 
-    /// Reads the genesis and any epoch proofs, and verifies every proof of possession in the genesis.
+    /// Reads the genesis with its trust file, and verifies every proof of possession in the genesis.
     pub fn read_spec(&self) -> Result<ChainSpec> {
         let path = self.genesis_path();
         let genesis = read_genesis(&path)?;
         revoke_public_access(&self.directory.join("snapshots"));
         genesis.verify_possession_proofs().with_path(&path)?;
-        let spec = ChainSpec::new(genesis).with_path(&path)?;
-        load_epochs(&path, &spec)?;
-        Ok(spec)
+        Ok(build_spec(genesis, &path)?)
     }
 
     pub fn write_validator_addresses(&self, validator_addresses: Vec<String>) -> Result<()> {

@@ -70,8 +70,9 @@ impl GenesisCommand {
 
 fn create_bundle(arguments: CreateArguments) -> Result<()> {
     let CreateArguments { name, shard_count, .. } = arguments;
-    let registrar_key =
-        basalt_files::parse_public_key(&arguments.registrar_key).context("--registrar-key")?;
+    let registrar_key = basalt_files::parse_public_key(&arguments.registrar_key)
+        .context("--registrar-key")?
+        .public_key();
     let bundle = Bundle { directory: &arguments.output_directory };
     let genesis_path = bundle.genesis_path();
     ensure!(!genesis_path.exists(), "{} exists; choose another --output", genesis_path.display());

@@ -6,8 +6,13 @@ use anyhow::{Context, Result, bail, ensure};
 use basalt_files::{AmountNotation, CsvReader, CsvRow, PublicKeyError, parse_amount};
 use basalt_genesis::{CurrencyPlan, UserAccounts};
 use basalt_runtime::Account;
-use basalt_types::{AccountId, Amount, Currency, CurrencyId, MAX_CURRENCY_COUNT, PublicKey};
+use basalt_types::{
+    AccountId, Amount, Currency, CurrencyId, MAX_CURRENCY_COUNT, ProvenKey, PublicKey, Signature,
+};
 use rayon::prelude::*;
+
+/// Number of proofs of possession that are kept until all cores verify them.
+const PROOF_BATCH_SIZE: usize = 65_536;
 
 /// Reads a CSV file with the columns `code`, `decimals`, `supply` and `treasury_key`.
 pub fn read_currencies(path: &Path) -> Result<Vec<CurrencyPlan>> {
@@ -24,7 +29,7 @@ pub fn read_currencies(path: &Path) -> Result<Vec<CurrencyPlan>> {
         notation.add_amount(row.line(), row.get("supply"), &currency);
         let treasury_key = basalt_files::parse_public_key(row.get("treasury_key"))
             .with_context(|| format!("{}: line {}: treasury_key", path.display(), row.line()))?;
-        plans.push(CurrencyPlan { currency, treasury_key });
+        plans.push(CurrencyPlan { currency, treasury_key: treasury_key.public_key() });
     }
     notation.check_consistency().with_context(|| path.display().to_string())?;
     ensure!(
@@ -57,12 +62,18 @@ impl OpeningBalances {
         let mut reader =
             CsvReader::open(path, &["account", "public_key", "currency", "amount"], &[])?;
         let (mut rows, mut notation) = (Vec::new(), AmountNotation::new(reader.get_separator()));
+        let mut proofs = Vec::new();
         while let Some(row) = reader.read_row()? {
-            let balance = parse_row(row, currencies)?;
+            let (balance, proof) = parse_row(row, currencies)?;
             let currency = &currencies[usize::from(balance.currency.0)].currency;
             notation.add_amount(row.line(), row.get("amount"), currency);
             rows.push(balance);
+            proofs.push(proof);
+            if proofs.len() == PROOF_BATCH_SIZE {
+                verify_last_keys(&rows, std::mem::take(&mut proofs))?;
+            }
         }
+        verify_last_keys(&rows, proofs)?;
         notation.check_consistency().with_context(|| path.display().to_string())?;
         ensure!(
             !rows.is_empty(),
@@ -85,21 +96,32 @@ impl OpeningBalances {
     }
 }
 
-fn parse_row(row: &CsvRow, currencies: &[CurrencyPlan]) -> Result<BalanceRow> {
+fn parse_row(row: &CsvRow, currencies: &[CurrencyPlan]) -> Result<(BalanceRow, Signature)> {
     let code = row.get("currency");
     let index = currencies
         .iter()
         .position(|plan| plan.currency.code.eq_ignore_ascii_case(code))
         .ok_or_else(|| row.build_error("currency", "the currencies file has no such code"))?;
-    Ok(BalanceRow {
+    // The usual error would quote the cell, which may hold a secret key.
+    let (public_key, proof) = basalt_files::decode_public_key(row.get("public_key"))
+        .map_err(|error| anyhow::anyhow!("line {}: public_key: {error}", row.line()))?;
+    let balance = BalanceRow {
         account: row.parse_with("account", parse_account)?,
         currency: CurrencyId(index as u8),
         amount: row.parse_with("amount", |text| parse_amount(text, &currencies[index].currency))?,
-        // The usual error would quote the cell, which may hold a secret key.
-        public_key: basalt_files::decode_public_key(row.get("public_key"))
-            .map_err(|error| anyhow::anyhow!("line {}: public_key: {error}", row.line()))?,
+        public_key,
         line: row.line(),
-    })
+    };
+    Ok((balance, proof))
+}
+
+/// Checks the keys of the last `rows` against `proofs`.
+fn verify_last_keys(rows: &[BalanceRow], proofs: Vec<Signature>) -> Result<()> {
+    let pairs = rows[rows.len() - proofs.len()..].par_iter().zip(proofs);
+    match pairs.find_first(|(row, proof)| ProvenKey::new(row.public_key, *proof).is_none()) {
+        Some((row, _)) => bail!("line {}: public_key: {}", row.line, PublicKeyError::InvalidProof),
+        None => Ok(()),
+    }
 }
 
 /// Parses an account number, or an account id with check digits.
@@ -132,10 +154,7 @@ fn check_rows(sorted_rows: &[BalanceRow]) -> Result<()> {
             bail!("lines {} and {} give account {number} {conflict}", left.line, right.line);
         }
     }
-    match sorted_rows.par_iter().find_first(|row| !row.public_key.has_prime_order()) {
-        Some(row) => bail!("line {}: public_key: {}", row.line, PublicKeyError::NotOnCurve),
-        None => Ok(()),
-    }
+    Ok(())
 }
 
 impl UserAccounts for OpeningBalances {
@@ -159,16 +178,13 @@ mod tests {
 
     use super::*;
 
-    /// Creates rows given as account number, key seed (0 for a key of small order) and currency.
+    /// Creates rows given as account number, key seed and currency.
     fn create_rows(fields: &[(u64, u8, u8)]) -> Vec<BalanceRow> {
         let create_row = |(&(account, seed, currency), line)| BalanceRow {
             account: AccountId(account),
             currency: CurrencyId(currency),
             amount: Amount(line),
-            public_key: match seed {
-                0 => PublicKey([0; 32]),
-                _ => SecretKey::from_seed(&[seed; 32]).get_public_key(),
-            },
+            public_key: SecretKey::from_seed(&[seed; 32]).get_public_key(),
             line,
         };
         fields.iter().zip(2..).map(create_row).collect()
@@ -200,13 +216,12 @@ mod tests {
     }
 
     #[test]
-    fn rejects_gaps_conflicts_and_unusable_keys() {
+    fn rejects_gaps_and_conflicts() {
         assert_eq!(check_fields(&[(0, 1, 0), (0, 1, 1), (1, 2, 0)]), Ok(()));
         let cases = [
             ((2, 2, 0), "account 1 has no row, but line 3 has account 2"),
             ((0, 2, 1), "lines 2 and 3 give account 0 different values of public_key"),
             ((0, 1, 0), "lines 2 and 3 give account 0 two balances in one currency"),
-            ((1, 0, 0), "line 3: public_key: this is not an Ed25519 public key"),
         ];
         for (second_row, expected) in cases {
             let message = check_fields(&[(0, 1, 0), second_row]).unwrap_err();
@@ -215,8 +230,19 @@ mod tests {
     }
 
     #[test]
+    fn rejects_a_key_with_the_proof_of_another() {
+        let proof = ProvenKey::from_secret_key(&SecretKey::from_seed(&[2; 32])).proof();
+        let rows = create_rows(&[(0, 1, 0), (1, 2, 0), (2, 3, 0)]);
+        verify_last_keys(&rows[..2], vec![proof]).unwrap();
+        let message = verify_last_keys(&rows, vec![proof; 2]).unwrap_err().to_string();
+        assert_eq!(message, format!("line 4: public_key: {}", PublicKeyError::InvalidProof));
+    }
+
+    #[test]
     fn rejects_a_period_that_may_group_thousands() {
-        let key = basalt_files::format_public_key(SecretKey::from_seed(&[1; 32]).get_public_key());
+        let key = basalt_files::format_public_key(ProvenKey::from_secret_key(
+            &SecretKey::from_seed(&[1; 32]),
+        ));
         let file = tempfile::NamedTempFile::new().unwrap();
         let write_rows = |amount: &str| {
             let header = "code;decimals;supply;treasury_key;account;public_key;currency;amount";

@@ -14,8 +14,7 @@ use basalt_config::{
     ValidatorSeeds,
 };
 use basalt_files::{
-    KeySeed, WithPath, create_directory, remove_synced, replace_epochs, write_atomically,
-    write_json,
+    KeySeed, WithPath, create_directory, remove_synced, write_atomically, write_json,
 };
 use basalt_protocol::{load_head, load_vote_height, reset_vote_record};
 use basalt_store::{Store, VoteReset};
@@ -320,7 +319,10 @@ fn discard_later_epochs(loaded: &LoadedHome, store: &Store, head_height: Height)
         .home
         .resolve_role(&loaded.config, &spec)
         .with_context(|| format!("this home has no validator of block {head_height}"))?;
-    replace_epochs(&loaded.home.genesis_path(), &spec)?;
+    write_atomically(
+        &basalt_files::get_epochs_path(&loaded.home.genesis_path()),
+        basalt_files::format_epochs(&spec).as_bytes(),
+    )?;
     // The node stores the proofs of that file again with its next write.
     store.epoch_proofs().clear()?;
     print_line!("Discarded the changes that became active after block {head_height}");

@@ -35,11 +35,14 @@ impl Ceremony {
         workspace.write_file("validators.csv", validators);
         let [registrar_key, treasury_key, user_key] =
             [(); 3].map(|()| KeySeed::generate().to_secret_key());
-        let key = basalt_files::format_public_key(treasury_key.get_public_key());
+        let key = basalt_files::format_public_key(basalt_types::ProvenKey::from_secret_key(
+            &treasury_key,
+        ));
         let rows = format!("USD,2,1000000.00,{key}\nJPY,0,5000,{key}\n");
         workspace
             .write_file("currencies.csv", format!("code,decimals,supply,treasury_key\n{rows}"));
-        let key = basalt_files::format_public_key(user_key.get_public_key());
+        let key =
+            basalt_files::format_public_key(basalt_types::ProvenKey::from_secret_key(&user_key));
         let rows = format!("BP95-1;{key};USD;0\n0;{key};JPY;300\n0;{key};usd;1.250,50\n");
         workspace.write_file("balances.csv", format!("Account;Public Key;Currency;Amount\n{rows}"));
         Self { workspace, registrar_key, treasury_key, user_key }
@@ -49,7 +52,9 @@ impl Ceremony {
         format!(
             "genesis create --name test --shards 2 --validators validators.csv --output bundle
              --currencies currencies.csv --balances balances.csv --registrar-key {}",
-            basalt_files::format_public_key(self.registrar_key.get_public_key())
+            basalt_files::format_public_key(basalt_types::ProvenKey::from_secret_key(
+                &self.registrar_key
+            ))
         )
     }
 }

@@ -13,6 +13,7 @@ mod history;
 mod history_proof;
 mod id_text;
 pub mod limits;
+mod new_keys;
 mod node;
 mod payment;
 mod payment_id;
@@ -47,6 +48,10 @@ pub use history_proof::{
     RecordEvidence, ShardHistoryProof, ShardHistoryQuery, TimeProof, TimeQuery,
 };
 pub use id_text::TransactionIdText;
+pub use new_keys::{
+    check_suspension, compute_opening_report_height, find_new_key, has_suspended_openings,
+    may_be_suspended, requires_key_proofs,
+};
 pub use node::{NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus};
 pub use payment::{
     PaymentKey, PaymentResponse, PaymentStatus, PaymentStatusRequest, PaymentStatusResponse,

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use basalt_types::Height;
+use basalt_types::{Height, RestartNotice};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ShardProof, TransactionResponse};
+use crate::{Encoded, ShardProof, TransactionResponse};
 
 /// Suggested delay before a retry: one default block interval.
 const RETRY_AFTER_MS: u32 = 1000;
@@ -127,6 +127,10 @@ define_error_codes! {
     PaymentTooEarly = "payment_too_early", 422, NotAccepted, true;
     /// The next block cannot include the change of the validator set.
     InvalidChange = "invalid_change", 422, NotAccepted, false;
+    /// The request belongs to another incarnation of the chain, because of a restart.
+    WrongIncarnation = "wrong_incarnation", 409, NotAccepted, false;
+    /// A restart has suspended the openings of the shard until the issued numbers are reserved.
+    OpeningsSuspended = "openings_suspended", 409, NotAccepted, false;
 }
 
 impl fmt::Display for ErrorCode {
@@ -170,7 +174,8 @@ pub struct Problem {
     /// The cause. Programs should match on this field.
     pub code: ErrorCode,
     /// Summary of `code`.
-    pub title: String,
+    #[schema(value_type = String)]
+    pub title: Box<str>,
     /// The HTTP status code.
     pub status: u16,
     /// Description of this occurrence. The wording may change.
@@ -197,6 +202,12 @@ pub struct Problem {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(skip)]
     pub first_transaction: Option<Box<TransactionResponse>>,
+    /// For `wrong_incarnation`: the node's restarts, with a header that their last incarnation has
+    /// finalized.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    #[schema(value_type = Option<crate::schema::Encoded>)]
+    pub restart_notice: Option<Box<Encoded<RestartNotice>>>,
 }
 
 impl Problem {
@@ -212,7 +223,7 @@ impl Problem {
         let mut problem = Self {
             r#type: Box::default(),
             code,
-            title: code.get_title().to_owned(),
+            title: code.get_title().into(),
             status: code.get_http_status(),
             detail: basalt_types::redact_secret_keys(&detail.to_string(), |_| true),
             disposition: code.get_disposition(),
@@ -222,6 +233,7 @@ impl Problem {
             missing_heights: None,
             proof: None,
             first_transaction: None,
+            restart_notice: None,
         };
         problem.derive_type();
         problem

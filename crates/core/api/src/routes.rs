@@ -11,6 +11,8 @@ pub const LOCAL_PREFIX: &str = "/local";
 pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";
 /// Media type of a [`crate::Problem`].
 pub const PROBLEM_MEDIA_TYPE: &str = "application/problem+json";
+/// The header that has the node's incarnation id in every response, and the client's in a request.
+pub const INCARNATION_HEADER: &str = "basalt-incarnation";
 
 /// `POST` [`crate::SubmitRequest`], [`crate::TransactionQuery`] -> [`crate::TransactionResponse`].
 pub const TRANSACTIONS: &str = "/v1/transactions";

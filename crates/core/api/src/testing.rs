@@ -7,8 +7,8 @@ use basalt_runtime::testing::{TestLedger, derive_consensus_key, derive_network_k
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
     AggregateSignature, Bitmap, Block, BlockBody, BlockHeader, BlsSecretKey, BlsSignature,
-    ChainSpec, Chunk, Commit, FinalizedBlock, Hash, IncludedChunk, Round, Seed, SigningPayload,
-    ValidatorId, ValidatorKeys, Vote, VoteKind,
+    ChainSpec, Chunk, Commit, FinalizedBlock, Hash, Height, IncludedChunk, Restart, Round, Seed,
+    SignedRestart, SigningPayload, ValidatorId, ValidatorKeys, Vote, VoteKind,
 };
 
 const LATER_KEY_OFFSET: u16 = 100;
@@ -74,6 +74,38 @@ pub fn sign_commit(spec: &ChainSpec, header: &BlockHeader, signer_count: usize) 
     let (height, round) = (header.height, Round(0));
     let vote = Vote { height, round, kind: VoteKind::Precommit(header.compute_hash()) };
     let digest = SigningPayload::Vote(vote).compute_digest(spec.get_signing_domain(vote.height));
+    Commit { round, precommits: sign_digest(spec, height, digest, signer_count) }
+}
+
+/// Returns `spec` after a restart from the block with `block_hash` at `height`, which all validators
+/// approve.
+pub fn restart_spec(
+    spec: &ChainSpec,
+    height: Height,
+    block_hash: Hash,
+    follows_fork: bool,
+) -> ChainSpec {
+    let restart = Restart {
+        parent: *spec.get_signing_domain(height).incarnation_id(),
+        height,
+        block_hash,
+        epoch: spec.get_validator_set(height.next()).epoch(),
+        resume_height: height.saturating_add(2),
+        follows_fork,
+        created_ms: spec.restarts().last().map_or(1, |last| last.restart.created_ms + 1),
+        nonce: Hash::default(),
+    };
+    let approvals = sign_digest(spec, height.next(), restart.compute_approval_digest(), usize::MAX);
+    let proof = spec.build_restart_proof(SignedRestart { restart, approvals });
+    spec.accept_restarts(&proof).expect("the restart is valid")
+}
+
+fn sign_digest(
+    spec: &ChainSpec,
+    height: Height,
+    digest: Hash,
+    signer_count: usize,
+) -> AggregateSignature {
     let validators = spec.get_validator_set(height);
     let ids = validators.iter_validators().take(signer_count);
     let derive_key = |id: ValidatorId| match spec.genesis().validators.get(id.as_index()) {
@@ -86,5 +118,5 @@ pub fn sign_commit(spec: &ChainSpec, header: &BlockHeader, signer_count: usize) 
     let signers = Bitmap::from_indexes(validators.validator_count(), ids.map(|id| id.as_index()));
     let signature =
         spec.genesis_validators().scheme().aggregate_shares(&shares).expect("the shares are valid");
-    Commit { round, precommits: AggregateSignature { signers, signature } }
+    AggregateSignature { signers, signature }
 }

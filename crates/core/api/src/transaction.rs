@@ -104,15 +104,28 @@ pub struct TransactionJson {
     /// The sender's signature of the transaction hash.
     #[schema(value_type = schema::Signature)]
     pub signature: Signature,
+    /// For `open_account` and `rotate_key`: the new key's proof of possession, which is the part of
+    /// its text after the period. Required from protocol version 5 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Signature>)]
+    pub key_proof: Option<Signature>,
 }
 
 impl TransactionJson {
-    /// Converts from the wire type.
+    /// Converts from the wire type, which has no `key_proof`.
     pub fn from_signed(spec: &ChainSpec, signed: &SignedTransaction) -> Self {
         let Transaction { from, replay_key, expiry_height, ref operation } = signed.transaction;
         let operation = OperationJson::from_operation(spec, operation);
         let (payment_id, nonce) = (replay_key.get_payment_id(), replay_key.get_nonce());
-        Self { from, payment_id, nonce, expiry_height, operation, signature: signed.signature }
+        Self {
+            from,
+            payment_id,
+            nonce,
+            expiry_height,
+            operation,
+            signature: signed.signature,
+            key_proof: None,
+        }
     }
 
     /// Converts to the wire type. Fails if the genesis has no such currency.

@@ -44,6 +44,7 @@ pub enum HashDomain {
     PaymentLeaf = 41,
     PaymentBranch = 42,
     Multicast = 34,
+    KeyPossession = 130,
     Readiness = 80,
     ShardConfirmation = 81,
     Change = 96,

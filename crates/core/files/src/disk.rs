@@ -147,6 +147,14 @@ pub fn check_version(path: &Path, version: u16, expected: u16) -> Result<(), Fil
     Ok(())
 }
 
+/// Locks the directory of `path` until the result is dropped. A write replaces the file, so commands that
+/// read and then write it cannot lock the file itself.
+pub fn lock_parent(path: &Path) -> Result<File, FileError> {
+    let parent = get_parent(path);
+    let directory = File::open(parent).with_path(parent)?;
+    directory.lock().map(|()| directory).with_path(parent)
+}
+
 pub(crate) fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

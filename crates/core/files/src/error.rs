@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use basalt_types::{GenesisError, Hash, SECRET_KEY_PREFIX};
+use basalt_types::{GenesisError, Hash, RestartError, SECRET_KEY_PREFIX};
 
-use crate::CsvError;
+use crate::{ApprovalError, CsvError};
 
 /// A file that cannot be read, written or parsed.
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +64,31 @@ pub enum FileErrorKind {
     BlockHash { height: u64 },
     #[error("the genesis has chain id {chain_id}, expected {expected}")]
     ChainId { chain_id: Hash, expected: Hash },
+    #[error("the restart has chain id {chain_id}, expected {expected}")]
+    RestartChain { chain_id: Hash, expected: Hash },
+    #[error("a restart is malformed: {0}")]
+    RestartEncoding(String),
+    #[error(transparent)]
+    Restart(Box<RestartError>),
+    #[error(transparent)]
+    Approvals(#[from] ApprovalError),
+    #[error(
+        "the approvers hold only stake {stake} of {total_stake} in the known epoch {epoch}, so retired \
+         keys may have forged the restart; if the network's operator confirms it, pass \
+         --discard-later-validators"
+    )]
+    RetiredApprovers { stake: u64, total_stake: u64, epoch: u32 },
+    #[error(
+        "the file's restarts do not lead to incarnation {expected}; use the latest restart with \
+         `basalt recovery join` for a home, or `basalt recovery accept` for a client or a bundle"
+    )]
+    OtherIncarnation { expected: Hash },
+}
+
+impl From<RestartError> for FileErrorKind {
+    fn from(error: RestartError) -> Self {
+        Self::Restart(error.into())
+    }
 }
 
 /// Adds a path to the error of a result.

@@ -1,7 +1,7 @@
 //! Secret key files, and public keys in arguments.
 //!
 //! A key file has mode 0600 and one line: [`SECRET_KEY_PREFIX`] and 64 hexadecimal digits. A public
-//! key has [`PUBLIC_KEY_PREFIX`] instead, and ends with a period and check digits. Releases up to
+//! key has [`PUBLIC_KEY_PREFIX`] instead, and ends with a period and its proof of possession. Releases up to
 //! 0.2.0 wrote only the 64 digits of both.
 
 use std::{
@@ -13,8 +13,8 @@ use std::{
 };
 
 use basalt_types::{
-    BlsSecretKey, MIN_REDACTED_DIGITS, PublicKey, REDACTED_KEY, SECRET_KEY_PREFIX, SecretKey,
-    has_secret_key_prefix, redact_secret_keys,
+    BlsSecretKey, MIN_REDACTED_DIGITS, ProvenKey, PublicKey, REDACTED_KEY, SECRET_KEY_PREFIX,
+    SecretKey, Signature, has_secret_key_prefix, redact_secret_keys,
 };
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
 const MAX_KEY_FILE_BYTES: u64 = 1024;
 const PUBLIC_KEY_PREFIX: &str = "basalt-public-key:";
 const NODE_KEY_NAMES: [&str; 2] = ["consensus.key", "network.key"];
+/// Release 0.4.0 printed this many check digits in place of the proof.
 const CHECK_DIGIT_COUNT: usize = 8;
 const SEED_DIGIT_COUNT: usize = 64;
 
@@ -40,23 +41,22 @@ pub enum PublicKeyError {
     )]
     Unmarked,
     #[error(
-        "expected {PUBLIC_KEY_PREFIX}, 64 digits, a period and {CHECK_DIGIT_COUNT} check digits, as \
-         `basalt key show FILE` prints them from release 0.4.0 on"
+        "expected {PUBLIC_KEY_PREFIX}, 64 digits, a period and 128 digits, as `basalt key show FILE` \
+         prints them"
     )]
     Malformed,
-    #[error("the check digits do not match; the public key is mistyped")]
-    CheckDigits,
-    #[error("this is not an Ed25519 public key; it is mistyped, or it is a secret key")]
-    NotOnCurve,
+    #[error(
+        "the text has no proof of possession; its owner must print it again with `basalt key show \
+         FILE` of release 0.5.0 or later"
+    )]
+    NoProof,
+    #[error("the proof of possession is invalid; the text is mistyped, or holds a secret key")]
+    InvalidProof,
 }
 
 /// Returns the text of `key` that [`parse_public_key`] accepts.
-pub fn format_public_key(key: PublicKey) -> String {
-    format!("{PUBLIC_KEY_PREFIX}{key}.{}", compute_check_digits(key))
-}
-
-fn compute_check_digits(key: PublicKey) -> String {
-    blake3::hash(&key.0).to_hex()[..CHECK_DIGIT_COUNT].to_owned()
+pub fn format_public_key(key: ProvenKey) -> String {
+    format!("{PUBLIC_KEY_PREFIX}{}.{}", key.public_key(), key.proof())
 }
 
 /// Text that may publish a secret key without its prefix.
@@ -74,20 +74,22 @@ pub fn refuse_unmarked_key(text: &str) -> Result<(), UnmarkedKeyError> {
 }
 
 /// Parses a public key that a person has supplied.
-pub fn parse_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
-    let key = decode_public_key(text)?;
-    if key.has_prime_order() { Ok(key) } else { Err(PublicKeyError::NotOnCurve) }
+pub fn parse_public_key(text: &str) -> Result<ProvenKey, PublicKeyError> {
+    let (public_key, proof) = decode_public_key(text)?;
+    ProvenKey::new(public_key, proof).ok_or(PublicKeyError::InvalidProof)
 }
 
-/// Like [`parse_public_key`], but leaves the slow [`PublicKey::has_prime_order`] to the caller.
-pub fn decode_public_key(text: &str) -> Result<PublicKey, PublicKeyError> {
+/// Like [`parse_public_key`], but leaves the slow [`ProvenKey::new`] to the caller.
+pub fn decode_public_key(text: &str) -> Result<(PublicKey, Signature), PublicKeyError> {
     match text.trim().strip_prefix(PUBLIC_KEY_PREFIX) {
         _ if has_secret_key_prefix(text.as_bytes()) => Err(PublicKeyError::SecretKey),
         Some(text) => {
-            let (digits, check_digits) = text.split_once('.').ok_or(PublicKeyError::Malformed)?;
-            let key = digits.parse().map_err(|_| PublicKeyError::Malformed)?;
-            let is_valid = check_digits.eq_ignore_ascii_case(&compute_check_digits(key));
-            is_valid.then_some(key).ok_or(PublicKeyError::CheckDigits)
+            let (key_digits, proof_digits) = text.split_once('.').unwrap_or((text, ""));
+            let public_key = key_digits.parse().map_err(|_| PublicKeyError::Malformed)?;
+            if [0, CHECK_DIGIT_COUNT].contains(&proof_digits.len()) {
+                return Err(PublicKeyError::NoProof);
+            }
+            Ok((public_key, proof_digits.parse().map_err(|_| PublicKeyError::Malformed)?))
         }
         None if parse_seed(text.as_bytes()).is_some() => Err(PublicKeyError::Unmarked),
         None => Err(PublicKeyError::Malformed),
@@ -179,19 +181,23 @@ impl KeySeed {
         Self::read_seed(path, false)
     }
 
-    fn read_seed(path: &Path, accepts_ambiguous: bool) -> Result<Self, FileError> {
+    /// Reads a key file whatever its mode. Also returns whether it may hold a public key.
+    pub fn read_file_of_any_mode(path: &Path) -> Result<(Self, bool), FileError> {
         if parse_seed(path.as_os_str().as_encoded_bytes()).is_some() && !path.exists() {
             return Err(FileErrorKind::KeyAsPath).with_path(Path::new(REDACTED_KEY));
         }
-        let file = File::open(path).with_path(path)?;
-        let mode = file.metadata().with_path(path)?.permissions().mode() & 0o777;
-        let content = read_prefix(file).with_path(path)?;
+        let content = File::open(path).and_then(read_prefix).with_path(path)?;
         if content.trim_ascii().starts_with(PUBLIC_KEY_PREFIX.as_bytes()) {
             return Err(FileErrorKind::KeyPublic).with_path(path);
         }
         let (seed, is_marked) =
             parse_seed(&content).ok_or(FileErrorKind::KeyFormat).with_path(path)?;
-        let is_ambiguous = !is_marked && PublicKey(seed).has_prime_order();
+        Ok((Self(seed), !is_marked && PublicKey(seed).has_prime_order()))
+    }
+
+    fn read_seed(path: &Path, accepts_ambiguous: bool) -> Result<Self, FileError> {
+        let (seed, is_ambiguous) = Self::read_file_of_any_mode(path)?;
+        let mode = path.metadata().with_path(path)?.permissions().mode() & 0o777;
         let is_exposed = mode & 0o077 != 0;
         if is_ambiguous && (is_exposed || !accepts_ambiguous) {
             return Err(FileErrorKind::KeyAmbiguous).with_path(path);
@@ -199,7 +205,7 @@ impl KeySeed {
         if is_exposed {
             return Err(FileErrorKind::KeyPermissions { mode }).with_path(path);
         }
-        Ok(Self(seed))
+        Ok(seed)
     }
 
     /// Atomically creates and syncs a key file with mode 0600. Fails if `path` exists.
@@ -293,7 +299,8 @@ mod tests {
             write_file(marked, 0o600);
             assert_eq!(KeySeed::read_unambiguous_file(&path).unwrap(), seed);
 
-            assert_eq!(parse_public_key(&format_public_key(public_key)), Ok(public_key));
+            let key = ProvenKey::from_secret_key(&seed.to_secret_key());
+            assert_eq!(parse_public_key(&format_public_key(key)), Ok(key));
             for mode in [0o600, 0o644] {
                 write_file(public_key.to_string(), mode);
                 let error = KeySeed::read_unambiguous_file(&path).unwrap_err();
@@ -317,16 +324,17 @@ mod tests {
     }
 
     #[test]
-    fn rejects_a_public_key_with_any_changed_digit_or_without_check_digits() {
-        let text = format_public_key(KeySeed([7; 32]).to_secret_key().get_public_key());
-        assert!(text.ends_with(".0871f3aa"), "{text}");
-        let (without_check_digits, _) = text.split_once('.').unwrap();
-        assert_eq!(parse_public_key(without_check_digits), Err(PublicKeyError::Malformed));
+    fn rejects_a_public_key_with_any_changed_digit_or_without_a_proof() {
+        let text = format_public_key(ProvenKey::from_secret_key(&SecretKey::from_seed(&[7; 32])));
+        let (without_proof, _) = text.split_once('.').unwrap();
+        for old_text in [without_proof, &format!("{without_proof}.0871f3aa")] {
+            assert_eq!(parse_public_key(old_text), Err(PublicKeyError::NoProof));
+        }
         let digits = text.char_indices().skip(PUBLIC_KEY_PREFIX.len());
         for (index, original) in digits.filter(|digit| digit.1 != '.') {
             for digit in "0123456789abcdef".chars().filter(|digit| *digit != original) {
                 let changed = format!("{}{digit}{}", &text[..index], &text[index + 1..]);
-                assert_eq!(parse_public_key(&changed), Err(PublicKeyError::CheckDigits));
+                assert_eq!(parse_public_key(&changed), Err(PublicKeyError::InvalidProof));
             }
         }
     }

@@ -2,6 +2,7 @@
 //! key files, CSV input, decimal amounts and the derived keys of test networks.
 
 mod amount;
+mod approvals;
 mod csv_input;
 mod csv_reader;
 mod derived_keys;
@@ -10,21 +11,28 @@ mod epochs;
 mod error;
 mod key_file;
 mod network;
+mod restart_file;
 mod terms;
 
 pub use amount::{AmountError, AmountNotation, NotationError, format_amount, parse_amount};
+pub use approvals::{ApprovalError, Approvals};
 pub use csv_reader::{CsvError, CsvReader, CsvRow, is_refused_control};
 pub use derived_keys::DerivedKeys;
 pub use disk::{
-    AtomicFile, check_output_file, check_version, create_directory, read_genesis, read_json,
-    refuse_protected_file, remove_synced, revoke_public_access, write_atomically, write_json,
+    AtomicFile, check_output_file, check_version, create_directory, lock_parent, read_genesis,
+    read_json, refuse_protected_file, remove_synced, revoke_public_access, write_atomically,
+    write_json,
 };
 pub use encoding_rs::Encoding;
-pub use epochs::{get_epochs_path, load_epochs, read_spec, replace_epochs, save_epochs};
+pub use epochs::{
+    build_spec, format_epochs, get_epochs_path, load_epochs, parse_epochs, read_spec,
+    read_trust_confirmation, save_epochs, write_trust_confirmation,
+};
 pub use error::{FileError, FileErrorKind, WithPath};
 pub use key_file::{
     KeySeed, PublicKeyError, UnmarkedKeyError, decode_public_key, format_public_key,
     parse_public_key, redact_error_message, refuse_unmarked_key,
 };
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};
+pub use restart_file::{RestartFile, accept_restart};
 pub use terms::{TermError, parse_account, parse_currency, parse_positive_amount};

@@ -6,7 +6,7 @@ use basalt_types::{Amount, ChainSpec, Genesis, Hash, ShardId, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DerivedKeys, FileError, FileErrorKind, WithPath, check_version, disk::get_parent, load_epochs,
+    DerivedKeys, FileError, FileErrorKind, WithPath, build_spec, check_version, disk::get_parent,
     read_genesis, read_json, write_json,
 };
 
@@ -102,10 +102,9 @@ impl NetworkFile {
         Ok(genesis)
     }
 
-    /// Like [`Self::read_genesis`], with the epochs that are saved beside the genesis.
+    /// Like [`Self::read_genesis`], with the epochs and restarts that are saved beside the genesis.
     pub fn read_spec(&self) -> Result<ChainSpec, FileError> {
-        let spec = ChainSpec::new(self.read_genesis()?).with_path(&self.genesis)?;
-        load_epochs(&self.genesis, &spec).map(|_| spec)
+        build_spec(self.read_genesis()?, &self.genesis)
     }
 }
 

@@ -48,6 +48,8 @@ pub enum Feature {
     DelayedOpenings,
     /// A restart can replace the blocks above a height, and gives signatures a new domain.
     Restarts,
+    /// The API accepts a new key only with its proof of possession.
+    KeyProofs,
 }
 
 impl Feature {
@@ -70,9 +72,11 @@ impl Feature {
             | Self::ChangeConsequences
             | Self::SegmentProofBound
             | Self::PendingChunkBackups => ProtocolVersion::V4,
-            Self::CreditOverlay | Self::AccountRecords | Self::DelayedOpenings | Self::Restarts => {
-                ProtocolVersion::V5
-            }
+            Self::CreditOverlay
+            | Self::AccountRecords
+            | Self::DelayedOpenings
+            | Self::Restarts
+            | Self::KeyProofs => ProtocolVersion::V5,
         }
     }
 }

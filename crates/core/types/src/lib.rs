@@ -25,6 +25,7 @@ mod inbox;
 mod late;
 mod payment_id;
 mod placement;
+mod proven_key;
 mod receipt;
 mod redaction;
 mod restart;
@@ -76,6 +77,7 @@ pub use inbox::{CountedBatch, InboxSummary, ShardLeaf, compute_inbox_root};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use placement::{Placement, Readiness, ShardPlacement};
+pub use proven_key::ProvenKey;
 pub use receipt::{
     BatchId, Credit, CreditDetails, CreditKey, MAX_CREDIT_KEY, PartialBatch, ReceiptBatch,
     ReceiptDelivery,

@@ -3,7 +3,7 @@
 const REQUEST_TIMEOUT_MS = 15000;
 
 // With a min_height of 1, the page also works while the chain is halted and read barriers fail.
-export const chain = { genesis: null, currencies: [], height: 1, nodeTimeMs: 0 };
+export const chain = { genesis: null, currencies: [], height: 1, nodeTimeMs: 0, incarnation: null };
 
 const PROBLEM_MESSAGES = {
   account_not_found: "This account has not been opened.",
@@ -27,7 +27,11 @@ export async function fetchJson(path, parameters = {}, timeoutMs = REQUEST_TIMEO
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== undefined));
   // A relative URL would inherit a user name and password, which fetch refuses.
   const url = new URL(`v1/${path}?${query}`, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMs) }).catch(() => null);
+  const headers = chain.incarnation ? { "Basalt-Incarnation": chain.incarnation } : {};
+  const response = await fetch(url, { headers, signal: AbortSignal.timeout(timeoutMs) }).catch(() => null);
+  const incarnation = response?.headers.get("Basalt-Incarnation");
+  // After a restart of the chain, whatever the page shows may have been undone.
+  if (incarnation && (chain.incarnation ??= incarnation) !== incarnation) location.reload();
   const body = await response?.json().catch(() => null);
   if (!response || (response.ok && !body)) throw new Error("The node that serves this page does not answer.");
   if (!response.ok) {

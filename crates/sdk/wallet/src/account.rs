@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use basalt_api::{AccountResponse, select_registrar};
 use basalt_files::{KeySeed, format_public_key, parse_public_key};
-use basalt_types::{Operation, ShardId};
+use basalt_types::{Operation, ProvenKey, ShardId};
 use clap::{Args, Subcommand};
 
 use crate::{
@@ -52,14 +52,33 @@ struct RotateKeyArguments {
     /// The current key file [default: derived on a test network]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// The new secret key file
-    // A file rather than a public key: a mistyped public key would lock the account for ever.
-    #[arg(long, value_name = "FILE")]
-    new_key: PathBuf,
+    #[command(flatten)]
+    new_key: NewKeyArguments,
     #[command(flatten)]
     payment: PaymentArguments,
     #[command(flatten)]
     network: NetworkArguments,
+}
+
+#[derive(Debug, Args)]
+#[group(required = true, multiple = false)]
+struct NewKeyArguments {
+    /// The new secret key file
+    #[arg(long, value_name = "FILE")]
+    new_key: Option<PathBuf>,
+    /// The new public key, as `basalt key` prints it
+    #[arg(long, value_name = "KEY")]
+    public_key: Option<String>,
+}
+
+impl NewKeyArguments {
+    fn read_key(&self) -> anyhow::Result<ProvenKey> {
+        let Some(path) = &self.new_key else {
+            let text = self.public_key.as_deref().unwrap_or_default();
+            return parse_public_key(text).context("--public-key");
+        };
+        Ok(ProvenKey::from_secret_key(&KeySeed::read_unambiguous_file(path)?.to_secret_key()))
+    }
 }
 
 #[derive(Debug, Args)]
@@ -79,7 +98,7 @@ pub async fn run_account_command(arguments: AccountArguments) -> anyhow::Result<
 
 async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
-    let public_key = parse_public_key(&arguments.public_key).context("--public-key")?;
+    let key = parse_public_key(&arguments.public_key).context("--public-key")?;
     let (spec, payment) = (wallet.spec(), arguments.payment);
     let shard_count = spec.shard_count();
     if let Some(shard) = arguments.shard {
@@ -98,7 +117,7 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
         "--payment-id selects shard {selected_shard}, so that it opens only one account; omit --shard"
     );
     let registrar = wallet.load_sender(from, arguments.key.as_deref())?;
-    let operation = Operation::OpenAccount { public_key };
+    let operation = Operation::OpenAccount { public_key: key.public_key() };
     let receipt = wallet.execute_operation(&registrar, &payment, operation).await?;
     let account = receipt.status.opened_account.context("the outcome names no account")?;
     Ok(build_receipt_output(wallet.spec(), account.to_string(), &receipt))
@@ -107,13 +126,16 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
 async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
-    let public_key =
-        KeySeed::read_unambiguous_file(&arguments.new_key)?.to_secret_key().get_public_key();
+    let key = arguments.new_key.read_key()?;
     let sender = wallet.load_sender(account, arguments.key.as_deref())?;
     let receipt = wallet
-        .execute_operation(&sender, &arguments.payment, Operation::RotateKey { public_key })
+        .execute_operation(
+            &sender,
+            &arguments.payment,
+            Operation::RotateKey { public_key: key.public_key() },
+        )
         .await?;
-    let key_text = format_public_key(public_key);
+    let key_text = format_public_key(key);
     let text = if receipt.is_repeat {
         format!(
             "Already rotated: account {account} got the key {key_text} at height {}. A later \

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use basalt_files::{KeySeed, format_public_key};
+use basalt_types::ProvenKey;
 use clap::{Args, Subcommand};
 use serde_json::json;
 
@@ -37,7 +38,8 @@ pub fn run_key_command(arguments: KeyArguments) -> anyhow::Result<Output> {
         }
         KeyCommand::Show { file } => KeySeed::read_unambiguous_file(&file)?,
     };
-    let public_key = seed.to_secret_key().get_public_key();
-    let text = format_public_key(public_key);
-    Ok(Output::new(text.clone(), &json!({ "public_key": public_key, "public_key_text": text })))
+    let key = ProvenKey::from_secret_key(&seed.to_secret_key());
+    let text = format_public_key(key);
+    let value = json!({ "public_key": key.public_key(), "key_proof": key.proof(), "public_key_text": text });
+    Ok(Output::new(text, &value))
 }

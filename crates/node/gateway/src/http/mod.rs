@@ -7,6 +7,7 @@ mod codec;
 mod connection;
 mod epochs;
 mod events;
+mod incarnation;
 mod local;
 mod node;
 mod payments;
@@ -47,7 +48,7 @@ type GatewayState = State<Arc<Gateway>>;
     info(
         title = "Basalt",
         description = "Any node answers any request. Send the greatest height that you have seen as \
-            `min_height`. After a retryable error or a lost response, resend the same signed bytes."
+            `min_height`, with the `Basalt-Incarnation` header of that answer. After a retryable error or a lost response, resend the same signed bytes."
     ),
     components(schemas(
         Problem,
@@ -87,9 +88,10 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(shards::get_snapshot_part))
         .route_layer(middleware::from_fn_with_state(gateway.clone(), require_confirmed_branch))
         // These routes state nothing about the network's ledger.
+        .merge(local::build_local_router().into())
+        .route_layer(middleware::from_fn_with_state(gateway.clone(), incarnation::check_request))
         .routes(describe!(chain::get_genesis))
         .routes(describe!(epochs::list_addresses))
-        .merge(local::build_local_router().into())
         .route_layer(middleware::from_fn_with_state(gateway.clone(), enforce_limits))
         // Diagnostics read no body and never wait.
         .routes(describe!(node::get_node_status))
@@ -118,6 +120,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         // `enforce_limits` limits the body.
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::map_response_with_state(gateway.clone(), body::lease_response))
+        .layer(middleware::map_response_with_state(gateway.clone(), incarnation::mark_response))
         .layer(middleware::from_fn_with_state(gateway.clone(), record_metrics))
         .layer(middleware::from_fn(connection::track_activity))
         .with_state(gateway)

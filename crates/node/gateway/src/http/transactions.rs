@@ -58,7 +58,9 @@ pub(super) async fn submit_transaction(
             chain_id,
             gateway.convert_transactions(&[transaction], query.min_height).await?.remove(0),
         ),
-        Body::Binary(request) => request,
+        Body::Binary(request) => {
+            gateway.check_key_proof(&request.1.transaction, None).map(|()| request)?
+        }
     };
     let transaction = signed.transaction.clone();
     let batch = BinaryBatch { chain_id, transactions: vec![signed] };
@@ -123,7 +125,11 @@ pub(super) async fn submit_batch(
                 gateway.convert_transactions(&transactions, query.min_height).await?;
             BinaryBatch { chain_id, transactions }
         }
-        Body::Binary(batch) => batch,
+        Body::Binary(batch) => {
+            let mut transactions = batch.transactions.iter().map(|signed| &signed.transaction);
+            transactions.try_for_each(|transaction| gateway.check_key_proof(transaction, None))?;
+            batch
+        }
     };
     let response = gateway.submit_batch(batch, query.min_height).await?;
     Ok(format.build_response(response, |response| response))

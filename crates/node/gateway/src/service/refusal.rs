@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
-use basalt_api::{Disposition, ErrorCode, Problem, TransactionState, TransactionStatus};
+use basalt_api::{
+    Disposition, ErrorCode, Problem, TransactionState, TransactionStatus, check_suspension,
+};
 use basalt_runtime::{Account, NonceError, TransactionError};
 use basalt_types::{AccountId, Height, SignedTransaction};
 use futures::{StreamExt, stream};
@@ -22,7 +24,7 @@ type SenderRead = Result<(Height, Account), Problem>;
 type Explanations = Vec<Result<TransactionStatus, Problem>>;
 
 impl Gateway {
-    /// Returns whether `transactions` have one sender, whose shard this node does not store, and the
+    /// Returns whether `transactions` have one sender, whose shard has no mempool on this node, and the
     /// first of them is invalid for a reason such as a wrong key. A refusal can be `not_accepted`
     /// only if it is found before another node has seen the transaction.
     pub(super) async fn is_sender_suspect(
@@ -31,7 +33,7 @@ impl Gateway {
     ) -> bool {
         let Some(first) = transactions.first() else { return false };
         let sender = first.transaction.from;
-        if self.replicas.get(&self.spec.get_shard(sender)).is_some()
+        if (self.validator.is_some() && self.replicas.get(&self.spec.get_shard(sender)).is_some())
             || transactions.iter().any(|signed| signed.transaction.from != sender)
         {
             return false;
@@ -68,7 +70,12 @@ impl Gateway {
         let depends_on_freshness = |explanation: &Result<_, Problem>| {
             matches!(
                 explanation,
-                Err(Problem { code: ErrorCode::InvalidSignature | ErrorCode::UnknownSender, .. })
+                Err(Problem {
+                    code: ErrorCode::InvalidSignature
+                        | ErrorCode::UnknownSender
+                        | ErrorCode::OpeningsSuspended,
+                    ..
+                })
             )
         };
         if min_height.is_none() || !explanations.iter().any(depends_on_freshness) {
@@ -123,7 +130,7 @@ impl Gateway {
                 (Ok(TransactionState::Pending), Some(sender)) => {
                     let result = (self.check_expiry(transaction, self.chain.get_head_height()))
                         .and_then(|()| self.check_authority(transactions[index], sender));
-                    match result.and_then(|()| self.check_api_rules(transaction)) {
+                    match result.and_then(|()| self.check_registrar(transaction)) {
                         Err(problem) if problem.retryable => *status = Err(problem),
                         result => invalid.extend(result.err().map(|problem| (index, problem))),
                     }
@@ -169,7 +176,7 @@ impl Gateway {
         Ok((view.height(), proof.account))
     }
 
-    /// Checks the nonce and the signature of `signed` against the account of its sender.
+    /// Checks the nonce, the signature and any suspension of `signed` against the account of its sender.
     fn check_authority(
         &self,
         signed: &SignedTransaction,
@@ -192,7 +199,9 @@ impl Gateway {
             Err(error @ NonceError::TooManyGaps { .. }) => {
                 Err(Problem::new(ErrorCode::Congested, error))
             }
-            Ok(()) => Ok(()),
+            Ok(()) => {
+                check_suspension(&self.spec, &signed.transaction.operation, &account.authority)
+            }
         }
     }
 }

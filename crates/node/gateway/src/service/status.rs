@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use basalt_api::{
     Encoded, OperationJson, Problem, TransactionProof, TransactionResponse, TransactionState,
-    TransactionStatus, WaitStage,
+    TransactionStatus, WaitStage, compute_opening_report_height,
 };
 use basalt_history::Execution;
-use basalt_types::{Chunk, CreditKey, Height, MAX_CREDIT_KEY, ShardId, TransactionId};
+use basalt_types::{Chunk, CreditKey, Height, MAX_CREDIT_KEY, Outcome, ShardId, TransactionId};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -76,6 +76,10 @@ impl<'a> StatusBuilder<'a> {
         source: ShardId,
         Execution { height, index, outcome, destination }: Execution,
     ) -> Result<TransactionStatus, Problem> {
+        if matches!(outcome, Outcome::Opened(_)) {
+            let version = self.view.finalized.block.header.version;
+            self.gateway.select_head(Some(compute_opening_report_height(version, height))).await?;
+        }
         let credit_height = match destination {
             Some(destination) => {
                 self.find_credit_height((source, height), index, destination).await?

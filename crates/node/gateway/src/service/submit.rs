@@ -10,13 +10,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use basalt_api::limits::MAX_BATCH_TRANSACTIONS;
 use basalt_api::{
     BatchItem, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem, TransactionJson,
-    TransactionState, TransactionStatus,
+    TransactionState, TransactionStatus, find_new_key, may_be_suspended, requires_key_proofs,
 };
 use basalt_runtime::{
     MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_payment_time,
     validate_transaction,
 };
-use basalt_types::{Height, Operation, SignedTransaction, Transaction};
+use basalt_types::{Height, ProvenKey, Signature, SignedTransaction, Transaction};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -133,7 +133,38 @@ impl Gateway {
         let has_unknown_currency =
             || transactions.iter().any(|json| json.operation.to_operation(&self.spec).is_err());
         self.wait_for_currencies(min_height, has_unknown_currency).await?;
-        transactions.iter().map(|json| json.to_signed(&self.spec)).collect()
+        let mut converted = Vec::with_capacity(transactions.len());
+        for json in transactions {
+            let signed = json.to_signed(&self.spec)?;
+            self.check_key_proof(&signed.transaction, json.key_proof)?;
+            converted.push(signed);
+            // Each item may cost a signature verification.
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(converted)
+    }
+
+    /// Checks the `key_proof` that a request has for `transaction`. A binary body has none.
+    pub(crate) fn check_key_proof(
+        &self,
+        transaction: &Transaction,
+        key_proof: Option<Signature>,
+    ) -> Result<(), Problem> {
+        let detail = match (find_new_key(&transaction.operation), key_proof) {
+            (None, Some(_)) => "key_proof belongs only to open_account and rotate_key",
+            (Some(public_key), Some(proof)) if ProvenKey::new(public_key, proof).is_none() => {
+                "key_proof is not the proof of public_key, which is mistyped or is a secret key"
+            }
+            (Some(_), None) if requires_key_proofs(&self.spec) => {
+                "a new public_key needs its key_proof, in a JSON body; `basalt key show FILE --json` \
+                 prints both"
+            }
+            (Some(public_key), None) if !public_key.has_prime_order() => {
+                "public_key belongs to no secret key; it is mistyped, or is a secret key"
+            }
+            _ => return Ok(()),
+        };
+        Err(Problem::new(ErrorCode::MalformedRequest, detail))
     }
 
     pub(crate) async fn submit_batch(
@@ -178,7 +209,8 @@ impl Gateway {
                 Ok(())
                     if is_suspect
                         || self.check_expiry(&signed.transaction, known_height).is_err()
-                        || self.check_api_rules(&signed.transaction).is_err()
+                        || self.check_registrar(&signed.transaction).is_err()
+                        || may_be_suspended(&self.spec, &signed.transaction.operation)
                         || self.may_repeat_old_opening(&signed.transaction) =>
                 {
                     Verdict::Suspect
@@ -249,19 +281,6 @@ impl Gateway {
             return Err(self.build_early_problem(created_ms, timestamp_ms, block_count));
         }
         Ok(())
-    }
-
-    /// Checks the rules that the API adds to those of the ledger. A transaction that violates them
-    /// could still execute, so the error is no rejection.
-    pub(super) fn check_api_rules(&self, transaction: &Transaction) -> Result<(), Problem> {
-        if let Operation::OpenAccount { public_key } | Operation::RotateKey { public_key } =
-            &transaction.operation
-            && !public_key.has_prime_order()
-        {
-            let detail = "public_key belongs to no secret key; it is mistyped, or is a secret key";
-            return Err(Problem::new(ErrorCode::MalformedRequest, detail));
-        }
-        self.check_registrar(transaction)
     }
 
     /// Fails if the expiry of `transaction` is too far for the block after `head_height`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
-use basalt_api::testing::finalize_chunks;
+use basalt_api::testing::{finalize_chunks, restart_spec};
 use basalt_gateway::{Backend, Gateway, GatewaySetup, INDEX_WINDOW_HEIGHTS, NodeHealth};
 use basalt_mempool::{AdmissionError, check_transactions};
 use basalt_runtime::testing::{TestConfig, TestLedger};
@@ -237,6 +237,19 @@ impl Cluster {
 
     pub fn spec(&self) -> &Arc<ChainSpec> {
         self.ledger.spec()
+    }
+
+    /// Restarts the chain from its head with new nodes, which finalize the block without chunks.
+    pub fn restart_chain(&mut self) {
+        let (height, hash) = (self.ledger.ledger().height(), self.ledger.context.parent_hash);
+        self.ledger.context.spec = restart_spec(self.spec(), height, hash, false).into();
+        for node in std::mem::take(&mut self.nodes) {
+            let validator =
+                self.spec().genesis_validators().iter_validators().nth(self.nodes.len());
+            let shards = Vec::from_iter(node.backend.state.read().1.keys().copied());
+            self.add_node(validator, &shards);
+        }
+        self.include_chunks(&[]);
     }
 
     /// Starts a node with the current state and no history, as after a snapshot sync.

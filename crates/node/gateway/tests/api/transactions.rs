@@ -7,6 +7,7 @@ use basalt_api::{
     BatchResponse, BinaryBatch, Disposition, ErrorCode, StatusRequest, StatusResponse,
     TransactionResponse, routes,
 };
+use basalt_mempool::AdmissionError;
 use basalt_runtime::testing::{build_transfer, derive_account_key};
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{AccountId, DeclineReason, Height, Operation, Outcome, SecretKey, ShardId};
@@ -305,27 +306,14 @@ async fn replica_without_the_history_never_rejects_an_executed_transaction() {
 }
 
 #[tokio::test]
-async fn refuses_a_public_key_that_belongs_to_no_secret_key() {
-    let cluster = start_gateways();
-    let mut keys = (0..=u8::MAX).map(|byte| basalt_types::PublicKey([byte; 32]));
-    let public_key = keys.find(|key| key.is_usable() && !key.has_prime_order()).unwrap();
-    let operation = basalt_types::Operation::RotateKey { public_key };
-    let rotation = cluster.ledger.sign_operation(AccountId(2), 0, operation);
-    for node in [0, OBSERVER] {
-        let problem = cluster.submit_transaction(node, &rotation, "").await.unwrap_err();
-        let expected = (ErrorCode::MalformedRequest, Disposition::NotAccepted);
-        assert_eq!((problem.code, problem.disposition), expected);
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn refuses_every_secret_key_in_place_of_a_public_key() {
-    let cluster = start_gateways();
-    let mut seeds = (0..=u8::MAX).map(|byte| basalt_types::PublicKey([byte; 32]));
-    let public_key = seeds.find(|key| key.is_usable() && key.has_prime_order()).unwrap();
-    let operation = basalt_types::Operation::RotateKey { public_key };
-    let rotation = cluster.ledger.sign_operation(AccountId(2), 0, operation);
-    let result = cluster.submit_transaction(0, &rotation, "").await;
-    assert!(result.is_err(), "known issue: a seed that is also a public key is accepted");
+async fn observer_that_stores_the_shard_does_not_forward_a_wrong_signature() {
+    let mut cluster = start_gateways();
+    let observer = cluster.add_node(None, &[ShardId(0)]);
+    cluster.network.lock().false_admissions.insert(observer, Err(AdmissionError::Unavailable));
+    let unsigned =
+        cluster.ledger.build_transaction(AccountId(2), 0, build_transfer(AccountId(3), 1));
+    let transfer = cluster.ledger.sign_with_key(unsigned, &derive_account_key(AccountId(4)));
+    let problem = cluster.submit_transaction(observer, &transfer, "").await.unwrap_err();
+    let expected = (ErrorCode::InvalidSignature, Disposition::NotAccepted);
+    assert_eq!((problem.code, problem.disposition), expected);
 }

@@ -1,0 +1,126 @@
+//! The file that carries a restart from its proposer to the validators, and on to nodes and clients.
+
+use std::{path::Path, sync::Arc};
+
+use basalt_types::encoding::encode;
+use basalt_types::{
+    ChainSpec, Genesis, Hash, Restart, RestartError, RestartProof, SignedRestart, ValidatorSet,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::epochs::decode_digits;
+use crate::{
+    Approvals, FileError, FileErrorKind, WithPath, check_version, read_json, read_spec, save_epochs,
+};
+
+const RESTART_FILE_VERSION: u16 = 1;
+
+/// A restart with the approvals that it has so far. It holds no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestartFile {
+    version: u16,
+    chain_id: Hash,
+    /// The restart.
+    pub restart: Restart,
+    /// The encoded [`RestartProof`] of the earlier restarts and of the epochs, in hexadecimal. A verifier
+    /// may have missed any of them.
+    ancestors: String,
+    /// Signatures of [`Restart::compute_approval_digest`].
+    pub approvals: Approvals,
+}
+
+impl RestartFile {
+    /// Returns the unapproved file of `restart`, which continues a block of `spec`.
+    pub fn new(spec: &ChainSpec, restart: Restart) -> Self {
+        let earlier = spec.restarts().iter().filter(|one| one.restart.height < restart.height);
+        let ancestors = RestartProof {
+            restarts: earlier.cloned().collect(),
+            epoch_proofs: spec.list_epoch_proofs(0, restart.epoch as usize),
+        };
+        Self {
+            version: RESTART_FILE_VERSION,
+            chain_id: *spec.chain_id(),
+            restart,
+            ancestors: hex::encode(encode(&ancestors)),
+            approvals: Approvals::default(),
+        }
+    }
+
+    /// Reads the file without verifying it.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let file: Self = read_json(path)?;
+        check_version(path, file.version, RESTART_FILE_VERSION).map(|()| file)
+    }
+
+    /// Verifies the ancestors of the restart from `genesis`, and returns the chain that they describe.
+    fn verify_ancestors(&self, genesis: &Genesis) -> Result<ChainSpec, FileErrorKind> {
+        let first = ChainSpec::new(genesis.clone())?;
+        if self.chain_id != *first.chain_id() {
+            let (chain_id, expected) = (self.chain_id, *first.chain_id());
+            return Err(FileErrorKind::RestartChain { chain_id, expected });
+        }
+        let ancestors = decode_digits(&self.ancestors).map_err(FileErrorKind::RestartEncoding)?;
+        let spec = first.accept_restarts(&ancestors)?;
+        let Restart { height, epoch, parent, .. } = self.restart;
+        let expected = spec.get_validator_set(height.next()).epoch();
+        if epoch != expected {
+            return Err(RestartError::WrongEpoch { height, epoch, expected }.into());
+        }
+        let expected = *spec.get_signing_domain(height).incarnation_id();
+        if parent != expected {
+            return Err(RestartError::Parent { height, parent, expected }.into());
+        }
+        Ok(spec)
+    }
+
+    /// Returns the validators that must approve the restart of the chain of `genesis`.
+    pub fn find_validators(&self, genesis: &Genesis) -> Result<Arc<ValidatorSet>, FileErrorKind> {
+        Ok(self.verify_ancestors(genesis)?.get_validator_set(self.restart.height.next()))
+    }
+
+    /// Verifies the approvals, and returns `known` after the restart, which it may have already.
+    ///
+    /// Keys that have retired could approve a restart below their retirement. Unless
+    /// `discards_later_validators`, the approvers must therefore hold over a third of the latest stake of
+    /// `known`.
+    pub fn apply_to_spec(
+        &self,
+        known: &ChainSpec,
+        discards_later_validators: bool,
+    ) -> Result<ChainSpec, FileErrorKind> {
+        let (restart, ancestors) = (self.restart, self.verify_ancestors(known.genesis())?);
+        let validators = ancestors.get_validator_set(restart.height.next());
+        let digest = restart.compute_approval_digest();
+        let approvals =
+            self.approvals.aggregate_signatures(&validators, digest, validators.quorum_stake())?;
+        let latest = known.get_latest_validators();
+        let (stake, total_stake) =
+            (latest.sum_stake_of_keys(&validators, &approvals), latest.total_stake());
+        let spec = known.accept_restarts(
+            &ancestors.build_restart_proof(SignedRestart { restart, approvals }),
+        )?;
+        let is_retained = spec.get_latest_validators().epoch() >= latest.epoch()
+            && spec.get_validator_set(latest.first_height()).config() == latest.config();
+        if !is_retained && stake <= total_stake / 3 && !discards_later_validators {
+            return Err(FileErrorKind::RetiredApprovers {
+                stake,
+                total_stake,
+                epoch: latest.epoch(),
+            });
+        }
+        Ok(spec)
+    }
+}
+
+/// Adds the approved restart at `restart_path` to the trust file beside `genesis_path`, and returns the
+/// resulting spec. Repeating it changes nothing. See [`RestartFile::apply_to_spec`].
+pub fn accept_restart(
+    genesis_path: &Path,
+    restart_path: &Path,
+    discards_later_validators: bool,
+) -> Result<ChainSpec, FileError> {
+    let (file, known) = (RestartFile::read(restart_path)?, read_spec(genesis_path)?);
+    let spec = file.apply_to_spec(&known, discards_later_validators).with_path(restart_path)?;
+    save_epochs(genesis_path, &spec).map(|()| spec)
+}

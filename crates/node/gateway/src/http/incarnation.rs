@@ -1,0 +1,86 @@
+//! Names the incarnation in every response, and refuses a request whose heights belong to another.
+//!
+//! A restart gives the heights above it other blocks. A client that continued from such a height would
+//! keep its undone transfers, and miss those that replace them.
+
+use axum::extract::{Request, State};
+use axum::http::HeaderValue;
+use axum::middleware::Next;
+use axum::response::Response;
+use basalt_api::routes::{EVENTS, INCARNATION_HEADER};
+use basalt_api::{Encoded, ErrorCode, Problem};
+use basalt_types::Hash;
+
+use super::GatewayState;
+use super::codec::{ApiError, ApiResult};
+use crate::Gateway;
+
+/// Replaces the header for a client that cannot set one, such as a browser's `EventSource`.
+const INCARNATION_PARAMETER: &str = "incarnation=";
+
+pub(super) async fn mark_response(
+    State(gateway): GatewayState,
+    mut response: Response,
+) -> Response {
+    let value = HeaderValue::try_from(gateway.spec.incarnation_id().to_string());
+    response.headers_mut().insert(INCARNATION_HEADER, value.expect("digits are a valid value"));
+    response
+}
+
+pub(super) async fn check_request(
+    State(gateway): GatewayState,
+    mut request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let incarnation_id = take_incarnation_id(&mut request)?
+        .or_else(|| continues_earlier_answer(&request).then_some(*gateway.spec.chain_id()));
+    if incarnation_id.is_some_and(|id| id != *gateway.spec.incarnation_id()) {
+        return Err(build_problem(&gateway).into());
+    }
+    Ok(next.run(request).await)
+}
+
+/// Returns the incarnation that `request` names, and removes it from the query.
+fn take_incarnation_id(request: &mut Request) -> ApiResult<Option<Hash>> {
+    let parse_id = |text: &str| {
+        text.parse().map_err(|_| ApiError::from_parse_error("incarnation must have 64 digits"))
+    };
+    let pairs = request.uri().query().unwrap_or_default().split('&');
+    let Some(text) = pairs.clone().find_map(|pair| pair.strip_prefix(INCARNATION_PARAMETER)) else {
+        let header = request.headers().get(INCARNATION_HEADER);
+        return header.map(|value| parse_id(value.to_str().unwrap_or_default())).transpose();
+    };
+    let incarnation_id = parse_id(text)?;
+    let others = Vec::from_iter(pairs.filter(|pair| !pair.starts_with(INCARNATION_PARAMETER)));
+    let uri = format!("{}?{}", request.uri().path(), others.join("&"));
+    *request.uri_mut() = uri.parse().map_err(ApiError::from_parse_error)?;
+    Ok(Some(incarnation_id))
+}
+
+/// Returns whether `request` has a height or a cursor up to which its client has seen the chain.
+fn continues_earlier_answer(request: &Request) -> bool {
+    let is_stream = request.uri().path() == EVENTS;
+    let is_position =
+        |name| matches!(name, "min_height" | "cursor") || (is_stream && name == "from_height");
+    let mut pairs = request.uri().query().unwrap_or_default().split('&');
+    pairs.any(|pair| pair.split_once('=').is_some_and(|(name, _)| is_position(name)))
+        || request.headers().get("last-event-id").is_some_and(|value| !value.is_empty())
+}
+
+fn build_problem(gateway: &Gateway) -> Problem {
+    let detail = match gateway.spec.restarts().last() {
+        Some(last) => format!(
+            "the node has restarted the chain after block {}, and the request does not name that \
+             incarnation; reconcile the later answers, then accept the restart and send its id in \
+             Basalt-Incarnation",
+            last.restart.height
+        ),
+        None => "the request names a restart that the node has not joined".to_owned(),
+    };
+    let head = gateway.chain.get_head().map(|head| head.view.finalized.to_finalized_header());
+    let notice = head.and_then(|head| gateway.spec.build_restart_notice(&head));
+    Problem {
+        restart_notice: notice.map(|notice| Encoded(notice).into()),
+        ..Problem::new(ErrorCode::WrongIncarnation, detail)
+    }
+}
