@@ -24,9 +24,11 @@ pub fn repair_epochs_file(home: &Home) -> Result<()> {
     }
     let _lock = ProcessLock::acquire(&home.lock_path())?;
     // Without any saved proof, retired keys could show the node another history.
-    let epoch_count = basalt_protocol::load_epochs(&spec, &open_store(home, &spec, &[])?)?;
+    let store = open_store(home, &spec, &[])?;
+    let spec = spec.with_restarts(store.read_restarts()?)?;
+    let epoch_count = basalt_protocol::load_epochs(&spec, &store)?;
     ensure!(
-        epoch_count > 0,
+        epoch_count > 0 || !spec.restarts().is_empty(),
         "{error}; data/ has no epoch proof, so replace the file by the published one"
     );
     let path = get_epochs_path(&genesis_path);

@@ -4,7 +4,9 @@ use std::{net::Ipv6Addr, path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use basalt_config::Home;
-use basalt_files::{KeySeed, create_directory, read_genesis, write_json};
+use basalt_files::{
+    KeySeed, create_directory, read_genesis, read_spec, write_json, write_trust_confirmation,
+};
 use basalt_genesis::Host;
 use basalt_node::AddressBook;
 use basalt_runtime::FrozenState;
@@ -41,6 +43,26 @@ pub fn install_genesis(path: &Path, spec: &ChainSpec) -> Result<()> {
         path.display()
     );
     Ok(())
+}
+
+/// Returns the local time in milliseconds since the Unix epoch.
+pub fn get_unix_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Records that the latest epoch beside `genesis_path` is current, and returns that chain.
+pub fn confirm_trust(genesis_path: &Path) -> Result<ChainSpec> {
+    let spec = read_spec(genesis_path)?;
+    write_trust_confirmation(genesis_path, &spec, get_unix_ms())?;
+    Ok(spec)
+}
+
+/// Anyone can derive the keys of a test network, so its trust gains nothing by expiring. The node repairs
+/// or reports a damaged file.
+pub fn confirm_test_trust(genesis_path: &Path) {
+    if let Err(error) = confirm_trust(genesis_path) {
+        eprintln!("warning: {error}");
+    }
 }
 
 /// Adds the valid ones of `records` to the addresses that are saved beside `genesis_path`.

@@ -10,6 +10,7 @@ use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{
     NETWORK_FILE_VERSION, NetworkFile, NetworkNode, WithPath, build_spec, check_version,
     create_directory, read_genesis, read_json, revoke_public_access, write_atomically, write_json,
+    write_trust_confirmation,
 };
 use basalt_runtime::{FrozenState, ShardState, count_snapshot_parts, verify_snapshot_part};
 use basalt_types::{
@@ -18,7 +19,7 @@ use basalt_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::home_setup::NETWORK_FILE_NAME;
+use crate::home_setup::{NETWORK_FILE_NAME, get_unix_ms};
 
 const BUNDLE_VERSION: u16 = 1;
 const PEERS_FILE_NAME: &str = "peers.json";
@@ -55,6 +56,7 @@ impl Bundle<'_> {
             nodes,
         };
         network.write(&self.directory.join(NETWORK_FILE_NAME))?;
+        write_trust_confirmation(&self.genesis_path(), spec, get_unix_ms())?;
         Ok(write_json(&self.genesis_path(), spec.genesis())?)
     }
 

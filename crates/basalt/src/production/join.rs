@@ -4,6 +4,7 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use basalt_config::{Home, NodeConfig};
+use basalt_files::{read_trust_confirmation, save_epochs, write_trust_confirmation};
 use basalt_runtime::LedgerState;
 use basalt_store::Store;
 use basalt_types::{ChainSpec, Hash, ShardId, ValidatorId};
@@ -63,7 +64,11 @@ impl JoinOptions {
     ) -> Result<Store> {
         let (home, bundle) = (self.get_home(), self.get_bundle());
         install_genesis(&home.genesis_path(), spec)?;
-        basalt_files::save_epochs(&home.genesis_path(), spec)?;
+        save_epochs(&home.genesis_path(), spec)?;
+        let confirmed_ms = read_trust_confirmation(&bundle.genesis_path())?;
+        if let Some(unix_ms) = confirmed_ms.max(read_trust_confirmation(&home.genesis_path())?) {
+            write_trust_confirmation(&home.genesis_path(), spec, unix_ms)?;
+        }
         let records = basalt_node::read_address_records(&bundle.genesis_path())?;
         save_address_records(&home.genesis_path(), spec, records)?;
         let store = open_store(&home, spec, shards)?;

@@ -16,7 +16,7 @@ use basalt_config::{
 use basalt_files::{
     KeySeed, WithPath, create_directory, remove_synced, write_atomically, write_json,
 };
-use basalt_protocol::{load_head, load_vote_height, reset_vote_record};
+use basalt_protocol::{adopt_restarts, load_head, load_vote_height, reset_vote_record};
 use basalt_store::{Store, VoteReset};
 use basalt_types::{Height, ValidatorId, ValidatorSet};
 use clap::Subcommand;
@@ -199,11 +199,13 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
     let has_genesis_keys = first_height == Height(0);
     let has_new_keys = !is_rejoining && has_unused_keys(&home)?;
     let store = options.install_chain(&spec, &shards, has_new_keys && has_genesis_keys)?;
-    if has_new_keys && has_genesis_keys {
+    let lacks_record = store.votes().load()?.is_none();
+    adopt_restarts(&spec, &store)?;
+    if has_new_keys && has_genesis_keys && spec.restarts().is_empty() {
         write_empty_vote_record(&store)?;
-    } else if has_new_keys && store.votes().load()?.is_none() {
+    } else if has_new_keys && lacks_record {
         // The validator's previous keys can have signed only below that height.
-        reset_vote_record(&store, first_height)?;
+        reset_vote_record(&store, first_height.max(spec.get_restart_height().next()))?;
     }
     // The node cannot start before it has a configuration, so the marker never outlives a vote.
     remove_synced(&get_marker_path(&home))?;

@@ -20,7 +20,9 @@ use rayon::prelude::*;
 
 use super::{derivation::Derivation, ports::PortRange};
 use crate::{
-    home_setup::{create_key_files, install_genesis, open_store, write_empty_vote_record},
+    home_setup::{
+        confirm_test_trust, create_key_files, install_genesis, open_store, write_empty_vote_record,
+    },
     opening_copy::install_opening_state,
     options::{ChainOptions, ShardSelection},
     output::print_chain_summary,
@@ -78,6 +80,7 @@ impl Layout<'_> {
         let states = derivation.build_shards(&required_shards)?;
         let spec = ChainSpec::new(derivation.genesis)?;
         install_genesis(&genesis_path, &spec)?;
+        confirm_test_trust(&genesis_path);
         print_chain_summary(&spec);
 
         let writer = HomeWriter {
@@ -170,6 +173,7 @@ impl HomeWriter<'_> {
         let consensus_key = node.validator.map(|id| self.keys.derive_consensus_seed(id));
         create_key_files(&home, &network_key, consensus_key.as_ref())?;
         install_genesis(&home.genesis_path(), self.spec)?;
+        confirm_test_trust(&home.genesis_path());
         home.write_config(&self.create_config(node_index))?;
 
         let store = open_store(&home, self.spec, &node.shards)?;
@@ -188,6 +192,7 @@ impl HomeWriter<'_> {
     fn update_home(&self, node_index: usize) -> Result<()> {
         let home = get_home(self.layout.directory, &get_node_name(self.nodes, node_index));
         install_genesis(&home.genesis_path(), self.spec)?;
+        confirm_test_trust(&home.genesis_path());
         let config = home.read_config()?;
         let updated_config = self.set_addresses(config.clone(), node_index);
         if updated_config != config {

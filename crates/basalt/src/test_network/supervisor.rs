@@ -52,6 +52,7 @@ impl Supervisor {
         if let Some(pid) = ProcessLock::find_owner(&home.lock_path())? {
             return Ok(pid);
         }
+        crate::home_setup::confirm_test_trust(&home.genesis_path());
         let log_path = home.log_path();
         let log = File::options().create(true).append(true).open(&log_path).with_path(&log_path)?;
         // Whoever starts a test network thereby confirms the machine's clock.

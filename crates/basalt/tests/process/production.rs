@@ -116,9 +116,12 @@ async fn pays_through_archive_and_replaces_machine_with_generated_keys() {
 /// Opens an account on shard 1, pays it from the treasury and from account 0, and returns its number.
 async fn open_account_and_pay(ledger: &Ledger, ceremony: &Ceremony) -> u64 {
     let registrar = ledger.spec.get_registrar_account(ShardId(1));
-    let opening = Operation::OpenAccount { public_key: ceremony.user_key.get_public_key() };
-    let opening = ledger.sign_operation(registrar, &ceremony.registrar_key, opening).await;
-    let AccountId(new_account) = ledger.submit_transaction(&opening).await.opened_account.unwrap();
+    let key = basalt_types::ProvenKey::from_secret_key(&ceremony.user_key);
+    let registrar =
+        basalt_client::Sender::new(registrar, ceremony.registrar_key.clone()).with_new_keys([key]);
+    let opening = Operation::OpenAccount { public_key: key.public_key() };
+    let receipt = ledger.create_client().execute_operation(&registrar, opening).await.unwrap();
+    let AccountId(new_account) = receipt.status.opened_account.unwrap();
 
     let treasury = ledger.spec.genesis().currencies[0].treasury;
     for (from, key, amount) in

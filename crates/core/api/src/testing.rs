@@ -34,7 +34,8 @@ pub fn finalize_chunks<'a>(
         inbox: ledger.ledger().find_inbox_summary(chunk.header.shard),
     });
     let seed = Some(Seed { hash: parent_hash, bias_level: 0 });
-    let body = BlockBody { chunks: chunks.collect(), seed, ..BlockBody::default() };
+    let version = ledger.ledger().position().get_version().max(BlockBody::default().version);
+    let body = BlockBody { version, chunks: chunks.collect(), seed, ..BlockBody::default() };
     let height = ledger.ledger().height();
     let header = BlockHeader {
         version: body.version,

@@ -45,9 +45,9 @@ mod witness_reader;
 mod witness_size;
 
 pub use basalt_ledger::{
-    Account, AccountProof, AccountProofError, Authority, Debit, Effect, MAX_NONCE_RANGES,
-    NonceError, NonceSet, Posting, TransactionError, TransactionRules, VerifiedTransaction,
-    validate_expiry, validate_transaction,
+    Account, AccountProof, AccountProofError, Authority, Debit, Effect, LOCK_LEAF_INDEX,
+    MAX_NONCE_RANGES, NonceError, NonceSet, Posting, TransactionError, TransactionRules,
+    VerifiedTransaction, validate_expiry, validate_sender, validate_transaction,
 };
 use basalt_ledger::{append_encoded, hashing};
 pub use basalt_types::Balances;

@@ -81,6 +81,7 @@ impl Client {
         let (mut opening_ids, mut payment_ids) = (Vec::new(), HashSet::new());
         for (index, entry) in entries.iter().enumerate() {
             self.validate_operation(sender.account(), entry.get_operation())?;
+            sender.find_key_proof(entry.get_operation())?;
             if let Some(id) = entry.get_payment_id().filter(|&id| !payment_ids.insert(id)) {
                 let cause =
                     format!("entry {index} repeats the payment id {id} of an earlier entry");
@@ -94,7 +95,11 @@ impl Client {
                     }
                     unsigned.push_back((index, Some(*payment_id)))
                 }
-                BatchEntry::Attempted(attempt) => attempts.push((index, attempt.clone())),
+                BatchEntry::Attempted(attempt) => match self.lower_attempt(attempt).await {
+                    Ok(None) => attempts.push((index, attempt.clone())),
+                    Ok(Some(_)) => unsigned.push_back((index, entry.get_payment_id())),
+                    Err(error) => return Err(self.build_interruption(error.into())),
+                },
             }
         }
         self.check_opening_ids(sender.account(), &opening_ids).await?;
@@ -113,7 +118,11 @@ impl Client {
             receipts: vec![None; entries.len()],
             progressed_at: Instant::now(),
         };
-        run.execute_entries().await.map_err(ClientError::BatchInterrupted)
+        run.execute_entries().await.map_err(|cause| self.build_interruption(cause))
+    }
+
+    fn build_interruption(&self, cause: Interruption) -> ClientError {
+        self.check_incarnation().err().unwrap_or(ClientError::BatchInterrupted(cause))
     }
 
     /// Fails if `transaction_timeout` has passed since `progressed_at`.
@@ -190,7 +199,7 @@ impl<J: BatchJournal> BatchRun<'_, J> {
             }
             for (index, signed) in indexes.into_iter().zip(signed_attempts) {
                 self.attempt_counts[index] += 1;
-                self.outbox.add_transaction(index, signed.to_signed_transaction());
+                self.outbox.add_transaction(index, signed);
             }
         }
         Ok(())

@@ -87,7 +87,8 @@ impl Client {
             endpoints.shuffle(&mut rand::rng());
         }
         let pool = NodePool::with_transport(endpoints, options.request_timeout, &options.transport)
-            .map_err(|error| ClientError::Configuration(error.to_string()))?;
+            .map_err(|error| ClientError::Configuration(error.to_string()))?
+            .with_incarnation(spec.clone());
         let verifier = Verifier::new(spec.clone());
         Ok(Self {
             epochs: EpochTracker::new(spec.clone()),

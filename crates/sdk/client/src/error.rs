@@ -2,7 +2,7 @@
 
 use basalt_api::{Disposition, ErrorCode, HeightRange};
 use basalt_types::{
-    AccountId, DeclineReason, Height, Operation, PaymentId, PublicKey, TransactionId,
+    AccountId, DeclineReason, Height, Operation, PaymentId, PublicKey, ShardId, TransactionId,
 };
 
 use crate::{Attempt, NodeError, SignerError};
@@ -34,6 +34,14 @@ pub enum ClientError {
     /// The ids before `next_id` have expired, and the later ones were not looked up.
     #[error("payment id {payment_id} has too many expired successors; continue with {next_id}")]
     TooManySuccessors { payment_id: PaymentId, next_id: PaymentId },
+    /// The operators have replaced the blocks above `height`, so every answer about those may be undone.
+    /// Every later call fails too. Reconcile, accept the restart, and repeat each payment under its id
+    /// with a new client.
+    #[error(
+        "the chain has restarted after block {height}, and has undone the later blocks; reconcile \
+         your records, then run `basalt recovery accept` with the operator's restart file"
+    )]
+    ChainRestarted { height: Height },
     /// The arguments of [`crate::Client::new`] are unusable.
     #[error("invalid client configuration: {0}")]
     Configuration(String),
@@ -68,6 +76,16 @@ pub enum Rejection {
          expected a UUIDv7 or ULID from a correct clock"
     )]
     PaymentIdTooEarly { payment_id: PaymentId },
+    #[error(
+        "the chain has restarted, and shard {shard} may have issued its next account numbers before; \
+         the operator must run `basalt recovery reopen` first"
+    )]
+    OpeningsSuspended { shard: ShardId },
+    #[error(
+        "the opening with id {payment_id} precedes a restart of the chain, and is not retried; if it \
+         got a number, `basalt recovery reopen` restores that, and otherwise use a new id"
+    )]
+    OpeningPrecedesRestart { payment_id: PaymentId },
     #[error("invalid operation: {0}")]
     InvalidOperation(String),
 }
@@ -80,7 +98,12 @@ impl From<Rejection> for ClientError {
 
 impl ClientError {
     pub(crate) fn from_several_nodes(error: NodeError) -> Self {
-        Self::Unavailable { api_url: "several nodes".to_owned(), last_error: error.into() }
+        match error {
+            NodeError::ChainRestarted { height } => Self::ChainRestarted { height },
+            _ => {
+                Self::Unavailable { api_url: "several nodes".to_owned(), last_error: error.into() }
+            }
+        }
     }
 
     /// Returns the most specific error code that a node gave for a failed read.
@@ -103,9 +126,10 @@ impl ClientError {
             Self::NotAccepted { .. } | Self::Unavailable { .. } | Self::Signer(_) => {
                 Disposition::NotAccepted
             }
-            Self::Unknown { .. } | Self::BatchInterrupted(_) | Self::TooManySuccessors { .. } => {
-                Disposition::Unknown
-            }
+            Self::Unknown { .. }
+            | Self::BatchInterrupted(_)
+            | Self::TooManySuccessors { .. }
+            | Self::ChainRestarted { .. } => Disposition::Unknown,
         }
     }
 }

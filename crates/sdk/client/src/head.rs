@@ -153,6 +153,7 @@ impl Client {
     }
 
     async fn refresh_head(&self, requires_barrier: bool) -> Result<Height, ClientError> {
+        self.check_incarnation()?;
         let HeadCache { refreshed_at, has_passed_barrier, .. } = &self.head_cache;
         let called_at = Instant::now();
         let mut options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);

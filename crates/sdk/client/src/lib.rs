@@ -46,6 +46,7 @@ mod outbox;
 mod outcomes;
 mod past_accounts;
 mod receipt;
+mod restarts;
 mod sender;
 mod signed_batch;
 mod signer;

@@ -3,7 +3,7 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
-    AccountQuery, AccountResponse, ArchiveListQuery, BatchResponse, BlockRangeQuery,
+    AccountQuery, AccountResponse, ArchiveListQuery, BatchRequest, BatchResponse, BlockRangeQuery,
     BlockRangeResponse, ChangeQuery, ChangeRequest, ChangeResponse, CheckpointListResponse,
     EpochListResponse, EpochQuery, EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery,
     HeaderRangeResponse, NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery,
@@ -14,7 +14,7 @@ use basalt_api::{
     routes::{self, BINARY_MEDIA_TYPE},
 };
 use basalt_types::{
-    AccountId, Chunk, FinalizedBlock, Genesis, Hash, Height, ShardId, SignedTransaction,
+    AccountId, ChainSpec, Chunk, FinalizedBlock, Genesis, Hash, Height, ShardId, SignedTransaction,
     TransactionId, encoding,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,6 +27,7 @@ use reqwest::{Method, RequestBuilder, header};
 use crate::{
     NodeError, StreamEvent,
     events::EventDecoder,
+    restarts::RestartMonitor,
     transport::{fetch_binary, fetch_bytes, fetch_json, parse_json, redact_url, send_request},
 };
 
@@ -40,6 +41,7 @@ pub struct NodeClient {
     request_url: Arc<str>,
     api_url: Arc<str>,
     timeout: Duration,
+    pub(crate) restarts: Option<Arc<RestartMonitor>>,
 }
 
 impl fmt::Debug for NodeClient {
@@ -53,7 +55,13 @@ impl NodeClient {
     pub fn new(http_client: reqwest::Client, api_url: &str) -> Self {
         let request_url: Arc<str> = api_url.trim_end_matches('/').into();
         let api_url = redact_url(&request_url).into();
-        Self { http_client, request_url, api_url, timeout: DEFAULT_REQUEST_TIMEOUT }
+        Self { http_client, request_url, api_url, timeout: DEFAULT_REQUEST_TIMEOUT, restarts: None }
+    }
+
+    /// Names the incarnation of `spec` in every request. After a restart of the chain, a node refuses
+    /// `min_height` without it.
+    pub fn with_incarnation(self, spec: Arc<ChainSpec>) -> Self {
+        Self { restarts: Some(RestartMonitor::new(spec).into()), ..self }
     }
 
     /// Sets the maximum silence within a request, 10 s by default. A query's server-side wait is added.
@@ -86,6 +94,18 @@ impl NodeClient {
         let response: BatchResponse =
             self.post_binary(routes::TRANSACTION_BATCH, query, &(chain_id, transactions)).await?;
         check_item_count(response.results.len(), transactions.len())?;
+        Ok(response)
+    }
+
+    /// Like [`Self::submit_batch`] in JSON, which alone can have proofs of new keys.
+    pub async fn submit_json_batch(
+        &self,
+        body: &BatchRequest,
+        query: ReadQuery,
+    ) -> Result<BatchResponse, NodeError> {
+        let request = self.build_request(Method::POST, routes::TRANSACTION_BATCH, 0);
+        let response: BatchResponse = fetch_binary(request.query(&query).json(body)).await?;
+        check_item_count(response.results.len(), body.transactions.len())?;
         Ok(response)
     }
 
@@ -156,8 +176,8 @@ impl NodeClient {
         &self,
         query: EventsQuery,
     ) -> Result<BoxStream<'static, Result<StreamEvent, NodeError>>, NodeError> {
-        let url = format!("{}{}", self.request_url, routes::EVENTS);
-        let response = send_request(self.http_client.get(url).query(&query)).await?;
+        let response =
+            send_request(self.start_request(Method::GET, routes::EVENTS).query(&query)).await?;
         let mut decoder = EventDecoder::new();
         let fragments = response.bytes_stream().map_err(NodeError::from);
         Ok(fragments
@@ -310,7 +330,13 @@ impl NodeClient {
 
     fn build_request(&self, method: Method, path: &str, wait_ms: u32) -> RequestBuilder {
         let timeout = self.timeout + Duration::from_millis(wait_ms.min(MAX_WAIT_MS).into());
-        self.http_client.request(method, format!("{}{path}", self.request_url)).timeout(timeout)
+        self.start_request(method, path).timeout(timeout)
+    }
+
+    fn start_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http_client.request(method, format!("{}{path}", self.request_url));
+        let Some(restarts) = &self.restarts else { return request };
+        request.header(routes::INCARNATION_HEADER, restarts.spec.incarnation_id().to_string())
     }
 
     fn build_get(&self, path: &str) -> RequestBuilder {

@@ -8,6 +8,7 @@ use std::{
 };
 
 use basalt_api::{Disposition, ErrorCode, Problem};
+use basalt_types::Height;
 use reqwest::StatusCode;
 
 use crate::{ClientError, NodeClient};
@@ -42,6 +43,12 @@ pub enum NodeError {
     /// The response is malformed, too large or fails verification.
     #[error("invalid response: {}", .0.replace(char::is_control, " "))]
     InvalidResponse(String),
+    /// Some node has proved a restart, so this is no mere claim.
+    #[error("{}", ClientError::ChainRestarted { height: *height })]
+    ChainRestarted {
+        /// The last height that is kept.
+        height: Height,
+    },
 }
 
 fn explain_status(status: StatusCode) -> &'static str {
@@ -73,13 +80,17 @@ impl NodeError {
             Self::Certificate(_) | Self::Configuration(_) | Self::Connect(_) => {
                 Disposition::NotAccepted
             }
-            Self::Http(_) | Self::Transport(_) | Self::InvalidResponse(_) => Disposition::Unknown,
+            Self::Http(_)
+            | Self::Transport(_)
+            | Self::InvalidResponse(_)
+            | Self::ChainRestarted { .. } => Disposition::Unknown,
         }
     }
 
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_retryable(&self) -> bool {
-        self.get_code().is_none_or(ErrorCode::is_retryable)
+        !matches!(self, Self::ChainRestarted { .. })
+            && self.get_code().is_none_or(ErrorCode::is_retryable)
     }
 
     /// Returns whether the same request may succeed later on the same node.
@@ -88,7 +99,10 @@ impl NodeError {
             Self::Problem(problem) => problem.code.is_retryable() && problem.retryable,
             Self::Http(status) => status.is_server_error() || matches!(status.as_u16(), 408 | 429),
             Self::Connect(_) | Self::Transport(_) => true,
-            Self::Certificate(_) | Self::Configuration(_) | Self::InvalidResponse(_) => false,
+            Self::Certificate(_)
+            | Self::Configuration(_)
+            | Self::InvalidResponse(_)
+            | Self::ChainRestarted { .. } => false,
         }
     }
 
@@ -132,6 +146,11 @@ pub struct NodeFailures {
 }
 
 impl NodeFailures {
+    pub(crate) fn from_restart(height: Height) -> Self {
+        let cause = ("the network".to_owned(), NodeError::ChainRestarted { height });
+        Self { causes: vec![cause], is_temporary: false }
+    }
+
     pub(crate) fn record_error(&mut self, node: &NodeClient, error: NodeError) {
         self.is_temporary |= error.is_temporary();
         self.causes.retain(|(_, cause)| *cause != error);
@@ -169,7 +188,9 @@ impl Display for NodeFailures {
 
 impl From<NodeFailures> for ClientError {
     fn from(failures: NodeFailures) -> Self {
-        let (api_url, error) = failures.into_first_cause();
-        Self::Unavailable { api_url, last_error: error.into() }
+        match failures.into_first_cause() {
+            (_, NodeError::ChainRestarted { height }) => Self::ChainRestarted { height },
+            (api_url, error) => Self::Unavailable { api_url, last_error: error.into() },
+        }
     }
 }

@@ -4,15 +4,18 @@
 //! or stays unanswered for the hedge delay. A node that failed or was overtaken ranks last in later
 //! calls, so a dead, slow or lying node delays only the requests that were already sent to it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_api::ErrorCode;
-use basalt_types::ShardId;
+use basalt_types::{ChainSpec, Height, ShardId};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{NodeClient, NodeError, NodeFailures, TransportOptions, deadline::run_until_deadline};
+use crate::{
+    NodeClient, NodeError, NodeFailures, TransportOptions, deadline::run_until_deadline,
+    restarts::RestartMonitor,
+};
 
 /// For this long after a failure, a replica also ranks below nodes that must route its requests.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
@@ -104,6 +107,18 @@ impl NodePool {
             nodes.push((client.with_timeout(request_timeout), shards));
         }
         Ok(Self { failures: Mutex::new(vec![None; nodes.len()]), nodes, request_timeout })
+    }
+
+    /// Names the incarnation of `spec` in every request. Once a node proves a later one, every call fails
+    /// with [`NodeError::ChainRestarted`].
+    pub fn with_incarnation(mut self, spec: Arc<ChainSpec>) -> Self {
+        let restarts = Arc::new(RestartMonitor::new(spec));
+        self.nodes.iter_mut().for_each(|(node, _)| node.restarts = Some(restarts.clone()));
+        self
+    }
+
+    pub(crate) fn find_restart_height(&self) -> Option<Height> {
+        self.nodes[0].0.restarts.as_ref()?.find_restart_height()
     }
 
     /// Returns the node that a call for `shard` would ask first.
@@ -266,6 +281,9 @@ impl<'a, T> Call<'a, T> {
         let (mut due_count, mut retry_time) = (self.response_count, None::<Instant>);
         let (wait_end, mut end_time) = (Instant::now() + self.max_wait, None::<Instant>);
         while self.responses.len() < self.response_count && indexes.len() + requests.len() > 0 {
+            if pool.find_restart_height().is_some() {
+                return None;
+            }
             let is_due = due_count > 0 && indexes.len() > 0;
             if is_due && earliest_start <= Instant::now() {
                 let index = indexes.next()?;
@@ -304,6 +322,7 @@ impl<'a, T> Call<'a, T> {
                 }
                 Err(error) => error,
             };
+            pool.nodes[index].0.restarts.iter().for_each(|restarts| restarts.verify_notice(&error));
             let retry_after = error.get_retry_after().map(|delay| delay.min(MAX_RETRY_AFTER));
             let node_retry_time = Instant::now() + retry_after.unwrap_or_default();
             if error.is_temporary() {
@@ -333,6 +352,10 @@ impl<'a, T> Call<'a, T> {
     }
 
     fn finish_call(mut self) -> Result<Vec<T>, NodeFailures> {
+        // Nodes that have missed the restart still answer.
+        if let Some(height) = self.pool.find_restart_height() {
+            return Err(NodeFailures::from_restart(height));
+        }
         for (index, start_time) in self.start_times {
             if start_time.elapsed() >= self.options.hedge_delay {
                 self.pool.record_failure(index, true);

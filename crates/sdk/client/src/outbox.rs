@@ -4,12 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use basalt_api::{BatchItem, ReadQuery};
+use basalt_api::{BatchItem, BatchRequest, BatchResponse, ReadQuery, requires_key_proofs};
 use basalt_runtime::compute_payment_sort_key;
-use basalt_types::{Height, ShardId, SignedTransaction};
+use basalt_types::{ChainSpec, Height, ShardId};
 
 use crate::{
-    Client, NodeClient, NodeError, NodeFailures, client::build_call_options,
+    Client, NodeClient, NodeError, NodeFailures, SignedAttempt, client::build_call_options,
     submission::RESUBMISSION_BLOCKS,
 };
 
@@ -20,7 +20,7 @@ const MAX_REQUEST_TRANSACTIONS: usize = 2048;
 const MIN_REQUEST_TRANSACTIONS: usize = 32;
 
 struct PendingTransaction<'a> {
-    signed: SignedTransaction,
+    signed: SignedAttempt,
     /// The height from which the next submission is due.
     due_height: Height,
     /// The node that answered the last submission.
@@ -55,7 +55,7 @@ impl<'a> Outbox<'a> {
         self.pending.values().filter(|pending| pending.refusal.is_none()).count()
     }
 
-    pub fn add_transaction(&mut self, index: usize, signed: SignedTransaction) {
+    pub fn add_transaction(&mut self, index: usize, signed: SignedAttempt) {
         let pending =
             PendingTransaction { signed, due_height: Height(0), answered_by: None, refusal: None };
         self.pending.insert(index, pending);
@@ -81,7 +81,7 @@ impl<'a> Outbox<'a> {
             client.pool.demote_node(node);
         }
         due.sort_by_cached_key(|(_, pending)| {
-            let transaction = &pending.signed.transaction;
+            let transaction = &pending.signed.attempt.transaction;
             let payment_id = transaction.replay_key.get_payment_id();
             payment_id.map(|id| compute_payment_sort_key(transaction.from, id))
         });
@@ -96,7 +96,7 @@ impl<'a> Outbox<'a> {
             let request = |node: &'a NodeClient| async move {
                 // A restore can precede any retry.
                 client.check_branch().await.map_err(NodeError::from_invalid_response)?;
-                Ok((node, node.submit_batch(client.spec.chain_id(), transactions, query).await?))
+                Ok((node, submit_batch(&client.spec, node, transactions, query).await?))
             };
             let options = build_call_options(Some(self.shard), timeout, hedge_delay);
             let result = client.pool.call_any(options, request).await;
@@ -142,4 +142,19 @@ impl<'a> Outbox<'a> {
             pending.refusal = item.error.map(NodeError::Problem);
         }
     }
+}
+
+async fn submit_batch(
+    spec: &ChainSpec,
+    node: &NodeClient,
+    attempts: &[SignedAttempt],
+    query: ReadQuery,
+) -> Result<BatchResponse, NodeError> {
+    if attempts.iter().any(|signed| signed.key_proof.is_some()) && requires_key_proofs(spec) {
+        let transactions = attempts.iter().map(|signed| signed.to_json(spec)).collect();
+        let request = BatchRequest { chain_id: *spec.chain_id(), transactions };
+        return node.submit_json_batch(&request, query).await;
+    }
+    let transactions = Vec::from_iter(attempts.iter().map(SignedAttempt::to_signed_transaction));
+    node.submit_batch(spec.chain_id(), &transactions, query).await
 }

@@ -8,13 +8,13 @@ use std::{
 };
 
 use basalt_api::{
-    AccountResponse, PaymentKey, TransactionState, compute_min_signing_height, has_window_ended,
-    select_registrar,
+    AccountResponse, PaymentKey, TransactionState, compute_min_signing_height, find_new_key,
+    has_window_ended, select_registrar,
 };
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Block, Feature, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, PublicKey,
-    ReplayKey, ShardId, Transaction,
+    AccountId, Block, Feature, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProvenKey,
+    PublicKey, ReplayKey, ShardId, Signature, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryFutureExt;
@@ -37,6 +37,7 @@ const MAX_CHECKED_KEYS: usize = 65_536;
 pub struct Sender {
     account: AccountId,
     pub(crate) signer: Arc<dyn Signer>,
+    key_proofs: Arc<HashMap<PublicKey, Signature>>,
 }
 
 impl fmt::Debug for Sender {
@@ -94,7 +95,25 @@ pub struct Attempt {
 impl Sender {
     /// Creates a sender. `signer` is a [`basalt_types::SecretKey`] or any other [`Signer`].
     pub fn new(account: AccountId, signer: impl Signer + 'static) -> Self {
-        Self { account, signer: Arc::new(signer) }
+        Self { account, signer: Arc::new(signer), key_proofs: Arc::default() }
+    }
+
+    /// Returns a copy that can open accounts with `keys`, or rotate to one of them. It cannot with any other.
+    pub fn with_new_keys(&self, keys: impl IntoIterator<Item = ProvenKey>) -> Self {
+        let proofs = keys.into_iter().map(|key| (key.public_key(), key.proof()));
+        Self { key_proofs: Arc::new(proofs.collect()), ..self.clone() }
+    }
+
+    /// Returns the proof of the key that `operation` gives to an account, if it does.
+    pub(crate) fn find_key_proof(
+        &self,
+        operation: &Operation,
+    ) -> Result<Option<Signature>, Rejection> {
+        let cause = "public_key has no proof of possession, so it may be a secret key; pass its \
+            ProvenKey to Sender::with_new_keys";
+        let find_proof = |key| self.key_proofs.get(&key).copied().ok_or(cause);
+        let result = find_new_key(operation).map(find_proof).transpose();
+        result.map_err(|cause| Rejection::InvalidOperation(cause.to_owned()))
     }
 
     /// The sending account.
@@ -415,15 +434,6 @@ impl Client {
     ) -> Result<(), Rejection> {
         let attempt = self.build_attempt(from, self.generate_payment_id(), operation.clone());
         basalt_runtime::validate_transaction(&self.spec, &attempt.transaction)
-            .map_err(|error| Rejection::InvalidOperation(error.to_string()))?;
-        match operation {
-            Operation::OpenAccount { public_key } | Operation::RotateKey { public_key }
-                if !public_key.has_prime_order() =>
-            {
-                let cause = "public_key belongs to no secret key; it may itself be a secret key";
-                Err(Rejection::InvalidOperation(cause.to_owned()))
-            }
-            _ => Ok(()),
-        }
+            .map_err(|error| Rejection::InvalidOperation(error.to_string()))
     }
 }

@@ -117,7 +117,7 @@ impl<'a> ShardBatch<'a> {
         let capacity = MAX_PENDING_TRANSACTIONS.saturating_sub(self.outbox.count_unrefused());
         for index in self.unsent.drain(..capacity.min(self.unsent.len())) {
             self.open.add_attempt(client, index, self.attempts[index].attempt.clone());
-            self.outbox.add_transaction(index, self.attempts[index].to_signed_transaction());
+            self.outbox.add_transaction(index, self.attempts[index].clone());
         }
         let mut may_be_final = match self.outbox.submit_due_transactions().await {
             Err(failures) if !failures.is_temporary() && !failures.has_code() => {

@@ -2,8 +2,9 @@
 
 use std::{error::Error, num::NonZero, sync::Arc, thread};
 
+use basalt_api::{TransactionJson, requires_key_proofs};
 use basalt_types::{
-    Hash, PublicKey, SecretKey, Signature, SignedTransaction, Transaction,
+    ChainSpec, Hash, PublicKey, SecretKey, Signature, SignedTransaction, Transaction,
     ed25519::{SignatureClaim, build_message, verify_batch},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -71,12 +72,22 @@ impl<T: Signer + ?Sized> Signer for Arc<T> {
 pub struct SignedAttempt {
     pub attempt: Attempt,
     pub signature: Signature,
+    /// The proof of possession of the key that the operation gives to an account.
+    pub key_proof: Option<Signature>,
 }
 
 impl SignedAttempt {
     pub(crate) fn to_signed_transaction(&self) -> SignedTransaction {
         let transaction = self.attempt.transaction.clone();
         SignedTransaction { transaction, signature: self.signature }
+    }
+
+    pub(crate) fn to_json(&self, spec: &ChainSpec) -> TransactionJson {
+        let key_proof = self.key_proof.filter(|_| requires_key_proofs(spec));
+        TransactionJson {
+            key_proof,
+            ..TransactionJson::from_signed(spec, &self.to_signed_transaction())
+        }
     }
 }
 
@@ -107,7 +118,7 @@ impl Client {
     }
 
     /// Signs `attempts` with one call of the sender's [`Signer`], and verifies the signatures.
-    /// It sends no request to a node.
+    /// It asks a node only about an opening after a restart of the chain.
     pub async fn sign_attempts(
         &self,
         sender: &Sender,
@@ -117,6 +128,9 @@ impl Client {
             return Ok(Vec::new());
         }
         let transactions = attempts.iter().map(|attempt| &attempt.transaction);
+        let key_proofs = transactions.clone().map(|one| sender.find_key_proof(&one.operation));
+        let key_proofs = key_proofs.collect::<Result<Vec<_>, _>>()?;
+        self.check_openings(sender, &attempts).await?;
         let digests = Vec::from_iter(transactions.map(|one| self.compute_signed_digest(one)));
         let messages = Vec::from_iter(digests.iter().map(build_message));
         let deadline = compute_deadline(self.options.transaction_timeout);
@@ -135,7 +149,13 @@ impl Client {
         if map_slices(&claims, verify_batch).await.contains(&false) {
             return Err(Rejection::InvalidSignature { public_key }.into());
         }
-        let pairs = attempts.into_iter().zip(signatures);
-        Ok(pairs.map(|(attempt, signature)| SignedAttempt { attempt, signature }).collect())
+        let pairs = attempts.into_iter().zip(signatures).zip(key_proofs);
+        Ok(pairs
+            .map(|((attempt, signature), key_proof)| SignedAttempt {
+                attempt,
+                signature,
+                key_proof,
+            })
+            .collect())
     }
 }

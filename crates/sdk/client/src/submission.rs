@@ -1,8 +1,7 @@
 //! Submission of one transaction and verification of its outcome.
 
 use basalt_api::{
-    ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionQuery, TransactionState,
-    WaitStage,
+    ErrorCode, Problem, SubmitRequest, TransactionQuery, TransactionState, WaitStage,
 };
 use basalt_types::{Operation, PaymentId, TransactionId};
 use tokio::{sync::Mutex, time::Instant};
@@ -130,7 +129,8 @@ impl Client {
     }
 
     /// Signs `attempt` and submits it until its final outcome is proved. Calling it again is always
-    /// safe. The error is `Rejected`, `NotAccepted` or `Unknown`. A failure of the signer is
+    /// safe, also after a restart of the chain. The error is `Rejected`, `NotAccepted`, `Unknown` or
+    /// `ChainRestarted`. A failure of the signer is
     /// `Unknown`, because an earlier call may have submitted the attempt.
     pub async fn submit_attempt(
         &self,
@@ -138,11 +138,23 @@ impl Client {
         attempt: &Attempt,
     ) -> Result<Receipt, ClientError> {
         apply_deadline(self.options.transaction_timeout, async {
-            let signed =
-                self.sign_attempts(sender, vec![attempt.clone()]).await.map_err(|error| {
-                    self.build_unknown(attempt, NodeError::Configuration(error.to_string()))
-                })?;
-            self.submit_for_sender(sender, &signed[0]).await
+            let classify_error = |error| match error {
+                // No signature of this incarnation exists.
+                ClientError::Rejected(
+                    Rejection::OpeningsSuspended { .. } | Rejection::OpeningPrecedesRestart { .. },
+                ) => error,
+                _ => self.build_unknown(attempt, NodeError::Configuration(error.to_string())),
+            };
+            loop {
+                let lowered = self.lower_attempt(attempt).await.map_err(classify_error)?;
+                let attempts = vec![lowered.clone().unwrap_or_else(|| attempt.clone())];
+                let signed = self.sign_attempts(sender, attempts).await.map_err(classify_error)?;
+                match self.submit_for_sender(sender, &signed[0]).await {
+                    // An earlier call may have signed `attempt` itself, which expires later.
+                    Err(ClientError::NotAccepted { .. }) if lowered.is_some() => {}
+                    result => return result,
+                }
+            }
         })
         .await
     }
@@ -172,24 +184,18 @@ impl Client {
             client: self,
             signed,
             id: transaction.compute_id(&chain_id),
-            request: SubmitRequest {
-                chain_id,
-                transaction: TransactionJson::from_signed(
-                    &self.spec,
-                    &signed.to_signed_transaction(),
-                ),
-            },
+            request: SubmitRequest { chain_id, transaction: signed.to_json(&self.spec) },
             open: open.map_err(ClientError::from)?.into(),
         };
         apply_deadline(self.options.transaction_timeout, submission.submit_until_final()).await
     }
 
     pub(crate) fn build_unknown(&self, attempt: &Attempt, last_error: NodeError) -> ClientError {
-        ClientError::Unknown {
+        self.check_incarnation().err().unwrap_or_else(|| ClientError::Unknown {
             id: attempt.transaction.compute_id(self.spec.chain_id()),
             attempt: attempt.clone().into(),
             last_error: last_error.into(),
-        }
+        })
     }
 
     /// Converts the last `receipt` of an attempt into its result. A node's `refusal` explains an expiry.
@@ -239,14 +245,24 @@ impl Client {
         if !is_key_refusal(refusal) {
             return None;
         }
-        let (account, digest) = (
-            signed.attempt.transaction.from,
-            self.compute_signed_digest(&signed.attempt.transaction),
+        let account = signed.attempt.transaction.from;
+        let hash = signed.attempt.transaction.compute_hash(self.spec.chain_id());
+        // The signature of an earlier incarnation is refused too, and needs only a new attempt.
+        let restart_heights = self.spec.restarts().iter().map(|signed| signed.restart.height);
+        let domains = restart_heights.map(|height| self.spec.get_signing_domain(height));
+        let digests = Vec::from_iter(
+            domains
+                .chain([self.spec.signing_domain()])
+                .map(|one| one.compute_transaction_digest(&hash)),
         );
         self.key_checks.remove_account(account);
         match self.get_account(account).await.ok()? {
             None => Some(Rejection::UnknownSender { account }),
-            Some(state) if state.public_key.verify(&digest, &signed.signature) => None,
+            Some(state)
+                if digests.iter().any(|one| state.public_key.verify(one, &signed.signature)) =>
+            {
+                None
+            }
             Some(state) => Some(Rejection::KeyMismatch { account, expected: state.public_key }),
         }
     }

@@ -71,15 +71,16 @@ impl Client {
         history: Option<History>,
     ) -> Result<Self, NodeError> {
         let http_client = build_http_client()?;
-        let nodes =
-            entries.iter().map(|entry| NodeClient::new(http_client.clone(), &entry.api_url));
+        let spec = Arc::new(spec);
+        let nodes = Vec::from_iter(entries.iter().map(|entry| {
+            NodeClient::new(http_client.clone(), &entry.api_url).with_incarnation(spec.clone())
+        }));
         let highest_height = watch::Sender::default();
         let newest_timestamp = Mutex::new((0, Instant::now()));
-        let spec = Arc::new(spec);
         Ok(Self {
             verifier: ProofVerifier::new(spec.clone()),
             spec,
-            nodes: nodes.collect(),
+            nodes,
             partition_index,
             history,
             highest_height,

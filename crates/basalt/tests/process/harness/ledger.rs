@@ -15,7 +15,7 @@ use basalt_api::{
     AccountQuery, AccountResponse, HeadQuery, SubmitRequest, TransactionJson, TransactionQuery,
     TransactionResponse, TransactionState, TransactionStatus, WaitStage,
 };
-use basalt_client::{NodeClient, NodeError, build_http_client};
+use basalt_client::{Client, ClientOptions, NodeClient, NodeError, build_http_client};
 use basalt_files::{NetworkFile, TestAccounts};
 use basalt_types::{
     AccountId, Amount, Block, ChainSpec, CurrencyId, Height, Operation, Reference, SecretKey,
@@ -47,7 +47,7 @@ pub struct Ledger {
 impl Ledger {
     pub fn open(network_path: &Path) -> Self {
         let file = NetworkFile::read(network_path).unwrap();
-        let spec = Arc::new(ChainSpec::new(file.read_genesis().unwrap()).unwrap());
+        let spec = Arc::new(file.read_spec().unwrap());
         Self::new(file, spec)
     }
 
@@ -56,7 +56,9 @@ impl Ledger {
         let nodes = file
             .nodes
             .iter()
-            .map(|node| NodeClient::new(http_client.clone(), &node.api_url))
+            .map(|node| {
+                NodeClient::new(http_client.clone(), &node.api_url).with_incarnation(spec.clone())
+            })
             .collect();
         let verifier = ProofVerifier::new(spec.clone());
         Self { file, spec, nodes, verifier, request_count: AtomicUsize::new(0) }
@@ -103,6 +105,12 @@ impl Ledger {
     pub async fn sign_transfer(&self, from: u64, to: u64, amount: u64) -> SignedTransaction {
         let key = self.file.test_accounts.unwrap().get_keys().derive_account_key(AccountId(from));
         self.sign_operation(AccountId(from), &key, create_transfer(to, amount)).await
+    }
+
+    /// Returns an SDK client of this network.
+    pub fn create_client(&self) -> Client {
+        let urls = self.file.nodes.iter().map(|node| node.api_url.as_str());
+        Client::new(self.spec.clone(), urls, ClientOptions::default()).unwrap()
     }
 
     /// Submits `signed` until a node accepts it, and returns that node's unverified response.

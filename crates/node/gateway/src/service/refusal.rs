@@ -10,8 +10,8 @@ use std::{sync::Arc, time::Duration};
 use basalt_api::{
     Disposition, ErrorCode, Problem, TransactionState, TransactionStatus, check_suspension,
 };
-use basalt_runtime::{Account, NonceError, TransactionError};
-use basalt_types::{AccountId, Height, SignedTransaction};
+use basalt_runtime::{Account, NonceError, TransactionError, validate_sender};
+use basalt_types::{AccountId, Height, SignedTransaction, Transaction};
 use futures::{StreamExt, stream};
 
 use super::Confirmation;
@@ -129,6 +129,7 @@ impl Gateway {
                 }
                 (Ok(TransactionState::Pending), Some(sender)) => {
                     let result = (self.check_expiry(transaction, self.chain.get_head_height()))
+                        .and_then(|()| self.check_restriction(transaction))
                         .and_then(|()| self.check_authority(transactions[index], sender));
                     match result.and_then(|()| self.check_registrar(transaction)) {
                         Err(problem) if problem.retryable => *status = Err(problem),
@@ -174,6 +175,12 @@ impl Gateway {
             .map_err(|problem| Problem::new(ErrorCode::UnknownSender, problem.detail))?;
         let (view, proof) = self.fetch_account(sender, view.clone(), true).await?;
         Ok((view.height(), proof.account))
+    }
+
+    /// Fails while a restart lets only the registrars transact.
+    fn check_restriction(&self, transaction: &Transaction) -> Result<(), Problem> {
+        validate_sender(&self.spec, transaction.from, self.chain.get_head_height().next())
+            .map_err(|error| Problem::new(ErrorCode::Congested, error))
     }
 
     /// Checks the nonce, the signature and any suspension of `signed` against the account of its sender.

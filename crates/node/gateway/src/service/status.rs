@@ -11,7 +11,10 @@ use basalt_api::{
     TransactionStatus, WaitStage, compute_opening_report_height,
 };
 use basalt_history::Execution;
-use basalt_types::{Chunk, CreditKey, Height, MAX_CREDIT_KEY, Outcome, ShardId, TransactionId};
+use basalt_runtime::TransactionRules;
+use basalt_types::{
+    Chunk, Credit, CreditKey, Height, MAX_CREDIT_KEY, Outcome, ShardId, TransactionId,
+};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -66,7 +69,9 @@ impl<'a> StatusBuilder<'a> {
             }
         };
         let signed = chunk.body.transactions.get(index as usize);
-        let credit = signed.and_then(|signed| signed.transaction.operation.get_credit());
+        let credits = signed.into_iter().flat_map(|signed| signed.transaction.list_credits());
+        let is_local = |credit: &Credit| self.gateway.spec.get_shard(credit.account) == destination;
+        let credit = credits.filter(is_local).max_by_key(Credit::get_key);
         let step = credit.and_then(|credit| steps.iter().find(|step| credit.get_key() <= step.1));
         Ok(step.map(|&(height, _)| height))
     }

@@ -6,11 +6,12 @@ use basalt_api::{
     Disposition, ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionResponse,
     TransactionState, routes,
 };
-use basalt_runtime::testing::{TestConfig, build_transfer, derive_account_key};
 use basalt_runtime::VerifiedTransaction;
+use basalt_runtime::testing::{TestConfig, build_transfer, derive_account_key};
 use basalt_types::encoding::encode;
 use basalt_types::{
-    AccountId, Operation, ProtocolVersion, ProvenKey, PublicKey, SecretKey, ShardId, Signature,
+    AccountId, Operation, PaymentId, ProtocolVersion, ProvenKey, PublicKey, SecretKey, ShardId,
+    Signature, Transaction,
 };
 
 use crate::{Cluster, OBSERVER, get_error_code, send_request};
@@ -115,13 +116,18 @@ async fn after_a_restart_opens_accounts_only_for_the_registrar_until_its_lock() 
     };
     let open_account = async |cluster: &Cluster, node, nonce, key: ProvenKey| {
         let opening = Operation::OpenAccount { public_key: key.public_key() };
-        let opening = cluster.ledger.sign_operation(REGISTRAR, nonce, opening);
+        let opening = cluster.ledger.build_transaction(REGISTRAR, 0, opening);
+        let replay_key = PaymentId::new(nonce, [0; 10]).into();
+        let opening = cluster
+            .ledger
+            .sign_with_key(Transaction { replay_key, ..opening }, &derive_account_key(REGISTRAR));
         let result = submit_with_proof(cluster, node, &opening, Some(key.proof())).await;
         result.map(|response| response.status.state).map_err(|problem| problem.code)
     };
     // A lock at the restart's own height belongs to the earlier incarnation.
     cluster.finalize_block(&[sign_lock(&cluster, 0)], &[]);
     cluster.restart_chain();
+    cluster.finalize_blocks(1);
     for node in [0, OBSERVER] {
         let result = open_account(&cluster, node, 1, create_key()).await;
         assert_eq!(result, Err(ErrorCode::OpeningsSuspended));

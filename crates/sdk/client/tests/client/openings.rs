@@ -17,6 +17,7 @@ use crate::{
 /// Returns the registrar account of `shard`. All registrar accounts have one key.
 fn create_registrar(shard: u64) -> Sender {
     Sender::new(AccountId(shard), derive_account_key(AccountId(0)))
+        .with_new_keys([basalt_types::ProvenKey::from_secret_key(&derive_account_key(SENDER))])
 }
 
 fn build_opening() -> Operation {

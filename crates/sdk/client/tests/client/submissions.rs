@@ -208,8 +208,14 @@ async fn long_lived_sender_learns_of_a_replaced_key_before_signing() {
     let options = ClientOptions { max_staleness: Duration::ZERO, ..Default::default() };
     let client = network.create_client_with(&[Honest], options).await;
     client.execute_operation(&sender, build_transfer(RECIPIENT, 7)).await.unwrap();
-    let public_key = derive_account_key(RECIPIENT).get_public_key();
-    client.execute_operation(&create_sender(), Operation::RotateKey { public_key }).await.unwrap();
+    let key = basalt_types::ProvenKey::from_secret_key(&derive_account_key(RECIPIENT));
+    let rotation = Operation::RotateKey { public_key: key.public_key() };
+    let result = client.execute_operation(&create_sender(), rotation.clone()).await;
+    assert!(
+        matches!(result, Err(ClientError::Rejected(Rejection::InvalidOperation(_)))),
+        "{result:?}"
+    );
+    client.execute_operation(&create_sender().with_new_keys([key]), rotation).await.unwrap();
     let result = client.prepare_attempts(&sender, vec![build_transfer(RECIPIENT, 7)]).await;
     assert!(matches!(result, Err(ClientError::Rejected(Rejection::WrongKey { .. }))), "{result:?}");
 }

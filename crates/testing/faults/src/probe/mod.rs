@@ -133,12 +133,14 @@ impl Probe {
         let sdk = probe.create_sdk_client()?;
         probe.start_height = sdk.get_head_height().await?;
         let shards = spec.iter_shards().cycle().take(SDK_CLIENT_COUNT + CONFLICT_CLIENT_COUNT);
-        let public_key = probe.secret_key.get_public_key();
+        let key = basalt_types::ProvenKey::from_secret_key(&probe.secret_key);
+        let public_key = key.public_key();
         let openings = shards.map(async |shard| {
             let registrar = Sender::new(
                 spec.get_registrar_account(shard),
                 keys.derive_registrar_seed().to_secret_key(),
-            );
+            )
+            .with_new_keys([key]);
             let receipt =
                 sdk.execute_operation(&registrar, Operation::OpenAccount { public_key }).await?;
             let opening = receipt.status.opened_account.zip(receipt.status.debit_height);
