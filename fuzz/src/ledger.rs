@@ -1,26 +1,35 @@
-//! Witnesses, chunks, receipt batches and snapshot parts, against a ledger with pending credits.
+//! Witnesses, chunks, records, receipt batches and snapshot parts, against a ledger with pending credits.
 
 use std::sync::{Arc, LazyLock};
 
-use basalt_runtime::testing::{TestLedger, build_transfer, derive_account_key};
+use basalt_ledger::{
+    ChunkRecords, LOCK_LEAF_INDEX, RecordProof, compute_records_root, derive_records,
+};
+use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
 use basalt_runtime::{
     BuiltChunk, ExecutionError, ShardState, VerifiedBatch, VerifiedTransaction, WitnessError,
     build_chunk, validate_witness, verify_snapshot_part,
 };
 use basalt_types::encoding::encode;
 use basalt_types::{
-    AccountId, Amount, Chunk, CurrencyId, Operation, PaymentId, ReceiptDelivery, ShardId,
+    AccountId, Amount, Chunk, CurrencyId, GENESIS_VERSION, Operation, PaymentId, ProtocolVersion,
+    ReceiptDelivery, ShardId,
 };
 
 use crate::round_trip::decode_canonical;
 use crate::target::Seeds;
 
-pub static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| {
-    let mut ledger = TestLedger::default();
+pub static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| build_ledger(GENESIS_VERSION));
+/// One ledger for each format of witnesses, bodies and leaves. The last has records.
+static LEDGERS: LazyLock<[TestLedger; 2]> =
+    LazyLock::new(|| [ProtocolVersion::V4, ProtocolVersion::V5].map(build_ledger));
+
+fn build_ledger(version: ProtocolVersion) -> TestLedger {
+    let mut ledger = TestLedger::from_version(&TestConfig::default(), version);
     ledger.advance(&sign_transactions(&ledger));
     ledger.advance_without(&[ShardId(1)], &sign_transactions(&ledger));
     ledger
-});
+}
 
 /// The account of shard 0 that uses payment ids.
 pub const PAYER: AccountId = AccountId(12);
@@ -54,56 +63,93 @@ pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
         ledger.sign_transfer(AccountId(7), AccountId(4), 70_000, nonce),
         ledger.sign_transfer(AccountId(8), AccountId(1), 1 << 40, nonce),
         ledger.sign_transfer(AccountId(9), AccountId(1 << 20), 1, nonce),
+        ledger.sign_transfer(
+            PAYER,
+            AccountId::from_leaf_index(ShardId(0), LOCK_LEAF_INDEX, 4),
+            1,
+            nonce,
+        ),
     ]
 }
 
 /// Returns two alternatives for the next chunk of each shard: with and without transactions.
 pub fn build_chunks() -> Vec<BuiltChunk> {
-    let transactions = sign_transactions(&LEDGER);
+    build_ledger_chunks(&LEDGER)
+}
+
+fn build_ledger_chunks(ledger: &TestLedger) -> Vec<BuiltChunk> {
+    let transactions = sign_transactions(ledger);
     let build_alternatives = |shard| {
-        [&transactions[..], &[]].map(|candidates| LEDGER.build_chunk(shard, candidates, usize::MAX))
+        [&transactions[..], &[]].map(|candidates| ledger.build_chunk(shard, candidates, usize::MAX))
     };
-    LEDGER.spec().iter_shards().flat_map(build_alternatives).collect()
+    ledger.spec().iter_shards().flat_map(build_alternatives).collect()
 }
 
 pub fn build_witness_seeds() -> Seeds {
-    // Batches of fewer than 20 signatures ignore their hints.
-    let sign_transfer = |nonce| LEDGER.sign_transfer(AccountId(4), AccountId(8), 1, nonce);
-    let transfers = Vec::from_iter((1000..1020).map(sign_transfer));
-    let hinted =
-        build_chunk(&LEDGER.context, &LEDGER.states[0], &[], &transfers, usize::MAX, true).unwrap();
-    assert_eq!(hinted.chunk.body.transactions.len(), transfers.len());
-    build_chunks().into_iter().chain([hinted]).map(|built| built.witness).collect()
+    let build_seeds = |ledger: &TestLedger| {
+        // Batches of fewer than 20 signatures ignore their hints.
+        let sign_transfer = |nonce| ledger.sign_transfer(AccountId(4), AccountId(8), 1, nonce);
+        let transfers = Vec::from_iter((1000..1020).map(sign_transfer));
+        let hinted =
+            build_chunk(&ledger.context, &ledger.states[0], &[], &transfers, usize::MAX, true)
+                .unwrap();
+        assert_eq!(hinted.chunk.body.transactions.len(), transfers.len());
+        build_ledger_chunks(ledger).into_iter().chain([hinted]).map(|built| built.witness)
+    };
+    LEDGERS.iter().flat_map(build_seeds).collect()
 }
 
 /// Checks that a chunk with a valid witness is also valid against the full state.
 pub fn check_witness(input: &[u8]) -> Option<()> {
-    let chunk = match validate_witness(&LEDGER.context, input) {
-        // A faulty producer can recompute the hash that ends the witness.
-        Err(WitnessError::Execution(ExecutionError::ChunkHash { actual, expected })) => {
-            let witness = [input.strip_suffix(&actual.0).unwrap(), &expected.0].concat();
-            validate_witness(&LEDGER.context, &witness).ok()?
-        }
-        result => result.ok()?,
+    let check_ledger = |TestLedger { context, states, .. }: &TestLedger| {
+        let chunk = match validate_witness(context, input) {
+            // A faulty producer can recompute the hash that ends the witness.
+            Err(WitnessError::Execution(ExecutionError::ChunkHash { actual, expected })) => {
+                let witness = [input.strip_suffix(&actual.0).unwrap(), &expected.0].concat();
+                validate_witness(context, &witness).ok()?
+            }
+            result => result.ok()?,
+        };
+        states[chunk.header.shard.as_index()].audit_chunk(context, &chunk).unwrap();
+        derive_records(&context.spec, &chunk).unwrap();
+        Some(())
     };
-    LEDGER.states[chunk.header.shard.as_index()].audit_chunk(&LEDGER.context, &chunk).unwrap();
-    Some(())
+    LEDGERS.iter().map(check_ledger).max()?
 }
 
 pub fn build_chunk_seeds() -> Seeds {
-    build_chunks().iter().map(|built| encode(&built.chunk)).collect()
+    LEDGERS.iter().flat_map(build_ledger_chunks).map(|built| encode(&built.chunk)).collect()
 }
 
-/// Checks that a replica reaches the stated root with every chunk that an auditor accepts.
+/// Checks that a replica reaches the stated roots with every chunk that an auditor accepts.
 pub fn check_chunk(input: &[u8]) -> Option<()> {
     let mut chunk: Chunk = decode_canonical(input)?;
     chunk.header.body_hash = chunk.body.compute_hash();
-    let mut state = LEDGER.states[chunk.header.shard.as_index() % LEDGER.states.len()].clone();
-    let update = state.execute_certified(LEDGER.spec(), &chunk);
-    state.audit_chunk(&LEDGER.context, &chunk).ok()?;
+    let TestLedger { context, states, .. } =
+        &LEDGERS[usize::from(chunk.header.version == ProtocolVersion::V5)];
+    let mut state = states[chunk.header.shard.as_index() % states.len()].clone();
+    let update = state.execute_certified(&context.spec, &chunk);
+    let records = derive_records(&context.spec, &chunk);
+    state.audit_chunk(context, &chunk).ok()?;
+    records.unwrap();
     state.commit(update.unwrap());
     assert_eq!(state.summary().state_root, chunk.header.state_root);
     Some(())
+}
+
+static RECORDS: LazyLock<ChunkRecords> = LazyLock::new(|| {
+    derive_records(LEDGERS[1].spec(), &build_ledger_chunks(&LEDGERS[1])[0].chunk).unwrap()
+});
+
+pub fn build_record_seeds() -> Seeds {
+    (0..RECORDS.records().len()).map(|index| encode(&RECORDS.prove(index))).collect()
+}
+
+/// Checks that only a chunk's own records have a path to its `records_root`.
+pub fn check_record(input: &[u8]) -> Option<()> {
+    let proof: RecordProof = decode_canonical(input)?;
+    (proof.compute_root().ok()? == compute_records_root(RECORDS.records()))
+        .then(|| assert!(RECORDS.records().contains(&proof.record)))
 }
 
 pub fn build_receipt_seeds() -> Seeds {
@@ -121,15 +167,18 @@ pub fn check_receipts(input: &[u8]) -> Option<()> {
 }
 
 pub fn build_snapshot_seeds() -> Seeds {
-    vec![LEDGER.states[0].freeze().encode_part(0).unwrap()]
+    LEDGERS.iter().map(|ledger| ledger.states[0].freeze().encode_part(0).unwrap()).collect()
 }
 
 /// Checks that only the canonical part matches the state root.
 pub fn check_snapshot_part(input: &[u8]) -> Option<()> {
-    let summary = LEDGER.states[0].summary();
-    let part = verify_snapshot_part(&summary, 0, input).ok()?;
-    let payments = LEDGER.states[0].payments().clone();
-    let state = ShardState::from_account_parts(ShardId(0), summary, vec![part], payments).unwrap();
-    assert_eq!(state.freeze().encode_part(0).unwrap(), input);
-    Some(())
+    LEDGERS.iter().find_map(|ledger| {
+        let summary = ledger.states[0].summary();
+        let part = verify_snapshot_part(&summary, 0, input).ok()?;
+        let payments = ledger.states[0].payments().clone();
+        let state =
+            ShardState::from_account_parts(ShardId(0), summary, vec![part], payments).unwrap();
+        assert_eq!(state.freeze().encode_part(0).unwrap(), input);
+        Some(())
+    })
 }

@@ -45,6 +45,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("witness", ledger::build_witness_seeds, ledger::check_witness),
     Target::new("signatures", signatures::build_batch_seeds, signatures::check_batch),
     Target::new("chunk", ledger::build_chunk_seeds, ledger::check_chunk),
+    Target::new("record", ledger::build_record_seeds, ledger::check_record),
     Target::new("receipts", ledger::build_receipt_seeds, ledger::check_receipts),
     Target::new("snapshot-part", ledger::build_snapshot_seeds, ledger::check_snapshot_part),
     Target::new("payment-proof", payments::build_proof_seeds, payments::check_proof),

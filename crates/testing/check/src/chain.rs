@@ -9,7 +9,7 @@ use crate::{
     history::History,
     network::Network,
     report::require,
-    values::{BlsSignature, Hash, Height},
+    values::{BlockVersion, BlsSignature, Hash, Height},
 };
 
 const BLOCK_CONNECTION_COUNT: usize = 128;
@@ -37,6 +37,8 @@ pub struct Block {
     pub height: Height,
     #[serde(default)]
     pub epoch: usize,
+    #[serde(default, rename = "header")]
+    version: BlockVersion,
     hash: Hash,
     parent_hash: Hash,
     timestamp_ms: u64,
@@ -77,6 +79,19 @@ impl Chain {
     pub fn get_execution_height(&self, shard: usize, height: Height) -> Height {
         let header = self.get_chunk_header(shard, height);
         height.saturating_sub(header.map_or(0, |header| header.delay_blocks))
+    }
+
+    pub fn has_credit_overlay(&self, height: Height) -> bool {
+        self.get_block(height).is_some_and(|block| block.version.has_credit_overlay())
+    }
+
+    /// Returns the first fetched version-5 block from `debit_height` on with a chunk of `destination`.
+    pub fn find_counting_height(&self, destination: usize, debit_height: Height) -> Option<Height> {
+        let first_index = self.blocks.partition_point(|block| {
+            block.height < debit_height || !block.version.has_credit_overlay()
+        });
+        let mut heights = self.blocks[first_index..].iter().map(|block| block.height);
+        heights.find(|&height| self.get_chunk_header(destination, height).is_some())
     }
 
     /// Returns the number of accounts in `shard` after the last fetched chunk below `height`.

@@ -14,12 +14,13 @@
 //!   capture bound. A version-1 block shows only its sizes. Signatures are left to `basalt audit`.
 //! - P3: Each credit batch equals the debits of an included chunk, and balances plus credits in
 //!   flight are constant. A transfer is declined for funds exactly if the model lacks them; credits
-//!   from the same block's other chunks apply after it.
+//!   from the same block's other chunks apply after it. From version 5 on, its chunk has then applied
+//!   every credit that counted before.
 //! - P4: Each payment id, nonce and credit applies once, and each credit within 10 blocks of its
 //!   debit. After a stall, older credits or its own apply at least every 10 blocks.
-//! - P5: Each balance and status equals the model at its height. That height is at least
-//!   `min_height`; without one, at least that of every earlier reply to any client; through the
-//!   SDK, to that client.
+//! - P5: Each balance and status equals the model at its height, from version 5 on with the counted
+//!   credits. That height is at least `min_height`; without one, at least that of every earlier
+//!   reply to any client; through the SDK, to that client.
 //! - P6: No transfer executes after its expiry, with other fields than submitted, or although it
 //!   was `rejected`, `expired`, only `not_accepted` or never submitted. A read fails only retryably,
 //!   except for an unopened account, and nothing is `not_retained` if the replay finds every chunk.
@@ -39,6 +40,7 @@ mod listing;
 mod network;
 mod options;
 mod ordering;
+mod overlay;
 mod payment_id;
 mod record;
 mod replay;

@@ -6,9 +6,10 @@ use serde::Deserialize;
 
 use crate::{
     Report,
+    chain::Chain,
     network::Network,
     record::{Record, RequestKind, Response},
-    replay::{Posting, ShardReplay},
+    replay::{BatchId, Posting, ShardReplay},
     report::require,
     values::{Account, Currency, Decimal, Height, Operation, Payment, TransactionId},
 };
@@ -130,15 +131,16 @@ impl Listings {
         self.0.values().flatten().map(|listing| listing.subject).collect()
     }
 
-    /// Requires a replay of every shard from `first_height`, in shard order.
+    /// Requires a replay of every shard through `chain`, in shard order.
     pub fn check_entries(
         &self,
         network: &Network,
+        chain: &Chain,
         replays: &[ShardReplay],
-        first_height: Height,
         report: &Report,
     ) {
-        let expected = build_expected_rows(network, replays, first_height, self.list_subjects());
+        let first_height = *chain.heights.start();
+        let expected = build_expected_rows(network, chain, replays, self.list_subjects());
         // The model lacks the transfers of batches that were sent before the replay.
         let min_height = (replays.iter().flat_map(|replay| &replay.applied_batches))
             .filter(|(id, _)| id.debit_height < first_height)
@@ -158,8 +160,8 @@ impl Listings {
 
 fn build_expected_rows(
     network: &Network,
+    chain: &Chain,
     replays: &[ShardReplay],
-    first_height: Height,
     subjects: FxHashSet<Subject>,
 ) -> FxHashMap<Subject, Vec<Row>> {
     let mut rows: FxHashMap<_, _> =
@@ -171,7 +173,7 @@ fn build_expected_rows(
             (EntryKind::Debit, Some(payment)) => (entry.from, -i128::from(payment.amount)),
             _ => (entry.from, 0),
         };
-        let balance = entry.payment.filter(|_| first_height == 1).and_then(|payment| {
+        let balance = entry.payment.filter(|_| *chain.heights.start() == 1).and_then(|payment| {
             let change = changes.entry((account, payment.currency)).or_default();
             *change += amount;
             Some(network.get_genesis_balance(account, payment.currency)? + *change)
@@ -180,18 +182,28 @@ fn build_expected_rows(
             rows.entry(subject).and_modify(|rows| rows.push((entry, balance)));
         }
     };
+    let counted_batches = group_counted_batches(chain, replays);
     for replay in replays {
         for posting in &replay.postings {
-            match *posting {
-                Posting::Local(entry) => add_entry(replay.shard, entry),
-                Posting::Batch { id, height } => {
-                    let debits =
-                        replays.get(id.source).and_then(|source| source.listed_debits.get(&id));
-                    let is_credited = |debit: &&Entry| {
-                        debit.payment.and_then(|payment| replay.find_credit_height(&id, payment))
-                            == Some(height)
-                    };
-                    for &debit in debits.into_iter().flatten().filter(is_credited) {
+            let (ids, height, is_applied) = match posting {
+                Posting::Local(entry) => {
+                    add_entry(replay.shard, *entry);
+                    continue;
+                }
+                Posting::Batch { id, height } => (std::slice::from_ref(id), *height, true),
+                Posting::CountedCredits { height } => {
+                    let ids = counted_batches.get(&(replay.shard, *height));
+                    (ids.map_or(&[][..], Vec::as_slice), *height, false)
+                }
+            };
+            for id in ids {
+                let debits = replays.get(id.source).and_then(|source| source.listed_debits.get(id));
+                let is_listed = |payment| {
+                    replay.find_credit_height(chain, id, payment) == Some(height)
+                        && (replay.find_applied_height(id, payment) == Some(height)) == is_applied
+                };
+                for &debit in debits.into_iter().flatten() {
+                    if debit.payment.is_some_and(is_listed) {
                         add_entry(replay.shard, Entry { height, kind: EntryKind::Credit, ..debit });
                     }
                 }
@@ -199,6 +211,23 @@ fn build_expected_rows(
         }
     }
     rows
+}
+
+/// Returns the batches with listed debits by destination and by the block that counts them, in the
+/// order of their execution heights and sources.
+fn group_counted_batches(
+    chain: &Chain,
+    replays: &[ShardReplay],
+) -> FxHashMap<(usize, Height), Vec<BatchId>> {
+    let mut ids = Vec::from_iter(replays.iter().flat_map(|replay| replay.listed_debits.keys()));
+    ids.sort_by_key(|id| (chain.get_execution_height(id.source, id.debit_height), id.source));
+    let mut groups = FxHashMap::<_, Vec<_>>::default();
+    for &id in ids {
+        if let Some(height) = chain.find_counting_height(id.destination, id.debit_height) {
+            groups.entry((id.destination, height)).or_default().push(id);
+        }
+    }
+    groups
 }
 
 impl Listing {

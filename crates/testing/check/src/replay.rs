@@ -2,7 +2,7 @@
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
 };
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,6 +14,7 @@ use crate::{
     history::{AccountRead, ShardHistory},
     listing::{Entry, EntryKind, Subject},
     network::Network,
+    overlay::{ReadBalance, check_declines},
     payment_id::{FirstUse, PaymentKey},
     report::require,
     transfer::Execution,
@@ -102,7 +103,7 @@ impl AppliedBatch {
     }
 
     /// Returns the height that applied the credit with `key`.
-    pub fn find_credit_height(&self, key: CreditKey) -> Option<Height> {
+    pub fn find_applied_height(&self, key: CreditKey) -> Option<Height> {
         let part = self.parts.iter().find(|&&(_, last_key)| key <= last_key);
         part.map(|&(height, _)| height).or(self.is_complete.then(|| self.get_last_height()))
     }
@@ -111,9 +112,13 @@ impl AppliedBatch {
 /// A step of execution that statements or event streams may list.
 pub enum Posting {
     Local(Entry),
-    /// The entries are those in `listed_debits` of the source shard that `height` credited.
+    /// The entries are those in `listed_debits` of the source shard that `height` applied and credited.
     Batch {
         id: BatchId,
+        height: Height,
+    },
+    /// The entries that count from `height`, and that its chunk did not apply.
+    CountedCredits {
         height: Height,
     },
 }
@@ -125,6 +130,12 @@ pub struct ShardReplay {
     pub transaction_count: usize,
     pub compared_read_count: usize,
     pub sent_batches: FxHashMap<BatchId, CreditTotals>,
+    /// The transfers of `sent_batches`, if the chain reaches version 5.
+    pub sent_payments: FxHashMap<BatchId, Vec<Payment>>,
+    /// The balances of the accounts that clients have read at version-5 heights.
+    pub read_balances: FxHashMap<(Account, Currency), ReadBalance>,
+    /// The last height so far with a decline for insufficient funds.
+    pub last_decline_height: Height,
     pub applied_batches: FxHashMap<BatchId, AppliedBatch>,
     /// For each height that applied credits, the lowest debit height among them.
     oldest_debit_heights: FxHashMap<Height, Height>,
@@ -142,10 +153,22 @@ impl ShardReplay {
         (account.0, self.currencies.iter().position(|&code| code == currency))
     }
 
-    /// Returns the height at which this shard credited `payment`, a transfer of batch `id`.
-    pub fn find_credit_height(&self, id: &BatchId, payment: Payment) -> Option<Height> {
+    /// Returns the height at which this shard applied `payment`, a transfer of batch `id`.
+    pub fn find_applied_height(&self, id: &BatchId, payment: Payment) -> Option<Height> {
         let key = self.get_credit_key(payment.to, payment.currency);
-        self.applied_batches.get(id)?.find_credit_height(key)
+        self.applied_batches.get(id)?.find_applied_height(key)
+    }
+
+    /// Returns the height from which the recipient's balance includes `payment`.
+    pub fn find_credit_height(
+        &self,
+        chain: &Chain,
+        id: &BatchId,
+        payment: Payment,
+    ) -> Option<Height> {
+        let applied_height = self.find_applied_height(id, payment);
+        (applied_height.filter(|&height| !chain.has_credit_overlay(height)))
+            .or_else(|| chain.find_counting_height(self.shard, id.debit_height))
     }
 
     /// Returns the last permitted height of the next credit of a batch with `debit_height`.
@@ -171,6 +194,8 @@ struct Balance {
     /// The balance before the first replayed height. If unknown, the first read determines it.
     opening: Option<i128>,
     change: i128,
+    /// While `opening` is unknown, the values that yield the outcomes so far.
+    possible_openings: Range<i128>,
 }
 
 struct ShardModel<'a> {
@@ -203,6 +228,11 @@ pub fn replay_shard(
             ..ShardReplay::default()
         },
     };
+    for read in model.history.reads.iter().filter(|read| chain.has_credit_overlay(read.height)) {
+        for &currency in &model.replay.currencies {
+            model.replay.read_balances.entry((read.account, currency)).or_default();
+        }
+    }
     let has_chunk = |&height: &Height| chain.get_chunk_header(shard, height).is_some();
     let heights = Vec::from_iter(chain.heights.clone().filter(has_chunk));
     let route = format!("/v1/shards/{shard}/chunks");
@@ -215,6 +245,13 @@ pub fn replay_shard(
         let window = network.genesis.parameters.get_payment_window(key.payment_id);
         answers.check_expiry(key, *window.end(), chain, report);
     }
+    for (key, read_balance) in &mut model.replay.read_balances {
+        if let Some(balance) = model.balances.get(key) {
+            read_balance.opening = balance.opening;
+            read_balance.possible_openings =
+                balance.opening.is_none().then(|| balance.possible_openings.clone());
+        }
+    }
     model.replay.total_change = model.balances.values().map(|balance| balance.change).sum();
     Ok(model.replay)
 }
@@ -224,7 +261,8 @@ impl ShardModel<'_> {
         let ReplayContext { network, chain, .. } = self.context;
         self.balances.entry((account, currency)).or_insert_with(|| {
             let opening = network.get_genesis_balance(account, currency);
-            Balance { opening: opening.filter(|_| *chain.heights.start() == 1), change: 0 }
+            let opening = opening.filter(|_| *chain.heights.start() == 1);
+            Balance { opening, change: 0, possible_openings: i128::MIN..i128::MAX }
         })
     }
 
@@ -253,6 +291,15 @@ impl ShardModel<'_> {
             chunk.applied_batches.iter().partition(|batch| batch.debit_height < execution_height);
         inbox_batches.into_iter().for_each(|batch| self.apply_batch(height, batch));
         chunk.transactions.iter().for_each(|executed| self.apply_transaction(height, executed));
+        if self.context.chain.has_credit_overlay(height) {
+            require!(
+                self.report,
+                P3,
+                same_block_batches.is_empty(),
+                "chunk {height} of shard {shard} applies a batch that was not final at its parent"
+            );
+            self.replay.postings.push(Posting::CountedCredits { height });
+        }
         same_block_batches.into_iter().for_each(|batch| self.apply_batch(height, batch));
     }
 
@@ -265,7 +312,13 @@ impl ShardModel<'_> {
                 entries.filter(|entry| entry.first_height <= height).map(|entry| entry.code)
             {
                 let actual = balances.get(&currency).map_or(0, |amount| i128::from(amount.0));
-                let Balance { opening, change } = self.get_balance(account, currency);
+                if self.context.chain.has_credit_overlay(height) {
+                    let remainder = actual - self.get_balance(account, currency).change;
+                    let balance = self.replay.read_balances.entry((account, currency)).or_default();
+                    balance.reads.push((height, remainder));
+                    continue;
+                }
+                let Balance { opening, change, .. } = self.get_balance(account, currency);
                 is_compared |= opening.is_some();
                 let expected = *opening.get_or_insert(actual - *change) + *change;
                 require!(
@@ -284,7 +337,17 @@ impl ShardModel<'_> {
         let id =
             BatchId { debit_height: batch.debit_height, source: batch.source_shard, destination };
         let mut applied = self.replay.applied_batches.remove(&id).unwrap_or_default();
+        let chain = self.context.chain;
+        let counting_height = chain.find_counting_height(destination, id.debit_height);
+        let earlier_height = counting_height.filter(|&counting_height| counting_height < height);
+        if let Some(credit_height) = earlier_height {
+            check_declines(&self.replay, &id, credit_height, self.report);
+        }
         for &Credit { account, currency, amount: Decimal(amount) } in &batch.credits {
+            let read_balance = self.replay.read_balances.get_mut(&(account, currency));
+            if let Some((balance, credit_height)) = read_balance.zip(earlier_height) {
+                balance.add_credit(amount, credit_height, height);
+            }
             require!(
                 self.report,
                 P4,
@@ -307,7 +370,6 @@ impl ShardModel<'_> {
         self.replay.applied_batches.insert(id, applied);
         let oldest = self.replay.oldest_debit_heights.entry(height).or_insert(id.debit_height);
         *oldest = id.debit_height.min(*oldest);
-        let chain = self.context.chain;
         require!(
             self.report,
             P3,
@@ -322,7 +384,9 @@ impl ShardModel<'_> {
             (id.debit_height..=deadline).contains(&height),
             "{id:?} was applied at height {height}; its deadline is {deadline}"
         );
-        if batch.credits.iter().any(|credit| self.is_listed(credit.account)) {
+        if earlier_height.is_none()
+            && batch.credits.iter().any(|credit| self.is_listed(credit.account))
+        {
             self.replay.postings.push(Posting::Batch { id, height });
         }
     }
@@ -422,17 +486,28 @@ impl ShardModel<'_> {
                 "{id:?} to {to} has {execution:?}; the destination has {count} accounts"
             );
         }
-        if let Balance { opening: Some(opening), change } = *self.get_balance(id.from, currency)
-            && !is_unknown
-        {
-            let balance = opening + change;
-            require!(
-                self.report,
-                P3,
-                execution.decline_reason.is_none() == (balance >= i128::from(amount)),
-                "{id:?} with amount {amount} has {execution:?}; the sender's balance is {balance}"
-            );
+        if is_unknown {
+            return;
         }
+        let is_applied = execution.decline_reason.is_none();
+        if !is_applied {
+            self.replay.last_decline_height = execution.height;
+        }
+        let Balance { opening, change, possible_openings } = self.get_balance(id.from, currency);
+        let Some(balance) = opening.map(|opening| opening + *change) else {
+            let min_opening = i128::from(amount) - *change;
+            match is_applied {
+                true => possible_openings.start = possible_openings.start.max(min_opening),
+                false => possible_openings.end = possible_openings.end.min(min_opening),
+            }
+            return;
+        };
+        require!(
+            self.report,
+            P3,
+            is_applied == (balance >= i128::from(amount)),
+            "{id:?} with amount {amount} has {execution:?}; the sender's balance is {balance}"
+        );
     }
 
     fn apply_debit(&mut self, debit: Entry, payment: Payment) {
@@ -450,6 +525,9 @@ impl ShardModel<'_> {
         }
         let id = BatchId { debit_height: debit.height, source, destination };
         self.replay.sent_batches.entry(id).or_default().add_payment(payment);
+        if self.context.chain.has_credit_overlay(*self.context.chain.heights.end()) {
+            self.replay.sent_payments.entry(id).or_default().push(payment);
+        }
         if self.is_listed(to) {
             self.replay.listed_debits.entry(id).or_default().push(debit);
         }

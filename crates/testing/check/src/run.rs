@@ -12,6 +12,7 @@ use crate::{
     history::{AccountRead, History},
     network::Network,
     ordering::check_order,
+    overlay::check_counted_credits,
     payment_id::describe_answers,
     replay::{ReplayContext, replay_shard},
     report::require,
@@ -123,10 +124,15 @@ fn check_chain(
     let transaction_count: usize = replays.iter().map(|replay| replay.transaction_count).sum();
     let read_count: usize = replays.iter().map(|replay| replay.compared_read_count).sum();
     report.add_coverage(format!("replay: {} of {shard_count} shards, {transaction_count} transactions, {read_count} account reads compared", shards.len()));
+    if chain.has_credit_overlay(head_height) {
+        let balance_count = check_counted_credits(&chain, &replays, shard_count, report);
+        report
+            .add_coverage(format!("counted credits: {balance_count} version-5 balances compared"));
+    }
     check_receipts(&chain, &replays, shard_count, report);
     check_outcomes(history, &chain, &replays, report);
     if shards.len() == shard_count {
-        history.listings.check_entries(network, &replays, first_height, report);
+        history.listings.check_entries(network, &chain, &replays, report);
     } else {
         report.add_coverage("not checked: listings, which need all shards".to_owned());
     }

@@ -88,7 +88,7 @@ pub fn check_outcomes(history: &History, chain: &Chain, replays: &[ShardReplay],
                     find_replay(replays, payment.to.get_shard(history.shards.len()))
             {
                 let batch_id = BatchId { debit_height: height, source, destination: replay.shard };
-                let batch_height = replay.find_credit_height(&batch_id, payment);
+                let batch_height = replay.find_credit_height(chain, &batch_id, payment);
                 let credit_height =
                     if source == replay.shard { Some(height) } else { batch_height };
                 transfer.check_credit(id, credit_height, report);

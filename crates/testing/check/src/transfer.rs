@@ -157,7 +157,7 @@ impl Transfer {
         );
     }
 
-    /// Compares the answers with `actual`, the height at which the chain applied the credit.
+    /// Compares the answers with `actual`, the height from which the credit counts.
     pub fn check_credit(&self, id: &TransactionId, actual: Option<Height>, report: &Report) {
         let Self { reported_credit_height: reported, uncredited_height, .. } = *self;
         require!(

@@ -34,7 +34,16 @@ macro_rules! deserialize_from_text {
     )*};
 }
 
-deserialize_from_text!(Account, BlsSignature, Currency, Decimal, Hash, PaymentId, TransactionId);
+deserialize_from_text!(
+    Account,
+    BlockVersion,
+    BlsSignature,
+    Currency,
+    Decimal,
+    Hash,
+    PaymentId,
+    TransactionId
+);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Account(pub u64);
@@ -82,6 +91,23 @@ impl ParseText for Currency {
 impl fmt::Debug for Currency {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(String::from_utf8_lossy(&self.0).trim_end_matches('\0'))
+    }
+}
+
+/// The protocol version, which is the first field of an encoded block header.
+#[derive(Clone, Copy, Default)]
+pub struct BlockVersion(u16);
+
+impl BlockVersion {
+    /// Returns whether balances include the counted credits that no chunk has applied.
+    pub fn has_credit_overlay(self) -> bool {
+        self.0 >= 5
+    }
+}
+
+impl ParseText for BlockVersion {
+    fn parse_text(text: &str) -> Option<Self> {
+        const_hex::decode_to_array(text.get(..4)?).ok().map(u16::from_le_bytes).map(Self)
     }
 }
 

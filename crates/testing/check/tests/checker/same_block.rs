@@ -11,12 +11,12 @@ fn credit_in_debit_block(fixture: &mut Fixture) {
     fixture.get_chunk(1, 3)["applied_batches"] = json!([]);
 }
 
-fn format_recipient_id() -> String {
+pub fn format_recipient_id() -> String {
     format!("{EXPIRY_HEIGHT:016x}{:016x}{}", 1, format_hash(7))
 }
 
 /// Lets the recipient pay `amount` to account 3 of its own shard.
-fn add_recipient_transfer(fixture: &mut Fixture, height: u64, amount: u64) {
+pub fn add_recipient_transfer(fixture: &mut Fixture, height: u64, amount: u64) {
     let mut operation = build_operation(amount);
     operation["to"] = json!("BP89-3");
     let transaction = json!({ "from": "BP95-1", "nonce": "0", "operation": operation });
