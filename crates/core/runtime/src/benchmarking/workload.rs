@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use basalt_trie::compute_root;
 use basalt_types::ed25519::SignatureClaim;
+use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
-    AccountId, Amount, Chunk, ChunkHeader, CurrencyId, Operation, Outcome, ShardId,
+    AccountId, Amount, Chunk, ChunkHeader, CurrencyId, Feature, GENESIS_VERSION, Genesis, Height,
+    Operation, Outcome, ProtocolVersion, ShardId,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -13,7 +15,7 @@ use rand_distr::Zipf;
 
 use crate::testing::{TestConfig, TestLedger};
 use crate::{
-    BuiltChunk, ChunkContext, ShardState, VerifiedBatch, VerifiedTransaction, build_chunk,
+    Account, BuiltChunk, ChunkContext, ShardState, VerifiedBatch, VerifiedTransaction, build_chunk,
     derive_batches, derive_deliveries,
 };
 
@@ -74,15 +76,42 @@ impl Sample {
 
 impl Default for Workload {
     fn default() -> Self {
+        Self::at_height(GENESIS_VERSION, Height(0))
+    }
+}
+
+impl Workload {
+    /// Creates the workload of a chain of `version` that has reached `height`. If it has records,
+    /// each account's latest is at a uniformly random height.
+    pub fn at_height(version: ProtocolVersion, height: Height) -> Self {
         let config = TestConfig {
             shard_count: SHARD_COUNT,
             accounts_per_shard: ACCOUNT_COUNT,
             ..TestConfig::default()
         };
-        let states = vec![config.build_state(SHARD)];
-        let mut genesis = config.build_genesis(&states);
+        let mut states = vec![config.build_state(SHARD)];
+        if version.has(Feature::AccountRecords) && height > Height(0) {
+            let mut random = ChaCha8Rng::seed_from_u64(2);
+            let accounts = states[0].iter_accounts().map(|account| Account {
+                last_record_height: Height(random.random_range(1..=height.0)),
+                ..account.clone()
+            });
+            states[0] = ShardState::from_accounts(SHARD, accounts);
+        }
+        let mut genesis = Genesis { version, ..config.build_genesis(&states) };
         genesis.shards = vec![genesis.shards[0]; SHARD_COUNT.into()];
         let mut fixture = TestLedger::from_genesis(genesis, states);
+        let random = ChaCha8Rng::seed_from_u64(1);
+        if height > Height(0) {
+            // The position is the first field of a ledger's encoding.
+            let mut position = fixture.ledger().position();
+            let fields = encode(fixture.ledger()).split_off(count_encoded_bytes(&position));
+            position.height = height;
+            fixture.context.ledger = decode(&[encode(&position), fields].concat()).unwrap();
+            let mut workload = Self { fixture, is_skewed: false, random: random.clone() };
+            workload.end_stalls();
+            fixture = workload.fixture;
+        }
 
         // A first chunk declares high demands, so that grants do not limit a hot shard's chunk.
         let (mut chunk, spec) = (fixture.build_chunk(SHARD, &[], 0).chunk, fixture.spec().clone());
@@ -91,11 +120,9 @@ impl Default for Workload {
         state.commit(state.execute_certified(&spec, &chunk).unwrap());
         let ledger = fixture.ledger().apply_headers(&spec, &[&chunk.header]);
         fixture.context.ledger = Arc::new(ledger.unwrap());
-        Self { fixture, is_skewed: false, random: ChaCha8Rng::seed_from_u64(1) }
+        Self { fixture, is_skewed: false, random }
     }
-}
 
-impl Workload {
     /// The genesis state of shard 0.
     pub fn state(&self) -> &ShardState {
         &self.fixture.states[0]
