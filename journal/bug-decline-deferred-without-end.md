@@ -16,9 +16,9 @@ sender can still invalidate at most every second one.
 
 **Cost.** None. If each omitted block also opens an account, such a transfer still waits, and expires instead of being declined. It moves no money either way.
 
-## The remaining case (open)
+## The remaining case of version 4
 
-`declines_an_unknown_recipient_although_each_block_without_its_shard_opens_an_account` is expected to fail. After an omission with an opening, a producer cannot know whether its own chunk
+`declines_an_unknown_recipient_although_each_block_without_its_shard_opens_an_account` was expected to fail. After an omission with an opening, a producer cannot know whether its own chunk
 will be late, nor which accounts the next two blocks open. If it always selects the transfer, a sender who names the next account invalidates every late chunk and stalls the shard. If it does not,
 faulty producers can repeat the omission. Each rule between those only moves the case:
 
@@ -42,3 +42,10 @@ opening, and 50 transfers to a nearby unknown account are each valid for 60 bloc
 
 None was kept. The last leaves nearby accounts, and the one before it leaves two faulty turns in a row. All but the last also let a sender delay a loaded shard without any faulty validator, which is worse than the bug.
 A complete fix needs a chunk form without its declines, which is a new validity rule and a second state root, and was not built. The transfer moves no money in either outcome.
+
+## Version 5 removes the cause
+
+Every attempt above kept the promise that a decline is true before the including block. Version 5 weakens it to the block before the
+execution height, and moves the wait to the opening: it is reported two blocks after it is final, when no chunk that predates it is
+includable. No opening invalidates a chunk, so producers defer nothing, and the test passes. An opening takes two blocks longer, and a client
+that learns of the account from a read or an event can still be declined for two blocks.

@@ -82,18 +82,6 @@ pub enum Operation {
     RotateKey { public_key: PublicKey },
 }
 
-impl Operation {
-    /// Returns the credit of a transfer. New code uses `TransactionRules::list_credits`.
-    pub fn get_credit(&self) -> Option<crate::Credit> {
-        match *self {
-            Self::Transfer { to, currency, amount, .. } => {
-                Some(crate::Credit { account: to, currency, amount })
-            }
-            Self::OpenAccount { .. } | Self::RotateKey { .. } => None,
-        }
-    }
-}
-
 /// The fields that an account signs, together with the chain id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Transaction {

@@ -6,6 +6,8 @@ use basalt_api::{
     Encoded, PaymentIdText, PaymentKey, TransactionJson, derive_successor_id, select_registrar,
 };
 use basalt_client::verify_receipt;
+use basalt_ledger::{LOCK_LEAF_INDEX, derive_records};
+use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_types::*;
 use serde_json::{Value, json};
 
@@ -23,6 +25,40 @@ fn describe_transaction(chain: &MockChain, signed: &SignedTransaction) -> Value 
         "signed": TransactionJson::from_signed(spec, signed),
         "response": chain.get_transaction(signed.transaction.compute_id(spec.chain_id())),
     })
+}
+
+/// Returns three version-5 chunks of shard 0 with every kind of record item, and the leaves after them.
+fn build_record_vectors() -> Value {
+    let config = TestConfig { shard_count: 2, accounts_per_shard: 3, ..TestConfig::default() };
+    let mut ledger = TestLedger::from_version(&config, ProtocolVersion::V5);
+    let (spec, sender) = (ledger.spec().clone(), AccountId(2));
+    let lock_recipient = AccountId::from_leaf_index(ShardId(0), LOCK_LEAF_INDEX, 2);
+    let public_key = SecretKey::from_seed(&[7; 32]).get_public_key();
+    let chunks = [0, 1, 2].map(|nonce| {
+        let candidates = [
+            ledger.sign_transfer(AccountId(1), sender, 300, nonce),
+            ledger.sign_transfer(
+                sender,
+                [lock_recipient, AccountId(4)][nonce as usize % 2],
+                1,
+                nonce,
+            ),
+            ledger.sign_operation(AccountId(0), nonce, Operation::OpenAccount { public_key }),
+        ];
+        let chunk = ledger.advance(&candidates).remove(0).chunk;
+        let records = derive_records(&spec, &chunk).unwrap();
+        let proofs = (0..records.records().len()).map(|index| Encoded(records.prove(index)));
+        json!({
+            "records_root": chunk.header.records_root,
+            "record_proofs": Vec::from_iter(proofs),
+            "chunk_hash": chunk.header.compute_hash(),
+            "chunk": Encoded(chunk),
+        })
+    });
+    let accounts = ledger.states[0]
+        .iter_accounts()
+        .map(|account| json!({ "account": Encoded(account), "leaf": account.compute_leaf_hash() }));
+    json!({ "chain_id": spec.chain_id(), "chunks": chunks, "accounts": Vec::from_iter(accounts) })
 }
 
 fn build_vectors() -> Value {
@@ -97,6 +133,7 @@ fn build_vectors() -> Value {
         },
         "divided_batch": { "genesis": divided_chain.ledger.spec().genesis(), "answers": divided_answers },
         "epochs": crate::epochs::build_epoch_vectors(),
+        "records": build_record_vectors(),
         "late_chunk": build_late_vectors(),
         "same_block_credits": build_credit_vectors(),
     })
