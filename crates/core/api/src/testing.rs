@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::build_shards_trie;
 use basalt_runtime::testing::{TestLedger, derive_consensus_key, derive_network_key};
+use basalt_runtime::{HistoryFrontier, build_chunks_trie, build_shards_trie};
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    AggregateSignature, Bitmap, Block, BlockBody, BlockHeader, BlsSecretKey, BlsSignature,
-    ChainSpec, Chunk, Commit, FinalizedBlock, Hash, Height, IncludedChunk, Restart, Round, Seed,
-    SignedRestart, SigningPayload, ValidatorId, ValidatorKeys, Vote, VoteKind,
+    AggregateSignature, Bitmap, Block, BlockBody, BlockHeader, BlockHistory, BlsSecretKey,
+    BlsSignature, ChainSpec, Chunk, Commit, Feature, FinalizedBlock, Hash, Height, IncludedChunk,
+    Restart, Round, Seed, SignedRestart, SigningPayload, ValidatorId, ValidatorKeys, Vote,
+    VoteKind,
 };
 
 const LATER_KEY_OFFSET: u16 = 100;
@@ -34,9 +35,18 @@ pub fn finalize_chunks<'a>(
         inbox: ledger.ledger().find_inbox_summary(chunk.header.shard),
     });
     let seed = Some(Seed { hash: parent_hash, bias_level: 0 });
-    let version = ledger.ledger().position().get_version().max(BlockBody::default().version);
-    let body = BlockBody { version, chunks: chunks.collect(), seed, ..BlockBody::default() };
-    let height = ledger.ledger().height();
+    let (height, version) = (ledger.ledger().height(), ledger.ledger().rules().version);
+    let mut body = BlockBody { chunks: chunks.collect(), seed, ..BlockBody::default() };
+    let mut history_root = Hash::default();
+    if version.has(Feature::AccountRecords) {
+        let (shard_count, timestamp_ms) =
+            (ledger.spec().shard_count(), ledger.context.parent_timestamp_ms);
+        let history = ledger.history.get_or_insert(HistoryFrontier::new(height));
+        (body.version, body.history_peaks) = (version, history.peaks().to_vec());
+        let chunks_root = build_chunks_trie(shard_count, &body).root();
+        history.push_leaf(BlockHistory { height, timestamp_ms, chunks_root }.compute_hash());
+        history_root = history.compute_root();
+    }
     let header = BlockHeader {
         version: body.version,
         epoch: ledger.spec().get_validator_set(height).epoch(),
@@ -48,7 +58,7 @@ pub fn finalize_chunks<'a>(
         shards_root: build_shards_trie(&ledger.ledger().list_shard_leaves()).root(),
         chain_state_hash: Hash::default(),
         skip_hash: Hash::default(),
-        history_root: Hash::default(),
+        history_root,
     };
     ledger.context.parent_hash = header.compute_hash();
     let commit = sign_commit(ledger.spec(), &header, signer_count);

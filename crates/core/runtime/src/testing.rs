@@ -158,6 +158,8 @@ pub struct TestLedger {
     pub batches: BTreeMap<BatchId, Arc<VerifiedBatch>>,
     /// Whether [`Self::build_all_chunks`] and [`Self::advance`] exchange the batches of a height.
     pub has_same_block_credits: bool,
+    /// The history of the blocks that a test has built, from the first one with records.
+    pub history: Option<crate::HistoryFrontier>,
 }
 
 impl Default for TestLedger {
@@ -191,7 +193,13 @@ impl TestLedger {
             ledger,
             last_opening_height: Height(0),
         };
-        Self { context, states, batches: BTreeMap::new(), has_same_block_credits: false }
+        Self {
+            context,
+            states,
+            batches: BTreeMap::new(),
+            has_same_block_credits: false,
+            history: None,
+        }
     }
 
     /// The chain.

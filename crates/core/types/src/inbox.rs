@@ -46,7 +46,7 @@ impl InboxSummary {
 }
 
 /// One shard as of a block: a leaf of that block's `shards_root`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShardLeaf {
     /// The state after the shard's latest chunk.
     pub summary: ShardSummary,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use basalt_api::{Encoded, ErrorCode, Problem, ShardProof};
 use basalt_runtime::{LedgerState, build_shards_trie};
 use basalt_trie::Trie;
-use basalt_types::{ChainPosition, FinalizedBlock, Height, ShardId, ShardSummary};
+use basalt_types::{ChainPosition, FinalizedBlock, Height, ShardId, ShardLeaf, ShardSummary};
 use tokio::sync::watch;
 
 /// Number of blocks kept in memory. It exceeds the credit delay of a shard that is not stalled.
@@ -17,13 +17,17 @@ const RECENT_BLOCK_COUNT: usize = 32;
 pub(crate) struct BlockView {
     pub finalized: FinalizedBlock,
     pub summaries: Vec<ShardSummary>,
+    pub leaves: Vec<ShardLeaf>,
+    /// Present if the block has been the head.
+    pub ledger: Option<Arc<LedgerState>>,
     /// Built on demand, so that a node without proof requests does no hashing per block.
     shards_trie: OnceLock<Trie>,
 }
 
 impl BlockView {
-    pub fn new(finalized: FinalizedBlock, summaries: Vec<ShardSummary>) -> Self {
-        Self { finalized, summaries, shards_trie: OnceLock::new() }
+    pub fn new(finalized: FinalizedBlock, leaves: Vec<ShardLeaf>) -> Self {
+        let summaries = leaves.iter().map(|leaf| leaf.summary).collect();
+        Self { finalized, summaries, leaves, ledger: None, shards_trie: OnceLock::new() }
     }
 
     pub fn height(&self) -> Height {
@@ -36,13 +40,13 @@ impl BlockView {
     }
 
     pub fn prove_shard(&self, shard: ShardId) -> ShardProof {
-        let trie = self.shards_trie.get_or_init(|| build_shards_trie(&self.summaries));
+        let trie = self.shards_trie.get_or_init(|| build_shards_trie(&self.leaves));
         ShardProof {
             header: Encoded(self.finalized.block.header.clone()),
             commit: Encoded(self.finalized.commit.clone()),
             summary: Encoded(self.summaries[shard.as_index()]),
             path: trie.prove(&[shard.0.into()]),
-            inbox_root: None,
+            inbox_root: self.leaves[shard.as_index()].inbox_root,
         }
     }
 }
@@ -67,7 +71,8 @@ pub(crate) struct ChainView(watch::Sender<RecentBlocks>);
 impl ChainView {
     /// Makes `block` the head, unless the head is already at its height or above.
     pub fn advance_head(&self, block: FinalizedBlock, ledger: Arc<LedgerState>) {
-        let view = Arc::new(BlockView::new(block, ledger.shards().to_vec()));
+        let view = BlockView::new(block, ledger.list_shard_leaves());
+        let view = Arc::new(BlockView { ledger: Some(ledger.clone()), ..view });
         self.0.send_if_modified(|recent| {
             if recent.views.front().is_some_and(|newest| newest.height() >= view.height()) {
                 return false;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use basalt_api::{ErrorCode, Problem, StoredHistory};
 use basalt_chain::{ChainHead, CommitteeRules};
-use basalt_runtime::LedgerState;
+use basalt_runtime::{LedgerState, VerifiedBatch};
 use basalt_store::Store;
 use basalt_types::{
     ChainSpec, Chunk, FinalizedBlock, Hash, Height, Placement, ShardId, ValidatorId,
@@ -114,7 +114,13 @@ impl Gateway {
 
     /// Reports a finalized block with the ledger state after it. Does not block.
     pub fn report_block(&self, block: FinalizedBlock, ledger: Arc<LedgerState>) {
+        self.replicas.batches.remove_applied(&ledger);
         self.chain.advance_head(block, ledger);
+    }
+
+    /// Reports a batch in the inbox of a stored shard. Does not block.
+    pub fn report_batch(&self, batch: Arc<VerifiedBatch>) {
+        self.replicas.batches.insert_batch(batch);
     }
 
     /// Reports the placement of the height after the next reported block.

@@ -11,6 +11,7 @@
 
 mod backend;
 mod barrier;
+mod batch_cache;
 mod chain_view;
 mod concurrency;
 mod gateway;

@@ -158,7 +158,7 @@ impl<'a> Route<'a> {
     }
 
     /// Takes the next node to ask.
-    pub async fn select_next_source(&mut self, audience: Audience) -> Option<Source> {
+    async fn select_next_source(&mut self, audience: Audience) -> Option<Source> {
         while let Some(source) = self.take_listed_source(audience).await {
             if !self.gateway.silent_peers.contains_source(source) {
                 return Some(source);
@@ -176,16 +176,8 @@ impl<'a> Route<'a> {
 
     /// Returns the number of nodes that could have the data and have not answered `NotRetained`,
     /// once all are listed.
-    pub fn count_unconfirmed_sources(&self) -> Option<usize> {
+    fn count_unconfirmed_sources(&self) -> Option<usize> {
         (self.stage == Stage::Complete).then_some(self.unconfirmed_count)
-    }
-
-    /// Like [`Self::fetch_next_reply`] for the only source of this route, with its own error code.
-    pub async fn fetch_only_reply<Q: Query>(mut self, query: &Q) -> Result<Q::Reply, Problem> {
-        self.fetch_next_reply(query).await.ok_or_else(|| {
-            let problem = self.problem.unwrap_or_else(|| build_unavailable_problem(self.shard));
-            Problem { missing_heights: self.missing_heights.map(Box::new), ..problem }
-        })
     }
 
     async fn take_listed_source(&mut self, audience: Audience) -> Option<Source> {

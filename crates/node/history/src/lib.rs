@@ -11,6 +11,7 @@ mod backfill;
 mod coverage;
 mod departure;
 mod index;
+mod paths;
 mod pruning;
 mod retention;
 
@@ -28,5 +29,6 @@ pub use index::{
     Activity, Execution, INDEX_WINDOW_HEIGHTS, Lookup, Revision, ShardIndex,
     compute_transaction_hashes, truncate_indexes,
 };
+pub use paths::{BlockDigest, PathNode, list_path_nodes};
 pub use pruning::{MIN_ENDORSED_RETENTION_BLOCKS, list_followed_shards};
 pub use retention::RetentionPolicy;

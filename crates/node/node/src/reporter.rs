@@ -41,6 +41,7 @@ impl Reporter {
                 self.gateway.report_placement(head.placement().clone());
                 self.gateway.report_block(block, head.ledger().clone())
             }
+            Event::BatchVerified(batch) => self.gateway.report_batch(batch),
             Event::ChunkApplied { chunk, transaction_hashes } => {
                 self.gateway.report_chunk(chunk, transaction_hashes)
             }

@@ -69,10 +69,10 @@ pub(super) async fn stream_events(
         let spec = source.gateway.spec.clone();
         // A reader that stays behind has no page that ends with a height.
         let mut previous_height = None;
-        let events = events.into_iter().flat_map(move |(event, timestamp_ms)| {
+        let events = events.into_iter().flat_map(move |event| {
             let height = event.cursor.height;
             let completed_height = previous_height.replace(height).filter(|&other| other < height);
-            let event = build_event("transaction", &event.to_ledger_event(&spec, timestamp_ms))
+            let event = build_event("transaction", &event.to_ledger_event(&spec))
                 .id(event.cursor.to_string());
             completed_height.map(build_height_event).into_iter().chain([event])
         });

@@ -7,6 +7,7 @@ mod codec;
 mod connection;
 mod epochs;
 mod events;
+mod history;
 mod incarnation;
 mod local;
 mod node;
@@ -71,6 +72,11 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(payments::get_payment_statuses))
         .routes(describe!(accounts::get_account))
         .routes(describe!(accounts::get_statement))
+        .routes(describe!(history::get_account_history))
+        .routes(describe!(history::get_locks))
+        .routes(describe!(history::get_heights))
+        .routes(describe!(history::get_shard_history))
+        .routes(describe!(history::get_chunk_credits))
         .routes(describe!(events::stream_events))
         .routes(describe!(chain::get_head))
         .routes(describe!(chain::list_blocks))

@@ -12,11 +12,11 @@ use tokio::time::timeout;
 
 use super::missing_history::MissingHistoryQuery;
 use super::{
-    AccountQuery, AnyPastPaymentSetQuery, Audience, BlockQuery, CheckpointSummariesQuery,
-    ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery, EventsQuery, ObserverListQuery,
-    OutcomesQuery, PastPaymentSetQuery, PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind,
-    SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery, StatementQuery,
-    SubmitQuery,
+    AccountQuery, AnyPastPaymentSetQuery, Audience, BatchesQuery, BlockQuery,
+    CheckpointLeavesQuery, CheckpointSummariesQuery, ChunkQuery, CreditDetailsPageQuery,
+    CreditDetailsQuery, EventsQuery, ObserverListQuery, OutcomesQuery, PastPaymentSetQuery,
+    PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind, RecordsQuery, SnapshotListQuery,
+    SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery, StatementQuery, SubmitQuery,
 };
 use crate::Gateway;
 use crate::concurrency::{ClientId, Requester};
@@ -152,6 +152,11 @@ impl Gateway {
             }
             QueryKind::CheckpointSummaries => {
                 self.answer_query::<CheckpointSummariesQuery>(request, is_stored).await
+            }
+            QueryKind::Batches => self.answer_query::<BatchesQuery>(request, is_stored).await,
+            QueryKind::Records => self.answer_query::<RecordsQuery>(request, is_stored).await,
+            QueryKind::CheckpointLeaves => {
+                self.answer_query::<CheckpointLeavesQuery>(request, is_stored).await
             }
             QueryKind::MissingHistory => {
                 let query: MissingHistoryQuery =

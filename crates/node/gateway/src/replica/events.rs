@@ -1,29 +1,23 @@
-//! The events of a shard's chunks, in the order that statements and streams share.
-//!
-//! That is the order of execution. Within a chunk, the credits from the inbox have the cursor indexes
-//! from 1, in the order of their batches. Transaction `i` has `2^31 + 2i`, and its credit within the
-//! shard the next index. Credits from other chunks of the same block follow, from `3 * 2^30`.
+//! The events of the chunks before version 5, from the index. Their replies prove nothing, so only
+//! this node and peers of release 0.4.0 use them.
 
 use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_api::{Cursor, Problem};
 use basalt_history::Activity;
-use basalt_runtime::{Effect, Posting, TransactionRules};
-use basalt_types::{
-    AccountId, ChainSpec, CreditDetails, CurrencyId, Height, Outcome, ReceiptBatch, Transaction,
-};
+use basalt_types::{AccountId, ChainSpec, Chunk, CreditDetails, Height, Outcome, Transaction};
+use basalt_verify::{AccountEvent, list_chunk_events};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{CachedChunk, Query, QueryKind, Replica};
 use crate::{Gateway, concurrency::report_internal_error};
 
-const FIRST_TRANSACTION_INDEX: u32 = 1 << 31;
-const FIRST_SAME_BLOCK_INDEX: u32 = 3 << 30;
 /// Limits on the work of one reply.
 pub(super) const MAX_PAGE_CHUNKS: usize = 128;
-const MAX_PAGE_EVENTS: usize = 4096;
+pub(crate) const MAX_PAGE_EVENTS: usize = 4096;
 
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+/// An [`AccountEvent`] in a reply.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChunkEvent {
     pub cursor: Cursor,
     /// The recipient if `is_credit`, otherwise the sender.
@@ -33,12 +27,19 @@ pub(crate) struct ChunkEvent {
     pub outcome: Outcome,
 }
 
+impl From<AccountEvent> for ChunkEvent {
+    fn from(
+        AccountEvent { cursor, account, is_credit, transaction, outcome, .. }: AccountEvent,
+    ) -> Self {
+        Self { cursor, account, is_credit, transaction, outcome }
+    }
+}
+
 impl ChunkEvent {
-    /// Returns the signed change of a balance of `account`, if this is a debit or a credit.
-    pub fn get_balance_change(&self) -> Option<(CurrencyId, i64)> {
-        let postings = self.transaction.list_postings(self.outcome);
-        let mut changes = postings.filter_map(|posting| posting.effect.get_balance_change());
-        changes.find(|&(_, change)| (change > 0) == self.is_credit)
+    pub fn into_account_event(self, spec: &ChainSpec) -> AccountEvent {
+        let Self { cursor, account, is_credit, transaction, outcome } = self;
+        let (id, timestamp_ms, balance) = (transaction.compute_id(spec.chain_id()), None, None);
+        AccountEvent { cursor, timestamp_ms, account, is_credit, id, transaction, outcome, balance }
     }
 }
 
@@ -95,13 +96,11 @@ impl Replica {
         let mut heights = Vec::new();
         match query.account {
             Some(account) => {
-                let range = self.find_account_range(account, first_height, first_height)?;
-                let window = self.index.get_window(range.indexed_from);
-                last_height = last_height.min(*range.heights.end()).min(*window.end());
-                self.visit_activity(account, range.indexed_from..=last_height, |records| {
-                    heights.push(records[0].height);
-                    heights.len() <= MAX_PAGE_CHUNKS
-                })?;
+                (heights, last_height) = self.list_active_heights(
+                    account,
+                    first_height..=last_height,
+                    MAX_PAGE_CHUNKS + 1,
+                )?
             }
             None => {
                 let stored = self.get_store().chunks().iter_keys(first_height..=last_height);
@@ -117,24 +116,53 @@ impl Replica {
             if query.account.is_none() && cached.chunk.header.previous.height >= resume_height {
                 return Err(self.build_history_problem(resume_height, revision));
             }
-            cached.visit_events(&self.spec, query.account, &mut |cursor, build_event| {
-                if cursor > query.after && reply.events.len() < MAX_PAGE_EVENTS {
-                    reply.events.push(build_event());
-                    reply.through = cursor;
-                }
-            });
+            let events = cached.list_events(&self.spec, query.account).into_iter();
+            for event in events
+                .filter(|event| event.cursor > query.after)
+                .take(MAX_PAGE_EVENTS - reply.events.len())
+            {
+                reply.through = event.cursor;
+                reply.events.push(event.into());
+            }
             if reply.events.len() == MAX_PAGE_EVENTS {
                 return Ok(());
             }
             reply.through = Cursor::from_height_end(height);
         }
-        // The shard has a chunk at `chunk_height`, so a complete listing ends with it.
+        // The next chunk shows that the shard has none between the listed ones and `last_height`.
         let end = Cursor::from_height_end(last_height);
-        if query.account.is_none() && reply.through < end {
+        let has_no_further_chunk = || {
+            let next = self.get_store().chunks().find_adjacent_keys(&last_height).1;
+            let next = next.and_then(|height| self.load_chunk(height).ok());
+            next.is_some_and(|next| {
+                next.chunk.header.previous.height < get_resume_height(reply.through)
+            })
+        };
+        if query.account.is_none() && reply.through < end && !has_no_further_chunk() {
             return Err(self.build_history_problem(get_resume_height(reply.through), revision));
         }
         reply.through = end;
         Ok(())
+    }
+
+    /// Returns up to `max_count` of the first `heights` at which `account` has activity, and the last
+    /// height that the search has covered. It stays within one window of the index. May read files.
+    pub(super) fn list_active_heights(
+        &self,
+        account: AccountId,
+        heights: RangeInclusive<Height>,
+        max_count: usize,
+    ) -> Result<(Vec<Height>, Height), Problem> {
+        let range = self.find_account_range(account, *heights.start(), *heights.start())?;
+        let window = self.index.get_window(range.indexed_from);
+        let last_height = *heights.end().min(range.heights.end()).min(window.end());
+        let mut active_heights = Vec::new();
+        self.visit_activity(account, range.indexed_from..=last_height, |records| {
+            active_heights.push(records[0].height);
+            active_heights.len() < max_count
+        })?;
+        let last_listed = active_heights.get(max_count - 1).copied();
+        Ok((active_heights, last_listed.unwrap_or(last_height)))
     }
 
     /// Calls `visit` with the activity of `account` in each of its chunks at `heights`, in ascending
@@ -158,16 +186,25 @@ impl Replica {
     ) -> Result<Arc<CachedChunk>, Problem> {
         let cached = self.load_chunk(height)?;
         if cached.lacks_credit_details(filter) {
-            let details = self.read_credit_details(height)?;
+            let details = self.read_credit_details(&cached.chunk)?;
             cached.credit_details.get_or_init(|| details);
         }
         Ok(cached)
     }
 
-    fn read_credit_details(&self, height: Height) -> Result<CreditDetails, Problem> {
+    fn read_credit_details(&self, chunk: &Chunk) -> Result<CreditDetails, Problem> {
+        let height = chunk.header.height;
         let details =
             self.get_store().credit_details().get(&height).map_err(report_internal_error)?;
-        details.ok_or_else(|| self.build_details_problem(height))
+        // The details of the latest chunk are stored shortly after it.
+        let copy_cached_batches = || {
+            let batches =
+                chunk.body.incoming.iter().map(|batch| {
+                    Some(self.batches.find_batch(batch.id)?.delivery().transfers.clone())
+                });
+            Some(CreditDetails { batches: batches.collect::<Option<_>>()? })
+        };
+        details.or_else(copy_cached_batches).ok_or_else(|| self.build_details_problem(height))
     }
 }
 
@@ -179,66 +216,14 @@ impl CachedChunk {
             && credits.any(|credit| filter.is_none_or(|filter| filter == credit.account))
     }
 
-    /// Calls `visit` for each event, or only for those of `filter`, with the event's cursor and a
-    /// function that builds it. [`Self::lacks_credit_details`] must be false.
-    pub fn visit_events(
-        &self,
-        spec: &ChainSpec,
-        filter: Option<AccountId>,
-        visit: &mut impl FnMut(Cursor, &dyn Fn() -> ChunkEvent),
-    ) {
-        let (height, body) = (self.chunk.header.height, &self.chunk.body);
-        let is_selected = |account| filter.is_none_or(|filter| filter == account);
-        let mut emit_event = |index, account, is_credit, transaction: &Transaction, outcome| {
-            if is_selected(account) {
-                let cursor = Cursor { height, index };
-                visit(cursor, &|| ChunkEvent {
-                    cursor,
-                    account,
-                    is_credit,
-                    transaction: transaction.clone(),
-                    outcome,
-                });
-            }
-        };
-        let details = self.credit_details.get().map_or(&[][..], |details| &details.batches);
-        let batches = body.incoming.iter().zip(details);
-        let inbox_count = self.chunk.split_incoming().0.len();
-        let (inbox_batches, same_block_batches) =
-            (batches.clone().take(inbox_count), batches.skip(inbox_count));
-        for (index, (account, transfer)) in (1..).zip(iter_recipients(inbox_batches)) {
-            emit_event(index, account, true, transfer, Outcome::Applied);
-        }
-        let indexes = (FIRST_TRANSACTION_INDEX..).step_by(2);
-        for (index, (signed, &outcome)) in indexes.zip(body.transactions.iter().zip(&body.outcomes))
-        {
-            let transaction = &signed.transaction;
-            emit_event(index, transaction.from, false, transaction, outcome);
-            for Posting { account, effect } in transaction.list_postings(outcome) {
-                if matches!(effect, Effect::Credit(..))
-                    && spec.get_shard(account) == self.chunk.header.shard
-                {
-                    emit_event(index + 1, account, true, transaction, outcome);
-                }
-            }
-        }
-        let indexes = FIRST_SAME_BLOCK_INDEX..;
-        for (index, (account, transfer)) in indexes.zip(iter_recipients(same_block_batches)) {
-            emit_event(index, account, true, transfer, Outcome::Applied);
-        }
+    /// Returns every event, or only those of `filter`. [`Self::lacks_credit_details`] must be false.
+    pub fn list_events(&self, spec: &ChainSpec, filter: Option<AccountId>) -> Vec<AccountEvent> {
+        let empty_details = CreditDetails::default();
+        list_chunk_events(
+            spec,
+            &self.chunk,
+            self.credit_details.get().unwrap_or(&empty_details),
+            filter,
+        )
     }
-}
-
-/// Iterates over the transfers that `batches` apply, each with its recipient. Each batch comes with
-/// all its transfers, including those that other chunks apply.
-fn iter_recipients<'a>(
-    batches: impl Iterator<Item = (&'a ReceiptBatch, &'a Vec<Transaction>)>,
-) -> impl Iterator<Item = (AccountId, &'a Transaction)> {
-    batches.flat_map(|(batch, transfers)| {
-        transfers.iter().flat_map(move |transfer| {
-            let credits =
-                transfer.list_credits().filter(|credit| batch.contains_key(credit.get_key()));
-            credits.map(move |credit| (credit.account, transfer))
-        })
-    })
 }

@@ -3,6 +3,7 @@
 
 mod account;
 mod archive;
+mod batches;
 mod checkpoints;
 mod coverage;
 mod dispatch;
@@ -11,6 +12,7 @@ mod missing_history;
 mod outcomes;
 mod past_payments;
 mod payment_set;
+mod records;
 mod relay;
 mod statement;
 mod submit;
@@ -21,6 +23,7 @@ use std::{io, num::NonZeroUsize, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_history::{ShardIndex, compute_transaction_hashes};
+use basalt_ledger::{ChunkRecords, RecordError};
 use basalt_runtime::ShardState;
 use basalt_store::{DiskFileSystem, ShardStore, Store};
 use basalt_trie::Trie;
@@ -37,20 +40,24 @@ pub(crate) use archive::{
     SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,
     find_missing_blocks, has_unreadable_blocks, read_block,
 };
-pub(crate) use checkpoints::{CheckpointSummariesQuery, read_checkpoint_summaries};
+pub(crate) use batches::BatchesQuery;
+pub(crate) use checkpoints::{
+    CheckpointLeavesQuery, CheckpointSummariesQuery, read_checkpoint_leaves,
+};
 pub(crate) use dispatch::{address_request, encode_ping, encode_query};
-pub(crate) use events::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
+pub(crate) use events::{ChunkEvent, EventsQuery, MAX_PAGE_EVENTS, get_resume_height};
 pub(crate) use outcomes::{OutcomesQuery, OutcomesReply, PaymentOutcomesQuery, ProvedChunk};
 pub(crate) use past_payments::{AnyPastPaymentSetQuery, PastPaymentSetQuery};
 pub(crate) use payment_set::PaymentSetQuery;
+pub(crate) use records::{RecordsQuery, Traversal, iter_credits};
 pub(crate) use relay::{ObserverEntry, ObserverListQuery};
-pub(crate) use statement::{Anchor, StatementQuery, StatementReply};
+pub(crate) use statement::StatementQuery;
 pub(crate) use submit::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};
 use table::Assignment;
 pub(crate) use table::ReplicaTable;
 
 use crate::concurrency::report_internal_error;
-use crate::{Backend, Gateway};
+use crate::{Backend, Gateway, batch_cache::BatchCache};
 
 /// Time that a replica waits for a chunk that is finalized and not yet applied.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -88,6 +95,10 @@ pub(crate) enum QueryKind {
     CheckpointSummaries,
     MissingHistory,
     AnyPastPaymentSet,
+    /// This and the following kinds are sent only from protocol version 5 on.
+    Batches,
+    Records,
+    CheckpointLeaves,
 }
 
 /// The nodes that a query goes to.
@@ -127,6 +138,7 @@ pub(crate) struct CachedChunk {
     pub chunk: Arc<Chunk>,
     transaction_hashes: OnceLock<Arc<[Hash]>>,
     outcomes_trie: OnceLock<Trie>,
+    records: OnceLock<Result<ChunkRecords, RecordError>>,
     pub credit_details: OnceLock<CreditDetails>,
     /// The verified start of `credit_details` during its download. It outlasts a cancelled request.
     pub downloaded_details: tokio::sync::Mutex<CreditDetails>,
@@ -138,6 +150,7 @@ impl CachedChunk {
             chunk,
             transaction_hashes,
             outcomes_trie: OnceLock::new(),
+            records: OnceLock::new(),
             credit_details: OnceLock::new(),
             downloaded_details: Default::default(),
         })
@@ -170,6 +183,7 @@ pub(crate) struct Replica {
     spec: Arc<ChainSpec>,
     backend: Arc<dyn Backend>,
     store: Arc<Store>,
+    batches: Arc<BatchCache>,
     chunk_cache: Mutex<LruCache<Height, Arc<CachedChunk>>>,
 }
 
@@ -194,6 +208,7 @@ impl Replica {
             spec: table.spec.clone(),
             backend: table.backend.clone(),
             store: table.store.clone(),
+            batches: table.batches.clone(),
             chunk_cache: Mutex::new(LruCache::new(CACHED_CHUNK_COUNT)),
         })
     }

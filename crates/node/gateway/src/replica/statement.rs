@@ -1,4 +1,4 @@
-//! Pages of an account's statement.
+//! Pages of an account's statement before version 5, for this node and for peers of release 0.4.0.
 //!
 //! The index has the net change of each balance in each chunk. Subtracting those from the current
 //! state gives the balance before any chunk, so a page reads only the chunks that it lists. A
@@ -272,24 +272,18 @@ impl Replica {
         mut balances: Balances,
     ) -> Result<Vec<(ChunkEvent, Amount)>, Problem> {
         let (mut entries, max_count) = (VecDeque::new(), MAX_STATEMENT_ENTRIES as usize + 1);
-        self.load_event_chunk(height, Some(query.account))?.visit_events(
-            &self.spec,
-            Some(query.account),
-            &mut |cursor, build_event| {
-                let event = build_event();
-                if let Some((currency, change)) = event.get_balance_change() {
-                    let balance =
-                        self.change_balance(&mut balances, query.account, currency, change);
-                    entries.extend(query.is_after_cursor(cursor).then_some((event, balance)));
-                    if entries.len() > max_count {
-                        match query.order {
-                            StatementOrder::Ascending => entries.pop_back(),
-                            StatementOrder::Descending => entries.pop_front(),
-                        };
-                    }
-                }
-            },
-        );
+        let cached = self.load_event_chunk(height, Some(query.account))?;
+        for event in cached.list_events(&self.spec, Some(query.account)) {
+            let Some((currency, change)) = event.get_balance_change() else { continue };
+            let balance = self.change_balance(&mut balances, query.account, currency, change);
+            entries.extend(query.is_after_cursor(event.cursor).then(|| (event.into(), balance)));
+            if entries.len() > max_count {
+                match query.order {
+                    StatementOrder::Ascending => entries.pop_back(),
+                    StatementOrder::Descending => entries.pop_front(),
+                };
+            }
+        }
         let mut entries = Vec::from(entries);
         if query.order == StatementOrder::Descending {
             entries.reverse();

@@ -10,7 +10,7 @@ use basalt_types::{ChainSpec, Placement, ShardId, ValidatorId};
 use parking_lot::RwLock;
 
 use super::Replica;
-use crate::{Backend, GatewaySetup};
+use crate::{Backend, GatewaySetup, batch_cache::BatchCache};
 
 /// The placement, and this node's id in it.
 pub(super) struct Assignment {
@@ -30,6 +30,7 @@ pub(crate) struct ReplicaTable {
     pub(super) spec: Arc<ChainSpec>,
     pub(super) backend: Arc<dyn Backend>,
     pub(super) store: Arc<Store>,
+    pub batches: Arc<BatchCache>,
     pub(super) index_directory: PathBuf,
     pub(super) index_window_heights: NonZeroU64,
     pub(super) assignment: Arc<Assignment>,
@@ -43,6 +44,7 @@ impl ReplicaTable {
             spec: setup.spec.clone(),
             backend: setup.backend.clone(),
             store: setup.store.clone(),
+            batches: Arc::default(),
             index_directory: setup.index_directory.clone(),
             index_window_heights: setup.index_window_heights,
             assignment: Arc::new(Assignment {

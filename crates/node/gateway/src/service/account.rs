@@ -2,11 +2,18 @@
 
 use std::sync::Arc;
 
-use basalt_api::{AccountResponse, Encoded, ErrorCode, Problem};
-use basalt_runtime::AccountProof;
-use basalt_types::AccountId;
+use basalt_api::{
+    AccountHistoryQuery, AccountResponse, Encoded, ErrorCode, Problem, StatementOrder,
+};
+use basalt_runtime::{Account, AccountProof};
+use basalt_types::{AccountId, Height, Operation, compute_inbox_root};
+use basalt_verify::{AccountEvent, check_leaf, sum_balances};
 
+use super::account_history::{MAX_READ_ATTEMPTS, PageRequest};
 use crate::{Gateway, chain_view::BlockView, replica::AccountQuery, routing::Route};
+
+/// A past account with up to this many later events needs no replay, unless they change its authority.
+const MAX_REVERTED_EVENTS: u32 = 100;
 
 impl Gateway {
     pub(crate) async fn read_account(
@@ -14,28 +21,112 @@ impl Gateway {
         id: AccountId,
         query: basalt_api::AccountQuery,
     ) -> Result<AccountResponse, Problem> {
-        let view = match (query.height, query.min_height) {
+        match (query.height, query.min_height) {
             (Some(height), Some(min_height)) if height < min_height => {
                 let detail = format!("height {height} is below min_height {min_height}");
-                return Err(Problem::new(ErrorCode::MalformedRequest, detail));
+                Err(Problem::new(ErrorCode::MalformedRequest, detail))
             }
-            (Some(height), _) => Box::pin(self.load_view(height)).await?,
-            (None, min_height) => self.select_head(min_height).await?.view,
+            (Some(height), _) => Box::pin(self.read_past_account(id, height, query)).await,
+            (None, min_height) => {
+                let mut view = self.select_head(min_height).await?.view;
+                for _ in 1..MAX_READ_ATTEMPTS {
+                    match self.read_account_at(id, view.clone(), query).await {
+                        Err(problem) => {
+                            view = self.find_retry_view(id, &view, &problem).ok_or(problem)?
+                        }
+                        response => return response,
+                    }
+                }
+                self.read_account_at(id, view, query).await
+            }
+        }
+    }
+
+    async fn read_past_account(
+        self: &Arc<Self>,
+        id: AccountId,
+        height: Height,
+        query: basalt_api::AccountQuery,
+    ) -> Result<AccountResponse, Problem> {
+        if query.proof != Some(true)
+            && self.find_first_record_height().is_some_and(|first_height| first_height <= height)
+            && let Some(account) = self.revert_account(id, height).await
+        {
+            let mut response = AccountResponse::from_account(&self.spec, id, height, &account);
+            response.balances.retain(|_, _| query.balances != Some(false));
+            return Ok(response);
+        }
+        self.read_account_at(id, self.load_view(height).await?, query).await
+    }
+
+    /// Derives the account after `height` from its current leaf and its later records, if those are
+    /// few and leave its key and nonces unchanged.
+    async fn revert_account(self: &Arc<Self>, id: AccountId, height: Height) -> Option<Account> {
+        let view = self.select_head(Some(height)).await.ok()?.view;
+        let shard = self.spec.get_shard(id);
+        let genesis_count = self.spec.genesis().shards[shard.as_index()].account_count;
+        if id.get_leaf_index(self.spec.shard_count()) >= genesis_count.into() {
+            self.check_account_exists(id, &*self.load_view(height).await.ok()?).ok()?;
+        }
+        let _permit = self.limits.listings.acquire().await.ok()?;
+        let (view, AccountProof { account, .. }) = self.fetch_account(id, view, true).await.ok()?;
+        let (heights, order) = (height.next()..=view.height(), StatementOrder::Descending);
+        let history =
+            self.read_history_page(id, heights, order, MAX_REVERTED_EVENTS, view).await.ok()?;
+        let changes_authority = |AccountEvent { is_credit, transaction, .. }: &AccountEvent| {
+            let keeps_key = match transaction.operation {
+                Operation::Transfer { .. } | Operation::OpenAccount { .. } => true,
+                Operation::RotateKey { .. } => false,
+            };
+            !(*is_credit || keeps_key && transaction.replay_key.get_payment_id().is_some())
         };
+        let is_known =
+            history.from_height == height.next() && !history.events.iter().any(changes_authority);
+        is_known.then_some(Account { balances: history.opening_balances, ..account })
+    }
+
+    /// Reads the account at `view` or, unless `query` names a height, at a later block.
+    async fn read_account_at(
+        self: &Arc<Self>,
+        id: AccountId,
+        view: Arc<BlockView>,
+        query: basalt_api::AccountQuery,
+    ) -> Result<AccountResponse, Problem> {
         let (shard, includes_proof) = (self.spec.get_shard(id), query.proof == Some(true));
         self.check_account_exists(id, &view).map_err(|problem| Problem {
             proof: includes_proof.then(|| Box::new(view.prove_shard(shard))),
             ..problem
         })?;
-        let (view, AccountProof { account, path }) =
+        let (view, AccountProof { account: leaf, path }) =
             self.fetch_account(id, view, query.height.is_none()).await?;
-        let response = AccountResponse::from_account(&self.spec, id, view.height(), &account);
+        let (mut account, mut inbox, mut history) = (leaf.clone(), None, None);
+        let inbox_root = view.leaves[shard.as_index()].inbox_root;
+        let needs_credits = query.balances != Some(false)
+            && inbox_root.is_some_and(|root| root != compute_inbox_root(&[]));
+        if let Some(height) = query.height.filter(|_| needs_credits) {
+            let (from_height, to_height) = (Some(height.next()), Some(height));
+            let query = AccountHistoryQuery { from_height, to_height, ..Default::default() };
+            let head = self.select_head(Some(height)).await?.view;
+            let mut proof =
+                Box::pin(self.fetch_history_page(PageRequest { account: id, query }, head)).await?;
+            account.balances = self.read_history_proof(id, &proof)?.closing_balances;
+            if includes_proof {
+                Box::pin(self.add_history_path(&mut proof.history)).await?;
+                history = Some(Encoded(proof));
+            }
+        } else if needs_credits {
+            let loaded = self.load_inbox(shard, &view).await?;
+            account.balances = sum_balances(&self.spec, id, &leaf, &loaded.proof);
+            inbox = includes_proof.then(|| Encoded(loaded.proof.clone()));
+        }
+        let mut response = AccountResponse::from_account(&self.spec, id, view.height(), &account);
+        response.balances.retain(|_, _| query.balances != Some(false));
         let proof = includes_proof.then(|| basalt_api::AccountProof {
             shard: view.prove_shard(shard),
-            account: Encoded(account),
+            account: Encoded(leaf),
             path,
-            inbox: None,
-            history: None,
+            inbox,
+            history,
         });
         Ok(AccountResponse { proof, ..response })
     }
@@ -54,7 +145,8 @@ impl Gateway {
         Err(Problem::new(ErrorCode::AccountNotFound, detail).with_height(view.height()))
     }
 
-    /// Returns the account `id`, which exists at `view`, with the block that it was read at.
+    /// Returns the leaf of `id`, which exists at `view`, with the block that it was read at. Its
+    /// balances lack the counted credits that the shard has not applied.
     pub(super) async fn fetch_account(
         self: &Arc<Self>,
         id: AccountId,
@@ -69,8 +161,7 @@ impl Gateway {
             let state_height = if accepts_later_state { reply.chunk_height } else { view.height() };
             let Ok(view) = self.advance_view(&view, state_height).await else { continue };
             let summary = &view.summaries[shard.as_index()];
-            if route.is_local() || reply.proof.verify(id, self.spec.shard_count(), summary).is_ok()
-            {
+            if route.is_local() || check_leaf(&self.spec, summary, id, &reply.proof).is_ok() {
                 return Ok((view, reply.proof));
             }
             route.reject_reply();

@@ -1,25 +1,28 @@
 //! Finalized blocks at any retained height, and what follows from their chunk headers.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 
 use basalt_api::{ChunkProof, Encoded, ErrorCode, Problem};
+use basalt_history::BlockDigest;
 use basalt_types::{
     BatchId, Block, ChainSpec, Chunk, ChunkHeader, CreditKey, FinalizedBlock, Height,
-    MAX_CREDIT_KEY, ShardId,
+    IncludedChunk, MAX_CREDIT_KEY, ShardId,
 };
-use basalt_verify::ProofVerifier;
+use basalt_verify::{ProofVerifier, ShardHistory};
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::{
-    block_search::MissingRanges, listing_proof::ProvedBalances, remote_chunks::RemoteChunks,
-};
+use super::{block_search::MissingRanges, inbox::Inbox, remote_chunks::RemoteChunks};
 use crate::replica::{BlockReply, ChunkQuery, read_block};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
 const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// A listing needs the timestamps of all blocks that its proof has read, up to 1,024 for a page.
 const CACHED_TIMESTAMP_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+/// Holds the blocks of a page with its path. Each has about 100 bytes for each shard.
+const CACHED_DIGEST_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+/// The streams of one shard read the same page at about the same time.
+const CACHED_SHARD_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 
 /// Recently requested blocks that are older than those of the chain view.
@@ -31,7 +34,11 @@ pub(crate) struct BlockCache {
     pub(super) proofs: ProofVerifier,
     pub(super) missing_ranges: MissingRanges,
     pub(super) remote_chunks: RemoteChunks,
-    pub(super) proved_balances: ProvedBalances,
+    pub(super) digests: Mutex<LruCache<Height, Arc<BlockDigest>>>,
+    /// The latest requested inbox of each shard, with the height of its chunk.
+    pub(super) inboxes: Mutex<BTreeMap<ShardId, (Height, Arc<Inbox>)>>,
+    /// By their first heights.
+    pub(super) shard_pages: Mutex<LruCache<(ShardId, Height), Arc<ShardHistory>>>,
 }
 
 impl BlockCache {
@@ -43,7 +50,9 @@ impl BlockCache {
             views: Mutex::new(LruCache::new(CACHED_VIEW_COUNT)),
             missing_ranges: MissingRanges::default(),
             remote_chunks: RemoteChunks::default(),
-            proved_balances: ProvedBalances::default(),
+            digests: Mutex::new(LruCache::new(CACHED_DIGEST_COUNT)),
+            inboxes: Mutex::default(),
+            shard_pages: Mutex::new(LruCache::new(CACHED_SHARD_PAGE_COUNT)),
         }
     }
 }
@@ -115,8 +124,8 @@ impl Gateway {
             return Ok(view);
         }
         let finalized = self.load_block(height).await?;
-        let summaries = Box::pin(self.find_summaries(&finalized.block.header, &head.view)).await?;
-        let view = Arc::new(BlockView::new(finalized, summaries));
+        let leaves = Box::pin(self.find_leaves(&finalized.block.header, &head.view)).await?;
+        let view = Arc::new(BlockView::new(finalized, leaves));
         self.block_cache.views.lock().put(height, view.clone());
         Ok(view)
     }
@@ -188,8 +197,8 @@ impl Gateway {
         Ok(Some(last_height))
     }
 
-    /// Returns the heights through `view` at which `destination` applied credits from the chunk of
-    /// `source` at `debit_height`, each with the highest key that it had applied by then.
+    /// Returns the heights through `view` at which `destination` counted or applied credits from the chunk of
+    /// `source` at `debit_height`, each with the highest key that its balances included by then.
     pub(super) async fn list_credit_steps(
         self: &Arc<Self>,
         (source, debit_height): (ShardId, Height),
@@ -205,7 +214,10 @@ impl Gateway {
         for height in (debit_height.0..=view.get_chunk_height(destination).0).map(Height) {
             let block = self.load_block(height).await?.block;
             let chunk = block.body.find_chunk(destination);
-            let last_key = chunk.and_then(|chunk| chunk.header.find_last_covered_key(batch));
+            let last_key = chunk.and_then(|IncludedChunk { header, .. }| {
+                let is_counted = header.counts_batch(destination, debit_height);
+                is_counted.then_some(MAX_CREDIT_KEY).or(header.find_last_covered_key(batch))
+            });
             steps.extend(last_key.map(|key| (height, key)));
             if last_key == Some(MAX_CREDIT_KEY) {
                 break;

@@ -1,21 +1,16 @@
-//! Event streams. A page from another node is [verified](super::listing_proof).
+//! Event streams. Their pages have the same sources as those of [statements](super::statement).
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use basalt_api::{
-    Cursor, EventKind, HeightRange, LedgerEvent, OperationJson, Problem, TransactionStatus,
-};
-use basalt_runtime::{Effect, TransactionRules};
-use basalt_types::{AccountId, ChainSpec, Height, ShardId};
+use basalt_api::limits::MAX_STATEMENT_ENTRIES;
+use basalt_api::{Cursor, HeightRange, Problem, StatementOrder};
+use basalt_types::{AccountId, Height, ShardId};
+use basalt_verify::AccountEvent;
 use tokio::time::{Instant, sleep};
 
-use super::cross_check::{Comparison, confirm_reply};
-use super::listing_proof::{Listing, get_next_cursor};
-use crate::replica::{ChunkEvent, EventsQuery, EventsReply, get_resume_height};
-use crate::{
-    Gateway,
-    routing::{Route, remove_unconfirmed_gap},
-};
+use super::statement::EventPage;
+use crate::replica::{EventsQuery, MAX_PAGE_EVENTS, get_resume_height};
+use crate::{Gateway, chain_view::BlockView, routing::remove_unconfirmed_gap};
 
 /// Time without progress after which a stream ends with its latest error.
 const STREAM_STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -45,39 +40,6 @@ pub(super) fn describe_gap(
     problem
 }
 
-impl ChunkEvent {
-    pub(crate) fn to_ledger_event(
-        &self,
-        spec: &ChainSpec,
-        timestamp_ms: Option<u64>,
-    ) -> LedgerEvent {
-        let Self { cursor, account, is_credit, ref transaction, outcome } = *self;
-        let posting = transaction.list_postings(outcome).nth(usize::from(is_credit));
-        let kind = match posting.map(|posting| posting.effect) {
-            None => EventKind::Declined,
-            Some(Effect::Debit(..)) => EventKind::Debit,
-            Some(Effect::Credit(..)) => EventKind::Credit,
-            Some(Effect::Opening(_)) => EventKind::AccountOpened,
-            Some(Effect::KeyRotation(_)) => EventKind::KeyRotated,
-        };
-        let status = TransactionStatus::from_outcome(outcome, false, cursor.height, None);
-        LedgerEvent {
-            cursor,
-            height: cursor.height,
-            timestamp_ms,
-            kind,
-            account,
-            id: transaction.compute_id(spec.chain_id()),
-            payment_id: transaction.replay_key.get_payment_id(),
-            from: transaction.from,
-            operation: OperationJson::from_operation(spec, &transaction.operation),
-            decline_reason: status.decline_reason,
-            opened_account: status.opened_account,
-            balance: None,
-        }
-    }
-}
-
 /// A reader's position in the finalized log. The reader pulls pages, so no queue can overflow: a
 /// slow reader only falls behind, until it leaves the retained range and gets `not_retained`.
 pub(crate) struct EventSource {
@@ -88,8 +50,8 @@ pub(crate) struct EventSource {
 }
 
 impl EventSource {
-    /// Advances the cursor, and returns the events that it passed, with their blocks' timestamps.
-    pub async fn fetch_next_page(&mut self) -> Result<Vec<(ChunkEvent, Option<u64>)>, Problem> {
+    /// Advances the cursor, and returns the events that it passed.
+    pub async fn fetch_next_page(&mut self) -> Result<Vec<AccountEvent>, Problem> {
         let deadline = Instant::now() + self.get_stall_timeout();
         loop {
             match self.try_fetch_page().await {
@@ -111,115 +73,49 @@ impl EventSource {
         STREAM_STALL_TIMEOUT.max(Duration::from_millis(interval_ms.into()) * STREAM_STALL_BLOCKS)
     }
 
-    async fn try_fetch_page(&mut self) -> Result<Vec<(ChunkEvent, Option<u64>)>, Problem> {
+    async fn try_fetch_page(&mut self) -> Result<Vec<AccountEvent>, Problem> {
         let next_height = self.get_completed_height().map_or(self.cursor.height, Height::next);
         let view =
             self.gateway.chain.wait_for_head(next_height, self.get_stall_timeout()).await?.view;
-        let chunk_height = view.get_chunk_height(self.shard);
-        let (after, chunk_end) = (self.cursor, Cursor::from_height_end(chunk_height));
-        let (mut events, mut through) = (Vec::new(), chunk_end);
-        if after < chunk_end && chunk_height > Height(0) {
-            let query = EventsQuery { account: self.account, after, chunk_height };
-            let reply = self.fetch_reply(&query).await?;
-            (events, through) = (reply.events, reply.through);
+        let mut page = Box::pin(self.read_page(&view)).await?;
+        page.events.retain(|event| event.cursor > self.cursor);
+        page.truncate(MAX_PAGE_EVENTS);
+        self.cursor = page.end;
+        Ok(page.events)
+    }
+
+    /// Returns a page that starts at the cursor's height or, if that is complete, at the next one.
+    async fn read_page(&self, view: &Arc<BlockView>) -> Result<EventPage, Problem> {
+        let Self { ref gateway, shard, account, cursor } = *self;
+        let (from_height, order) = (get_resume_height(cursor), StatementOrder::Ascending);
+        let chunk_height = view.get_chunk_height(shard);
+        if from_height > chunk_height {
+            return Ok(EventPage::new(from_height..=view.height(), Vec::new(), order));
         }
-        let heights = Vec::from_iter(events.iter().map(|event| event.cursor.height));
-        let timestamps_ms = Box::pin(self.gateway.find_page_timestamps_ms(heights)).await?;
-        let mut page = Vec::with_capacity(events.len());
-        for event in events {
-            let Some(&timestamp_ms) = timestamps_ms.get(&event.cursor.height) else {
-                through = Cursor::from_height_end(event.cursor.height.saturating_sub(1));
-                break;
+        let first_record_height = gateway.find_first_record_height().unwrap_or(Height(u64::MAX));
+        if from_height < first_record_height {
+            let heights = from_height..=chunk_height.min(first_record_height.saturating_sub(1));
+            let query = EventsQuery { account, after: cursor, chunk_height: *heights.end() };
+            let Some(reply) = gateway.query_local_replica(shard, query).await else {
+                let range =
+                    gateway.scan_chunks((shard, account), heights, order, MAX_PAGE_EVENTS).await?;
+                return Ok(EventPage::new(range.heights, range.events, order));
             };
-            page.push((event, timestamp_ms));
+            let events =
+                reply.events.into_iter().map(|event| event.into_account_event(&gateway.spec));
+            return gateway
+                .add_timestamps(EventPage { events: events.collect(), end: reply.through }, order)
+                .await;
         }
-        self.cursor =
-            if through == chunk_end { Cursor::from_height_end(view.height()) } else { through };
-        Ok(page)
+        if let Some(account) = account {
+            let heights = from_height..=view.height();
+            return gateway
+                .read_record_events(account, heights, order, MAX_STATEMENT_ENTRIES, view)
+                .await;
+        }
+        let history = gateway.read_shard_page(shard, from_height, view.clone()).await?;
+        let events =
+            history.events.iter().filter(|event| event.cursor > cursor).take(MAX_PAGE_EVENTS + 1);
+        Ok(EventPage::new(from_height..=history.to_height, events.cloned().collect(), order))
     }
-
-    async fn fetch_reply(&self, query: &EventsQuery) -> Result<EventsReply, Problem> {
-        let mut route = Route::new(&self.gateway, self.shard);
-        while let Some(mut reply) = route.fetch_next_reply(query).await {
-            if !is_ordered(query, &reply) {
-                route.reject_reply();
-                continue;
-            }
-            let Some(is_complete) = self.verify_reply(&mut route, query, &mut reply, false).await
-            else {
-                continue;
-            };
-            let compare = |other| compare_pages(query, &mut reply, other);
-            if is_complete
-                || Box::pin(confirm_reply(&self.gateway, &route, query, compare)).await
-                || self.verify_reply(&mut route, query, &mut reply, true).await == Some(true)
-            {
-                return Ok(reply);
-            }
-        }
-        Err(describe_gap(
-            route.build_problem(),
-            self.shard,
-            get_resume_height(query.after)..=query.chunk_height,
-        ))
-    }
-
-    /// Verifies `reply`, the latest one of `route`, and cuts it before an unavailable chunk. Returns
-    /// whether proofs cover all of it, or `None` after recording a failure.
-    async fn verify_reply(
-        &self,
-        route: &mut Route<'_>,
-        query: &EventsQuery,
-        reply: &mut EventsReply,
-        is_unconfirmed: bool,
-    ) -> Option<bool> {
-        let listing = Listing {
-            account: self.account,
-            cursors: get_next_cursor(query.after)..=reply.through,
-            statement_order: None,
-            items: reply.events.iter().map(|event| (event, None)).collect(),
-            current_height: query.chunk_height,
-            is_unconfirmed,
-        };
-        let verified = self.gateway.verify_listing(route, listing).await?;
-        reply.events.truncate(verified.item_count);
-        reply.through = verified.early_end.unwrap_or(reply.through);
-        Some(verified.is_complete)
-    }
-}
-
-/// Returns whether `reply` advances, and stays within the heights of `query`.
-fn is_ordered(query: &EventsQuery, reply: &EventsReply) -> bool {
-    let cursors = reply.events.iter().map(|event| event.cursor);
-    query.after < reply.through
-        && [query.after].into_iter().chain(cursors.clone()).is_sorted_by(|left, right| left < right)
-        && cursors.chain([reply.through, Cursor::from_height_end(query.chunk_height)]).is_sorted()
-}
-
-/// Compares `reply` with another node's answer to `query`, which is a page or a gap.
-fn compare_pages(
-    query: &EventsQuery,
-    reply: &mut EventsReply,
-    other: Result<EventsReply, Option<HeightRange>>,
-) -> Comparison {
-    let (end, comparison) = match other {
-        Ok(other) => {
-            let through = reply.through.min(other.through);
-            let is_shared = |event: &&ChunkEvent| event.cursor <= through;
-            if !is_ordered(query, &other)
-                || !reply.events.iter().filter(is_shared).eq(other.events.iter().filter(is_shared))
-            {
-                return Comparison::Different;
-            }
-            (through, Comparison::Equal)
-        }
-        // The other node has the heights above its gap, so the next page can be compared.
-        Err(gap) => {
-            let end = gap.map(|gap| Cursor::from_height_end(gap.last));
-            (end.filter(|end| query.after < *end).unwrap_or(reply.through), Comparison::Unknown)
-        }
-    };
-    reply.through = reply.through.min(end);
-    reply.events.retain(|event| event.cursor <= end);
-    comparison
 }

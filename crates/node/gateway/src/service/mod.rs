@@ -2,19 +2,23 @@
 //! against this node's finalized headers.
 
 mod account;
+mod account_history;
 mod block_search;
 mod blocks;
-mod cross_check;
+mod chunk_scan;
 mod events;
-mod listing_proof;
+mod history_paths;
+mod inbox;
 mod lookup;
 mod openings;
 mod payment_set;
 mod payments;
 mod period;
+mod records;
 mod refusal;
 mod remote_chunks;
 mod repeats;
+mod shard_history;
 mod statement;
 mod status;
 mod submit;

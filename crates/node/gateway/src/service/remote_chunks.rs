@@ -13,7 +13,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::replica::{CachedChunk, CreditDetailsPageQuery, CreditDetailsQuery, ProvedChunk};
+use crate::replica::{CachedChunk, CreditDetailsPageQuery, ProvedChunk};
 use crate::{Gateway, routing::Route};
 
 /// Number of chunks that one request downloads and examines at once.
@@ -151,7 +151,7 @@ impl Gateway {
         Ok((!indexes.is_empty()).then(|| cached.prove_outcomes(chain_id, &indexes)))
     }
 
-    /// Downloads a chunk and its credit details from the latest source of `route`.
+    /// Downloads a chunk and its credit details from the sources of `route`.
     pub(super) async fn fetch_event_chunk(
         self: &Arc<Self>,
         route: &Route<'_>,
@@ -164,7 +164,7 @@ impl Gateway {
         let cached = match known {
             Some(cached) => cached,
             None => {
-                let chunk = self.fetch_chunk(route.repeat_source(), height).await?;
+                let chunk = self.fetch_chunk(route.clone(), height).await?;
                 cache
                     .chunks
                     .lock()
@@ -173,7 +173,7 @@ impl Gateway {
             }
         };
         while cached.lacks_credit_details(filter) {
-            self.fetch_details_page(route.repeat_source(), &cached).await?;
+            self.fetch_details_page(route.clone(), &cached).await?;
         }
         Ok(cached)
     }
@@ -196,13 +196,8 @@ impl Gateway {
                     compute_details_hash(&self.spec, transfers) == batch.details_hash
                 })
         };
-        let page = match first_batch as u32 {
-            0 => route.fetch_valid_reply(&CreditDetailsQuery(height), is_valid).await?,
-            first_batch => {
-                let query = CreditDetailsPageQuery { height, first_batch };
-                route.fetch_valid_reply(&query, is_valid).await?
-            }
-        };
+        let query = CreditDetailsPageQuery { height, first_batch: first_batch as u32 };
+        let page = route.fetch_valid_reply(&query, is_valid).await?;
         details.batches.extend(page.batches);
         if details.batches.len() == cached.chunk.body.incoming.len() {
             cached.credit_details.get_or_init(|| std::mem::take(&mut details));

@@ -1,432 +1,291 @@
-//! Statements. A page comes from whichever replica or archive has its heights.
-//!
-//! A page from another node is [verified](super::listing_proof).
+//! Statements. A page has heights from one side of the start of the records: it follows either from
+//! an [account's history](super::account_history), or from the index or a [scan](super::chunk_scan).
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use basalt_api::limits::MAX_STATEMENT_ENTRIES;
-use basalt_api::{
-    Cursor, Direction, ErrorCode, Problem, StatementEntry, StatementOrder, StatementResponse,
-    describe_balances, get_currency_code,
-};
-use basalt_types::{AccountId, Amount, ChainSpec, Height, Operation, Outcome};
+use basalt_api::{Cursor, Problem, StatementOrder, StatementResponse, describe_balances};
+use basalt_runtime::Balances;
+use basalt_types::{AccountId, Height};
+use basalt_verify::AccountEvent;
 use futures::future::try_join_all;
 use tokio::time::Instant;
 
-use super::cross_check::{Comparison, build_unconfirmed_problem, confirm_reply};
-use super::listing_proof::{Listing, get_next_cursor, get_previous_cursor};
-use super::{events::describe_gap, period::is_period_unfinished};
-use crate::replica::{Anchor, BlockReply, ChunkEvent, StatementQuery, StatementReply, read_block};
-use crate::{Gateway, routing::Route};
+use super::period::is_period_unfinished;
+use crate::replica::{BlockReply, StatementQuery, get_resume_height, read_block};
+use crate::{Gateway, chain_view::BlockView};
 
-/// Maximum number of replicas' ranges and gaps between the head and a page.
-const MAX_HISTORY_RANGES: usize = 32;
 const MAX_CONCURRENT_BLOCKS: usize = 8;
 /// Time after which a page ends before a block that only a peer can supply.
 const TIMESTAMP_FETCH_DURATION: Duration = Duration::from_secs(2);
+
+/// The events of a listing from its start through `end`, in the order of the listing.
+pub(super) struct EventPage {
+    pub events: Vec<AccountEvent>,
+    pub end: Cursor,
+}
+
+/// Returns the position that follows every event of `heights` in `order`.
+fn get_end_cursor(heights: &RangeInclusive<Height>, order: StatementOrder) -> Cursor {
+    match order {
+        StatementOrder::Ascending => Cursor::from_height_end(*heights.end()),
+        StatementOrder::Descending => Cursor::from_height_start(*heights.start()),
+    }
+}
+
+impl EventPage {
+    /// Returns the page of `heights`, whose `events` ascend.
+    pub fn new(
+        heights: RangeInclusive<Height>,
+        mut events: Vec<AccountEvent>,
+        order: StatementOrder,
+    ) -> Self {
+        if order == StatementOrder::Descending {
+            events.reverse();
+        }
+        Self { events, end: get_end_cursor(&heights, order) }
+    }
+
+    /// Ends the page after `max_count` events.
+    pub fn truncate(&mut self, max_count: usize) {
+        if self.events.len() > max_count {
+            self.events.truncate(max_count);
+            self.end = self.events.last().map_or(self.end, |event| event.cursor);
+        }
+    }
+}
 
 impl Gateway {
     pub(crate) async fn read_statement(
         self: &Arc<Self>,
         account: AccountId,
-        parameters: basalt_api::StatementQuery,
+        query: basalt_api::StatementQuery,
     ) -> Result<StatementResponse, Problem> {
-        let (view, shard) =
-            (self.select_head(parameters.min_height).await?.view, self.spec.get_shard(account));
+        let view = self.select_head(query.min_height).await?.view;
         self.check_account_exists(account, &view)?;
-        // A replica below the cursor would omit entries from a descending page.
-        let view = match parameters.cursor.filter(|cursor| cursor.height > view.height()) {
+        // A head below the cursor would omit entries from a descending page.
+        let view = match query.cursor.filter(|cursor| cursor.height > view.height()) {
             Some(cursor) => self.select_head(Some(cursor.height)).await?.view,
             None => view,
         };
         let _permit = self.limits.listings.acquire().await?;
         let (from_height, to_height) =
-            Box::pin(self.resolve_period(account, &parameters, &view)).await?;
-        let end = Cursor::from_height_end(to_height.unwrap_or(Height(u64::MAX)));
-        let mut query = StatementQuery {
-            account,
-            min_chunk_height: view.get_chunk_height(shard),
-            from_height,
-            cursor: parameters.cursor,
-            order: parameters.order.unwrap_or_default(),
-            limit: parameters.get_limit(),
-            anchor: None,
-        };
-        if let (StatementOrder::Descending, Some(to_height)) = (query.order, to_height) {
-            let start = Cursor::from_height_start(to_height.next());
-            query.cursor = query.cursor.filter(|cursor| *cursor < start).or(Some(start));
-        }
-        let reply = self.fetch_statement_page(query.clone(), view.height()).await?;
-        // A period is resolved at `view`, even if the replica is ahead of it.
-        let height = to_height.map_or(reply.last_height, |_| view.height());
+            Box::pin(self.resolve_period(account, &query, &view)).await?;
         let mut response = StatementResponse {
             account,
-            height,
+            height: view.height(),
             from_height,
-            to_height: to_height.unwrap_or(reply.last_height),
-            is_unfinished: is_period_unfinished(&parameters, &view, height),
+            to_height,
+            is_unfinished: is_period_unfinished(&query, &view),
             opening_balances: None,
             closing_balances: None,
-            entries: Vec::with_capacity(reply.entries.len()),
-            next_cursor: reply.next_cursor.filter(|cursor| *cursor < end),
+            entries: Vec::new(),
+            next_cursor: None,
         };
-        let entries =
-            Vec::from_iter(reply.entries.into_iter().filter(|(event, _)| event.cursor < end));
-        let heights = Vec::from_iter(entries.iter().map(|(event, _)| event.cursor.height));
-        let timestamps_ms = Box::pin(self.find_page_timestamps_ms(heights)).await?;
-        for (event, balance) in entries {
-            let Some(&timestamp_ms) = timestamps_ms.get(&event.cursor.height) else {
-                response.next_cursor = Some(match query.order {
-                    StatementOrder::Ascending => {
-                        Cursor::from_height_end(event.cursor.height.saturating_sub(1))
-                    }
-                    StatementOrder::Descending => {
-                        Cursor::from_height_start(event.cursor.height.next())
-                    }
-                });
-                break;
-            };
-            response.entries.extend(build_statement_entry(
-                &self.spec,
-                &event,
-                timestamp_ms,
-                balance,
-            ));
+        let order = query.order.unwrap_or_default();
+        let heights = match (order, query.cursor) {
+            (_, None) => from_height..=to_height,
+            (StatementOrder::Ascending, Some(cursor)) => {
+                from_height.max(get_resume_height(cursor))..=to_height
+            }
+            (StatementOrder::Descending, Some(Cursor { height, index })) => {
+                from_height..=to_height.min(height.saturating_sub((index == 0).into()))
+            }
+        };
+        if !heights.is_empty() {
+            let end = get_end_cursor(&heights, order);
+            let mut page =
+                Box::pin(self.read_statement_page(account, heights, &query, &view)).await?;
+            page.events.retain(|event| {
+                event.balance.is_some()
+                    && query.cursor.is_none_or(|cursor| query.precedes(cursor, event.cursor))
+            });
+            page.truncate(query.get_limit() as usize);
+            response.next_cursor = Some(page.end).filter(|&cursor| query.precedes(cursor, end));
+            response.entries.extend(
+                page.events.iter().filter_map(|event| event.to_statement_entry(&self.spec)),
+            );
         }
-        if parameters.balances == Some(true) {
-            let next_height = response.to_height.next();
-            for (balances, from_height) in [
-                (&mut response.opening_balances, from_height.min(next_height)),
-                (&mut response.closing_balances, next_height),
+        if query.balances == Some(true) {
+            for (balances, height) in [
+                (&mut response.opening_balances, from_height.saturating_sub(1).min(to_height)),
+                (&mut response.closing_balances, to_height),
             ] {
-                let (cursor, order) = (None, StatementOrder::Ascending);
-                let query =
-                    StatementQuery { from_height, cursor, order, limit: 0, ..query.clone() };
-                let reply = Box::pin(self.fetch_statement_page(query, view.height())).await?;
-                *balances = Some(describe_balances(
-                    &self.spec,
-                    account,
-                    response.to_height,
-                    &reply.opening_balances,
-                ));
+                let amounts = Box::pin(self.read_past_balances(account, height, &view)).await?;
+                *balances = Some(describe_balances(&self.spec, account, to_height, &amounts));
             }
         }
         Ok(response)
     }
 
-    /// Returns the timestamps of `heights`, or of a prefix if peers supply the blocks slowly.
-    pub(super) async fn find_page_timestamps_ms(
+    /// Returns at least the entries of one of `heights`, which are those after the cursor of `query`.
+    async fn read_statement_page(
         self: &Arc<Self>,
-        mut heights: Vec<Height>,
-    ) -> Result<BTreeMap<Height, Option<u64>>, Problem> {
-        heights.dedup();
-        let (mut timestamps_ms, started_at) = (BTreeMap::new(), Instant::now());
-        for group in heights.chunks(MAX_CONCURRENT_BLOCKS) {
-            if !timestamps_ms.is_empty()
-                && started_at.elapsed() > TIMESTAMP_FETCH_DURATION
-                && matches!(read_block(self, group[0]).await?, BlockReply::Missing(_))
-            {
-                break;
-            }
-            let reads = Vec::from_iter(group.iter().map(|&height| self.find_timestamp_ms(height)));
-            let results = try_join_all(reads).await?;
-            timestamps_ms.extend(group.iter().copied().zip(results));
-        }
-        Ok(timestamps_ms)
-    }
-
-    /// Follows the anchors from the head down to the node that has the page. The result's
-    /// `last_height` is at least `height`.
-    async fn fetch_statement_page(
-        self: &Arc<Self>,
-        mut query: StatementQuery,
-        mut height: Height,
-    ) -> Result<StatementReply, Problem> {
-        let shard = self.spec.get_shard(query.account);
-        for _ in 0..MAX_HISTORY_RANGES {
-            let reply = match self.fetch_statement_reply(&query).await {
-                Ok(reply) => reply,
-                Err(problem) => {
-                    let last_height = query.anchor.as_ref().map_or(height, |anchor| anchor.height);
-                    let problem =
-                        describe_gap(problem, shard, query.get_first_height()..=last_height);
-                    query.anchor =
-                        Some(Box::pin(self.find_anchor_below_gap(&query, problem)).await?);
-                    continue;
+        account: AccountId,
+        heights: RangeInclusive<Height>,
+        query: &basalt_api::StatementQuery,
+        view: &Arc<BlockView>,
+    ) -> Result<EventPage, Problem> {
+        let (order, limit, shard) =
+            (query.order.unwrap_or_default(), query.get_limit(), self.spec.get_shard(account));
+        let (from_height, to_height) = heights.into_inner();
+        let first_record_height = self.find_first_record_height().unwrap_or(Height(u64::MAX));
+        let start_height = if order == StatementOrder::Ascending { from_height } else { to_height };
+        if start_height >= first_record_height {
+            let cursor = query.cursor.filter(|cursor| cursor.height == start_height);
+            let mut page = self
+                .read_record_events(account, from_height..=to_height, order, limit, view)
+                .await?;
+            // The height of the cursor may have used up the page.
+            let rest = match order {
+                StatementOrder::Ascending => page.end.height.next()..=to_height,
+                StatementOrder::Descending => {
+                    from_height.max(first_record_height)..=page.end.height.saturating_sub(1)
                 }
             };
-            height = height.max(reply.last_height);
-            if reply.lower_anchor.is_some() {
-                query.anchor = reply.lower_anchor;
-                continue;
-            }
-            // The entries above an anchor are on another node.
-            let anchor = query.anchor.filter(|_| query.order == StatementOrder::Ascending);
-            let next_cursor =
-                reply.next_cursor.or(anchor.map(|anchor| Cursor::from_height_end(anchor.height)));
-            return Ok(StatementReply { last_height: height, next_cursor, ..reply });
-        }
-        let detail = format!("the history of shard {shard} has over {MAX_HISTORY_RANGES} ranges");
-        Err(Problem::new(ErrorCode::HistoryUnavailable, detail))
-    }
-
-    async fn fetch_statement_reply(
-        self: &Arc<Self>,
-        query: &StatementQuery,
-    ) -> Result<StatementReply, Problem> {
-        let mut route = Route::new(self, self.spec.get_shard(query.account));
-        while let Some(mut reply) = route.fetch_next_reply(query).await {
-            // A false height would make the client's later requests fail.
-            if self.select_head(Some(reply.last_height)).await.is_err() {
-                continue;
-            }
-            if !is_well_formed(query, &reply) {
-                route.reject_reply();
-                continue;
-            }
-            if Box::pin(self.accept_statement_reply(&mut route, query, &mut reply)).await.is_some()
+            let is_listed = |event: &&AccountEvent| {
+                cursor.is_none_or(|cursor| query.precedes(cursor, event.cursor))
+            };
+            let missing_count =
+                limit.saturating_sub(page.events.iter().filter(is_listed).count() as u32);
+            if cursor.is_some()
+                && missing_count > 0
+                && !rest.is_empty()
+                && let Ok(next) =
+                    self.read_record_events(account, rest, order, missing_count, view).await
             {
-                return Ok(reply);
+                page.events.extend(next.events);
+                page.end = next.end;
             }
+            return Ok(page);
         }
-        Err(route.build_problem())
+        let heights = from_height..=to_height.min(first_record_height.saturating_sub(1));
+        if let Some(page) = self.read_indexed_page(account, heights.clone(), query, view).await? {
+            return Ok(page);
+        }
+        let mut range =
+            self.scan_chunks((shard, Some(account)), heights, order, limit as usize + 1).await?;
+        self.add_scanned_balances(account, &mut range, view).await?;
+        Ok(EventPage::new(range.heights, range.events, order))
     }
 
-    /// Cuts `reply`, the latest one of `route`, to what is proved or confirmed. Returns `None` after
-    /// recording a failure.
-    async fn accept_statement_reply(
+    /// Lists the start or, if descending, the end of those of `heights` that have records.
+    pub(super) async fn read_record_events(
         self: &Arc<Self>,
-        route: &mut Route<'_>,
-        query: &StatementQuery,
-        reply: &mut StatementReply,
-    ) -> Option<()> {
-        if route.is_local() || self.verify_statement_reply(route, query, reply, false).await? {
-            return Some(());
-        }
-        let other_query = build_comparable_query(query, reply);
-        let compare = |other| match other {
-            Ok(other) => compare_pages(&self.spec, &other_query, reply, &other),
-            Err(_) => Comparison::Unknown,
+        account: AccountId,
+        heights: RangeInclusive<Height>,
+        order: StatementOrder,
+        limit: u32,
+        view: &Arc<BlockView>,
+    ) -> Result<EventPage, Problem> {
+        let history = self.read_history_page(account, heights, order, limit, view.clone()).await?;
+        Ok(EventPage::new(history.from_height..=history.to_height, history.events, order))
+    }
+
+    /// Returns the page of `heights`, which have no records, if this node's own replica has it.
+    async fn read_indexed_page(
+        self: &Arc<Self>,
+        account: AccountId,
+        heights: RangeInclusive<Height>,
+        query: &basalt_api::StatementQuery,
+        view: &BlockView,
+    ) -> Result<Option<EventPage>, Problem> {
+        let (shard, order) = (self.spec.get_shard(account), query.order.unwrap_or_default());
+        let start = Cursor::from_height_start(heights.end().next());
+        let local_query = StatementQuery {
+            account,
+            min_chunk_height: view.get_chunk_height(shard),
+            from_height: *heights.start(),
+            cursor: match order {
+                StatementOrder::Ascending => query.cursor,
+                StatementOrder::Descending => {
+                    query.cursor.filter(|cursor| *cursor < start).or(Some(start))
+                }
+            },
+            order,
+            limit: query.get_limit(),
+            anchor: None,
         };
-        if confirm_reply(self, route, &other_query, compare).await
-            || self.verify_statement_reply(route, query, reply, true).await?
+        let reply = self.query_local_replica(shard, local_query).await;
+        let Some(reply) = reply.filter(|reply| reply.lower_anchor.is_none()) else {
+            return Ok(None);
+        };
+        let end = get_end_cursor(&heights, order);
+        let entries = reply.entries.into_iter().filter(|(event, _)| event.cursor < start);
+        let events = entries.map(|(event, balance)| AccountEvent {
+            balance: Some(balance),
+            ..event.into_account_event(&self.spec)
+        });
+        let end = reply.next_cursor.filter(|&cursor| query.precedes(cursor, end)).unwrap_or(end);
+        self.add_timestamps(EventPage { events: events.collect(), end }, order).await.map(Some)
+    }
+
+    /// Returns the balances of `account` after `height`, which is not above `view`.
+    async fn read_past_balances(
+        self: &Arc<Self>,
+        account: AccountId,
+        height: Height,
+        view: &Arc<BlockView>,
+    ) -> Result<Balances, Problem> {
+        let shard = self.spec.get_shard(account);
+        if self
+            .find_first_record_height()
+            .is_some_and(|first| first <= height.next().min(view.height()))
         {
-            return Some(());
+            let (heights, order) = (height.next()..=height, StatementOrder::Ascending);
+            return Ok(self
+                .read_history_page(account, heights, order, 1, view.clone())
+                .await?
+                .closing_balances);
         }
-        route.record_problem(build_unconfirmed_problem(route.shard));
-        None
-    }
-
-    /// Verifies `reply`, the latest one of `route`, and cuts it before an unavailable chunk. Returns
-    /// whether proofs cover all of it, or `None` after recording a failure.
-    async fn verify_statement_reply(
-        self: &Arc<Self>,
-        route: &mut Route<'_>,
-        query: &StatementQuery,
-        reply: &mut StatementReply,
-        is_unconfirmed: bool,
-    ) -> Option<bool> {
-        let (account, first_height) = (query.account, query.get_first_height());
-        let mut first = Cursor::from_height_start(first_height);
-        let mut last = Cursor::from_height_end(reply.last_height);
-        let mut has_proved_anchor = true;
-        if let Some(anchor) = &reply.lower_anchor {
-            has_proved_anchor =
-                self.verify_balances(route, query, anchor.height, &anchor.balances).await?;
-            if query.order == StatementOrder::Ascending {
-                return Some(has_proved_anchor);
-            }
-            first = Cursor::from_height_start(anchor.height.next());
-        } else if query.limit == 0 {
-            let height = first_height.saturating_sub(1).min(reply.last_height);
-            return self.verify_balances(route, query, height, &reply.opening_balances).await;
-        }
-        let end = reply.next_cursor.filter(|_| reply.lower_anchor.is_none());
-        match query.order {
-            StatementOrder::Ascending => {
-                first = query.cursor.map_or(first, get_next_cursor).max(first);
-                last = end.unwrap_or(last);
-            }
-            StatementOrder::Descending => {
-                last = query.cursor.map_or(last, get_previous_cursor).min(last);
-                first = end.unwrap_or(first);
-            }
-        }
-        let listing = Listing {
-            account: Some(account),
-            cursors: first..=last,
-            statement_order: Some(query.order),
-            items: reply.entries.iter().map(|(event, balance)| (event, Some(*balance))).collect(),
-            current_height: query.min_chunk_height,
-            is_unconfirmed,
+        let query = StatementQuery {
+            account,
+            min_chunk_height: view.get_chunk_height(shard),
+            from_height: height.next(),
+            cursor: None,
+            order: StatementOrder::Ascending,
+            limit: 0,
+            anchor: None,
         };
-        let verified = self.verify_listing(route, listing).await?;
-        reply.entries.truncate(verified.item_count);
-        reply.next_cursor = verified.early_end.or(reply.next_cursor);
-        // The page now ends above its anchor.
-        reply.lower_anchor.take_if(|_| verified.early_end.is_some());
-        Some(verified.is_complete && (has_proved_anchor || reply.lower_anchor.is_none()))
-    }
-
-    /// Returns the proved balances just below the gap that `problem` names, if the page starts
-    /// there or lower. Otherwise it returns `problem`.
-    async fn find_anchor_below_gap(
-        self: &Arc<Self>,
-        query: &StatementQuery,
-        problem: Problem,
-    ) -> Result<Anchor, Problem> {
-        let Some(gap) =
-            problem.missing_heights.as_ref().filter(|gap| query.starts_below(gap.first))
-        else {
-            return Err(problem);
-        };
-        let read_anchor = async {
-            let view = self.load_view(gap.first.saturating_sub(1)).await?;
-            self.check_account_exists(query.account, &view)?;
-            let (view, proof) = self.fetch_account(query.account, view, false).await?;
-            Ok(Anchor { height: view.height(), balances: proof.account.balances })
-        };
-        read_anchor.await.map_err(|cause: Problem| if cause.retryable { cause } else { problem })
-    }
-}
-
-/// Returns whether `reply` advances in the order of `query`, and stays within its heights.
-fn is_well_formed(query: &StatementQuery, reply: &StatementReply) -> bool {
-    let has_expected_height = match &query.anchor {
-        Some(anchor) => reply.last_height == anchor.height,
-        None => reply.last_height >= query.min_chunk_height,
-    };
-    let mut cursors = Vec::from_iter(reply.entries.iter().map(|(event, _)| event.cursor));
-    let last_cursor = cursors.last().copied();
-    cursors.extend(reply.next_cursor.filter(|cursor| Some(*cursor) != last_cursor));
-    if query.order == StatementOrder::Descending {
-        cursors.reverse();
-    }
-    let heights = query.get_first_height()..=reply.last_height;
-    has_expected_height
-        && reply.entries.len() <= MAX_STATEMENT_ENTRIES as usize
-        && reply.entries.iter().all(|(event, _)| event.outcome == Outcome::Applied)
-        && reply.lower_anchor.as_ref().is_none_or(|anchor| {
-            reply.entries.is_empty() && (*heights.start()..*heights.end()).contains(&anchor.height)
-        })
-        && (query.limit > 0 || reply.entries.is_empty())
-        && cursors.is_sorted_by(|left, right| left < right)
-        && cursors
-            .iter()
-            .all(|&cursor| query.is_after_cursor(cursor) && heights.contains(&cursor.height))
-}
-
-/// Returns the query that makes another node state what `reply` claims in answer to `query`.
-fn build_comparable_query(query: &StatementQuery, reply: &StatementReply) -> StatementQuery {
-    let mut query = StatementQuery { min_chunk_height: reply.last_height, ..query.clone() };
-    if query.order == StatementOrder::Descending {
-        // The other node may be ahead.
-        let end = Cursor::from_height_start(reply.last_height.next());
-        query.cursor = query.cursor.filter(|cursor| *cursor < end).or(Some(end));
-    }
-    // An anchor claims its balances and, in descending order, that the page has no entry above it.
-    if let Some(anchor) = &reply.lower_anchor {
-        query.from_height = anchor.height.next();
-        if query.order == StatementOrder::Ascending {
-            (query.cursor, query.limit) = (None, 0);
-        }
-    }
-    query
-}
-
-/// Compares `reply` with `other`, the answer to its comparable `query`.
-fn compare_pages(
-    spec: &ChainSpec,
-    query: &StatementQuery,
-    reply: &mut StatementReply,
-    other: &StatementReply,
-) -> Comparison {
-    let compare_balances = |balances| {
-        let describe =
-            |balances| describe_balances(spec, query.account, reply.last_height, balances);
-        if describe(balances) == describe(&other.opening_balances) {
-            Comparison::Equal
-        } else {
-            Comparison::Different
-        }
-    };
-    if let Some(anchor) = &other.lower_anchor {
-        // The other node has the heights above its anchor, so the next page can be compared.
-        let end = Cursor::from_height_end(anchor.height);
-        if query.order == StatementOrder::Ascending
-            && reply.next_cursor.is_none_or(|cursor| cursor > end)
-            && (query.get_first_height()..reply.last_height).contains(&anchor.height)
+        match self
+            .query_local_replica(shard, query)
+            .await
+            .filter(|reply| reply.lower_anchor.is_none())
         {
-            reply.entries.retain(|(event, _)| event.cursor <= end);
-            reply.next_cursor = Some(end);
+            Some(reply) => Ok(reply.opening_balances),
+            None => self.fetch_leaf_balances(account, height, view).await,
         }
-        return Comparison::Unknown;
     }
-    match &reply.lower_anchor {
-        Some(_) if !other.entries.is_empty() => return Comparison::Different,
-        // The other node's page ends with a window of its index, and confirms `reply` to there.
-        Some(_) if other.next_cursor.is_some() => {
-            if query.order == StatementOrder::Ascending || !is_well_formed(query, other) {
-                return Comparison::Different;
-            }
-            (reply.lower_anchor, reply.next_cursor) = (None, other.next_cursor);
-            return Comparison::Equal;
-        }
-        Some(anchor) => return compare_balances(&anchor.balances),
-        None if query.limit == 0 => return compare_balances(&reply.opening_balances),
-        None => {}
-    }
-    // The end of the shorter page, unless both reach through the last height of `reply`.
-    let last_cursor = Cursor::from_height_end(reply.last_height);
-    let other_end = other.next_cursor.filter(|cursor| *cursor <= last_cursor);
-    let ends = reply.next_cursor.into_iter().chain(other_end);
-    let (end, range) = match query.order {
-        StatementOrder::Ascending => {
-            let end = ends.min();
-            (end, Cursor::from_height_start(Height(0))..=end.unwrap_or(last_cursor))
-        }
-        StatementOrder::Descending => {
-            let end = ends.max();
-            (end, end.unwrap_or(Cursor::from_height_start(Height(0)))..=last_cursor)
-        }
-    };
-    let is_shared = |entry: &&(ChunkEvent, Amount)| range.contains(&entry.0.cursor);
-    if !is_well_formed(query, other)
-        || !reply.entries.iter().filter(is_shared).eq(other.entries.iter().filter(is_shared))
-    {
-        return Comparison::Different;
-    }
-    reply.entries.retain(|entry| is_shared(&entry));
-    reply.next_cursor = end;
-    Comparison::Equal
-}
 
-fn build_statement_entry(
-    spec: &ChainSpec,
-    event: &ChunkEvent,
-    timestamp_ms: Option<u64>,
-    balance: Amount,
-) -> Option<StatementEntry> {
-    let Operation::Transfer { to, currency, amount, ref reference } = event.transaction.operation
-    else {
-        return None;
-    };
-    let (direction, counterparty) = if event.is_credit {
-        (Direction::Credit, event.transaction.from)
-    } else {
-        (Direction::Debit, to)
-    };
-    Some(StatementEntry {
-        cursor: event.cursor,
-        height: event.cursor.height,
-        timestamp_ms,
-        id: event.transaction.compute_id(spec.chain_id()),
-        payment_id: event.transaction.replay_key.get_payment_id(),
-        direction,
-        counterparty,
-        currency: get_currency_code(spec, currency),
-        amount,
-        reference: reference.to_string(),
-        balance,
-    })
+    /// Sets the times of the events of `page`, and ends it early if peers supply the blocks slowly.
+    pub(super) async fn add_timestamps(
+        self: &Arc<Self>,
+        mut page: EventPage,
+        order: StatementOrder,
+    ) -> Result<EventPage, Problem> {
+        let mut groups = Vec::from_iter(
+            page.events.chunk_by_mut(|left, right| left.cursor.height == right.cursor.height),
+        );
+        let (mut event_count, mut last_height, started_at) = (0, None, Instant::now());
+        for groups in groups.chunks_mut(MAX_CONCURRENT_BLOCKS) {
+            if let Some(height) = last_height
+                && started_at.elapsed() > TIMESTAMP_FETCH_DURATION
+                && matches!(
+                    read_block(self, groups[0][0].cursor.height).await?,
+                    BlockReply::Missing(_)
+                )
+            {
+                page.end = get_end_cursor(&(height..=height), order);
+                break;
+            }
+            let reads = groups.iter().map(|group| self.find_timestamp_ms(group[0].cursor.height));
+            let timestamps_ms = try_join_all(Vec::from_iter(reads)).await?;
+            for (group, timestamp_ms) in groups.iter_mut().zip(timestamps_ms) {
+                group.iter_mut().for_each(|event| event.timestamp_ms = timestamp_ms);
+                (event_count, last_height) =
+                    (event_count + group.len(), Some(group[0].cursor.height));
+            }
+        }
+        page.events.truncate(event_count);
+        Ok(page)
+    }
 }

@@ -8,124 +8,139 @@ use std::sync::Arc;
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_runtime::{LedgerState, build_shards_trie};
-use basalt_types::{BlockHeader, Height, ShardId, ShardSummary};
+use basalt_types::{
+    BlockHeader, Feature, Hash, Height, IncludedChunk, ShardId, ShardLeaf, ShardSummary,
+};
 
-use crate::replica::{CheckpointSummariesQuery, read_checkpoint_summaries};
+use crate::replica::{CheckpointLeavesQuery, CheckpointSummariesQuery, read_checkpoint_leaves};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
-/// The summaries at `height`. A shard whose summary is still a later one is open.
+/// The leaves at the height of `header`. A shard whose leaf is still a later one is open.
 #[derive(Clone)]
-struct SummarySearch {
-    height: Height,
-    summaries: Vec<ShardSummary>,
+struct LeafSearch<'a> {
+    header: &'a BlockHeader,
+    leaves: Vec<ShardLeaf>,
 }
 
-impl SummarySearch {
+impl LeafSearch<'_> {
+    fn is_open(&self, leaf: &ShardLeaf) -> bool {
+        leaf.summary.last_chunk.height > self.header.height
+    }
+
     fn find_open_shard(&self) -> Option<ShardId> {
-        let index =
-            self.summaries.iter().position(|summary| summary.last_chunk.height > self.height);
-        index.map(|index| ShardId(index as u16))
+        self.leaves.iter().position(|leaf| self.is_open(leaf)).map(|index| ShardId(index as u16))
     }
 
-    fn replace_if_open(&mut self, shard_index: usize, summary: ShardSummary) {
-        if let Some(old) = self.summaries.get_mut(shard_index)
-            && old.last_chunk.height > self.height
-        {
-            *old = summary;
+    fn replace_if_open(
+        &mut self,
+        shard_index: usize,
+        summary: ShardSummary,
+        inbox_root: Option<Hash>,
+    ) {
+        if self.leaves.get(shard_index).is_some_and(|leaf| self.is_open(leaf)) {
+            self.leaves[shard_index] = ShardLeaf::new(summary, self.header.version, inbox_root);
         }
     }
 
-    fn replace_open_summaries(&mut self, summaries: &[ShardSummary]) {
-        for (shard_index, &summary) in summaries.iter().enumerate() {
-            self.replace_if_open(shard_index, summary);
+    fn replace_open_leaves(&mut self, leaves: &[ShardLeaf]) {
+        for (shard_index, leaf) in leaves.iter().enumerate() {
+            self.replace_if_open(shard_index, leaf.summary, leaf.inbox_root);
         }
     }
 
-    /// Completes the summaries from `checkpoints`, if that yields the root in `header`.
-    fn try_checkpoints(
-        &self,
-        checkpoints: &[Vec<ShardSummary>],
-        header: &BlockHeader,
-    ) -> Option<Vec<ShardSummary>> {
+    /// Completes the leaves from `checkpoints`, if that yields the root in the header.
+    fn try_checkpoints(&self, checkpoints: &[Vec<ShardLeaf>]) -> Option<Vec<ShardLeaf>> {
         let mut search = self.clone();
-        checkpoints.iter().for_each(|summaries| search.replace_open_summaries(summaries));
-        (build_shards_trie(&search.summaries).root() == header.shards_root)
-            .then_some(search.summaries)
+        checkpoints.iter().for_each(|leaves| search.replace_open_leaves(leaves));
+        (build_shards_trie(&search.leaves).root() == self.header.shards_root)
+            .then_some(search.leaves)
     }
 }
 
 impl Gateway {
-    /// Returns each shard's summary after the block with `header`, which is not above `head`.
-    pub(super) async fn find_summaries(
+    /// Returns each shard's leaf after the block with `header`, which is not above `head`.
+    pub(super) async fn find_leaves(
         self: &Arc<Self>,
         header: &BlockHeader,
         head: &BlockView,
-    ) -> Result<Vec<ShardSummary>, Problem> {
+    ) -> Result<Vec<ShardLeaf>, Problem> {
         let (height, mut scanned_height) = (header.height, header.height);
-        let mut search = SummarySearch { height, summaries: head.summaries.clone() };
+        let convert_leaf =
+            |leaf: &ShardLeaf| ShardLeaf::new(leaf.summary, header.version, leaf.inbox_root);
+        let mut search =
+            LeafSearch { header, leaves: head.leaves.iter().map(convert_leaf).collect() };
         for (_, view) in self.block_cache.views.lock().iter().filter(|(other, _)| **other > height)
         {
-            search.replace_open_summaries(&view.summaries);
+            search.replace_open_leaves(&view.leaves);
         }
         while let Some(shard) = search.find_open_shard() {
             if scanned_height < height
-                && let Some(summaries) = self.find_known_summaries(scanned_height).await?
+                && let Some(leaves) = self.find_known_leaves(scanned_height).await?
             {
-                search.replace_open_summaries(&summaries);
+                search.replace_open_leaves(&leaves);
                 break;
             }
             let block = match self.load_block(scanned_height).await {
                 Ok(finalized) => finalized.block,
                 Err(problem) => {
-                    let route = Route::new(self, shard);
-                    let query = CheckpointSummariesQuery(scanned_height);
-                    let result = self.search_checkpoints(route, query, &search, header).await;
-                    return result.map_err(|cause| {
+                    let result =
+                        self.search_checkpoints(Route::new(self, shard), scanned_height, &search);
+                    return result.await.map_err(|cause| {
                         let problem = if cause.retryable { cause } else { problem };
                         Problem { missing_heights: None, ..problem }
                     });
                 }
             };
-            for chunk in &block.body.chunks {
-                search
-                    .replace_if_open(chunk.header.shard.as_index(), chunk.header.compute_summary());
+            for IncludedChunk { header, inbox, .. } in &block.body.chunks {
+                let inbox_root = inbox.map(|inbox| inbox.root);
+                search.replace_if_open(
+                    header.shard.as_index(),
+                    header.compute_summary(),
+                    inbox_root,
+                );
             }
             scanned_height = scanned_height.saturating_sub(1);
         }
-        Ok(search.summaries)
+        Ok(search.leaves)
     }
 
-    /// Returns the summaries at `height` if the genesis, a cached view or a checkpoint has them.
-    async fn find_known_summaries(
-        &self,
-        height: Height,
-    ) -> Result<Option<Vec<ShardSummary>>, Problem> {
+    /// Returns the leaves at `height` if the genesis, a cached view or a checkpoint has them.
+    async fn find_known_leaves(&self, height: Height) -> Result<Option<Vec<ShardLeaf>>, Problem> {
         if height == Height(0) {
-            return Ok(Some(LedgerState::from_genesis(&self.spec).shards().to_vec()));
+            return Ok(Some(LedgerState::from_genesis(&self.spec).list_shard_leaves()));
         }
         let view = self.block_cache.views.lock().get(&height).cloned();
         if view.is_some() || !self.store.checkpoints().contains(&height) {
-            return Ok(view.map(|view| view.summaries.clone()));
+            return Ok(view.map(|view| view.leaves.clone()));
         }
-        Ok(read_checkpoint_summaries(self, vec![height]).await?.pop())
+        Ok(read_checkpoint_leaves(self, vec![height]).await?.pop())
     }
 
-    /// Completes `search` from the checkpoints around an unavailable block, on this node or `route`.
+    /// Completes `search` from the checkpoints around the unavailable block at `height`, on this node
+    /// or `route`.
     async fn search_checkpoints(
         &self,
         mut route: Route<'_>,
-        query: CheckpointSummariesQuery,
-        search: &SummarySearch,
-        header: &BlockHeader,
-    ) -> Result<Vec<ShardSummary>, Problem> {
-        let mut reply = Some(query.build_reply(self).await?);
+        height: Height,
+        search: &LeafSearch<'_>,
+    ) -> Result<Vec<ShardLeaf>, Problem> {
+        let mut reply = Some(CheckpointLeavesQuery(height).build_reply(self).await?);
         while let Some(checkpoints) = reply {
-            if let Some(summaries) = search.try_checkpoints(&checkpoints, header) {
-                return Ok(summaries);
+            if let Some(leaves) = search.try_checkpoints(&checkpoints) {
+                return Ok(leaves);
             }
-            let detail = format!("no checkpoint has the summaries of height {}", header.height);
+            let detail =
+                format!("no checkpoint has the summaries of height {}", search.header.height);
             route.record_problem(Problem::new(ErrorCode::NotRetained, detail));
-            reply = route.fetch_next_reply(&query).await;
+            // Release 0.4.0 knows only the summaries, which suffice before the credit overlay.
+            reply = if search.header.version.has(Feature::CreditOverlay) {
+                route.fetch_next_reply(&CheckpointLeavesQuery(height)).await
+            } else {
+                let convert_list =
+                    |list: Vec<ShardSummary>| list.into_iter().map(ShardLeaf::from).collect();
+                let lists = route.fetch_next_reply(&CheckpointSummariesQuery(height)).await;
+                lists.map(|lists| lists.into_iter().map(convert_list).collect())
+            };
         }
         Err(route.build_problem())
     }

@@ -7,11 +7,11 @@ use basalt_api::testing::{finalize_chunks, restart_spec};
 use basalt_gateway::{Backend, Gateway, GatewaySetup, INDEX_WINDOW_HEIGHTS, NodeHealth};
 use basalt_mempool::{AdmissionError, check_transactions};
 use basalt_runtime::testing::{TestConfig, TestLedger};
-use basalt_runtime::{BuiltChunk, LedgerState, ShardState, VerifiedTransaction};
+use basalt_runtime::{BuiltChunk, LedgerState, ShardState, VerifiedBatch, VerifiedTransaction};
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::{
-    ChainSpec, Chunk, CreditDetails, FinalizedBlock, Genesis, Height, PeerId, ShardId,
-    SignedTransaction, ValidatorId,
+    ChainSpec, Chunk, CreditDetails, FinalizedBlock, Genesis, Height, PeerId, ProtocolVersion,
+    ShardId, SignedTransaction, ValidatorId,
 };
 use bytes::Bytes;
 use futures::{
@@ -173,6 +173,7 @@ pub struct TestNode {
     /// A paused node applies no new blocks.
     pub is_paused: bool,
     pub stores_credit_details: bool,
+    pub receives_batches: bool,
     pub backend: Arc<TestBackend>,
     pub index_directory: TempDir,
 }
@@ -181,6 +182,8 @@ pub struct FinalizedHeight {
     pub block: FinalizedBlock,
     pub chunks: Vec<(Arc<Chunk>, CreditDetails)>,
     pub ledger: Arc<LedgerState>,
+    /// The batches in the inboxes of `ledger`.
+    pub batches: Vec<Arc<VerifiedBatch>>,
 }
 
 /// Node `v` is validator `v`, which stores shard `v % shard_count`. Observers follow. The first
@@ -285,6 +288,7 @@ impl Cluster {
         };
         let gateway = Gateway::start(setup).unwrap();
         if let Some(latest) = self.history.last() {
+            latest.report_batches(&gateway, &store);
             gateway.report_block(latest.block.clone(), latest.ledger.clone());
         }
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -298,6 +302,7 @@ impl Cluster {
             gateway,
             is_paused: false,
             stores_credit_details: true,
+            receives_batches: true,
             backend,
             index_directory,
         });
@@ -314,6 +319,12 @@ impl Cluster {
         }
     }
 
+    /// Finalizes the block that activates `version`. It has no chunks.
+    #[allow(dead_code)]
+    pub fn activate_version(&mut self, version: ProtocolVersion) {
+        self.finalize_height(&[], Some(version));
+    }
+
     /// Finalizes a block with `transactions` and the mempool, without chunks of `omitted_shards`.
     pub fn finalize_block(
         &mut self,
@@ -328,6 +339,10 @@ impl Cluster {
 
     /// Finalizes a block with `built_chunks`, which may have been built at earlier heights.
     pub fn include_chunks(&mut self, built_chunks: &[BuiltChunk]) {
+        self.finalize_height(built_chunks, None);
+    }
+
+    fn finalize_height(&mut self, built_chunks: &[BuiltChunk], version: Option<ProtocolVersion>) {
         let (parent_hash, mut pending_batches) =
             (self.ledger.context.parent_hash, self.ledger.batches.clone());
         let emitted = self.ledger.list_batches(built_chunks);
@@ -342,17 +357,33 @@ impl Cluster {
             (Arc::new(chunk), details)
         });
         let chunks: Vec<_> = chunks.collect();
+        if let Some(version) = version {
+            Arc::make_mut(&mut self.ledger.context.ledger).activate_version(version);
+        }
         let (included, signer_count) = (
             chunks.iter().map(|(chunk, _)| &**chunk),
             self.spec().genesis_validators().validator_count(),
         );
         let block = finalize_chunks(&mut self.ledger, parent_hash, included, signer_count);
         self.network.lock().barrier_height = Some(block.block.header.height);
-        self.history.push(FinalizedHeight { block, chunks, ledger: self.ledger.ledger().clone() });
+        let (ledger, batches) =
+            (self.ledger.ledger().clone(), self.ledger.batches.values().cloned().collect());
+        self.history.push(FinalizedHeight { block, chunks, ledger, batches });
         for node in self.nodes.iter().filter(|node| !node.is_paused) {
             let applied_count = node.backend.state.read().0.0 as usize;
             self.history[applied_count..].iter().for_each(|finalized| node.apply_height(finalized));
         }
+    }
+}
+
+impl FinalizedHeight {
+    /// Reports the batches of the shards in `store`.
+    pub fn report_batches(&self, gateway: &Gateway, store: &Store) {
+        let batches = self
+            .batches
+            .iter()
+            .filter(|batch| store.get_shard(batch.batch().id.destination).is_some());
+        batches.for_each(|batch| gateway.report_batch(batch.clone()));
     }
 }
 
@@ -361,6 +392,9 @@ impl TestNode {
         let (height, states) = &mut *self.backend.state.write();
         *height = finalized.block.block.header.height;
         self.store.blocks().put(*height, &finalized.block).unwrap();
+        if self.receives_batches {
+            finalized.report_batches(&self.gateway, &self.store);
+        }
         self.gateway.report_block(finalized.block.clone(), finalized.ledger.clone());
         for (chunk, details) in &finalized.chunks {
             let Some(state) = states.get_mut(&chunk.header.shard) else { continue };

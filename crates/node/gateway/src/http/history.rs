@@ -1,0 +1,76 @@
+//! Routes that prove history. Their responses are always binary.
+
+use axum::extract::State;
+use basalt_api::{AccountHistoryQuery, LockQuery, ShardHistoryQuery, TimeQuery, routes, schema};
+use basalt_types::{AccountId, Height, ShardId, encoding::encode};
+
+use super::GatewayState;
+use super::codec::{ApiResult, Path, Query};
+use super::shards::check_shard;
+
+/// Prove the events and balances of an account in a range of heights
+#[utoipa::path(get, path = routes::ACCOUNT_HISTORY, tag = "history",
+    params(("id" = schema::AccountId, Path, example = "BP95-1"), AccountHistoryQuery),
+    responses((status = 200, description = "An `AccountHistoryProof`", body = schema::Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_account_history(
+    State(gateway): GatewayState,
+    Path(id): Path<AccountId>,
+    Query(query): Query<AccountHistoryQuery>,
+) -> ApiResult<Vec<u8>> {
+    Ok(encode(&gateway.prove_account_history(id, query).await?))
+}
+
+/// Prove the payout locks of an account, newest first
+#[utoipa::path(get, path = routes::LOCKS, tag = "history",
+    params(("id" = schema::AccountId, Path, example = "BP95-1"), LockQuery),
+    responses((status = 200, description = "A `LockHistoryProof`", body = schema::Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_locks(
+    State(gateway): GatewayState,
+    Path(id): Path<AccountId>,
+    Query(query): Query<LockQuery>,
+) -> ApiResult<Vec<u8>> {
+    Ok(encode(&gateway.prove_locks(id, query).await?))
+}
+
+/// Prove which blocks precede a time
+#[utoipa::path(get, path = routes::HEIGHTS, tag = "history", params(TimeQuery),
+    responses((status = 200, description = "A `TimeProof`", body = schema::Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_heights(
+    State(gateway): GatewayState,
+    Query(query): Query<TimeQuery>,
+) -> ApiResult<Vec<u8>> {
+    Ok(encode(&gateway.prove_time(query).await?))
+}
+
+/// Prove the events of a shard from a height on
+#[utoipa::path(get, path = routes::SHARD_HISTORY, tag = "history",
+    params(("shard" = u16, Path, example = 0), ShardHistoryQuery),
+    responses((status = 200, description = "A `ShardHistoryProof`", body = schema::Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_shard_history(
+    State(gateway): GatewayState,
+    Path(shard): Path<ShardId>,
+    Query(query): Query<ShardHistoryQuery>,
+) -> ApiResult<Vec<u8>> {
+    check_shard(&gateway.spec, shard)?;
+    Ok(encode(&gateway.prove_shard_history(shard, query).await?))
+}
+
+/// Get the transfers behind the credits that a chunk applies
+#[utoipa::path(get, path = routes::CHUNK_CREDITS, tag = "history",
+    params(("shard" = u16, Path, example = 0), ("height" = u64, Path, example = 2)),
+    responses((status = 200, description = "The `CreditDetails`", body = schema::Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_chunk_credits(
+    State(gateway): GatewayState,
+    Path((shard, height)): Path<(ShardId, Height)>,
+) -> ApiResult<Vec<u8>> {
+    check_shard(&gateway.spec, shard)?;
+    // The wait for a future block, or the search for a pruned one, must not hold a permit.
+    gateway.load_block(height).await?;
+    let _permit = gateway.limits.downloads.acquire().await?;
+    Ok(encode(&gateway.load_credit_details(shard, height).await?))
+}

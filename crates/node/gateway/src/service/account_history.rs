@@ -1,0 +1,379 @@
+//! Pages of an account's history, from its records.
+//!
+//! A page has a *top*: a record whose watermark shows that every credit of the page has been applied,
+//! or else the current leaf with the counted batches. Pointers lead from there to each record of the
+//! page. A replica's index only suggests the top, so a false suggestion costs time and hides nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use basalt_api::{
+    AccountHistoryProof, AccountHistoryQuery, ChunkEntry, ErrorCode, LeafEvidence, Problem,
+    ProvedRecord, StatementOrder,
+};
+use basalt_runtime::AccountProof;
+use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::{AccountId, Height};
+use basalt_verify::{AccountHistory, build_batch_details, read_account_history};
+use tokio::time::Instant;
+
+use super::records::{Link, RecordReader, get_last_inclusion_height};
+use crate::replica::{Traversal, iter_credits};
+use crate::routing::{Route, build_unavailable_problem};
+use crate::{Gateway, chain_view::BlockView, concurrency::report_internal_error, sources::Source};
+
+/// A page ends with the height that reaches this size or duration.
+const TARGET_PAGE_BYTES: usize = 4 << 20;
+pub(super) const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);
+/// Number of records that an index may have omitted before the request fails.
+const MAX_OMITTED_RECORDS: usize = 128;
+/// A read of the current state starts again at a newer head this often, if a batch has expired.
+pub(super) const MAX_READ_ATTEMPTS: usize = 3;
+
+/// The part of an account's history that a request asks for. An empty range proves only the balances
+/// at `to_height`.
+#[derive(Clone, Copy)]
+pub(super) struct PageRequest {
+    pub account: AccountId,
+    pub query: AccountHistoryQuery,
+}
+
+/// The remaining size of a page.
+struct Budget {
+    item_count: usize,
+    byte_count: usize,
+    deadline: Instant,
+}
+
+impl Budget {
+    /// Subtracts `record`, and returns whether the page is full.
+    fn add_record(&mut self, record: &ProvedRecord) -> bool {
+        self.item_count = self.item_count.saturating_sub(record.evidence.proof.record.items.len());
+        self.byte_count = self.byte_count.saturating_sub(count_encoded_bytes(record));
+        self.item_count == 0 || self.byte_count == 0 || Instant::now() >= self.deadline
+    }
+}
+
+struct PageBuilder<'a> {
+    reader: RecordReader<'a>,
+    view: Arc<BlockView>,
+    is_ascending: bool,
+    from_height: Height,
+    to_height: Height,
+    budget: Budget,
+    /// The nodes whose indexes have listed records.
+    index_sources: Vec<Source>,
+}
+
+impl PageBuilder<'_> {
+    /// Returns the execution height of the first record that can be the top, through `last_height`.
+    /// It ends an ascending page once that is full.
+    async fn find_top_record(&mut self, last_height: Height) -> Result<Option<Height>, Problem> {
+        let mut next_height = if self.is_ascending { self.from_height } else { self.to_height };
+        let mut is_listing = self.is_ascending;
+        while next_height <= last_height {
+            let max_item_count = if is_listing { self.budget.item_count + 1 } else { 1 };
+            let heights = next_height..=last_height;
+            let fetched =
+                match self.reader.fetch_records(Traversal::Index, heights, max_item_count).await {
+                    Ok(fetched) => fetched,
+                    Err(problem) => {
+                        if let Some(pointer) = self.end_at_fetched_record() {
+                            return Ok(Some(pointer));
+                        }
+                        // The pointers will show whether the account has a record in the gap.
+                        let gap =
+                            problem.missing_heights.as_ref().filter(|gap| gap.last >= next_height);
+                        next_height =
+                            gap.map(|gap| gap.last).ok_or(problem)?.min(last_height).next();
+                        continue;
+                    }
+                };
+            self.index_sources.push(fetched.source);
+            for record in fetched.records {
+                let ChunkEntry { height, chunk, .. } = record.entry;
+                is_listing &= height <= self.to_height;
+                if is_listing && self.budget.add_record(&record) {
+                    (self.to_height, is_listing) = (height, false);
+                }
+                self.reader.add_records([record]);
+                if chunk.inbox.watermark > self.to_height {
+                    return Ok(Some(chunk.execution_height));
+                }
+            }
+            next_height = fetched.last_height.next();
+        }
+        Ok(None)
+    }
+
+    /// Makes the highest fetched record the top of a shorter ascending page, if that has any height.
+    fn end_at_fetched_record(&mut self) -> Option<Height> {
+        let (&pointer, record) = self.reader.fetched.last_key_value()?;
+        let watermark = record.entry.chunk.inbox.watermark;
+        (self.is_ascending && watermark > self.from_height).then(|| {
+            self.to_height = self.to_height.min(watermark.saturating_sub(1));
+            pointer
+        })
+    }
+
+    async fn build_leaf_evidence(&self, proof: AccountProof) -> Result<LeafEvidence, Problem> {
+        let (gateway, account) = (self.reader.gateway, self.reader.account);
+        let inbox = gateway.load_inbox(gateway.spec.get_shard(account), &self.view).await?;
+        let is_listed = |id| {
+            inbox.proof.iter_credits(account).any(|(batch, _)| {
+                batch.batch.id == id
+                    && (self.from_height..=self.to_height).contains(&batch.credit_height)
+            })
+        };
+        let batches = inbox.batches.iter().filter(|batch| is_listed(batch.batch().id));
+        let details = batches
+            .map(|batch| build_batch_details(&gateway.spec, &batch.delivery().transfers, account));
+        Ok(LeafEvidence { proof, inbox: inbox.proof.clone(), details: details.collect() })
+    }
+
+    /// Follows the pointers from `pointer` to the end of the page, and returns the records with the
+    /// chunk of the next one. It ends a descending page once that is full, or above a gap.
+    async fn collect_records(
+        &mut self,
+        mut pointer: Height,
+        mut records: Vec<ProvedRecord>,
+    ) -> Result<(Vec<ProvedRecord>, Option<ChunkEntry>), Problem> {
+        let mut omitted_count = 0;
+        loop {
+            let was_fetched = self.reader.fetched.contains_key(&pointer);
+            let max_item_count = self.budget.item_count.max(1);
+            match self.reader.follow_pointer(pointer, self.from_height, max_item_count).await {
+                Link::Record(record) => {
+                    pointer = record.evidence.proof.record.previous_record_height;
+                    // The index does not list the opening of an account.
+                    let is_indexed = self.is_ascending || record.entry.height > self.to_height;
+                    if is_indexed && !was_fetched && pointer > Height(0) {
+                        omitted_count += 1;
+                        self.penalize_index_sources(omitted_count)?;
+                    }
+                    self.add_record(*record, &mut records);
+                }
+                Link::End(entry) => return Ok((records, entry)),
+                Link::Missing(entry, problem) => {
+                    let last_height = entry
+                        .as_ref()
+                        .map_or(get_last_inclusion_height(pointer), |entry| entry.height);
+                    if self.is_ascending || last_height >= self.to_height {
+                        return Err(self.reader.describe_missing(
+                            problem,
+                            self.from_height.min(last_height),
+                            last_height,
+                        ));
+                    }
+                    self.from_height = last_height.next();
+                    return Ok((records, entry));
+                }
+            }
+        }
+    }
+
+    fn add_record(&mut self, record: ProvedRecord, records: &mut Vec<ProvedRecord>) {
+        let height = record.entry.height;
+        if !self.is_ascending
+            && (self.from_height..=self.to_height).contains(&height)
+            && self.budget.add_record(&record)
+        {
+            self.from_height = height;
+        }
+        records.push(record);
+    }
+
+    fn penalize_index_sources(&mut self, omitted_count: usize) -> Result<(), Problem> {
+        let gateway = self.reader.gateway;
+        let shard = gateway.spec.get_shard(self.reader.account);
+        for source in self.index_sources.drain(..) {
+            Route::new_to_source(gateway, shard, source).penalize_source();
+        }
+        if omitted_count > MAX_OMITTED_RECORDS {
+            Err(build_unavailable_problem(shard))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// `leaf` is the account at the view.
+    async fn build_proof(
+        mut self,
+        leaf: Result<AccountProof, Problem>,
+    ) -> Result<AccountHistoryProof, Problem> {
+        let (gateway, account) = (self.reader.gateway, self.reader.account);
+        let shard = gateway.spec.get_shard(account);
+        let mut last_height = self.view.get_chunk_height(shard);
+        if let Ok(leaf) = &leaf {
+            let pointer = leaf.account.last_record_height;
+            last_height = if pointer == Height(0) {
+                pointer
+            } else {
+                last_height.min(get_last_inclusion_height(pointer))
+            };
+        }
+        let (mut top, mut evidence) = (self.find_top_record(last_height).await?, None);
+        if top.is_none() {
+            match async { self.build_leaf_evidence(leaf?).await }.await {
+                Ok(leaf) => evidence = Some(leaf),
+                Err(problem) => top = Some(self.end_at_fetched_record().ok_or(problem)?),
+            }
+        }
+        let mut records = Vec::new();
+        let mut pointer =
+            evidence.as_ref().map_or(Height(0), |leaf| leaf.proof.account.last_record_height);
+        if let Some(record) = top.and_then(|top| self.reader.fetched.remove(&top)) {
+            pointer = record.evidence.proof.record.previous_record_height;
+            self.add_record(record, &mut records);
+        }
+        let (records, predecessor) = self.collect_records(pointer, records).await?;
+
+        let (from_height, to_height) = (self.from_height, self.to_height);
+        let applied = records
+            .iter()
+            .flat_map(|record| iter_credits(record.entry.height, &record.evidence.proof.record));
+        let counted = evidence.iter().flat_map(|leaf| leaf.inbox.iter_credits(account));
+        let mut heights = BTreeSet::from_iter(applied.map(|(height, _)| height));
+        heights.extend(counted.map(|(batch, _)| batch.credit_height));
+        heights.retain(|height| (from_height..=to_height).contains(height));
+        heights.extend(
+            records
+                .iter()
+                .map(|record| &record.entry)
+                .chain(&predecessor)
+                .map(|entry| entry.height),
+        );
+        Ok(AccountHistoryProof {
+            anchor: self.view.prove_shard(shard),
+            history: gateway.list_history_blocks(self.view.height(), heights).await?,
+            from_height,
+            to_height,
+            leaf: evidence,
+            records,
+            predecessor,
+        })
+    }
+}
+
+impl Gateway {
+    /// Returns the page without its history path. Its anchor is `view` or a later block.
+    async fn build_history_page(
+        self: &Arc<Self>,
+        PageRequest { account, query }: PageRequest,
+        view: Arc<BlockView>,
+    ) -> Result<AccountHistoryProof, Problem> {
+        let first_height = self.get_first_record_height(view.height())?;
+        if self.check_account_exists(account, &view).is_err() {
+            let (from_height, to_height) = query.get_range(first_height, view.height());
+            return Ok(AccountHistoryProof {
+                anchor: view.prove_shard(self.spec.get_shard(account)),
+                history: self.list_history_blocks(view.height(), BTreeSet::new()).await?,
+                from_height,
+                to_height,
+                leaf: None,
+                records: Vec::new(),
+                predecessor: None,
+            });
+        }
+        // An archive can serve a page whose top is a record while every replica is down.
+        let (view, leaf) = match self.fetch_account(account, view.clone(), true).await {
+            Ok((view, leaf)) => (view, Ok(leaf)),
+            Err(problem) => (view, Err(problem)),
+        };
+        let (from_height, to_height) = query.get_range(first_height, view.height());
+        let builder = PageBuilder {
+            reader: RecordReader {
+                gateway: self,
+                account,
+                traversal: Traversal::RecordPointers,
+                listed_heights: from_height..=to_height,
+                fetched: BTreeMap::new(),
+            },
+            view,
+            is_ascending: query.order != Some(StatementOrder::Descending)
+                && from_height <= to_height,
+            from_height,
+            to_height,
+            budget: Budget {
+                item_count: query.get_limit() as usize,
+                byte_count: TARGET_PAGE_BYTES,
+                deadline: Instant::now() + TARGET_PAGE_DURATION,
+            },
+            index_sources: Vec::new(),
+        };
+        Box::pin(builder.build_proof(leaf)).await
+    }
+
+    /// Returns the head if the read at `view` that failed with `problem` may succeed there, because
+    /// the batches of `view` have been applied meanwhile.
+    pub(super) fn find_retry_view(
+        &self,
+        account: AccountId,
+        view: &BlockView,
+        problem: &Problem,
+    ) -> Option<Arc<BlockView>> {
+        let (head, shard) = (self.chain.get_head()?.view, self.spec.get_shard(account));
+        (problem.code == ErrorCode::NodeBehind
+            && head.get_chunk_height(shard) > view.get_chunk_height(shard))
+        .then_some(head)
+    }
+
+    pub(super) async fn fetch_history_page(
+        self: &Arc<Self>,
+        request: PageRequest,
+        mut view: Arc<BlockView>,
+    ) -> Result<AccountHistoryProof, Problem> {
+        for _ in 1..MAX_READ_ATTEMPTS {
+            match self.build_history_page(request, view.clone()).await {
+                Err(problem) => {
+                    view = self.find_retry_view(request.account, &view, &problem).ok_or(problem)?
+                }
+                result => return result,
+            }
+        }
+        self.build_history_page(request, view).await
+    }
+
+    /// Returns the events of `account` in the start or, if descending, the end of `heights`.
+    pub(super) async fn read_history_page(
+        self: &Arc<Self>,
+        account: AccountId,
+        heights: RangeInclusive<Height>,
+        order: StatementOrder,
+        limit: u32,
+        view: Arc<BlockView>,
+    ) -> Result<AccountHistory, Problem> {
+        let (from_height, to_height) = (Some(*heights.start()), Some(*heights.end()));
+        let query = AccountHistoryQuery {
+            min_height: None,
+            from_height,
+            to_height,
+            order: Some(order),
+            limit: Some(limit),
+        };
+        let proof = Box::pin(self.fetch_history_page(PageRequest { account, query }, view)).await?;
+        self.read_history_proof(account, &proof)
+    }
+
+    pub(super) fn read_history_proof(
+        &self,
+        account: AccountId,
+        proof: &AccountHistoryProof,
+    ) -> Result<AccountHistory, Problem> {
+        // Each part is verified, so a failure is a defect of this node or its store.
+        read_account_history(&self.spec, account, proof).map_err(report_internal_error)
+    }
+
+    pub(crate) async fn prove_account_history(
+        self: &Arc<Self>,
+        account: AccountId,
+        query: AccountHistoryQuery,
+    ) -> Result<AccountHistoryProof, Problem> {
+        let view = self.select_head(query.min_height).await?.view;
+        let _permit = self.limits.listings.acquire().await?;
+        let mut proof =
+            Box::pin(self.fetch_history_page(PageRequest { account, query }, view)).await?;
+        self.add_history_path(&mut proof.history).await?;
+        Ok(proof)
+    }
+}
