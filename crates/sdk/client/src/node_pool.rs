@@ -1,4 +1,4 @@
-//! Node selection, failover, hedging and the delays between retries.
+//! Failover, hedging and the delays between retries.
 //!
 //! A call makes passes over the nodes, the best first. The next node is asked when a request fails
 //! or stays unanswered for the hedge delay. A node that failed or was overtaken ranks last in later
@@ -9,12 +9,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use basalt_api::ErrorCode;
 use basalt_types::{ChainSpec, Height, ShardId};
 use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    NodeClient, NodeError, NodeFailures, TransportOptions, deadline::run_until_deadline,
-    restarts::RestartMonitor,
+    NodeClient, NodeError, NodeFailures, NodeHealth, NodeLocation, NodeSelector, TransportOptions,
+    deadline::run_until_deadline, restarts::RestartMonitor,
 };
 
 /// For this long after a failure, a replica also ranks below nodes that must route its requests.
@@ -23,8 +22,6 @@ const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Number of nodes outside a shard's known replicas that one pass asks to route a request for it.
-const MAX_ROUTING_NODES: usize = 4;
 /// Maximum number of nodes whose answers without a proof are compared.
 pub(crate) const MAX_COMPARED_NODES: usize = 12;
 /// Each this many failures in a pass add one concurrent request, so that a search through hundreds
@@ -65,19 +62,11 @@ pub struct CallOptions {
     pub cancels_at_deadline: bool,
 }
 
-/// The derived order ranks a node that answered with an error code above one that did not.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Failure {
-    is_faulty: bool,
-    time: Instant,
-}
-
 /// The nodes of one network, none of which is trusted.
 pub struct NodePool {
-    nodes: Vec<(NodeClient, Vec<ShardId>)>,
+    nodes: Vec<NodeClient>,
     request_timeout: Duration,
-    /// For each node, its last failure since its last success.
-    failures: Mutex<Vec<Option<Failure>>>,
+    selector: NodeSelector,
 }
 
 impl NodePool {
@@ -95,7 +84,8 @@ impl NodePool {
         if endpoints.is_empty() {
             return Err(NodeError::Configuration("the list of nodes is empty".to_owned()));
         }
-        let (http_client, mut nodes) = (transport.build_http_client()?, Vec::new());
+        let http_client = transport.build_http_client()?;
+        let (mut nodes, mut locations) = (Vec::new(), Vec::new());
         for (index, Endpoint { api_url, shards }) in endpoints.into_iter().enumerate() {
             let url = reqwest::Url::parse(&api_url);
             if !url.is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
@@ -104,26 +94,31 @@ impl NodePool {
                 return Err(NodeError::Configuration(cause));
             }
             let client = NodeClient::new(http_client.clone(), &api_url);
-            nodes.push((client.with_timeout(request_timeout), shards));
+            nodes.push(client.with_timeout(request_timeout));
+            locations.push(NodeLocation { shards, round_trip: Duration::ZERO });
         }
-        Ok(Self { failures: Mutex::new(vec![None; nodes.len()]), nodes, request_timeout })
+        Ok(Self {
+            nodes,
+            request_timeout,
+            selector: NodeSelector::new(locations, 0, DEMOTION_DURATION),
+        })
     }
 
     /// Names the incarnation of `spec` in every request. Once a node proves a later one, every call fails
     /// with [`NodeError::ChainRestarted`].
     pub fn with_incarnation(mut self, spec: Arc<ChainSpec>) -> Self {
         let restarts = Arc::new(RestartMonitor::new(spec));
-        self.nodes.iter_mut().for_each(|(node, _)| node.restarts = Some(restarts.clone()));
+        self.nodes.iter_mut().for_each(|node| node.restarts = Some(restarts.clone()));
         self
     }
 
     pub(crate) fn find_restart_height(&self) -> Option<Height> {
-        self.nodes[0].0.restarts.as_ref()?.find_restart_height()
+        self.nodes[0].restarts.as_ref()?.find_restart_height()
     }
 
     /// Returns the node that a call for `shard` would ask first.
     pub fn get_preferred_node(&self, shard: ShardId) -> &NodeClient {
-        &self.nodes[self.rank_nodes(Some(shard))[0]].0
+        &self.nodes[self.selector.select_node(shard, 0)]
     }
 
     /// Returns the first success of `request`, which must verify the response.
@@ -177,12 +172,11 @@ impl NodePool {
         options: CallOptions,
         request: impl Fn(NodeClient) -> F,
     ) -> Result<Vec<T>, NodeFailures> {
-        let failures = Mutex::new(self.failures.lock().clone());
-        let pool = Self { nodes: self.nodes.clone(), failures, ..*self };
+        let pool = Self { nodes: self.nodes.clone(), selector: self.selector.clone(), ..*self };
         let started_at = Instant::now();
         let result = pool.call_several(response_count, options, |node| request(node.clone())).await;
-        for (index, failure) in pool.failures.into_inner().into_iter().enumerate() {
-            if failure.is_some_and(|failure| failure.is_faulty && failure.time >= started_at) {
+        for index in 0..self.nodes.len() {
+            if pool.selector.get_health(index) >= NodeHealth::Failed(started_at) {
                 self.record_failure(index, true);
             }
         }
@@ -196,10 +190,11 @@ impl NodePool {
 
     /// Returns a pool of the nodes that satisfy `predicate`, if there are any.
     pub(crate) fn filter_nodes(&self, predicate: impl Fn(&NodeClient) -> bool) -> Option<Self> {
-        let entries = self.nodes.iter().cloned().zip(self.failures.lock().clone());
-        let (nodes, failures): (Vec<_>, Vec<_>) =
-            entries.filter(|((node, _), _)| predicate(node)).unzip();
-        (!nodes.is_empty()).then(|| Self { nodes, failures: Mutex::new(failures), ..*self })
+        let indexes =
+            Vec::from_iter((0..self.nodes.len()).filter(|&index| predicate(&self.nodes[index])));
+        let nodes = Vec::from_iter(indexes.iter().map(|&index| self.nodes[index].clone()));
+        let selector = self.selector.filter_nodes(&indexes);
+        (!nodes.is_empty()).then_some(Self { nodes, selector, ..*self })
     }
 
     pub(crate) fn get_node_count(&self) -> usize {
@@ -208,48 +203,23 @@ impl NodePool {
 
     /// Returns a pool for each known replica of `shard`, or for each node if none is known.
     pub(crate) fn split_replicas(&self, shard: ShardId) -> Vec<Self> {
-        let has_replica = self.nodes.iter().any(|(_, shards)| shards.contains(&shard));
-        (self.rank_nodes(Some(shard)).into_iter().map(|index| &self.nodes[index]))
-            .filter(|(_, shards)| !has_replica || shards.contains(&shard))
+        let replicas = self.selector.get_replicas(shard);
+        (self.selector.rank_nodes(Some(shard)).into_iter())
+            .filter(|index| replicas.is_empty() || replicas.contains(index))
             .take(MAX_COMPARED_NODES)
-            .map(|node| Self {
-                nodes: vec![node.clone()],
-                failures: Mutex::new(vec![None]),
-                ..*self
-            })
+            .filter_map(|index| self.filter_nodes(|node| std::ptr::eq(node, &self.nodes[index])))
             .collect()
     }
 
     /// Makes later calls prefer other nodes than `node`, which must belong to this pool.
     pub(crate) fn demote_node(&self, node: &NodeClient) {
-        let index = self.nodes.iter().position(|(client, _)| std::ptr::eq(client, node));
+        let index = self.nodes.iter().position(|client| std::ptr::eq(client, node));
         self.record_failure(index.expect("the node belongs to the pool"), false);
     }
 
     fn record_failure(&self, index: usize, is_faulty: bool) {
-        self.failures.lock()[index] = Some(Failure { is_faulty, time: Instant::now() });
-    }
-
-    /// Returns the indexes of the nodes of one pass, the best first.
-    fn rank_nodes(&self, shard: Option<ShardId>) -> Vec<usize> {
-        let is_replica =
-            |index: usize| shard.is_some_and(|shard| self.nodes[index].1.contains(&shard));
-        let (mut indexes, mut others): (Vec<_>, Vec<_>) =
-            (0..self.nodes.len()).partition(|&index| is_replica(index));
-        let (failures, now) = (self.failures.lock().clone(), Instant::now());
-        let get_rank = |&index: &usize| {
-            let recent = failures[index].filter(|failure| now < failure.time + DEMOTION_DURATION);
-            (recent, !is_replica(index), failures[index])
-        };
-        if let Some(offset) = shard.and_then(|shard| shard.as_index().checked_rem(indexes.len())) {
-            // Shards that share their replicas start at different ones.
-            indexes.rotate_left(offset);
-            others.sort_by_key(|&index| failures[index].map(|failure| failure.time));
-            others.truncate(MAX_ROUTING_NODES);
-        }
-        indexes.extend(others);
-        indexes.sort_by_key(get_rank);
-        indexes
+        let build_health = if is_faulty { NodeHealth::Failed } else { NodeHealth::Refused };
+        self.selector.set_health(index, build_health(Instant::now()));
     }
 }
 
@@ -274,7 +244,7 @@ impl<'a, T> Call<'a, T> {
         request: &impl Fn(&'a NodeClient) -> F,
     ) -> Option<Instant> {
         let pool = self.pool;
-        let mut indexes = pool.rank_nodes(self.options.shard).into_iter();
+        let mut indexes = pool.selector.rank_nodes(self.options.shard).into_iter();
         let mut requests = FuturesUnordered::new();
         let (mut hedge_delay, mut failure_count) = (self.options.hedge_delay, 0);
         let (mut last_start, mut earliest_start) = (Instant::now(), Instant::now());
@@ -289,7 +259,7 @@ impl<'a, T> Call<'a, T> {
                 let index = indexes.next()?;
                 (last_start, due_count) = (Instant::now(), due_count - 1);
                 self.start_times.insert(index, last_start);
-                requests.push(async move { (index, request(&pool.nodes[index].0).await) });
+                requests.push(async move { (index, request(&pool.nodes[index]).await) });
                 continue;
             }
             let wake_time = if is_due { earliest_start } else { last_start + hedge_delay };
@@ -315,14 +285,14 @@ impl<'a, T> Call<'a, T> {
             self.start_times.remove(&index);
             let error = match result {
                 Ok(response) => {
-                    pool.failures.lock()[index] = None;
+                    pool.selector.set_health(index, NodeHealth::Healthy);
                     self.responses.push(response);
                     end_time.get_or_insert(wait_end.max(Instant::now() + self.options.hedge_delay));
                     continue;
                 }
                 Err(error) => error,
             };
-            pool.nodes[index].0.restarts.iter().for_each(|restarts| restarts.verify_notice(&error));
+            pool.nodes[index].restarts.iter().for_each(|restarts| restarts.verify_notice(&error));
             let retry_after = error.get_retry_after().map(|delay| delay.min(MAX_RETRY_AFTER));
             let node_retry_time = Instant::now() + retry_after.unwrap_or_default();
             if error.is_temporary() {
@@ -339,7 +309,7 @@ impl<'a, T> Call<'a, T> {
                 due_count += usize::from(failure_count % FAILURES_PER_EXTRA_REQUEST == 0);
             }
             pool.record_failure(index, error.get_code().is_none());
-            self.failures.record_error(&pool.nodes[index].0, error);
+            self.failures.record_error(&pool.nodes[index], error);
         }
         Some(retry_time.filter(|_| self.responses.is_empty())?.max(self.advance_backoff()))
     }
@@ -361,7 +331,7 @@ impl<'a, T> Call<'a, T> {
                 self.pool.record_failure(index, true);
             }
             let error = NodeError::Transport("the deadline of the call passed".to_owned());
-            self.failures.record_error(&self.pool.nodes[index].0, error);
+            self.failures.record_error(&self.pool.nodes[index], error);
         }
         if self.responses.is_empty() { Err(self.failures) } else { Ok(self.responses) }
     }

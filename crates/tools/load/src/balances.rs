@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::{
     client::{Call, Caller, Client},
     model::{Balance, BalanceKey},
-    nodes::NodePool,
+    nodes::NodeMonitor,
 };
 
 const MAX_CONCURRENT_READS: usize = 64;
@@ -24,7 +24,7 @@ const TOTAL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Reads `keys` at the highest known height or later. Omits those that no replica answers in time.
 pub async fn read_balances(
     client: &Client,
-    nodes: &NodePool,
+    nodes: &NodeMonitor,
     keys: &BTreeSet<BalanceKey>,
 ) -> BTreeMap<BalanceKey, Balance> {
     let read_balance = async |(account, currency): BalanceKey| {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     client::{Call, Caller, Client},
     context::RunContext,
-    nodes::NodePool,
+    nodes::NodeMonitor,
     report::BlockRecord,
 };
 
@@ -33,7 +33,7 @@ const CREDIT_DELAY_BLOCKS: u64 = 10;
 /// Repeats `request` on nearby nodes until it succeeds. `height` selects the first node.
 async fn retry_request<T>(
     client: &Client,
-    nodes: &NodePool,
+    nodes: &NodeMonitor,
     height: Height,
     request: impl AsyncFn(Call) -> Result<T, NodeError>,
 ) -> T {
@@ -50,13 +50,13 @@ async fn retry_request<T>(
     }
 }
 
-async fn fetch_block(client: &Client, nodes: &NodePool, height: Height) -> FinalizedBlock {
+async fn fetch_block(client: &Client, nodes: &NodeMonitor, height: Height) -> FinalizedBlock {
     retry_request(client, nodes, height, async |call| client.get_block(call, height).await).await
 }
 
 /// Returns whether `block` executes payments or credits that have waited, unlike those of a client
 /// that is running now.
-async fn has_backlog(client: &Client, nodes: &NodePool, block: &Block) -> bool {
+async fn has_backlog(client: &Client, nodes: &NodeMonitor, block: &Block) -> bool {
     let checks = (block.body.chunks.iter())
         .map(|chunk| has_chunk_backlog(client, nodes, &chunk.header, block.header.timestamp_ms));
     timeout(REQUEST_TIMEOUT, join_all(checks)).await.map_or(true, |results| results.contains(&true))
@@ -64,7 +64,7 @@ async fn has_backlog(client: &Client, nodes: &NodePool, block: &Block) -> bool {
 
 async fn has_chunk_backlog(
     client: &Client,
-    nodes: &NodePool,
+    nodes: &NodeMonitor,
     header: &ChunkHeader,
     timestamp_ms: u64,
 ) -> bool {
@@ -80,7 +80,7 @@ async fn has_chunk_backlog(
 }
 
 /// Waits for a block above the highest known height, and returns its height.
-pub async fn wait_for_next_block(client: &Client, nodes: &NodePool) -> anyhow::Result<Height> {
+pub async fn wait_for_next_block(client: &Client, nodes: &NodeMonitor) -> anyhow::Result<Height> {
     let height = client.get_highest_height().next();
     let request = async |call| client.get_head(call, height, HEAD_WAIT).await;
     timeout(NEXT_BLOCK_TIMEOUT, retry_request(client, nodes, height, request))
@@ -95,7 +95,7 @@ pub async fn wait_for_next_block(client: &Client, nodes: &NodePool) -> anyhow::R
 /// backlog has drained or expired. Fails if a shard stays stalled, because no block shows its backlog.
 pub async fn wait_until_idle(
     client: &Client,
-    nodes: &NodePool,
+    nodes: &NodeMonitor,
     busy_timeout: Duration,
 ) -> anyhow::Result<()> {
     let is_idle = |IncludedChunk { header, .. }: &IncludedChunk| {

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::{
     client::Client,
     model::Model,
-    nodes::NodePool,
+    nodes::NodeMonitor,
     report::{Histogram, RunRecord, compute_latency_ms, format_optional},
     schedule::{Partition, Schedule},
     transfer::TransferResult,
@@ -16,7 +16,7 @@ use crate::{
 
 pub struct RunContext {
     pub client: Arc<Client>,
-    pub nodes: NodePool,
+    pub nodes: NodeMonitor,
     pub schedule: Schedule,
     pub partition: Partition,
     /// The time of offset 0.

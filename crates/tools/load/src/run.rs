@@ -20,7 +20,7 @@ use crate::{
     context::{Results, RunContext},
     history::{History, get_unix_time},
     model::{BalanceKey, Model, select_balances},
-    nodes::NodePool,
+    nodes::NodeMonitor,
     reads::run_reads,
     report::{RunRecord, RunSettings},
     schedule::{Schedule, Workload, read_trace},
@@ -64,7 +64,7 @@ pub async fn run_load(arguments: LoadArguments) -> anyhow::Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit of open files")?;
     let client = Client::new(spec, &network.nodes, partition.index, history.transpose()?)?;
     let client = Arc::new(client);
-    let nodes = NodePool::connect(client.clone(), &network.nodes, partition.index).await?;
+    let nodes = NodeMonitor::connect(client.clone(), &network.nodes, partition.index).await?;
 
     let is_partitioned = partition.count > 1;
     let default_count = if is_partitioned {
@@ -134,7 +134,7 @@ fn build_schedule(
 /// Returns the Unix time of offset 0, shortly before it and with the client's head up to date.
 async fn wait_for_start(
     client: &Client,
-    nodes: &NodePool,
+    nodes: &NodeMonitor,
     start_at_ms: Option<u64>,
 ) -> anyhow::Result<Duration> {
     let start_at = start_at_ms.map(Duration::from_millis);
