@@ -36,7 +36,11 @@ pub fn check_output_file(path: &Path, field_names: &[&str]) -> Result<(), FileEr
         Ok(_) => return Err(FileErrorKind::NotRegularFile).with_path(path),
         Err(error) => return Err(error).with_path(path),
     }
-    let prefix = File::open(path).and_then(read_prefix).with_path(path)?;
+    let prefix = match File::open(path).and_then(read_prefix) {
+        // A concurrent run of the command has removed its earlier output.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.with_path(path)?,
+    };
     let words = prefix.split(|byte| !byte.is_ascii_alphanumeric() && *byte != b'_');
     let has_name = |name: &&str| words.clone().any(|word| word == name.as_bytes());
     if prefix.is_empty() || field_names.iter().all(has_name) {
