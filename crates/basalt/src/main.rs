@@ -8,6 +8,7 @@ mod opening_copy;
 mod options;
 mod output;
 mod production;
+mod signals;
 mod test_network;
 
 use std::{ffi::OsString, io::Write, process::ExitCode};
@@ -63,6 +64,9 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    if !matches!(command, Command::Node(_) | Command::Localnet(_) | Command::Testnet(_)) {
+        signals::exit_on_stop_signals()?;
+    }
     match command {
         Command::Audit(arguments) => block_on(basalt_audit::run_audit(arguments))??,
         Command::TrialBalance(arguments) => {

@@ -29,6 +29,7 @@ mod repair;
 mod rotation_faults;
 mod shard_recovery;
 mod shutdown;
+mod signers;
 mod testnet;
 mod transfers;
 mod upgrade;

@@ -72,6 +72,6 @@ pub use node_pool::{CallOptions, Endpoint, NodePool};
 pub use node_selector::{NodeHealth, NodeLocation, NodeSelector};
 pub use receipt::{Receipt, ReceiptError, SavedReceipt, verify_receipt};
 pub use sender::{Attempt, Sender};
-pub use signer::{SignedAttempt, Signer, SignerError};
+pub use signer::{SignedAttempt, Signer, SignerError, prove_key};
 pub use submission::{SubmissionError, SubmissionResult};
 pub use transport::{TransportOptions, build_http_client, redact_url};

@@ -1,10 +1,10 @@
-//! The interface of a sender's key, and the only function of the SDK that signs.
+//! The interface of a sender's key, and the only function that signs transactions.
 
 use std::{error::Error, num::NonZero, sync::Arc, thread};
 
 use basalt_api::{TransactionJson, requires_key_proofs};
 use basalt_types::{
-    ChainSpec, Hash, PublicKey, SecretKey, Signature, SignedTransaction, Transaction,
+    ChainSpec, Hash, ProvenKey, PublicKey, SecretKey, Signature, SignedTransaction, Transaction,
     ed25519::{SignatureClaim, build_message, verify_batch},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -64,6 +64,15 @@ impl<T: Signer + ?Sized> Signer for Arc<T> {
     ) -> BoxFuture<'a, Result<Vec<Signature>, SignerError>> {
         T::sign_messages(self, messages)
     }
+}
+
+/// Returns the public key of `signer` with the proof of possession that a new key needs.
+pub async fn prove_key(signer: &(impl Signer + ?Sized)) -> Result<ProvenKey, ClientError> {
+    let public_key = signer.get_public_key();
+    let messages = [build_message(&ProvenKey::compute_digest(public_key))];
+    let proof = signer.sign_messages(&messages).await.map_err(ClientError::Signer)?.pop();
+    let key = proof.and_then(|proof| ProvenKey::new(public_key, proof));
+    Ok(key.ok_or(Rejection::InvalidSignature { public_key })?)
 }
 
 /// An attempt that can be stored and submitted without its key.

@@ -36,8 +36,8 @@ struct OpenArguments {
     /// The shard of the new account [default: any, or the one that --payment-id selects]
     #[arg(long)]
     shard: Option<ShardId>,
-    /// The registrar's key file [default: derived on a test network]
-    #[arg(long, value_name = "FILE")]
+    /// The registrar's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
+    #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
     #[command(flatten)]
     payment: PaymentArguments,
@@ -49,8 +49,8 @@ struct OpenArguments {
 struct RotateKeyArguments {
     /// The account id
     account: String,
-    /// The current key file [default: derived on a test network]
-    #[arg(long, value_name = "FILE")]
+    /// The current key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
+    #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
     #[command(flatten)]
     new_key: NewKeyArguments,
@@ -116,7 +116,7 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
         arguments.shard.is_none_or(|shard| shard == selected_shard),
         "--payment-id selects shard {selected_shard}, so that it opens only one account; omit --shard"
     );
-    let registrar = wallet.load_sender(from, arguments.key.as_deref())?.with_new_keys([key]);
+    let registrar = wallet.load_sender(from, arguments.key.as_deref()).await?.with_new_keys([key]);
     let operation = Operation::OpenAccount { public_key: key.public_key() };
     let receipt = wallet.execute_operation(&registrar, &payment, operation).await?;
     let account = receipt.status.opened_account.context("the outcome names no account")?;
@@ -127,7 +127,7 @@ async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
     let key = arguments.new_key.read_key()?;
-    let sender = wallet.load_sender(account, arguments.key.as_deref())?.with_new_keys([key]);
+    let sender = wallet.load_sender(account, arguments.key.as_deref()).await?.with_new_keys([key]);
     let receipt = wallet
         .execute_operation(
             &sender,

@@ -2,12 +2,13 @@
 
 use std::path::PathBuf;
 
+use basalt_client::prove_key;
 use basalt_files::{KeySeed, format_public_key};
 use basalt_types::ProvenKey;
 use clap::{Args, Subcommand};
 use serde_json::json;
 
-use crate::output::Output;
+use crate::{output::Output, signers::connect_signer};
 
 #[derive(Debug, Args)]
 pub struct KeyArguments {
@@ -22,23 +23,27 @@ enum KeyCommand {
         /// The file to create; an existing file is never overwritten
         file: PathBuf,
     },
-    /// Print the public key of a key file
+    /// Print the public key of a key file or an external signer
     Show {
-        /// The key file
-        file: PathBuf,
+        /// A key file, a pkcs11: URI or command:PROGRAM
+        key: PathBuf,
     },
 }
 
-pub fn run_key_command(arguments: KeyArguments) -> anyhow::Result<Output> {
-    let seed = match arguments.command {
+pub async fn run_key_command(arguments: KeyArguments) -> anyhow::Result<Output> {
+    let key = match arguments.command {
         KeyCommand::Generate { file } => {
             let seed = KeySeed::generate();
             seed.create_file(&file)?;
-            seed
+            ProvenKey::from_secret_key(&seed.to_secret_key())
         }
-        KeyCommand::Show { file } => KeySeed::read_unambiguous_file(&file)?,
+        KeyCommand::Show { key } => match connect_signer(&key).await? {
+            Some(signer) => prove_key(&signer).await?,
+            None => {
+                ProvenKey::from_secret_key(&KeySeed::read_unambiguous_file(&key)?.to_secret_key())
+            }
+        },
     };
-    let key = ProvenKey::from_secret_key(&seed.to_secret_key());
     let text = format_public_key(key);
     let value = json!({ "public_key": key.public_key(), "key_proof": key.proof(), "public_key_text": text });
     Ok(Output::new(text, &value))

@@ -7,6 +7,7 @@ mod payout;
 mod payout_report;
 mod receipt;
 mod saved_height;
+mod signers;
 mod statement;
 mod status;
 mod transfer;
@@ -62,7 +63,7 @@ impl WalletCommand {
     /// Runs the subcommand, prints its result or error, and returns the exit status.
     pub async fn run(self) -> ExitCode {
         match self {
-            Self::Key(command) => command.run_command(async |key| key::run_key_command(key)).await,
+            Self::Key(command) => command.run_command(key::run_key_command).await,
             Self::Account(command) => command.run_command(account::run_account_command).await,
             Self::Transfer(command) => command.run_command(transfer::send_transfer).await,
             Self::Balance(command) => command.run_command(account::show_balance).await,

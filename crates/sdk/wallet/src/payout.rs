@@ -41,8 +41,8 @@ pub struct PayoutArguments {
     accept_changed_references: bool,
     #[command(flatten)]
     format: FormatArguments,
-    /// The sender's key file [default: derived on a test network]
-    #[arg(long, value_name = "FILE")]
+    /// The sender's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
+    #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
     /// The record of what was paid [default: FILE with the extension payout-journal]
     #[arg(long, value_name = "FILE")]
@@ -120,7 +120,7 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     };
     let wallet = Wallet::open(&arguments.network)?;
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
-    let sender = wallet.load_sender(from, arguments.key.as_deref())?;
+    let sender = wallet.load_sender(from, arguments.key.as_deref()).await?;
     let format = arguments.format.to_format(&wallet);
     let read_file = || Ok(basalt_payout::read_file(wallet.spec(), file, &format)?);
     let content = wallet.parse_with_current_currencies(read_file).await?;

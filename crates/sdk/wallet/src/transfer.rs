@@ -32,8 +32,8 @@ pub struct TransferArguments {
     /// Accept a reference of 64 hexadecimal digits, which is public and no secret key
     #[arg(long)]
     allow_hex_text: bool,
-    /// The sender's key file [default: derived on a test network]
-    #[arg(long, value_name = "FILE")]
+    /// The sender's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
+    #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
     #[command(flatten)]
     payment: PaymentArguments,
@@ -60,7 +60,7 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
     let amount = wallet
         .parse_amount(&arguments.amount, currency)
         .with_context(|| format!("--amount is {:?}", arguments.amount))?;
-    let sender = wallet.load_sender(from, arguments.key.as_deref())?;
+    let sender = wallet.load_sender(from, arguments.key.as_deref()).await?;
     arguments.payment.verify_key(from)?;
     // Accounts are never closed, so only a refusal needs the read barrier.
     let recipient_check = async {

@@ -19,6 +19,7 @@ use serde_json::json;
 
 use crate::output::{Output, UnknownOutcome, format_money, print_progress};
 use crate::saved_height::SavedHeight;
+use crate::signers::connect_signer;
 
 #[derive(Debug, Args)]
 pub struct NetworkPath {
@@ -203,15 +204,20 @@ impl Wallet {
         format_money(amount, self.get_currency(currency))
     }
 
-    /// Reads the key of `account` from `key_file`, or derives it on a test network.
-    pub fn load_sender(
+    /// Opens the `key` of `account`, or derives it on a test network.
+    pub async fn load_sender(
         &self,
         account: AccountId,
-        key_file: Option<&Path>,
+        key: Option<&Path>,
     ) -> anyhow::Result<Sender> {
+        if let Some(key) = key
+            && let Some(signer) = connect_signer(key).await?
+        {
+            return Ok(Sender::new(account, signer));
+        }
         let is_registrar =
             account == self.spec().get_registrar_account(self.spec().get_shard(account));
-        let seed = match (key_file, self.test_accounts.map(TestAccounts::get_keys)) {
+        let seed = match (key, self.test_accounts.map(TestAccounts::get_keys)) {
             (Some(path), _) => KeySeed::read_file(path)?,
             (None, Some(keys)) if is_registrar => keys.derive_registrar_seed(),
             (None, Some(keys)) => keys.derive_account_seed(account),

@@ -108,6 +108,10 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn get_id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }

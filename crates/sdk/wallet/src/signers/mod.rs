@@ -1,0 +1,32 @@
+//! The value of `--key`: a secret key file, a PKCS#11 URI or a signer command.
+
+mod command;
+mod pkcs11;
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use basalt_client::Signer;
+use tokio::time::timeout;
+
+/// Time in which an external signer must return its public key.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the signer that `key` names, or `None` if that is the path of a key file.
+pub async fn connect_signer(key: &Path) -> anyhow::Result<Option<Arc<dyn Signer>>> {
+    let connect = async {
+        anyhow::Ok(match key.to_str().and_then(|text| text.split_once(':')) {
+            Some(("pkcs11", uri)) => {
+                let signer = pkcs11::TokenSigner::connect(uri).await;
+                Some(Arc::new(signer.context("cannot use the PKCS#11 key")?) as Arc<dyn Signer>)
+            }
+            Some(("command", program)) => {
+                let signer = command::CommandSigner::connect(program).await;
+                Some(Arc::new(signer.context("cannot use the signer command")?) as Arc<dyn Signer>)
+            }
+            _ => None,
+        })
+    };
+    let result = timeout(CONNECT_TIMEOUT, connect).await;
+    result.with_context(|| format!("the signer gave no public key within {CONNECT_TIMEOUT:?}"))?
+}
