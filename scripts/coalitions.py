@@ -27,7 +27,7 @@ SINGLE_ATTACKS = [
     "displacing-chunks",
     "skipped-regions",
     "withheld-bodies",
-    "withheld-offers",
+    "withheld-batches",
     "empty-chunks",
     "relay-flood",
     "small-relay-flood",
@@ -42,7 +42,7 @@ SINGLE_ATTACKS = [
 MEMBER_ATTACKS = "intermittent-endorsements,excess-requests,withheld-parts,withheld-votes"
 COMBINATIONS = {
     "all-withholding": "withheld-certificates,withheld-bodies,empty-proposals,false-reports",
-    "all-delaying": "late-chunks,withheld-offers,withheld-bodies,stalled-rounds",
+    "all-delaying": "late-chunks,withheld-batches,withheld-bodies,stalled-rounds",
     "all-flooding": "relay-flood,empty-proposals,false-reports",
 }
 CASES = {

@@ -13,7 +13,7 @@
 //! - Recipients: An account exists for the chunk if it existed at block `p - 1`.
 //! - Credits: Grants and mandatory credits are those of `i`, and a credit's age counts from the
 //!   block of its debit.
-//! - Same-block credits: The credited form holds exactly if each credited source's chunk of `p` is
+//! - Before version 5: The credited form holds exactly if each credited source's chunk of `p` is
 //!   in block `i` or an earlier one. Chunks that are late together keep their credits.
 //! - Durability: Endorsers keep an omitted chunk for as long as it is includable.
 

@@ -24,8 +24,7 @@ use crate::witness::{apply_proved_chunk, prepend_hints, validate_witness_bytes, 
 use crate::witness_size::{HASH_BYTES, WitnessSizeCounter, estimate_credit_bytes};
 use crate::{
     Authority, ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError,
-    ShardState, TransactionError, TransactionRules, TransferState, VerifiedBatch,
-    VerifiedTransaction,
+    ShardState, TransactionError, TransactionRules, VerifiedBatch, VerifiedTransaction,
 };
 
 /// Batches leave up to `byte_budget / TRANSACTION_RESERVE_DIVISOR` to transactions, so that a flood
@@ -39,12 +38,8 @@ const RESERVED_BYTES_PER_CANDIDATE: usize = 1024;
 pub struct BuiltChunk {
     /// The chunk, for the shard's replicas.
     pub chunk: Chunk,
-    /// The transfer witness, for the committee.
+    /// The witness, for the committee.
     pub witness: Vec<u8>,
-    /// The result of [`Self::apply_same_block_batches`], for the committee.
-    pub credit_witness: Option<Vec<u8>>,
-    /// What the credit witness builds on.
-    pub transfer_state: TransferState,
     /// The outgoing batches, for their destinations.
     pub deliveries: Vec<ReceiptDelivery>,
     /// Hashes of the candidates that cannot execute whether or not the chunk is included: they are
@@ -122,7 +117,7 @@ pub fn build_chunk(
         .trie
         .visit_proof(&partial_state.list_indexes(), |hash| witness.extend_from_slice(&hash.0));
     let proof = witness[proof_start..].as_chunks().0;
-    let (execution, trie) = apply_proved_chunk(&input, partial_state, &mut payments, proof)?;
+    let execution = apply_proved_chunk(&input, partial_state, &mut payments, proof)?;
     witness.extend(execution.header.compute_hash().0);
     if has_hints {
         witness = prepend_hints(&witness, &compute_signature_hints(&execution.signature_claims));
@@ -131,9 +126,12 @@ pub fn build_chunk(
     validate_witness_bytes(context, witness.len())?;
 
     let deliveries = execution.outgoing.build_deliveries(&transactions);
-    let (chunk, accounts) = execution.into_chunk(incoming, transactions);
-    let transfer_state = TransferState { accounts, trie, witness_bytes: witness.len() };
-    Ok(BuiltChunk { chunk, witness, credit_witness: None, transfer_state, deliveries, invalid })
+    Ok(BuiltChunk {
+        chunk: execution.into_chunk(incoming, transactions),
+        witness,
+        deliveries,
+        invalid,
+    })
 }
 
 /// The hash maps are never iterated, so selection is deterministic.

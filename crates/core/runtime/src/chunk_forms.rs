@@ -1,5 +1,8 @@
 //! The one form that each certified chunk may have in a block.
 //!
+//! A block sets the inclusion height of each chunk. The rest of this module validates stored history:
+//! releases through 0.4.0 produced chunks with same-block credits, in versions 2 to 4.
+//!
 //! A chunk keeps its same-block credits exactly if each credited source's chunk of the same
 //! execution height, with the committed `receipts_root`, is in this block or an earlier one.
 //!

@@ -267,10 +267,10 @@ impl Execution {
         self,
         incoming: Vec<ReceiptBatch>,
         transactions: Vec<SignedTransaction>,
-    ) -> (Chunk, PartialState) {
-        let Self { header, outcomes, credit_heights, records, state, .. } = self;
+    ) -> Chunk {
+        let Self { header, outcomes, credit_heights, records, .. } = self;
         let body = ChunkBody { incoming, transactions, outcomes, credit_heights, records };
-        (Chunk { header, body }, state)
+        Chunk { header, body }
     }
 
     /// Checks that `actual` is the hash of the executed chunk.

@@ -5,12 +5,9 @@
 //! | Role | Entry point | Reads |
 //! |---|---|---|
 //! | Producer | [`build_chunk`] | full state |
-//! | Committee member | [`validate_transfer_witness`] | witness |
+//! | Committee member | [`validate_witness`] | witness |
 //! | Replica | [`ShardState::execute_certified`] | full state |
 //! | Auditor | [`ShardState::audit_chunk`] | full state |
-//!
-//! Producers and members then add the batches of the same height, with
-//! [`BuiltChunk::apply_same_block_batches`] and [`TransferState::validate_credit_witness`].
 //!
 //! [`LedgerState`] is the part that every node derives from chunk headers alone.
 
@@ -22,7 +19,6 @@ mod builder;
 mod chunk_forms;
 mod counting;
 mod credit_limits;
-mod credit_witness;
 mod draft_state;
 mod execution;
 mod grants;
@@ -57,7 +53,6 @@ pub use block_history::{
 pub use builder::{BuildError, BuiltChunk, build_chunk};
 pub use counting::build_shards_trie;
 pub use credit_limits::CreditLimits;
-pub use credit_witness::TransferState;
 pub use execution::{ChunkContext, ExecutionError};
 pub use header_rules::HeaderError;
 pub use inbox_proof::{BatchProof, InboxProof};
@@ -80,7 +75,7 @@ pub use snapshot::{
     verify_snapshot_part,
 };
 pub use state::{ShardState, StateUpdate};
-pub use witness::{WITNESS_VERSION, WitnessError, validate_transfer_witness, validate_witness};
+pub use witness::{WITNESS_VERSION, WitnessError, validate_witness};
 pub use witness_size::{
     WitnessLimitError, compute_max_mandatory_witness_bytes, get_max_witness_bytes,
     validate_added_currencies, validate_witness_limit,

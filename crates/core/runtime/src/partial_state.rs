@@ -118,11 +118,6 @@ impl PartialState {
         Some(&self.authorities[leaf.authority_position? as usize].1)
     }
 
-    /// Returns the position in `leaves` of the leaf with `index`.
-    pub fn find_position(&self, index: u32) -> Option<usize> {
-        self.leaves.binary_search_by_key(&index, |leaf| leaf.index).ok()
-    }
-
     /// Returns the index of each leaf.
     pub fn list_indexes(&self) -> Vec<u32> {
         self.leaves.iter().map(|leaf| leaf.index).collect()

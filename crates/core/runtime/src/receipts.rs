@@ -109,11 +109,6 @@ impl VerifiedBatch {
         Ok(Self { batch, delivery, receipts_root: *receipts_root, is_divisible })
     }
 
-    /// Returns whether a chunk of `version` can have emitted the batch.
-    pub(crate) fn matches_version(&self, version: ProtocolVersion) -> bool {
-        self.is_divisible == is_divisible(version, self.batch.credits.len())
-    }
-
     /// Returns whether the source chunk hashed the batch by segments.
     pub(crate) fn is_divisible(&self) -> bool {
         self.is_divisible

@@ -8,7 +8,7 @@
 
 use std::{io, ops::Range};
 
-use basalt_trie::{PartialTrie, Trie, compute_root_from_bytes, count_path_hashes};
+use basalt_trie::{Trie, compute_root_from_bytes, count_path_hashes, count_range_hashes};
 use basalt_types::{Credit, Feature, Hash, HashDomain, ProtocolVersion, ReceiptBatch};
 
 use crate::hashing::hash_values;
@@ -104,11 +104,8 @@ impl BatchPart {
         mut read_hash: impl FnMut() -> io::Result<[u8; HASH_BYTES]>,
     ) -> io::Result<Hash> {
         let (segment_count, indexes) = (self.get_segment_count(), self.get_segment_indexes());
-        let proof = PartialTrie::default().complete_proof(
-            segment_count,
-            indexes.clone().collect(),
-            |_, _| read_hash(),
-        )?;
+        let hash_count = count_range_hashes(segment_count, indexes.start, indexes.end - 1);
+        let proof = (0..hash_count).map(|_| read_hash()).collect::<io::Result<Vec<_>>>()?;
         let leaves = Vec::from_iter(indexes.zip(hash_segments(&applied.credits)));
         let root =
             compute_root_from_bytes(segment_count, &leaves, &proof).map_err(io::Error::other)?;

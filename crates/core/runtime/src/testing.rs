@@ -9,12 +9,12 @@ use basalt_types::{
     AccountId, AggregateSignature, Amount, BatchId, Bitmap, BlockBody, BlsSecretKey, BlsSignature,
     ChainSpec, Chunk, CommitteeSize, Currency, CurrencyId, GENESIS_VERSION, Genesis, GenesisShard,
     GenesisValidator, Hash, HashDomain, Height, IncludedChunk, Nonce, Operation, Parameters,
-    PaymentId, Reference, SecretKey, ShardId, Transaction, ValidatorId,
+    PaymentId, ReceiptBatch, Reference, SecretKey, ShardId, Transaction, ValidatorId,
 };
 
 use crate::{
     Account, BuiltChunk, ChunkContext, LedgerState, ShardState, VerifiedBatch, VerifiedTransaction,
-    build_chunk, validate_transfer_witness,
+    build_chunk, validate_witness,
 };
 
 /// The genesis balance of every account in every currency.
@@ -156,7 +156,7 @@ pub struct TestLedger {
     pub states: Vec<ShardState>,
     /// The batches that are debited and not yet wholly applied.
     pub batches: BTreeMap<BatchId, Arc<VerifiedBatch>>,
-    /// Whether [`Self::build_all_chunks`] and [`Self::advance`] exchange the batches of a height.
+    /// Whether [`Self::build_all_chunks`] and [`Self::advance`] use [`Self::offer_batches`].
     pub has_same_block_credits: bool,
     /// The history of the blocks that a test has built, from the first one with records.
     pub history: Option<crate::HistoryFrontier>,
@@ -313,11 +313,39 @@ impl TestLedger {
         batches.map(|batch| Arc::new(batch.expect("the proof must hold"))).collect()
     }
 
-    /// Gives each of `chunks` the same-block credits that it can take from `batches`.
+    /// Converts each of `chunks` to the credited form that releases through 0.4.0 produced, with the
+    /// credits that it can take from `batches`. It changes nothing under the credit overlay.
     pub fn offer_batches(&self, chunks: &mut [BuiltChunk], batches: &[Arc<VerifiedBatch>]) {
-        for built in chunks {
-            let state = &self.states[built.chunk.header.shard.as_index()];
-            built.apply_same_block_batches(&self.context, state, batches, usize::MAX);
+        for BuiltChunk { chunk, .. } in chunks {
+            let (header, inbox) = (&chunk.header, self.ledger().get_inbox(chunk.header.shard));
+            let is_applicable = |&&ReceiptBatch { id, .. }: &&ReceiptBatch| {
+                let mut older = inbox.iter().filter(|entry| entry.id.source == id.source);
+                (id.height, id.destination) == (header.height, header.shard)
+                    && older.all(|entry| header.covers_batch(entry.id))
+            };
+            let mut selected =
+                Vec::from_iter(batches.iter().filter(|verified| is_applicable(&verified.batch())));
+            selected.sort_by_key(|verified| verified.batch().id);
+            if !selected.is_empty() && !header.version.has(basalt_types::Feature::CreditOverlay) {
+                self.credit_batches(chunk, &selected);
+            }
+        }
+    }
+
+    fn credit_batches(&self, chunk: &mut Chunk, batches: &[&Arc<VerifiedBatch>]) {
+        let roots = batches.iter().map(|one| (one.batch().id.source, *one.receipts_root()));
+        chunk.body.incoming.extend(batches.iter().map(|verified| verified.batch().clone()));
+        chunk.header.add_same_block_credits(basalt_types::DroppedCredits {
+            sources: basalt_types::CreditedSources::new(self.spec().shard_count(), roots),
+            credit_root: Hash::default(),
+            credit_body_hash: chunk.body.compute_hash(),
+        });
+        // The error of the replay has the root.
+        match self.states[chunk.header.shard.as_index()].execute_certified(self.spec(), chunk) {
+            Err(crate::ExecutionError::StateRoot { expected, .. }) => {
+                chunk.header.state_root = expected
+            }
+            result => panic!("the credited form must execute: {:?}", result.err()),
         }
     }
 
@@ -332,14 +360,6 @@ impl TestLedger {
         chunks
     }
 
-    fn validate_witnesses(&self, built: &BuiltChunk) -> Result<Chunk, crate::WitnessError> {
-        let (chunk, state) = validate_transfer_witness(&self.context, &built.witness)?;
-        match &built.credit_witness {
-            Some(witness) => state.validate_credit_witness(&self.context, chunk, witness),
-            None => Ok(chunk),
-        }
-    }
-
     /// Advances by one height that includes `built_chunks`, after validating the witnesses of those
     /// that are not late.
     /// Returns the form of each that took effect.
@@ -351,7 +371,9 @@ impl TestLedger {
         let mut chunks = Vec::new();
         for (built, included) in built_chunks.iter().zip(&body.chunks) {
             if included.header.delay_blocks == 0 {
-                assert_eq!(self.validate_witnesses(built).as_ref(), Ok(&built.chunk));
+                let mut expected = built.chunk.clone();
+                expected.drop_same_block_credits();
+                assert_eq!(validate_witness(&self.context, &built.witness), Ok(expected));
             }
             let chunk = built.chunk.clone().into_form(included.header.compute_pointer());
             let chunk = chunks.push_mut(chunk.expect("a block holds a form of the chunk"));

@@ -1,4 +1,4 @@
-//! Encoding and validation of transfer witnesses, which prove a chunk without same-block credits.
+//! Encoding and validation of witnesses, which prove a chunk to a committee without the state.
 //!
 //! A witness holds the producer's choices, the touched leaves and proofs, and nothing that follows
 //! from these and the parent block. Its last 32 bytes are the chunk hash, which binds the choices
@@ -39,7 +39,7 @@
 
 use std::{cmp::Ordering, convert::identity, io};
 
-use basalt_trie::{PartialTrie, count_path_hashes};
+use basalt_trie::{compute_root_from_bytes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::{DecodeError, read_varint, write_varint};
 use basalt_types::{
@@ -55,7 +55,7 @@ use crate::witness_reader::WitnessReader;
 use crate::witness_size::{HASH_BYTES, get_max_witness_bytes};
 use crate::{
     AccountProofError, Authority, BatchError, ChunkContext, ExecutionError, HeaderError,
-    InboxEntry, TransferState, append_encoded,
+    InboxEntry, append_encoded,
 };
 
 /// The first byte of a witness.
@@ -226,20 +226,16 @@ pub(crate) fn write_leaves(
     }
 }
 
-/// Runs [`apply_chunk`] with the state `proof` of a witness, and keeps the nodes of the new state.
+/// Runs [`apply_chunk`] with the state `proof` of a witness.
 pub(crate) fn apply_proved_chunk(
     input: &ChunkInput,
     state: PartialState,
     payments: &mut ChunkPayments<ProvedTree>,
     proof: &[[u8; HASH_BYTES]],
-) -> Result<(Execution, PartialTrie), ExecutionError> {
-    let mut trie = PartialTrie::default();
-    let execution = apply_chunk(input, state, payments, |leaf_count, leaves| {
-        let root;
-        (root, trie) = PartialTrie::from_proof(leaf_count, leaves, proof)?;
-        Ok(root)
-    })?;
-    Ok((execution, trie))
+) -> Result<Execution, ExecutionError> {
+    apply_chunk(input, state, payments, |leaf_count, leaves| {
+        compute_root_from_bytes(leaf_count, leaves, proof)
+    })
 }
 
 fn write_hashes(buffer: &mut Vec<u8>, hashes: &[Hash]) {
@@ -285,17 +281,9 @@ pub(crate) fn validate_witness_bytes(
     Ok(())
 }
 
-/// Like [`validate_transfer_witness`], for a chunk without a credit witness.
-pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk, WitnessError> {
-    validate_transfer_witness(context, witness).map(|(chunk, _)| chunk)
-}
-
 /// Re-executes the chunk that `witness` describes on top of `context`, and checks every rule.
 /// The witness names its shard, so the caller compares `header.shard` with the expected one.
-pub fn validate_transfer_witness(
-    context: &ChunkContext,
-    witness: &[u8],
-) -> Result<(Chunk, TransferState), WitnessError> {
+pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk, WitnessError> {
     let ChunkContext { spec, ledger, .. } = context;
     validate_witness_bytes(context, witness.len())?;
     let mut reader = WitnessReader { spec, remaining: witness };
@@ -327,10 +315,9 @@ pub fn validate_transfer_witness(
     let mut state = reader.read_leaves(list_leaf_accesses(&input), input.find_record_height())?;
     let proof = reader.read_state_proof(&input, &mut state)?;
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
-    let (execution, trie) = apply_proved_chunk(&input, state, &mut payments, proof)?;
+    let execution = apply_proved_chunk(&input, state, &mut payments, proof)?;
     ledger.validate_header(spec, &execution.header)?;
     verify_signatures(&execution.signature_claims, hints)?;
     execution.validate_chunk_hash(chunk_hash)?;
-    let (chunk, accounts) = execution.into_chunk(incoming, transactions);
-    Ok((chunk, TransferState { accounts, trie, witness_bytes: witness.len() }))
+    Ok(execution.into_chunk(incoming, transactions))
 }

@@ -10,14 +10,12 @@
 
 mod hashing;
 mod lanes;
-mod partial_trie;
 mod proof;
 mod trie;
 
 pub use hashing::{LeafHasher, NODE_KEY, hash_nodes};
-pub use partial_trie::PartialTrie;
 pub use proof::{
     ProofError, ProofSizeCounter, compute_path_roots, compute_root, compute_root_from_bytes,
-    compute_update, count_max_proof_hashes, count_path_hashes,
+    compute_update, count_max_proof_hashes, count_path_hashes, count_range_hashes,
 };
 pub use trie::{Trie, TrieUpdate};

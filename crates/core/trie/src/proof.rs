@@ -77,7 +77,7 @@ pub fn compute_update(
     Ok(TrieUpdate { root, levels })
 }
 
-pub(crate) fn evaluate_proof<Sibling>(
+fn evaluate_proof<Sibling>(
     leaf_count: u32,
     sorted_leaves: &[(u32, Hash)],
     proof: &[Sibling],
@@ -200,6 +200,16 @@ fn compute_depth(leaf_count: u32) -> u32 {
 /// Returns the length of the proof for the single leaf at `index`.
 pub fn count_path_hashes(leaf_count: u32, index: u32) -> usize {
     (0..compute_depth(leaf_count)).filter(|&level| has_sibling(leaf_count, index, level)).count()
+}
+
+/// Returns the length of the proof for the leaves from `first_index` through `last_index`.
+pub fn count_range_hashes(leaf_count: u32, first_index: u32, last_index: u32) -> usize {
+    let count_siblings = |level| {
+        let has_right =
+            (last_index >> level) & 1 == 0 && has_sibling(leaf_count, last_index, level);
+        ((first_index >> level) & 1) as usize + usize::from(has_right)
+    };
+    (0..compute_depth(leaf_count)).map(count_siblings).sum()
 }
 
 /// Returns an upper bound on the length of a proof for at most `proved_count` leaves.

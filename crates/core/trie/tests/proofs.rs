@@ -1,8 +1,8 @@
 //! Roots, proofs and updates, compared with a plain BLAKE3 implementation.
 
 use basalt_trie::{
-    NODE_KEY, PartialTrie, ProofError, ProofSizeCounter, Trie, compute_path_roots, compute_root,
-    compute_update, count_max_proof_hashes, count_path_hashes,
+    NODE_KEY, ProofError, ProofSizeCounter, Trie, compute_path_roots, compute_root, compute_update,
+    count_max_proof_hashes, count_path_hashes,
 };
 use basalt_types::Hash;
 use proptest::{collection::btree_set, prelude::*};
@@ -109,23 +109,10 @@ proptest! {
     }
 
     #[test]
-    fn completes_a_second_proof_from_only_the_nodes_that_the_first_lacks(
-        (leaf_count, indexes) in generate_selection(),
-        fractions in btree_set(any::<u32>(), 1..20),
-    ) {
-        let trie = build_trie(leaf_count);
-        let prove = |indexes: &[u32]| Vec::from_iter(trie.prove(indexes).iter().map(|hash| hash.0));
-        let (root, partial) =
-            PartialTrie::from_proof(leaf_count, &select_leaves(&indexes), &prove(&indexes))?;
-        prop_assert_eq!(root, trie.root());
-
-        let second = std::collections::BTreeSet::from_iter(fractions.iter().map(|n| n % leaf_count));
-        let second = Vec::from_iter(second);
-        let proof = partial.complete_proof(leaf_count, second.clone(), |level, index| {
-            let is_held = indexes.iter().any(|leaf| leaf >> (level + 1) == index / 2);
-            if is_held { Err((level, index)) } else { Ok(trie.get_level(level)[index as usize].0) }
-        });
-        prop_assert_eq!(proof, Ok(prove(&second)));
+    fn counts_the_hashes_of_a_range((leaf_count, indexes) in generate_selection()) {
+        let (first_index, last_index) = (indexes[0], indexes[indexes.len() - 1]);
+        let proof = build_trie(leaf_count).prove(&Vec::from_iter(first_index..=last_index));
+        prop_assert_eq!(basalt_trie::count_range_hashes(leaf_count, first_index, last_index), proof.len());
     }
 
     #[test]

@@ -1,4 +1,5 @@
-//! Credits that land in the block of their debit, and the two forms of a chunk that has them.
+//! The two forms of a chunk with same-block credits, which releases through 0.4.0 produced in
+//! versions 2 to 4. Nodes only replay them.
 //!
 //! After its transactions, a chunk may apply batches that other shards emit at the same height.
 //! Its committee endorses this *credited form*. If the chain lacks one of those source chunks, a

@@ -24,8 +24,8 @@ pub use basalt_history::{
     MIN_ENDORSED_RETENTION_BLOCKS,
 };
 pub use chunk::{
-    BatchOffer, Manifest, PartLayout, PartRoles, PayloadId, PayloadKind, Route, SignedReceiptsRoot,
-    WitnessPart, decode_witness, encode_witness, initialize_coding_tables,
+    Manifest, PartLayout, PartRoles, PayloadFormat, PayloadId, Route, WitnessPart, decode_witness,
+    encode_witness, initialize_coding_tables,
 };
 pub use consensus::Voter;
 pub use consensus::write_ahead::{load_epochs, load_head, load_vote_height, reset_vote_record};

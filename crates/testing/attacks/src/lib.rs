@@ -42,7 +42,7 @@ pub enum Attack {
     FalseRoles,
     /// Overstates the witness size of the chunks that it produces, aggregates or proposes.
     OverstatedSizes,
-    /// Offers batches and announces chunks, and sends no witness.
+    /// Sends batches and announces chunks, and sends no witness.
     WithheldChunks,
     /// Has its chunks endorsed, and shows only partial aggregates.
     WithheldCertificates,
@@ -55,8 +55,8 @@ pub enum Attack {
     SkippedRegions,
     /// Sends no chunk bodies, receipts or transactions to replicas, and answers no request for them.
     WithheldBodies,
-    /// Offers no batches.
-    WithheldOffers,
+    /// Sends, forwards and serves no credit batches.
+    WithheldBatches,
     /// Ignores transactions from other replicas, so that its chunks are nearly empty.
     EmptyChunks,
     /// Has relays forward the largest payloads that they permit, which never decode.

@@ -1,8 +1,8 @@
 //! The attacks of a chunk producer, an aggregator and a replica.
 
 use basalt_protocol::{
-    HeightMessage, Manifest, Message, Node, PartLayout, PartRoles, PayloadKind, Route,
-    encode_witness,
+    HeightMessage, Manifest, Message, Multicast, MulticastContent, Node, PartLayout, PartRoles,
+    Route, encode_witness,
 };
 use basalt_types::{IncludedChunk, ValidatorId};
 
@@ -33,7 +33,6 @@ impl Attacker {
                     }
                     self.performs(Attack::WithheldChunks) || floods
                 }
-                HeightMessage::BatchOffer { .. } => self.performs(Attack::WithheldOffers),
                 HeightMessage::ChunkAnnouncement { witness_bytes, .. } => {
                     *witness_bytes = false_bytes.unwrap_or(*witness_bytes);
                     self.performs(Attack::WithheldCertificates) || is_displacing
@@ -51,9 +50,12 @@ impl Attacker {
                 HeightMessage::ChunkProgress { .. } => is_displacing,
                 _ => false,
             },
-            Message::Multicast { .. } | Message::Chunks(_) | Message::Receipts(_) => {
-                self.performs(Attack::WithheldBodies)
-            }
+            Message::Receipts(_)
+            | Message::Multicast {
+                multicast: Multicast { content: MulticastContent::Receipts(_), .. },
+                ..
+            } => self.performs(Attack::WithheldBatches) || self.performs(Attack::WithheldBodies),
+            Message::Multicast { .. } | Message::Chunks(_) => self.performs(Attack::WithheldBodies),
             _ => false,
         };
         if is_withheld {
@@ -99,31 +101,26 @@ impl Attacker {
         // A relay reads only as many routes as there are regions with members.
         let region_indexes =
             (0..region_count).map(|index| (home_region_index + index) % region_count);
-        for kind in [PayloadKind::Transfers, PayloadKind::Credits] {
-            let manifest = Manifest {
-                kind,
-                is_backup: original.is_backup,
-                ..Manifest::new(height, shard, committee.size.seat_count, original.layout)
-            };
-            let layout = self.compute_flood_layout(node, &manifest, committee.members.len());
-            let roles = PartRoles::from_active_count(layout.count_parts());
-            let routes = Vec::from_iter(
-                region_indexes
-                    .clone()
-                    .map(|region_index| Route { region_index, roles: roles.clone() }),
+        let manifest = Manifest {
+            is_backup: original.is_backup,
+            ..Manifest::new(height, shard, committee.size.seat_count, original.layout)
+        };
+        let layout = self.compute_flood_layout(node, &manifest, committee.members.len());
+        let roles = PartRoles::from_active_count(layout.count_parts());
+        let routes = Vec::from_iter(
+            region_indexes.clone().map(|region_index| Route { region_index, roles: roles.clone() }),
+        );
+        for index in 0..layout.count_parts() {
+            let manifest = Manifest { layout, ..manifest.clone() };
+            let relay = manifest.get_relay(head.duties(), home_region_index, index as u16);
+            let payload = vec![(index % 251) as u8; layout.witness_bytes as usize];
+            let part = encode_witness(head.spec(), &self.network_key, manifest, payload)
+                .swap_remove(index);
+            self.add_message(
+                relay,
+                height,
+                HeightMessage::RelayPart { part, routes: routes.clone() },
             );
-            for index in 0..layout.count_parts() {
-                let manifest = Manifest { layout, ..manifest.clone() };
-                let relay = manifest.get_relay(head.duties(), home_region_index, index as u16);
-                let payload = vec![(index % 251) as u8; layout.witness_bytes as usize];
-                let part = encode_witness(head.spec(), &self.network_key, manifest, payload)
-                    .swap_remove(index);
-                self.add_message(
-                    relay,
-                    height,
-                    HeightMessage::RelayPart { part, routes: routes.clone() },
-                );
-            }
         }
     }
 

@@ -45,11 +45,7 @@ fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
         "verify_block" => return hardware.block_verification_time,
         "verify_synced_blocks" => 4000,
         "aggregate_shares" | "verify_certificates" | "build_chunk" => 1500,
-        "encode_growth"
-        | "validate_witness"
-        | "apply_credits"
-        | "apply_chunks"
-        | "verify_transactions" => 500,
+        "encode_growth" | "validate_witness" | "apply_chunks" | "verify_transactions" => 500,
         "write_snapshot" | "load_snapshot" | "store_snapshot_part" => 20_000,
         "store_slice_part" => 2000,
         _ => 50,

@@ -45,7 +45,6 @@ impl Scenario {
             &mut config.part_bytes,
             &mut config.max_direct_bytes,
             &mut config.max_upload_bytes,
-            &mut config.min_pipelined_bytes,
         ] {
             *size /= hardware.transaction_weight as usize;
         }
@@ -257,11 +256,11 @@ pub fn compute_same_block_share(blocks: &[BlockRecord]) -> f64 {
     for BlockRecord { chunks, finalized, head, .. } in blocks {
         for Chunk { header, .. } in chunks.iter().map(AsRef::as_ref) {
             for (destination, &count) in head.spec().iter_shards().zip(&header.credit_counts) {
-                let is_counted =
-                    finalized.block.body.find_chunk(destination).is_some_and(|chunk| {
-                        chunk.header.counts_batch(destination, header.height)
-                            || chunk.header.covers_batch(header.get_batch_id(destination))
-                    });
+                let is_counted = finalized
+                    .block
+                    .body
+                    .find_chunk(destination)
+                    .is_some_and(|chunk| chunk.header.counts_batch(destination, header.height));
                 sent_count += f64::from(count);
                 counted_count += f64::from(count * u16::from(is_counted));
             }

@@ -210,7 +210,8 @@ fn switches_to_version_2_once_and_only_in_a_block_without_chunks() {
 
 #[test]
 fn a_block_has_the_credited_form_of_a_chunk_exactly_if_it_has_its_source() {
-    let (genesis, states) = build_genesis(4, 4);
+    let ((genesis, states), version) = (build_genesis(4, 4), ProtocolVersion::V4);
+    let genesis = Genesis { version, ..genesis };
     let chain = TestChain::new((genesis.clone(), states.clone()));
     let mut ledger = basalt_runtime::testing::TestLedger::from_genesis(genesis, states);
     ledger.has_same_block_credits = true;
@@ -219,8 +220,10 @@ fn a_block_has_the_credited_form_of_a_chunk_exactly_if_it_has_its_source() {
         [0, 1].map(|index| chain.certify_header(built[index].chunk.header.clone(), usize::MAX));
     let [mut kept, mut dropped] = [vec![destination.clone(), source], vec![destination.clone()]]
         .map(|chunks| {
-            let block =
-                chain.propose_block(ValidatorId(0), BlockBody { chunks, ..BlockBody::default() });
+            let block = chain.propose_block(
+                ValidatorId(0),
+                BlockBody { version, chunks, ..BlockBody::default() },
+            );
             assert_eq!(chain.head.verify_signatures(&block), Ok(()));
             assert_eq!(encoding::decode(&encode(&block)).as_ref(), Ok(&block));
             block

@@ -16,7 +16,7 @@ const RECIPIENT: AccountId = AccountId(5);
 
 /// Returns the chunks of the source and the destination at height 1. The second credits the first.
 fn build_credited_pair() -> (TestLedger, BuiltChunk, BuiltChunk) {
-    let fixture = TestLedger::default();
+    let fixture = TestLedger::from_version(&TestConfig::default(), ProtocolVersion::V4);
     let transfers = [fixture.sign_transfer(SENDER, RECIPIENT, 7, 0)];
     let mut chunks =
         [SOURCE, DESTINATION].map(|id| fixture.build_chunk(id, &transfers, usize::MAX));

@@ -79,7 +79,9 @@ fn an_account_proof_binds_the_id_and_the_balance() {
 
 #[test]
 fn snapshots_and_replay_follow_the_chosen_form_of_each_chunk() {
-    let mut fixture = TestLedger { has_same_block_credits: true, ..TestLedger::default() };
+    let mut fixture =
+        TestLedger::from_version(&Default::default(), basalt_types::ProtocolVersion::V4);
+    fixture.has_same_block_credits = true;
     let (spec, recipient) = (fixture.spec().clone(), AccountId(4));
     let export_part = |state: &ShardState| {
         verify_snapshot_part(&state.summary(), 0, &state.freeze().encode_part(0).unwrap()).ok()

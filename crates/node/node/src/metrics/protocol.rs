@@ -61,7 +61,6 @@ define_protocol_metrics! {
         "Time for which each input occupies the event loop";
     finalized_transactions: Counter, "Transactions in finalized chunks of all shards";
     included_chunks: Counter, "Chunks in finalized blocks";
-    fallback_chunks: Counter, "Chunks whose same-block credits a finalized block dropped";
     missing_chunks: Counter, "Shards without a chunk in finalized blocks";
     omitted_chunks: Labeled<Counter>, "Missing chunks that this node produced or aggregated";
     produced_chunks: Counter, "Chunks that this node built";
@@ -176,7 +175,6 @@ impl ProtocolMetrics {
         self.missing_chunks
             .inc_by(u64::from(spec.shard_count()).saturating_sub(chunks.len() as u64));
         for chunk in chunks {
-            self.fallback_chunks.inc_by(chunk.dropped_credits.is_some().into());
             self.finalized_transactions.inc_by(chunk.header.transaction_count.into());
             self.witness_bytes.observe(chunk.witness_bytes.into());
             self.chunk_certified_seconds.observe(f64::from(chunk.certified_after_ms) / 1000.0);

@@ -3,7 +3,7 @@
 //! Decoding does not check that the parts form a codeword. Members that decode different bytes
 //! from a faulty producer's parts each validate their own, which is no worse than conflicting chunks.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use basalt_chain::Duties;
 use basalt_runtime::get_max_witness_bytes;
@@ -52,33 +52,27 @@ impl PartLayout {
     }
 }
 
-/// Which of a chunk's two witnesses a payload holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum PayloadKind {
-    /// The chunk's only payload: the transfer witness, followed by the credit witness if it has one.
-    Complete {
-        /// Size of the credit witness.
-        credit_bytes: u32,
-    },
-    /// The transfer witness.
-    Transfers,
-    /// The credit witness.
-    Credits,
+/// Encoded as five zero bytes. Release 0.4.0 uses the other values
+/// for same-block credits, and nodes drop such messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PayloadFormat;
+
+impl PayloadFormat {
+    const BYTES: [u8; 5] = [0; 5];
 }
 
-impl Default for PayloadKind {
-    fn default() -> Self {
-        Self::Complete { credit_bytes: 0 }
+impl BorshSerialize for PayloadFormat {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        Self::BYTES.serialize(writer)
     }
 }
 
-impl PayloadKind {
-    /// Returns the transfer witness and the credit witness in `payload`. Either may be empty.
-    pub fn split_payload(self, payload: &[u8]) -> (&[u8], &[u8]) {
-        payload.split_at(match self {
-            Self::Complete { credit_bytes } => payload.len().saturating_sub(credit_bytes as usize),
-            Self::Transfers => payload.len(),
-            Self::Credits => 0,
+impl BorshDeserialize for PayloadFormat {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        (<[u8; 5]>::deserialize_reader(reader)? == Self::BYTES).then_some(Self).ok_or_else(|| {
+            basalt_types::encoding::build_invalid_data(
+                "the witness has same-block credits; set protocol.same_block_credits = false on its producer",
+            )
         })
     }
 }
@@ -89,7 +83,7 @@ impl PayloadKind {
 pub struct PayloadId {
     pub shard: ShardId,
     pub is_backup: bool,
-    /// 0 for the first payload, 1 for its credit witness, and higher ones for growth.
+    /// 0 for the first payload, and from 2 on for growth.
     pub index: u8,
 }
 
@@ -101,10 +95,10 @@ pub struct Manifest {
     pub shard: ShardId,
     /// Whether the signer is the backup producer.
     pub is_backup: bool,
-    pub kind: PayloadKind,
+    pub format: PayloadFormat,
     /// How often the committee has grown. The payload goes only to the added members.
     pub growth_index: u8,
-    /// The index of the first part's relays. Each relay forwards one part with transfers for a chunk.
+    /// The index of the first part's relays. Each relay forwards one part for a chunk.
     pub first_relay_index: u16,
     /// Size of the committee that receives the witness.
     pub seat_count: u16,
@@ -116,7 +110,7 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// Returns the manifest of a witness without credits that a whole committee gets without repairs.
+    /// Returns the manifest of a witness that a whole committee gets without repairs.
     pub fn new(height: Height, shard: ShardId, seat_count: u16, layout: PartLayout) -> Self {
         Self {
             height,
@@ -125,7 +119,7 @@ impl Manifest {
             skipped_members: Bitmap::default(),
             layout,
             is_backup: false,
-            kind: PayloadKind::default(),
+            format: PayloadFormat,
             growth_index: 0,
             first_relay_index: 0,
             repair_delay_ms: u16::MAX,
@@ -135,7 +129,7 @@ impl Manifest {
     /// Returns the shard and the payload index.
     pub fn get_payload_id(&self) -> PayloadId {
         let index = match self.growth_index {
-            0 => (self.kind == PayloadKind::Credits).into(),
+            0 => 0,
             growth_index => growth_index.saturating_add(1),
         };
         PayloadId { shard: self.shard, is_backup: self.is_backup, index }

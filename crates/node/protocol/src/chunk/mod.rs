@@ -5,7 +5,6 @@
 //! components take their parent block, duties and deadlines from its [`ChunkHeight`].
 
 mod aggregator;
-mod batch_exchange;
 mod certificate_sender;
 mod coding;
 mod dissemination;
@@ -26,9 +25,8 @@ mod source;
 mod takeover;
 mod validation;
 
-pub use batch_exchange::{BatchOffer, SignedReceiptsRoot};
 pub use coding::{
-    Manifest, PartLayout, PayloadId, PayloadKind, WitnessPart, decode_witness, encode_witness,
+    Manifest, PartLayout, PayloadFormat, PayloadId, WitnessPart, decode_witness, encode_witness,
     initialize_coding_tables,
 };
 pub(crate) use dissemination::compute_max_layout;

@@ -10,18 +10,18 @@ use super::dissemination::Dissemination;
 use super::endorser::ValidatedChunk;
 use super::preparation::PreparedChunk;
 use super::producer::{Producer, Stage};
-use super::validation::{Validation, WitnessValidator};
+use super::validation::WitnessValidator;
 use super::{ChunkHeight, ChunkSource, ProposalState, progress::Progress};
 use crate::consensus::tally::Aggregation;
 use crate::context::{Context, outbox::Outbox};
-use crate::{Event, HeightMessage, WitnessPart};
+use crate::{Event, HeightMessage, HeightStep, WitnessPart};
 
 /// The result of a job for one chunk.
 #[allow(clippy::large_enum_variant, reason = "a Completion boxes it")]
 pub(crate) enum ChunkJobResult {
     ChunkBuilt(Result<Box<PreparedChunk>, BuildError>),
     GrowthEncoded(Vec<Arc<WitnessPart>>),
-    WitnessValidated { is_backup: bool, result: Result<Validation, String> },
+    WitnessValidated { is_backup: bool, result: Result<ValidatedChunk, String> },
     EndorsementsAggregated(Aggregation),
     EvidenceVerified { is_certificate: bool, is_valid: bool },
 }
@@ -94,11 +94,6 @@ impl ChunkPipeline {
             HeightMessage::PartRequest { payload_id, indexes } => {
                 self.dissemination.handle_request(context, height, from, payload_id, &indexes)
             }
-            HeightMessage::BatchOffer { offer, .. } => {
-                if let Some(producer) = self.producers.get_mut(&offer.destination) {
-                    producer.exchange.handle_offer(context, height, from, offer);
-                }
-            }
             HeightMessage::ChunkAnnouncement { header, witness_bytes } => {
                 if let Some(aggregator) = self.aggregators.get_mut(&header.shard) {
                     aggregator.handle_announcement(height, from, *header, witness_bytes);
@@ -138,14 +133,16 @@ impl ChunkPipeline {
                     sent.finish_growth(context, height, &mut self.dissemination, parts);
                 }
             }
-            ChunkJobResult::WitnessValidated { is_backup, result } => {
-                return self.witnesses.finish_validation(
-                    context,
-                    height,
-                    (shard, is_backup),
-                    result,
-                );
-            }
+            ChunkJobResult::WitnessValidated { is_backup, result } => match result {
+                Ok(validated) => {
+                    context.report_step(HeightStep::WitnessValidated);
+                    return Some(validated);
+                }
+                Err(reason) => {
+                    let producer = height.duties().select_producer(shard, is_backup);
+                    context.ban_peer(producer, format!("invalid witness: {reason}"));
+                }
+            },
             ChunkJobResult::EndorsementsAggregated(output) => {
                 self.aggregators.get_mut(&shard)?.finish_aggregation(context, output)
             }
@@ -192,9 +189,8 @@ impl ChunkPipeline {
         height.close_shards(&context.chain);
         for producer in self.producers.values_mut() {
             if let Stage::Sent(sent) = &mut producer.stage {
-                sent.send_results(context, context.chain.head.height());
+                sent.send_body(context);
             }
-            producer.exchange.report_broken_offers(context, height);
         }
         self.producers.retain(|&shard, producer| {
             height.is_open(shard)
@@ -203,7 +199,6 @@ impl ChunkPipeline {
         self.aggregators.retain(|&shard, _| height.is_open(shard));
         self.progress.retain(|&shard, _| height.is_open(shard));
         self.dissemination.remove_closed_shards(context, height);
-        self.witnesses.remove_closed_shards(height);
     }
 
     /// Reports why `block`, which is of this height, lacks the chunks that this node aggregates.

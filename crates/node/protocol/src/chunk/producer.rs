@@ -1,15 +1,14 @@
 //! One turn as a chunk producer: building the chunk at the start of its height, and sending it.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use basalt_runtime::BuildError;
-use basalt_types::{Feature, IncludedChunk, ReceiptBatch, ShardId};
+use basalt_types::{IncludedChunk, ShardId};
 
-use super::batch_exchange::BatchExchange;
 use super::certificate_sender::CertificateSender;
 use super::dissemination::Dissemination;
 use super::planner::COMPETING_BUDGET_DIVISOR;
-use super::preparation::{PreparedChunk, start_transfer_build};
+use super::preparation::{PreparedChunk, start_build};
 use super::{ChunkHeight, ChunkSource, progress::Decision, sent_chunk::SentChunk};
 use crate::OmissionCause;
 use crate::context::{Context, timers::Timers};
@@ -23,7 +22,7 @@ pub(super) enum Stage {
     Idle,
     /// The shard's earlier chunk is expected in the block. This passes its certificate on.
     Waiting(Option<Box<CertificateSender>>),
-    /// The chunk waits for its send time, or for the batches of its height.
+    /// The chunk waits for its send time.
     Prepared(Box<PreparedChunk>),
     Sent(Box<SentChunk>),
 }
@@ -36,7 +35,6 @@ pub(super) struct Producer {
     pub omission_cause: Option<OmissionCause>,
     /// The error of the latest attempt to build, if that failed.
     pub build_error: Option<BuildError>,
-    pub exchange: BatchExchange,
 }
 
 impl Producer {
@@ -46,7 +44,6 @@ impl Producer {
             stage: Stage::Pending(timers.now()),
             omission_cause: Some(OmissionCause::ProducerRecovering),
             build_error: None,
-            exchange: BatchExchange::new(shard),
         }
     }
 
@@ -95,7 +92,7 @@ impl Producer {
             let may_wait = context.timers.poll_deadline(height.start).is_pending();
             if source.is_current(&context.chain) && !(may_wait && source.is_awaiting_batch()) {
                 self.stage = Stage::Idle;
-                start_transfer_build(context, height, source, self.shard, budget_divisor);
+                start_build(context, height, source, self.shard, budget_divisor);
             }
         }
     }
@@ -123,7 +120,7 @@ impl Producer {
         }
     }
 
-    /// Sends the payload that is ready. Then announces the chunk, or first adds its credits.
+    /// Sends the witness and announces the chunk, once its send time has come.
     pub fn poll_prepared(
         &mut self,
         context: &mut Context,
@@ -131,60 +128,23 @@ impl Producer {
         source: &mut impl ChunkSource,
         dissemination: &mut Dissemination,
     ) {
-        if let Stage::Prepared(prepared) = &mut self.stage {
-            self.exchange.send_offers(context, height, std::mem::take(&mut prepared.offers));
-        }
-        self.exchange.poll_repeats(context, height);
-        let Stage::Prepared(prepared) = &mut self.stage else { return };
+        let Stage::Prepared(prepared) = &self.stage else { return };
         let send_time = height.start.saturating_sub(prepared.setup.plan.lead_time);
         if context.timers.poll_deadline(send_time).is_pending() {
             return;
         }
-        if !prepared.parts.is_empty() {
-            let parts = std::mem::take(&mut prepared.parts);
-            prepared.sent_at.get_or_insert(context.timers.now());
-            dissemination.send_payload(context, height, parts, &prepared.setup.recipients);
-        }
-        let mut batches = None;
-        if prepared.awaits_credits {
-            batches =
-                self.exchange.poll_batches(context, height, source, &prepared.setup.recipients);
-            if batches.is_none() {
-                return;
-            }
-        }
-        let Stage::Prepared(prepared) = std::mem::replace(&mut self.stage, Stage::Idle) else {
+        let Stage::Prepared(mut prepared) = std::mem::replace(&mut self.stage, Stage::Idle) else {
             return;
         };
-        match batches {
-            Some(batches) => prepared.start_credit_build(context, height, batches),
-            None => self.announce_chunk(context, height, source, *prepared),
-        }
-    }
-
-    fn announce_chunk(
-        &mut self,
-        context: &mut Context,
-        height: &ChunkHeight,
-        source: &mut impl ChunkSource,
-        prepared: PreparedChunk,
-    ) {
-        let chunk = &prepared.built.chunk;
-        source.remove_transactions(&prepared.built.invalid);
-        let credit_count: usize = chunk.body.incoming.iter().map(|batch| batch.credits.len()).sum();
-        let operation_count = chunk.body.transactions.len() + credit_count;
-        source.planner().record_own_chunk(operation_count, prepared.payload.bytes.len());
-        let find_delivery = |&ReceiptBatch { id, ref credits, .. }| {
-            let inbox_batch = prepared.inbox_batches.iter().find(|batch| batch.batch().id == id);
-            let batch = self.exchange.find_batch(id).or(inbox_batch.map(Arc::as_ref))?;
-            // The replicas get the transfers of a divided batch with its first part.
-            (batch.batch().credits.first() == credits.first()).then(|| batch.delivery().clone())
-        };
-        // Under the credit overlay, the replicas have had the batches since their debits.
-        let is_needed = !height.parent.rules().has(Feature::CreditOverlay);
-        let receipts =
-            chunk.body.incoming.iter().filter(|_| is_needed).filter_map(find_delivery).collect();
+        let parts = std::mem::take(&mut prepared.parts);
+        dissemination.send_payload(context, height, parts, &prepared.setup.recipients);
+        let (built, body) = (&prepared.built, &prepared.built.chunk.body);
+        source.remove_transactions(&built.invalid);
+        let credit_count: usize = body.incoming.iter().map(|batch| batch.credits.len()).sum();
+        source
+            .planner()
+            .record_own_chunk(body.transactions.len() + credit_count, built.witness.len());
         self.omission_cause = None;
-        self.stage = Stage::Sent(SentChunk::announce(context, height, prepared, receipts).into());
+        self.stage = Stage::Sent(SentChunk::announce(context, height, *prepared).into());
     }
 }

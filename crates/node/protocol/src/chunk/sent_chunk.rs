@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use basalt_chain::Committee;
+use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{Chunk, Feature, Height, IncludedChunk, ReceiptDelivery, ShardId};
+use basalt_types::{Chunk, Feature, IncludedChunk, ReceiptBatch, ReceiptDelivery, ShardId};
 
 use super::dissemination::Dissemination;
-use super::preparation::{ChunkSetup, Payload, PreparedChunk};
+use super::preparation::{ChunkSetup, PreparedChunk};
 use super::progress::EVIDENCE_DIVISOR;
 use super::{ChunkHeight, aggregator::Aggregator, growth::Growth};
 use crate::context::Context;
@@ -16,8 +17,8 @@ use crate::{Event, HeightMessage, HeightStep, Message, MulticastContent};
 /// A destination cannot verify a batch before a proposal has its chunk, so it requests a larger one.
 pub(crate) const MAX_PUSHED_BATCH_BYTES: usize = 256 << 10;
 
-/// Time from the start of a height at which results are sent even without a certificate.
-const RESULT_DELAY_MS: u32 = 450;
+/// Time from the start of a height at which the body is sent even without a certificate.
+const BODY_DELAY_MS: u32 = 450;
 
 /// An uncertified chunk is announced this long before its deadline. On a fast network the next
 /// producer would otherwise have the block first, and build.
@@ -35,7 +36,7 @@ enum Reported {
 pub(super) struct SentChunk {
     shard: ShardId,
     setup: ChunkSetup,
-    payload: Arc<Payload>,
+    witness: Arc<Vec<u8>>,
     growth: Growth,
     /// The committee before any growth. Its endorsements show progress sooner than a longer one's.
     first_committee: Committee,
@@ -43,9 +44,6 @@ pub(super) struct SentChunk {
     /// The chunk and the receipts that it applies, for the replicas. They wait so that they do not
     /// compete with witness parts.
     body: Option<(Arc<Chunk>, Vec<ReceiptDelivery>)>,
-    /// The outgoing receipts, and the last height whose producers have been sent them.
-    deliveries: Vec<ReceiptDelivery>,
-    delivered_height: Height,
 }
 
 /// Sends each of `deliveries` to its destination's next producer, which passes it on to all replicas.
@@ -59,24 +57,32 @@ fn send_batches(context: &mut Context, height: &ChunkHeight, deliveries: Vec<Rec
     }
 }
 
+/// Returns the transfers that the replicas need with `chunk`, which applies some of `batches`. Under
+/// the credit overlay they have had them since their debits.
+fn list_applied_deliveries(chunk: &Chunk, batches: &[Arc<VerifiedBatch>]) -> Vec<ReceiptDelivery> {
+    if chunk.header.version.has(Feature::CreditOverlay) {
+        return Vec::new();
+    }
+    let find_delivery = |ReceiptBatch { id, credits, .. }: &ReceiptBatch| {
+        let verified = batches.iter().find(|verified| verified.batch().id == *id)?;
+        // The replicas get the transfers of a divided batch with its first part.
+        (verified.batch().credits.first() == credits.first()).then(|| verified.delivery().clone())
+    };
+    chunk.body.incoming.iter().filter_map(find_delivery).collect()
+}
+
 impl SentChunk {
-    /// Announces `prepared`, whose payloads have been sent, and which applies `receipts`.
-    pub fn announce(
-        context: &mut Context,
-        height: &ChunkHeight,
-        prepared: PreparedChunk,
-        receipts: Vec<ReceiptDelivery>,
-    ) -> Self {
-        let PreparedChunk { setup, mut built, payload, sent_at, .. } = prepared;
-        let (header, witness_bytes) = (Box::new(built.chunk.header.clone()), payload.bytes.len());
+    /// Announces `prepared`, whose witness has been sent, and sends its batches.
+    pub fn announce(context: &mut Context, height: &ChunkHeight, prepared: PreparedChunk) -> Self {
+        let PreparedChunk { setup, built, inbox_batches, .. } = prepared;
+        let receipts = list_applied_deliveries(&built.chunk, &inbox_batches);
+        let (header, witness_bytes) = (Box::new(built.chunk.header.clone()), built.witness.len());
         let (shard, transaction_count) = (header.shard, built.chunk.body.transactions.len());
         let announcement =
             HeightMessage::ChunkAnnouncement { header, witness_bytes: witness_bytes as u32 };
         let aggregators = height.duties().list_aggregators(shard, setup.is_backup);
         height.send(context, aggregators, announcement);
-        if height.parent.rules().has(Feature::CreditOverlay) {
-            send_batches(context, height, std::mem::take(&mut built.deliveries));
-        }
+        send_batches(context, height, built.deliveries);
         context.report_step(HeightStep::ChunkBuilt);
         context.outbox.report_event(Event::ChunkProduced {
             shard,
@@ -85,14 +91,12 @@ impl SentChunk {
         });
         Self {
             shard,
-            growth: Growth::new(&setup.recipients, sent_at.unwrap_or(context.timers.now())),
+            growth: Growth::new(&setup.recipients, context.timers.now()),
             first_committee: setup.recipients.committee.clone(),
             setup,
-            payload: Arc::new(payload),
+            witness: Arc::new(built.witness),
             reported: Reported::Nothing,
             body: Some((Arc::new(built.chunk), receipts)),
-            deliveries: built.deliveries,
-            delivered_height: height.height(),
         }
     }
 
@@ -104,9 +108,9 @@ impl SentChunk {
     ) {
         let certificate = aggregator.get_certificate();
         if certificate.is_some()
-            || context.timers.poll_delay(context.chain.height_start, RESULT_DELAY_MS).is_ready()
+            || context.timers.poll_delay(context.chain.height_start, BODY_DELAY_MS).is_ready()
         {
-            self.send_results(context, context.chain.height());
+            self.send_body(context);
         }
         if let Some(certificate) = certificate {
             return self.report_progress(context, height, Reported::Certificate, Some(certificate));
@@ -115,7 +119,7 @@ impl SentChunk {
         if self.growth.poll(&mut context.timers, (height, self.shard), aggregator, recipients) {
             let (shard, member_count) = (self.shard, recipients.members.len());
             context.outbox.report_event(Event::CommitteeGrown { shard, member_count });
-            self.setup.start_growth(context, height, self.payload.clone(), self.growth.step_count);
+            self.setup.start_growth(context, height, self.witness.clone(), self.growth.step_count);
         }
         let notice_time =
             height.get_deadline().saturating_sub(context.timers.scale_ms(NOTICE_MARGIN_MS));
@@ -146,23 +150,8 @@ impl SentChunk {
         }
     }
 
-    /// Sends the body to the replicas once, and the receipts to the producers that need them first
-    /// if the block at `inclusion_height` includes the chunk.
-    pub fn send_results(&mut self, context: &mut Context, inclusion_height: Height) {
-        if self.delivered_height <= inclusion_height {
-            // Without same-block credits, the second producer needs a batch at once if the first
-            // one's chunk is omitted.
-            let producer_count = if context.chain.config.same_block_credits { 1 } else { 2 };
-            self.delivered_height = inclusion_height.next();
-            let head = context.chain.head.clone();
-            for delivery in &self.deliveries {
-                let heights =
-                    (1..=producer_count).map(|offset| inclusion_height.saturating_add(offset));
-                let producers = heights
-                    .map(|height| head.predict_chunk_producer(delivery.id.destination, height));
-                context.send(producers, Message::Receipts(vec![delivery.clone()]));
-            }
-        }
+    /// Sends the body to the replicas, once.
+    pub fn send_body(&mut self, context: &mut Context) {
         if let Some((chunk, receipts)) = self.body.take() {
             context.send([context.chain.identity().id], Message::Chunks(vec![chunk.clone()]));
             context.send_multicast(self.shard, MulticastContent::Chunk { chunk, receipts });

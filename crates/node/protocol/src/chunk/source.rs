@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use basalt_runtime::{VerifiedBatch, VerifiedTransaction};
-use basalt_types::{Hash, ValidatorId};
+use basalt_types::Hash;
 
 use super::Planner;
 use crate::{SharedShardView, context::height_context::HeightContext};
@@ -32,7 +32,4 @@ pub(crate) trait ChunkSource {
 
     /// Forgets transactions that a build has found invalid.
     fn remove_transactions(&mut self, hashes: &[Hash]);
-
-    /// Returns whether the batch offers of `producer` have caused too many fallbacks.
-    fn skips_offers(&self, producer: ValidatorId) -> bool;
 }

@@ -37,12 +37,12 @@ pub struct ProtocolConfig {
     /// How long before the start of its height a chunk may be sent after late chunks, for
     /// 1 s blocks. The endorsement deadline does not move.
     pub max_lead_ms: u16,
-    /// Exchanges batches with the other producers of a height, so that credits land in the block of
-    /// their debit. See `journal/same-block-credits.md`.
-    pub same_block_credits: bool,
-    /// A transfer witness of this size is sent before the exchange. A smaller one waits for its
-    /// credit witness, which halves the number of parts.
-    pub min_pipelined_bytes: usize,
+    /// Ignored. Release 0.4.0 needs `false` during a rolling upgrade, so homes have this key.
+    #[serde(skip_serializing)]
+    pub same_block_credits: Option<bool>,
+    /// Ignored, like `same_block_credits`, which it tuned.
+    #[serde(skip_serializing)]
+    pub min_pipelined_bytes: Option<usize>,
     /// Target size of a witness part.
     pub part_bytes: usize,
     /// Recovery parts that relays copy to the committee at once, as a percentage of the parts that
@@ -84,8 +84,8 @@ impl Default for ProtocolConfig {
             archive: false,
             max_chunk_bytes: 4 << 20,
             max_lead_ms: 500,
-            same_block_credits: true,
-            min_pipelined_bytes: 64 << 10,
+            same_block_credits: None,
+            min_pipelined_bytes: None,
             part_bytes: 60_000,
             spare_part_percent: 0,
             standby_part_percent: 40,

@@ -281,11 +281,6 @@ impl Node {
     fn dispatch_current(&mut self, from: ValidatorId, message: HeightMessage) {
         let (context, current) = (&mut self.context, &mut self.current);
         match message {
-            HeightMessage::BrokenOffers { shard, roots } => {
-                if let Some(replica) = self.replicas.get_mut(&shard) {
-                    replica.handle_broken_offers(&context.chain, from, &roots);
-                }
-            }
             HeightMessage::CertifiedChunk(chunk) => {
                 current.assembler.handle_chunk(context, &current.acknowledgements, from, *chunk)
             }

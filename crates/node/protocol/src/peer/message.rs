@@ -11,8 +11,8 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchOffer, HistoryCopy, HistoryRecords, HistoryRequest, Multicast, PartKey, PartRange,
-    PartRoles, PayloadId, Route, SafetyMessage, SignedReceiptsRoot, VotingState, WitnessPart,
+    HistoryCopy, HistoryRecords, HistoryRequest, Multicast, PartKey, PartRange, PartRoles,
+    PayloadId, Route, SafetyMessage, VotingState, WitnessPart,
 };
 
 /// Maximum size of an encoded message: the largest witness or chunk, plus framing.
@@ -68,6 +68,8 @@ pub enum RelayRole {
 /// A message that matters only while its height is being decided, or its chunks are includable.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 #[allow(missing_docs)]
 pub enum HeightMessage {
     /// Relay or chunk producer to committee member, with the roles of its region's relays.
@@ -78,12 +80,8 @@ pub enum HeightMessage {
     RelayRefusal { payload_id: PayloadId, index: u16 },
     /// Committee member to standby or chunk producer.
     PartRequest { payload_id: PayloadId, indexes: Bitmap },
-    /// Chunk producer to the producer of another shard.
-    BatchOffer { offer: Arc<BatchOffer>, is_repeat: bool },
-    /// The parent block's producer of `shard` to its replicas: offers that this block contradicts.
-    BrokenOffers { shard: ShardId, roots: Vec<SignedReceiptsRoot> },
-    /// Chunk producer to aggregators.
-    ChunkAnnouncement { header: Box<ChunkHeader>, witness_bytes: u32 },
+    /// Chunk producer to aggregators. Release 0.4.0 uses tags 4 and 5 for same-block credits.
+    ChunkAnnouncement { header: Box<ChunkHeader>, witness_bytes: u32 } = 6,
     /// Chunk producer to replicas: its certificate. Before that, a producer whose chunk is late sends
     /// no evidence, and then endorsements that fall short of a quorum.
     ChunkProgress { shard: ShardId, evidence: Option<Box<IncludedChunk>> },
@@ -119,7 +117,6 @@ impl HeightMessage {
                 | Self::RelayPart { .. }
                 | Self::RelayRefusal { .. }
                 | Self::PartRequest { .. }
-                | Self::BatchOffer { .. }
                 | Self::ChunkAnnouncement { .. }
                 | Self::ChunkProgress { .. }
                 | Self::Endorsement { .. }
@@ -324,9 +321,7 @@ impl Message {
         match self {
             Self::AtHeight(
                 _,
-                HeightMessage::WitnessPart { .. }
-                | HeightMessage::RelayPart { .. }
-                | HeightMessage::BatchOffer { is_repeat: true, .. },
+                HeightMessage::WitnessPart { .. } | HeightMessage::RelayPart { .. },
             ) => Priority::Witness,
             Self::AtHeight(..)
             | Self::HeadQuery { .. }

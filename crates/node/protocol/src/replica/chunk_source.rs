@@ -1,6 +1,6 @@
 //! A replica as the source of its shard's chunks.
 
-use basalt_types::{Hash, ValidatorId};
+use basalt_types::Hash;
 
 use super::Replica;
 use crate::chunk::{BuildInput, ChunkSource, Planner};
@@ -29,9 +29,5 @@ impl ChunkSource for Replica {
 
     fn remove_transactions(&mut self, hashes: &[Hash]) {
         self.ingress.mempool.remove(hashes);
-    }
-
-    fn skips_offers(&self, producer: ValidatorId) -> bool {
-        self.source_history.is_skipped(producer)
     }
 }

@@ -24,8 +24,8 @@ pub(super) struct FalseCredit {
 #[derive(Clone, Copy)]
 struct AppliedCredits {
     receipts_root: Hash,
-    /// The batch's unapplied credits before the block, or `None` if it bypassed the inbox.
-    previous_count: Option<u16>,
+    /// The batch's unapplied credits before the block.
+    previous_count: u16,
     remaining_count: u16,
 }
 
@@ -40,13 +40,7 @@ pub(super) struct CreditChecker {
 }
 
 impl CreditChecker {
-    /// `same_block_roots` are the batches that the latest block applied without the inbox.
-    pub fn observe_ledger(
-        &mut self,
-        ledger: &LedgerState,
-        shard: ShardId,
-        same_block_roots: &BTreeMap<BatchId, Hash>,
-    ) {
+    pub fn observe_ledger(&mut self, ledger: &LedgerState, shard: ShardId) {
         let (height, entries) = (ledger.height(), ledger.get_inbox(shard));
         let inbox = entries.into_iter().map(|entry| (entry.id, entry)).collect();
         let previous_inbox = std::mem::replace(&mut self.inbox, inbox);
@@ -54,17 +48,13 @@ impl CreditChecker {
         if std::mem::replace(&mut self.inbox_height, height).next() == height {
             let inbox_batches = previous_inbox.into_iter().filter_map(|(id, entry)| {
                 let remaining_count = self.inbox.get(&id).map_or(0, |entry| entry.credit_count);
-                let (receipts_root, previous_count) =
-                    (entry.receipts_root, Some(entry.credit_count));
+                let (receipts_root, previous_count) = (entry.receipts_root, entry.credit_count);
                 (remaining_count < entry.credit_count).then_some((
                     id,
                     AppliedCredits { receipts_root, previous_count, remaining_count },
                 ))
             });
-            let same_block_batches = same_block_roots.iter().map(|(&id, &receipts_root)| {
-                (id, AppliedCredits { receipts_root, previous_count: None, remaining_count: 0 })
-            });
-            self.applied_batches.insert(height, inbox_batches.chain(same_block_batches).collect());
+            self.applied_batches.insert(height, inbox_batches.collect());
         }
         let min_height = height.saturating_sub(RETENTION_BLOCKS);
         self.applied_batches.retain(|&height, _| height > min_height);
@@ -85,7 +75,7 @@ impl CreditChecker {
             |unapplied_count: u16| sent.credits.len().saturating_sub(unapplied_count.into());
         let range = match self.find_applied_credits(height, applied.id) {
             Some(AppliedCredits { previous_count, remaining_count, .. }) => {
-                previous_count.map_or(0, count_before)..count_before(remaining_count)
+                count_before(previous_count)..count_before(remaining_count)
             }
             // Without the inbox of that height, any consecutive credits pass.
             None => {
@@ -111,7 +101,9 @@ impl CreditChecker {
         let (height, incoming) = (chunk.header.height, &chunk.body.incoming);
         let mut ids = Vec::from_iter(incoming.iter().map(|batch| &batch.id));
         ids.sort_unstable();
+        // The same-block credits of stored history bypassed the inbox.
         if let Some(expected) = self.applied_batches.get(&height)
+            && chunk.header.same_block_credits.is_none()
             && !expected.keys().eq(ids)
         {
             let reason = "the incoming batches differ from those that left the inbox".to_owned();
@@ -159,10 +151,10 @@ mod tests {
     fn finalize_credit(ledger: &mut TestLedger) -> (CreditChecker, Chunk, Arc<VerifiedBatch>) {
         let mut checker = CreditChecker::default();
         ledger.advance(&[ledger.sign_transfer(AccountId(4), AccountId(5), 6, 0)]);
-        checker.observe_ledger(ledger.ledger(), ShardId(1), &BTreeMap::new());
+        checker.observe_ledger(ledger.ledger(), ShardId(1));
         let sent = ledger.batches.values().next().unwrap().clone();
         let chunk = ledger.advance(&[]).remove(1).chunk;
-        checker.observe_ledger(ledger.ledger(), ShardId(1), &BTreeMap::new());
+        checker.observe_ledger(ledger.ledger(), ShardId(1));
         (checker, chunk, sent)
     }
 
@@ -192,10 +184,10 @@ mod tests {
         ledger.advance(&Vec::from_iter((0..130).map(sign_transfer)));
         let (mut checker, sent) =
             (CreditChecker::default(), ledger.batches.values().next().unwrap().clone());
-        checker.observe_ledger(ledger.ledger(), ShardId(1), &BTreeMap::new());
+        checker.observe_ledger(ledger.ledger(), ShardId(1));
         let [first, mut second, third] = [(); 3].map(|()| {
             let chunk = ledger.include_chunks(&[ledger.build_chunk(ShardId(1), &[], 0)]).remove(0);
-            checker.observe_ledger(ledger.ledger(), ShardId(1), &BTreeMap::new());
+            checker.observe_ledger(ledger.ledger(), ShardId(1));
             assert_eq!(checker.check_chunk(&chunk, |_| Some(&sent)), Ok(()));
             chunk
         });

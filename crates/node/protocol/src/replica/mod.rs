@@ -15,14 +15,12 @@ mod ingress;
 pub(crate) mod job;
 mod receipts;
 mod snapshots;
-mod source_history;
 mod verification;
 
 use basalt_runtime::ShardState;
 use basalt_store::Store;
-use basalt_types::{Block, Chunk, Height, PeerId, ReceiptDelivery, ShardId, ValidatorId};
+use basalt_types::{Block, Chunk, Height, PeerId, ReceiptDelivery, ShardId};
 
-use self::source_history::SourceHistory;
 use self::{
     batch_forwarder::BatchForwarder,
     chunk_search::{ChunkSearch, is_search_needed},
@@ -37,7 +35,7 @@ use self::{
 };
 use crate::context::height_context::HeightContext;
 use crate::context::outbox::Outbox;
-use crate::{Event, Lane, ShardStatus, SignedReceiptsRoot, chunk::Planner, context::Context};
+use crate::{Event, Lane, ShardStatus, chunk::Planner, context::Context};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -50,7 +48,6 @@ pub(crate) struct Replica {
     pub details: DetailsCollector,
     pub ingress: Ingress,
     planner: Planner,
-    source_history: SourceHistory,
     credit_checker: CreditChecker,
     cycle_snapshot: CycleSnapshotWriter,
 }
@@ -67,7 +64,6 @@ impl Replica {
             details: DetailsCollector::new(shard),
             ingress: Ingress::new(context, shard),
             planner: Planner::new(&context.chain.config),
-            source_history: SourceHistory::default(),
             credit_checker: CreditChecker::default(),
             cycle_snapshot: CycleSnapshotWriter::default(),
         };
@@ -101,36 +97,14 @@ impl Replica {
             &context.chain,
             block.body.find_chunk(self.shard).map(|chunk| &chunk.header),
         );
-
-        if let Some(recent) = context.chain.recent_blocks.back() {
-            self.source_history.observe_block(recent);
-        }
         self.observe_head(context);
     }
 
     fn observe_head(&mut self, context: &mut Context) {
         self.receipts.observe_head(context);
         let chain = &context.chain;
-        self.credit_checker.observe_ledger(
-            chain.head.ledger(),
-            self.shard,
-            self.receipts.same_block_roots(),
-        );
+        self.credit_checker.observe_ledger(chain.head.ledger(), self.shard);
         self.ingress.mempool.advance(chain.head.ledger(), self.planner.plan().byte_budget);
-    }
-
-    /// Takes note of `roots` if `from` produced this shard's chunk for the head's block.
-    pub fn handle_broken_offers(
-        &mut self,
-        chain: &HeightContext,
-        from: ValidatorId,
-        roots: &[SignedReceiptsRoot],
-    ) {
-        if let Some(recent) = chain.recent_blocks.back()
-            && recent.duties.get_chunk_producer(self.shard) == from
-        {
-            self.source_history.check_offers(&chain.head, recent, roots);
-        }
     }
 
     pub fn handle_delivery(

@@ -28,8 +28,6 @@ pub(crate) struct ReceiptPool {
     shard: ShardId,
     /// The inbox at the head, with the `receipts_root` of each batch's chunk.
     inbox: BTreeMap<BatchId, Hash>,
-    /// The same for the same-block credits of the head's chunk.
-    same_block_roots: BTreeMap<BatchId, Hash>,
     verified: BTreeMap<BatchId, Arc<VerifiedBatch>>,
     /// The batches that the latest proposal adds to the inbox, each with its `receipts_root`.
     proposed: BTreeMap<BatchId, (Hash, Option<Arc<VerifiedBatch>>)>,
@@ -49,29 +47,11 @@ fn is_decided(chain: &HeightContext, id: BatchId) -> bool {
         || !chain.head.is_includable_later(id.height)
 }
 
-/// Returns the same-block credits of the head's chunk of `destination`. Those from earlier blocks
-/// are in `previous_inbox`.
-fn list_same_block_roots(
-    chain: &HeightContext,
-    destination: ShardId,
-    previous_inbox: &BTreeMap<BatchId, Hash>,
-) -> Option<BTreeMap<BatchId, Hash>> {
-    let body = &chain.recent_blocks.back()?.finalized.block.body;
-    let header = &body.find_chunk(destination)?.header;
-    let find_root = |source| {
-        let id = BatchId { height: header.get_execution_height(), source, destination };
-        let root = previous_inbox.get(&id).copied();
-        Some((id, root.or_else(|| Some(body.find_chunk(source)?.header.receipts_root))?))
-    };
-    header.iter_credited_sources().map(find_root).collect()
-}
-
 impl ReceiptPool {
     pub(super) fn new(shard: ShardId) -> Self {
         Self {
             shard,
             inbox: BTreeMap::new(),
-            same_block_roots: BTreeMap::new(),
             verified: BTreeMap::new(),
             proposed: BTreeMap::new(),
             unverified: BTreeMap::new(),
@@ -101,10 +81,6 @@ impl ReceiptPool {
         Some(counted.into_iter().flat_map(|CountedBatch { id, credit_count, .. }| {
             verified[&id].batch().credits.iter().rev().take(credit_count.into()).copied()
         }))
-    }
-
-    pub(super) fn same_block_roots(&self) -> &BTreeMap<BatchId, Hash> {
-        &self.same_block_roots
     }
 
     pub(super) fn is_in_inbox(&self, id: BatchId) -> bool {
@@ -188,8 +164,6 @@ impl ReceiptPool {
         let chain = &context.chain;
         let head_height = chain.head.height();
         let previous_inbox = std::mem::take(&mut self.inbox);
-        self.same_block_roots =
-            list_same_block_roots(chain, self.shard, &previous_inbox).unwrap_or_default();
         let ledger = chain.head.ledger();
         let chunk_height = ledger.shards()[self.shard.as_index()].last_chunk.height;
         if std::mem::replace(&mut self.chunk_height, chunk_height) != chunk_height {
@@ -240,7 +214,7 @@ impl ReceiptPool {
     fn verify_finalized(&mut self, context: &mut Context, delivery: ReceiptDelivery) {
         let id = delivery.id;
         if !self.verified.contains_key(&id)
-            && let Some(receipts_root) = self.inbox.get(&id).or(self.same_block_roots.get(&id))
+            && let Some(receipts_root) = self.inbox.get(&id)
             && let Ok(batch) = VerifiedBatch::new(&context.chain.spec, delivery, receipts_root)
         {
             self.insert_batch(context, Arc::new(batch));

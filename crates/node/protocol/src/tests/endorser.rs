@@ -6,8 +6,7 @@ use basalt_types::{PeerId, ShardId, ValidatorId};
 use self::Output::*;
 use super::fixture::{Step::*, *};
 use crate::{
-    Action, Event, HeightMessage, HeightStep, Lane, Manifest, PartLayout, PayloadKind, WitnessPart,
-    encode_witness,
+    Action, Event, HeightMessage, HeightStep, Lane, PartLayout, WitnessPart, encode_witness,
 };
 
 const SHARD: ShardId = ShardId(0);
@@ -43,7 +42,7 @@ fn start_member(witness: Vec<u8>) -> (TestNode, Vec<Arc<WitnessPart>>) {
     });
     let (member, mut manifest) = recorded.unwrap();
     manifest.layout = PartLayout { witness_bytes: witness.len() as u32, data_part_count: 2 };
-    (manifest.kind, manifest.repair_delay_ms) = (PayloadKind::default(), 150);
+    manifest.repair_delay_ms = 150;
     let mut node = TestNode::start_voting(member);
     // It may have endorsed its own chunk of another shard.
     node.actions.clear();
@@ -135,27 +134,27 @@ fn bans_the_sender_of_a_part_with_a_false_index() {
 }
 
 #[test]
-fn endorses_only_after_both_valid_payloads_in_either_order() {
-    let mut chunks = [LEDGER.build_chunk(SHARD, &[], usize::MAX)];
-    LEDGER.offer_batches(&mut chunks, &[]);
-    let valid = chunks[0].credit_witness.clone().unwrap();
-    for (credit_witness, order, expected) in [
-        (valid.clone(), [0, 1], Endorsed),
-        (valid, [1, 0], Endorsed),
-        (vec![0; 33], [0, 1], Banned(get_producer().into())),
-    ] {
-        let (mut node, parts) = start_member(build_witness(SHARD));
-        let payloads = [
-            (PayloadKind::Transfers, build_witness(SHARD)),
-            (PayloadKind::Credits, credit_witness),
-        ];
-        let parts = payloads.map(|(kind, payload)| {
-            let layout = PartLayout::new(payload.len(), payload.len());
-            let manifest = Manifest { kind, layout, ..parts[0].manifest.clone() };
-            encode_witness(LEDGER.spec(), &derive_network_key(get_producer()), manifest, payload)
-                .remove(0)
-        });
-        let [first, second] = order.map(|index| receive_part(&parts[index]));
-        node.check_steps(describe_action, [(first, vec![]), (second, vec![expected])]);
+fn keeps_the_wire_format_of_release_0_4_0_and_drops_its_credited_forms() {
+    use basalt_types::encoding::{decode, encode};
+    let (_, parts) = start_member(build_witness(SHARD));
+    let mut bytes = encode(&parts[0].manifest);
+    assert_eq!(bytes[..8], [1, 0, 0, 0, 0, 0, 0, 0]);
+    for offset in [3, 4] {
+        bytes[offset] ^= 1;
+        assert!(decode::<crate::Manifest>(&bytes).is_err(), "offset {offset}");
+        bytes[offset] ^= 1;
+    }
+    let header = Box::new(LEDGER.build_chunk(SHARD, &[], usize::MAX).chunk.header);
+    let messages = [
+        HeightMessage::PartRequest {
+            payload_id: parts[0].manifest.get_payload_id(),
+            indexes: Default::default(),
+        },
+        HeightMessage::ChunkAnnouncement { header, witness_bytes: 0 },
+        HeightMessage::ProposalRequest { round: basalt_types::Round(0) },
+    ];
+    for (message, tag) in messages.into_iter().zip([3, 6, 17]) {
+        assert_eq!(encode(&message)[0], tag);
+        assert_eq!(decode(&encode(&message)), Ok(message));
     }
 }

@@ -19,17 +19,8 @@ fn describe_action(action: &Action) -> Option<Output> {
     }
 }
 
-/// Returns the producer once it has the offer of the other shard.
 fn start_producer() -> TestNode {
-    let mut node = TestNode::start_voting(GENESIS.duties().get_chunk_producer(SHARD));
-    node.run_step(Replay(|message| matches!(message, HeightMessage::BatchOffer { .. })));
-    node
-}
-
-#[test]
-fn waits_for_a_silent_source_only_until_the_cutoff() {
     TestNode::start_voting(GENESIS.duties().get_chunk_producer(SHARD))
-        .check_steps(describe_action, [(AdvanceMs(179), vec![]), (AdvanceMs(1), vec![Part])]);
 }
 
 #[test]

@@ -3,4 +3,3 @@
 mod late_inclusion;
 mod locking;
 mod rejoining;
-mod root_choice;

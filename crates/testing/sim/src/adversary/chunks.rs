@@ -8,7 +8,7 @@ use basalt_protocol::{
     HeightMessage, Manifest, Message, Multicast, MulticastContent, PartLayout, SharedShardView,
     decode_witness, encode_witness,
 };
-use basalt_runtime::{BuiltChunk, validate_transfer_witness};
+use basalt_runtime::{BuiltChunk, validate_witness};
 use basalt_types::{Chunk, MAX_INDEPENDENT_SEATS, ShardId, SigningPayload};
 use rand::RngExt;
 
@@ -105,14 +105,11 @@ impl Adversary {
             let bytes: BTreeMap<_, _> =
                 matching.map(|part| (part.index, part.bytes.clone())).collect();
             if is_new && bytes.len() == usize::from(layout.data_part_count) {
-                let (context, payload) =
-                    (head.get_chunk_context(), decode_witness(layout, &bytes)?);
-                let (transfer_witness, credit_witness) = part.manifest.kind.split_payload(&payload);
-                let (chunk, state) = validate_transfer_witness(&context, transfer_witness).ok()?;
-                return state
-                    .validate_credit_witness(&context, chunk.clone(), credit_witness)
-                    .ok()
-                    .or(Some(chunk));
+                return validate_witness(
+                    &head.get_chunk_context(),
+                    &decode_witness(layout, &bytes)?,
+                )
+                .ok();
             }
         }
         None
@@ -190,8 +187,5 @@ fn forge_chunk(
     let (state, context) = (view.read().as_ref()?.state.clone(), chain.head().get_chunk_context());
     let transactions = original.body.transactions.clone();
     let forger = Forger { chain, context, state, transactions };
-    if behavior == Behavior::Mint && original.split_incoming().0.is_empty() {
-        return forger.inflate_same_block_credit(original.clone());
-    }
     forger.forge_chunk(behavior)
 }

@@ -20,9 +20,6 @@ fn list_applicable_behaviors(message: &Message) -> &'static [Behavior] {
             HeightMessage::WitnessPart { .. }
             | HeightMessage::RelayPart { .. }
             | HeightMessage::Candidate(_) => &[CorruptData, WithholdData],
-            HeightMessage::BatchOffer { .. } => {
-                &[EquivocateOffers, InventOffers, CorruptData, WithholdData]
-            }
             HeightMessage::Endorsement { .. } => &[InvalidShares, WithholdData],
             HeightMessage::Vote(_) => &[InvalidShares],
             HeightMessage::Acknowledgement { .. } => &[InvalidShares, FalseSnapshotOffers],
@@ -88,9 +85,6 @@ impl Adversary {
                 | HeightMessage::Vote(basalt_protocol::SignedVote { share, .. }) => {
                     // The first byte makes the share invalid, and the last one makes it malformed.
                     share.0[if self.rng.random() { 0 } else { 95 }] ^= 2;
-                }
-                HeightMessage::BatchOffer { offer, .. } if behavior != Behavior::CorruptData => {
-                    self.forge_offer(sender, *height, Arc::make_mut(offer), behavior)
                 }
                 HeightMessage::CertifiedChunk(chunk) => {
                     let parent = chain.find_head(height.saturating_sub(1));

@@ -11,8 +11,8 @@ use basalt_runtime::{
 };
 use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Chunk, Credit, CurrencyId, Height, Operation, Reference,
-    SecretKey, ShardSummary, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, Credit, CurrencyId, Height, Operation, Reference, SecretKey,
+    ShardSummary, SignedTransaction, Transaction,
 };
 
 use super::Behavior;
@@ -110,25 +110,6 @@ impl Forger<'_> {
             built.chunk = validate_witness(&self.context, &built.witness).ok()?;
         }
         Some(built)
-    }
-
-    /// Inflates a credit of `chunk`, which must apply no inbox batch. The header still commits to
-    /// the true roots of its sources, so a block keeps the credit.
-    pub fn inflate_same_block_credit(self, mut chunk: Chunk) -> Option<BuiltChunk> {
-        chunk.body.incoming.first_mut()?.credits[0].amount = FORGED_AMOUNT;
-        chunk.header.body_hash = chunk.body.compute_hash();
-        let error = self.state.execute_certified(&self.context.spec, &chunk).err()?;
-        let ExecutionError::StateRoot { expected, .. } = error else { return None };
-        chunk.header.state_root = expected;
-        let candidates = self.list_candidates(&self.context.spec);
-        let mut built =
-            build_chunk(&self.context, &self.state, &[], &candidates, 1 << 20, false).ok()?;
-        replace_bytes(
-            &mut built.witness,
-            &built.chunk.header.compute_hash().0,
-            &chunk.header.compute_hash().0,
-        )?;
-        Some(BuiltChunk { chunk, ..built })
     }
 
     fn get_min_expiry_height(&self) -> Height {

@@ -6,10 +6,9 @@
 //! Their behaviors, by role:
 //!
 //! - Chunk producer: mint, overdraw, forge a signature, repeat a payment id, replay or skip credit
-//!   batches, conflicting chunks, certificates released one or two blocks late; incomplete, padded
+//!   batches, decline before applying counted ones, withhold batches, conflicting chunks,
+//!   certificates released one or two blocks late; incomplete, padded
 //!   or differently split witnesses through relays.
-//! - Source of same-block credits: offers without a chunk, under a false root, or of invented,
-//!   invalid and overflowing credits; corrupt or withheld offers.
 //! - Endorser, relay: endorse every forgery, invalid signature shares, corrupt or withheld parts,
 //!   bodies and credit batches.
 //! - Proposer, collector: short or forged certificates, forged earlier prevotes, equivocation,
@@ -27,7 +26,6 @@ mod coalition;
 mod data;
 mod flooding;
 mod forgery;
-mod offers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -103,14 +101,10 @@ pub enum Behavior {
     /// Votes to time out honest rounds at once, and withholds their proposals, votes and
     /// certificates.
     ObstructRounds,
-    /// Offers its batches and sends no witness, in its turns as a chunk producer.
+    /// Sends its batches and no witness, in its turns as a chunk producer.
     WithholdChunks,
     /// Keeps the certificate of its chunk secret, and offers it one or two blocks later.
     DelayCertificates,
-    /// Offers its batches under another `receipts_root` than that of its chunk.
-    EquivocateOffers,
-    /// Offers batches that its chunk does not emit.
-    InventOffers,
     /// Proposes a new block instead of a locked one, and claims the latter's prevotes for it.
     ForgedPrevotes,
     /// Answers pings with a false clock, and proposes future timestamps.

@@ -1,6 +1,6 @@
 //! Counts the late chunks of a run, by what coincided with each.
 
-use basalt_types::{Chunk, ChunkHeader, Height, IncludedChunk};
+use basalt_types::{Chunk, ChunkHeader, Height};
 
 use super::{BlockRecord, Checker};
 use crate::{Counters, adversary::Adversary};
@@ -10,10 +10,10 @@ const RESTART_BLOCKS: u64 = 3;
 
 impl Checker {
     pub fn count_late_chunks(&self, adversary: &Adversary, counters: &mut Counters) {
-        for BlockRecord { finalized, chunks, .. } in &self.blocks {
-            for (included, chunk) in finalized.block.body.chunks.iter().zip(chunks) {
-                if included.header.delay_blocks > 0 {
-                    for (name, holds) in self.classify_late_chunk(adversary, included, chunk) {
+        for BlockRecord { chunks, .. } in &self.blocks {
+            for chunk in chunks {
+                if chunk.header.delay_blocks > 0 {
+                    for (name, holds) in self.classify_late_chunk(adversary, chunk) {
                         counters.add(name, holds.into());
                     }
                 }
@@ -24,7 +24,6 @@ impl Checker {
     fn classify_late_chunk(
         &self,
         adversary: &Adversary,
-        included: &IncludedChunk,
         Chunk { header, body }: &Chunk,
     ) -> [(&'static str, bool); 12] {
         let (spec, execution_height) = (self.head().spec(), header.get_execution_height());
@@ -46,8 +45,8 @@ impl Checker {
         [
             ("late.by_one_block", header.delay_blocks == 1),
             ("late.by_two_blocks", header.delay_blocks == 2),
-            ("late.with_same_block_credits", header.same_block_credits.is_some()),
-            ("late.with_fallback", included.dropped_credits.is_some()),
+            ("late.with_counted_batches", body.credit_heights.iter().any(|height| height.0 > 0)),
+            ("late.with_uncounted_batches", body.credit_heights.contains(&Height(0))),
             ("late.with_conflicting_chunk", !conflicting_heights.is_empty()),
             (
                 "late.with_newer_conflicting_chunk",

@@ -121,9 +121,6 @@ pub(crate) fn count_weighted_bytes(message: &Message) -> usize {
         Message::Multicast { multicast, .. } => {
             multicast.clone().into_messages().iter().map(count_weighted_bytes).sum()
         }
-        Message::AtHeight(_, HeightMessage::BatchOffer { offer, .. }) => {
-            offer.delivery.as_ref().map_or(0, |delivery| count_encoded_bytes(&delivery.transfers))
-        }
         Message::Transactions { transactions, .. } => count_encoded_bytes(transactions),
         Message::Chunks(chunks) => {
             chunks.iter().map(|chunk| count_encoded_bytes(&chunk.body.transactions)).sum()

@@ -145,12 +145,7 @@ fn replicas_report_an_overdraft_that_twelve_seats_certified() {
         panic!("{result:?}")
     };
     assert_eq!(height, forged_height);
-    let body = &simulation.blocks()[forged_height.0 as usize - 1].finalized.block.body;
-    for shard in differing_shards {
-        let header = &body.find_chunk(shard).unwrap().header;
-        let is_credited = header.same_block_credits.is_some();
-        assert!(shard > forged_shard || (shard < forged_shard && is_credited), "shard {shard}");
-    }
+    assert!(differing_shards.iter().all(|&shard| shard > forged_shard), "{differing_shards:?}");
 }
 
 #[test]

@@ -35,7 +35,6 @@ mod repair;
 mod rollbacks;
 mod round_timeouts;
 mod routing;
-mod same_block;
 mod seeds;
 mod shard_recovery;
 mod stalls;

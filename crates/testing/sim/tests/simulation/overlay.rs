@@ -249,7 +249,6 @@ fn an_activation_under_load_counts_the_rest_of_partly_applied_batches() -> TestR
     let scenario = Scenario { account_count: 4000, ..build_scenario(8) };
     let mut scenario = Scenario { genesis_version: ProtocolVersion::V4, ..scenario };
     scenario.config.max_chunk_bytes = 26_000;
-    scenario.config.same_block_credits = false;
     (scenario.workload.requests_per_second, scenario.workload.recipients) =
         (5, Recipients::Shard(ShardId(0)));
     scenario.plan_change(vec![Edit::ActivateVersion { version: 5, is_forced: false }]);
@@ -284,4 +283,41 @@ fn an_activation_under_load_counts_the_rest_of_partly_applied_batches() -> TestR
         SECOND,
     );
     simulation.run_until_recovered()
+}
+
+#[test]
+fn the_credit_window_of_a_shard_grows_with_its_credits() -> TestResult {
+    let mut scenario =
+        Scenario { region_count: 1, account_count: 4000, ..Scenario::new(get_seed(), 8, 8) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    let get_window = |blocks: &[BlockRecord]| {
+        list_chunks(blocks, ShardId(0)).last().unwrap().header.credit_demands[0]
+    };
+    assert!(get_window(finalize_blocks(&mut simulation, 4)?) <= 4096);
+    let replica = list_replicas(&simulation, ShardId(1))[0];
+    for nonce in 0..3 {
+        for index in 1..500 {
+            let accounts = [8 * index + 1, 8 * index].map(AccountId);
+            simulation.submit_transaction(replica, build_transfer(&simulation, accounts, nonce, 1));
+        }
+        finalize_blocks(&mut simulation, 1)?;
+    }
+    assert!(get_window(finalize_blocks(&mut simulation, 1)?) > 8000);
+    Ok(())
+}
+
+/// Members would ban a producer whose witness exceeded the limit.
+#[test]
+fn full_chunks_stay_within_the_size_limit() -> TestResult {
+    let mut scenario = Scenario { account_count: 64, ..Scenario::new(get_seed(), 4, 2) };
+    scenario.workload.requests_per_second = 60;
+    let parameters = &mut scenario.parameters;
+    parameters.max_witness_bytes = 4096;
+    (parameters.min_applied_credits, parameters.max_batch_credits) = (4, 1);
+    let mut simulation = start_simulation(scenario)?;
+    let chunks = list_chunks(finalize_blocks(&mut simulation, 30)?, ShardId(0));
+    assert_eq!(chunks.len(), 30);
+    assert!(chunks.iter().any(|chunk| chunk.witness_bytes > 4096 * 31 / 32));
+    Ok(())
 }

@@ -1,8 +1,8 @@
 //! How producers choose committees and send times.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::time::Duration;
 
-use basalt_protocol::{HeightMessage, Message, PayloadKind, ShardStatus};
+use basalt_protocol::{HeightMessage, Message, ShardStatus};
 use basalt_sim::{FaultKind, Outage, Recipients, Scenario, Simulation, Violation, Workload};
 use basalt_types::{MAX_INDEPENDENT_SEATS, PeerId, ShardId};
 
@@ -224,27 +224,5 @@ fn only_late_shard_of_several_regions_keeps_its_large_chunks() -> TestResult {
         }
     }
     assert!(late_chunk_count >= 7, "late_chunk_count {late_chunk_count}");
-    Ok(())
-}
-
-#[test]
-fn producers_defer_credits_only_while_the_network_is_congested() -> TestResult {
-    let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 8, 8) };
-    scenario.config.max_lead_ms = 0;
-    let mut simulation = start_simulation(scenario)?;
-    for (delay_ms, expected) in [(700, false), (0, true)] {
-        let first_height = simulation.head().height().saturating_add(6);
-        let has_credit_witness = Rc::new(Cell::new(false));
-        let shared_flag = has_credit_witness.clone();
-        simulation.set_interceptor(build_filter(move |_, _, message| {
-            let Some(manifest) = find_manifest(message) else { return Some(Duration::ZERO) };
-            if manifest.height >= first_height && manifest.kind != PayloadKind::default() {
-                shared_flag.set(true);
-            }
-            Some(Duration::from_millis(delay_ms))
-        }));
-        finalize_blocks(&mut simulation, 10)?;
-        assert_eq!(has_credit_witness.get(), expected, "delay_ms={delay_ms}");
-    }
     Ok(())
 }

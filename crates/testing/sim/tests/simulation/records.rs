@@ -12,7 +12,6 @@ fn records_match_the_model_while_replicas_lose_power_and_chunks_are_late_or_lost
     let mut scenario =
         Scenario { genesis_version: ProtocolVersion::V5, ..Scenario::new(get_seed(), 16, 4) };
     (scenario.account_count, scenario.workload.requests_per_second) = (64, 40);
-    scenario.config.same_block_credits = false;
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 5)?;
     let replicas = list_replicas(&simulation, ShardId(0));

@@ -15,8 +15,6 @@
 //! - Proven demand: 1 KiB for each transaction and incoming credit of the shard's busiest block
 //!   since its last two chunks, and for each credit in its inbox. A shard that turns hot grows
 //!   several times over in each block.
-//! - Credit witness: As a separate payload it has its own allowance: a quarter of the base, and 1
-//!   KiB for each of those incoming credits.
 //! - Growth: The payloads for added members use further relays of the same allowance. The producer
 //!   sends what does not fit itself.
 //! - Backup: It has half of the allowance again, so that it cannot use up the producer's.
@@ -32,12 +30,10 @@ use basalt_types::{BlockBody, ShardId};
 use super::routes::PREFERRED_MIN_PART_COUNT;
 use crate::chunk::coding::MAX_DATA_PART_COUNT;
 use crate::context::height_context::HeightContext;
-use crate::{Manifest, PartLayout, PayloadKind, chunk::ChunkHeight};
+use crate::{Manifest, PartLayout, chunk::ChunkHeight};
 
 /// The base allowances of all shards together give each validator this much to receive.
 const BASE_BYTES_PER_VALIDATOR: usize = 2 << 20;
-/// A credit witness gets a smaller base, because the inbox takes what does not fit.
-const CREDIT_BASE_DIVISOR: usize = 4;
 /// A backup producer has relays of its own, so that it cannot use up the producer's, but fewer.
 const BACKUP_DIVISOR: usize = 2;
 /// Two to five times the usual size, by which factor a shard's chunks can grow in each block.
@@ -57,17 +53,15 @@ struct Demand {
     /// Number of recipients in a healthy network.
     usual_recipient_count: usize,
     /// The most transactions and credits that a recent block had for the shard, plus the credits in
-    /// its inbox. The shard's credit window follows from this. A credit witness gets only the credits
-    /// of that block.
+    /// its inbox. The shard's credit window follows from this.
     operation_count: usize,
     /// Credits that a chunk applies whatever its byte budget.
     forced_credit_count: usize,
 }
 
-fn compute_base_bytes(height: &ChunkHeight, kind: PayloadKind) -> usize {
+fn compute_base_bytes(height: &ChunkHeight) -> usize {
     BASE_BYTES_PER_VALIDATOR * height.parent.validators().validator_count()
         / usize::from(height.parent.spec().shard_count())
-        / if kind == PayloadKind::Credits { CREDIT_BASE_DIVISOR } else { 1 }
 }
 
 /// Returns whether relays forward a permitted payload even if its producer has wasted earlier ones.
@@ -79,7 +73,7 @@ pub(super) fn is_small_payload(
     let PartLayout { witness_bytes, data_part_count } = manifest.layout;
     manifest.growth_index == 0
         && usize::from(data_part_count) <= PREFERRED_MIN_PART_COUNT
-        && witness_bytes as usize * recipient_count <= compute_base_bytes(height, manifest.kind)
+        && witness_bytes as usize * recipient_count <= compute_base_bytes(height)
 }
 
 /// The layouts that relays forward.
@@ -94,18 +88,15 @@ impl RelayAllowance {
     pub fn new(
         height: &ChunkHeight,
         shard: ShardId,
-        kind: PayloadKind,
         is_backup: bool,
         recipient_count: usize,
     ) -> Self {
         let (ledger, validator_count) =
             (height.parent.ledger(), height.parent.validators().validator_count());
-        let has_transfers = kind != PayloadKind::Credits;
         let count_operations = |body: &BlockBody| {
             let headers = body.chunks.iter().map(|chunk| &chunk.header);
             let counts = headers.map(|header| {
-                usize::from(has_transfers && header.shard == shard)
-                    * header.transaction_count as usize
+                usize::from(header.shard == shard) * header.transaction_count as usize
                     + usize::from(header.credit_counts[shard.as_index()])
             });
             counts.sum::<usize>()
@@ -118,13 +109,12 @@ impl RelayAllowance {
                 is_recent
             });
         let recent_count = bodies.map(count_operations).max().unwrap_or(0);
-        let inbox = if has_transfers { ledger.get_inbox(shard) } else { Vec::new() };
+        let inbox = ledger.get_inbox(shard);
         let credit_counts = || inbox.iter().map(|entry| usize::from(entry.credit_count));
-        let mandatory_count =
-            if has_transfers { ledger.count_due_credits(height.parent.spec(), shard) } else { 0 };
+        let mandatory_count = ledger.count_due_credits(height.parent.spec(), shard);
         let shortest_size = height.duties().get_quorum_table().round_up_size(0);
         let demand = Demand {
-            base_bytes: compute_base_bytes(height, kind),
+            base_bytes: compute_base_bytes(height),
             usual_recipient_count: validator_count.min(2 * usize::from(shortest_size.seat_count)),
             operation_count: recent_count + credit_counts().sum::<usize>(),
             forced_credit_count: credit_counts().fold(mandatory_count, usize::max),
@@ -140,7 +130,7 @@ impl RelayAllowance {
         manifest: &Manifest,
         recipient_count: usize,
     ) -> bool {
-        Self::new(height, manifest.shard, manifest.kind, manifest.is_backup, recipient_count)
+        Self::new(height, manifest.shard, manifest.is_backup, recipient_count)
             .skip_relays(manifest.first_relay_index)
             .permits_layout(manifest.layout)
     }
@@ -200,8 +190,8 @@ pub(crate) fn compute_max_layout(
 ) -> PartLayout {
     let mut height = ChunkHeight::new(chain);
     height.recent_blocks.retain(|_| has_demand);
-    let Manifest { shard, kind, is_backup, .. } = *manifest;
-    let allowance = RelayAllowance::new(&height, shard, kind, is_backup, recipient_count);
+    let Manifest { shard, is_backup, .. } = *manifest;
+    let allowance = RelayAllowance::new(&height, shard, is_backup, recipient_count);
     PartLayout {
         witness_bytes: allowance.get_max_witness_bytes() as u32,
         data_part_count: allowance.max_data_part_count as u16,

@@ -33,7 +33,7 @@ use self::{
 };
 use super::{ChunkHeight, growth::MAX_GROWTH_COUNT, recipients::Recipients};
 use crate::context::Context;
-use crate::{HeightMessage, HeightStep, Manifest, PayloadId, PayloadKind, WitnessPart};
+use crate::{HeightMessage, HeightStep, Manifest, PayloadId, WitnessPart};
 
 /// The first payload with its id that the producer signed.
 struct Slot {
@@ -79,7 +79,7 @@ fn find_slot<'a>(
                 context.ban_peer(from, "invalid witness manifest");
                 return None;
             };
-            if slot.assembly.is_some() && part.manifest.kind != PayloadKind::Credits {
+            if slot.assembly.is_some() {
                 context.report_step(HeightStep::FirstPartReceived);
             }
             entry.insert(slot)
@@ -132,9 +132,7 @@ impl Dissemination {
             return None;
         }
         let parts = assembly.add_part(&context.timers, height, from, part, roles)?;
-        if part.manifest.kind != PayloadKind::Transfers {
-            context.report_step(HeightStep::WitnessReceived);
-        }
+        context.report_step(HeightStep::WitnessReceived);
         Some(parts)
     }
 

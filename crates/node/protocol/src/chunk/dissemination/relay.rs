@@ -9,7 +9,7 @@ use super::allowance::is_small_payload;
 use super::routes::{Route, get_region, group_by_region};
 use super::{Dissemination, RelayAllowance, find_slot};
 use crate::chunk::ChunkHeight;
-use crate::{HeightMessage, PayloadKind, WitnessPart, context::Context};
+use crate::{HeightMessage, WitnessPart, context::Context};
 
 pub(super) struct RelayState {
     /// The recipients by region index. It is empty if the payload exceeds the allowance, which
@@ -22,7 +22,6 @@ pub(super) struct RelayState {
 pub(super) struct RelayDuty {
     shard: ShardId,
     is_backup: bool,
-    is_credit_witness: bool,
     region_index: u16,
     relay_index: u16,
 }
@@ -32,7 +31,6 @@ impl RelayDuty {
         Self {
             shard: manifest.shard,
             is_backup: manifest.is_backup,
-            is_credit_witness: manifest.kind == PayloadKind::Credits,
             region_index,
             relay_index: manifest.first_relay_index.wrapping_add(*index),
         }

@@ -100,16 +100,6 @@ const HOT_FACTOR: usize = 3;
 /// It sends early enough for a certificate at this time after the start of its height.
 const HOT_TARGET_MS: u32 = 300;
 
-/// A block is congested if it has timely chunks of less than this share of the running shards.
-/// Same-block credits would then only fall back, and waiting for them makes more chunks late.
-const MIN_TIMELY_SHARE: f64 = 0.875;
-/// A certificate within this time leaves room for the exchange of batches, and for one chunk with
-/// the credits of two blocks.
-const EXCHANGE_CERTIFICATE_LIMIT_MS: u32 = 400;
-/// One omitted source makes all its destinations fall back. After a certificate that is later than
-/// this, their next chunks would all be late, because they would have the credits of two blocks.
-const FALLBACK_CERTIFICATE_LIMIT_MS: u32 = 450;
-
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 const MIN_REPAIR_DELAY_MS: u32 = 30;
 /// The part of a certificate's latency that is not spent in queues.
@@ -125,8 +115,6 @@ pub(crate) struct Plan {
     pub(super) build_time: Duration,
     /// How long members wait for the next part before they pull.
     pub(super) repair_delay: Duration,
-    /// Whether the chunk leaves the credits of its own height to the inbox.
-    pub(super) defers_credits: bool,
 }
 
 /// When a certificate arrived, and when the height of its chunk started.
@@ -150,10 +138,6 @@ pub(super) struct Observation {
     age_blocks: u64,
     /// Whether any chunk of the block is late.
     has_late_chunk: bool,
-    /// Whether the block's timely chunks are fewer than [`MIN_TIMELY_SHARE`] of the running shards.
-    is_congested: bool,
-    /// Whether the block has fewer chunks than running shards.
-    has_omitted_chunk: bool,
     /// Whether the network has one region, and the block has a timely chunk of every other shard.
     is_network_fast: bool,
     proposal_delay: Option<Duration>,
@@ -182,13 +166,9 @@ impl Observation {
             body.chunks.iter().map(|chunk| chunk.header.transaction_count as usize).sum();
         let timely_count = body.count_timely_chunks();
         let is_timely = own_chunk.is_some_and(|chunk| chunk.header.delay_blocks == 0);
-        let running_count =
-            head.spec().iter_shards().filter(|&shard| !head.ledger().is_stalled(shard)).count();
         Self {
             is_network_fast: head.topology().region_count() == 1
                 && timely_count + usize::from(!is_timely) == usize::from(head.spec().shard_count()),
-            is_congested: timely_count < (MIN_TIMELY_SHARE * running_count as f64) as usize,
-            has_omitted_chunk: body.chunks.len() < running_count,
             operation_count: own_chunk.map(|chunk| {
                 chunk.header.transaction_count as usize + count_applied_credits(heads, shard, body)
             }),
@@ -237,7 +217,7 @@ pub(crate) struct Planner {
     /// The reported bytes of an operation in the shard's latest two chunks, newest first.
     reported_operation_bytes: [Option<f64>; 2],
     /// The lead of all shards that are neither hot nor omitted. It should be the same on all nodes,
-    /// because the exchange of batches makes every shard wait for the last one.
+    /// because a block waits for its last chunk.
     common_lead_time: Duration,
     /// Its upper bound, which follows from the blocks alone and so is the same on all nodes.
     lead_limit: Duration,
@@ -334,22 +314,7 @@ impl Planner {
             build_time,
             repair_delay: timers.scale_ms(MIN_REPAIR_DELAY_MS)
                 + queueing_time.min(timers.scale_ms(CERTIFICATE_TARGET_MS)) / 3,
-            defers_credits: self.should_defer_credits(timers, observation),
         };
-    }
-
-    fn should_defer_credits(&self, timers: &Timers, observation: Observation) -> bool {
-        if self.plan.defers_credits {
-            return self.latency > timers.scale_ms(EXCHANGE_CERTIFICATE_LIMIT_MS);
-        }
-        // A proposer can make a block look congested, but cannot delay a certificate.
-        let is_certified_after = |limit_ms| {
-            (observation.certificate_time).is_some_and(|time| {
-                time.received_at > time.height_start + timers.scale_ms(limit_ms)
-            })
-        };
-        (observation.is_congested && is_certified_after(EXCHANGE_CERTIFICATE_LIMIT_MS))
-            || (observation.has_omitted_chunk && is_certified_after(FALLBACK_CERTIFICATE_LIMIT_MS))
     }
 
     fn update_budget(

@@ -404,29 +404,3 @@ fn repair_delay_grows_with_the_queueing_time_up_to_a_bound() {
         .map(|delay_ms| TestPlanner::new().observe_block(build_block(10, delay_ms)).repair_delay);
     assert_eq!(delays.map(|delay| delay.as_millis()), [30, 130, 446]);
 }
-
-#[test]
-fn defers_credits_from_a_congested_block_until_a_certificate_is_early() {
-    let build_congested =
-        |delay_ms| Observation { is_congested: true, ..build_block(10, delay_ms) };
-    let mut planner = TestPlanner::new();
-    let steps = [
-        (build_block(10, 590), false),
-        (build_congested(400), false),
-        (build_congested(401), true),
-        (build_block(10, 401), true),
-        (build_block(10, 400), false),
-        (build_block(10, 590), false),
-    ];
-    for (index, (observation, expected)) in steps.into_iter().enumerate() {
-        assert_eq!(planner.observe_block(observation).defers_credits, expected, "step {index}");
-    }
-}
-
-#[test]
-fn defers_credits_after_one_omitted_chunk_if_its_own_certificate_was_near_the_timeout() {
-    for (delay_ms, expected) in [(450, false), (451, true)] {
-        let block = Observation { has_omitted_chunk: true, ..build_block(10, delay_ms) };
-        assert_eq!(TestPlanner::new().observe_block(block).defers_credits, expected, "{delay_ms}");
-    }
-}

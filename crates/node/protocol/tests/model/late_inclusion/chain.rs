@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use basalt_chain::{BlockError, ChainHead};
 use basalt_runtime::testing::{TestConfig, TestLedger, build_block_body, build_transfer};
-use basalt_runtime::{BuiltChunk, VerifiedTransaction, build_chunk, validate_transfer_witness};
+use basalt_runtime::{BuiltChunk, VerifiedTransaction, build_chunk, validate_witness};
 use basalt_types::{
     AccountId, Block, BlockBody, Chunk, Height, Nonce, Parameters, PaymentId, ReplayKey, ShardId,
     Signature, SignedTransaction, Transaction, ValidatorId,
@@ -152,15 +152,14 @@ impl Chain {
         (min_count..=batches.len()).flat_map(build).find(|built| tip.accepts_chunk(built))
     }
 
-    /// Adds the same-block credits of the `offered` chunks to `built`, and validates its witnesses.
+    /// Validates the witness of `built`, and before version 5 adds the credits of the `offered` chunks.
     pub fn endorse_chunk(&self, mut built: BuiltChunk, offered: &[BuiltChunk]) -> BuiltChunk {
+        assert_eq!(
+            validate_witness(&self.shards.context, &built.witness).as_ref(),
+            Ok(&built.chunk)
+        );
         let batches = self.shards.list_batches(offered);
         self.shards.offer_batches(std::slice::from_mut(&mut built), &batches);
-        let context = &self.shards.context;
-        let (chunk, state) = validate_transfer_witness(context, &built.witness).unwrap();
-        let credit_witness = built.credit_witness.as_ref().unwrap();
-        let endorsed = state.validate_credit_witness(context, chunk, credit_witness);
-        assert_eq!(endorsed.as_ref(), Ok(&built.chunk));
         built
     }
 

@@ -364,6 +364,7 @@ fn held_grants_never_overflow_the_inbox() {
 #[test]
 fn divided_batches_apply_once_in_every_form() {
     Scope {
+        genesis_version: basalt_types::ProtocolVersion::V4,
         min_applied_credits: 132,
         source_count: 2,
         max_height: Some(Height(3)),
@@ -379,7 +380,7 @@ fn every_promise_holds_with_all_choices_for_four_blocks() {
         transfers: &[Transfers::Empty, Transfers::Full(1), Transfers::Full(2)],
         has_deadlines: true,
         max_height: Some(Height(4)),
-        expected_events: &[Event::LateCreditedForm, Event::Expired, Event::LateChunkAtDeadline],
+        expected_events: &[Event::Expired, Event::LateChunkAtDeadline],
         ..DIVISIBLE_SCOPE
     }
     .check_promises();
