@@ -7,13 +7,13 @@ use basalt_ledger::{
 };
 use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
 use basalt_runtime::{
-    BuiltChunk, ExecutionError, ShardState, VerifiedBatch, VerifiedTransaction, WitnessError,
-    build_chunk, validate_witness, verify_snapshot_part,
+    BatchProof, BuiltChunk, ExecutionError, InboxProof, ShardState, VerifiedBatch,
+    VerifiedTransaction, WitnessError, build_chunk, validate_witness, verify_snapshot_part,
 };
 use basalt_types::encoding::encode;
 use basalt_types::{
-    AccountId, Amount, Chunk, CurrencyId, GENESIS_VERSION, Operation, PaymentId, ProtocolVersion,
-    ReceiptDelivery, ShardId,
+    AccountId, Amount, Chunk, CurrencyId, GENESIS_VERSION, Hash, Operation, PaymentId,
+    ProtocolVersion, ReceiptDelivery, ShardId,
 };
 
 use crate::round_trip::decode_canonical;
@@ -164,6 +164,32 @@ pub fn check_receipts(input: &[u8]) -> Option<()> {
         assert_eq!(&delivery, expected.delivery());
         Some(())
     })
+}
+
+/// The proof of a shard's counted batches, one of which is divisible, and their `inbox_root`.
+static INBOX: LazyLock<(InboxProof, Hash)> = LazyLock::new(|| {
+    let config = TestConfig { accounts_per_shard: 70, ..TestConfig::default() };
+    let mut ledger = TestLedger::from_version(&config, basalt_types::ProtocolVersion::V5);
+    let senders = (0..70).map(|index| (1, index)).chain([(2, 0), (3, 1)]);
+    let transfers = senders
+        .map(|(from, index)| ledger.sign_transfer(AccountId(from), AccountId(4 * index), 5, index));
+    ledger.advance(&Vec::from_iter(transfers));
+    let counted = ledger.ledger().list_counted_batches(ShardId(0));
+    let batches = counted.iter().map(|entry| BatchProof::new(entry, &ledger.batches[&entry.id]));
+    (InboxProof { batches: batches.collect() }, basalt_types::compute_inbox_root(&counted))
+});
+
+pub fn build_inbox_seeds() -> Seeds {
+    vec![encode(&INBOX.0)]
+}
+
+/// Checks that only the original proof yields the `inbox_root`.
+pub fn check_inbox_proof(input: &[u8]) -> Option<()> {
+    let (proof, (original, root)) = (decode_canonical::<InboxProof>(input)?, &*INBOX);
+    assert!(proof.iter_credits(AccountId(4)).all(|(_, credit)| credit.account == AccountId(4)));
+    let is_valid = proof.compute_root(4).as_ref() == Ok(root);
+    assert_eq!(is_valid, proof == *original);
+    is_valid.then_some(())
 }
 
 pub fn build_snapshot_seeds() -> Seeds {

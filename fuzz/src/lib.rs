@@ -47,6 +47,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("chunk", ledger::build_chunk_seeds, ledger::check_chunk),
     Target::new("record", ledger::build_record_seeds, ledger::check_record),
     Target::new("receipts", ledger::build_receipt_seeds, ledger::check_receipts),
+    Target::new("inbox-proof", ledger::build_inbox_seeds, ledger::check_inbox_proof),
     Target::new("snapshot-part", ledger::build_snapshot_seeds, ledger::check_snapshot_part),
     Target::new("payment-proof", payments::build_proof_seeds, payments::check_proof),
     Target::new("payment-part", payments::build_part_seeds, payments::check_part),

@@ -16,7 +16,9 @@
 //! - A same-block credit funds no transaction of its own chunk, and any of the shard's next chunk.
 //! - A source may be credited only if the chunk leaves none of its older batches in the inbox.
 
-use basalt_types::{BlockBody, ChunkHeader, CreditedSources, Hash, Height, IncludedChunk, ShardId};
+use basalt_types::{
+    BlockBody, ChunkHeader, CreditedSources, Feature, Hash, Height, IncludedChunk, ShardId,
+};
 
 use crate::LedgerState;
 
@@ -29,6 +31,7 @@ impl LedgerState {
             dropped_credits,
         ) {
             (None, None) => false,
+            _ if header.version.has(Feature::CreditOverlay) => true,
             (Some(kept), None) => !self.has_sources(body, header, &kept.sources),
             (None, Some(dropped)) => self.has_sources(body, header, &dropped.sources),
             (Some(_), Some(_)) => true,

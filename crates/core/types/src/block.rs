@@ -7,9 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::read_value;
 use crate::{
-    AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Hash, HashDomain,
-    Height, InboxSummary, ProtocolVersion, Readiness, Round, ShardConfirmation, ShardId,
-    SignedChange, SliceCertificate, ValidatorId, ValidatorSet, Vote, VoteCertificate, VoteKind,
+    AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Feature, Hash,
+    HashDomain, Height, InboxSummary, ProtocolVersion, Readiness, Round, ShardConfirmation,
+    ShardId, SignedChange, SliceCertificate, ValidatorId, ValidatorSet, Vote, VoteCertificate,
+    VoteKind,
 };
 
 /// The part of a block that validators vote on and light clients verify.
@@ -112,7 +113,7 @@ pub struct IncludedChunk {
     pub witness_bytes: u32,
     /// Time from the start of the height until the proposer had the certificate. Advisory.
     pub certified_after_ms: u16,
-    /// Present if `header` is the fallback form of the endorsed one. Absent in version 1.
+    /// Present if `header` is the fallback form of the endorsed one. Only in versions 2 to 4.
     pub dropped_credits: Option<DroppedCredits>,
     /// The shard's counted batches after the block, which derives them. Absent before version 5,
     /// and until a block includes the chunk.
@@ -123,8 +124,10 @@ impl BorshSerialize for IncludedChunk {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.header, self.seat_count, &self.endorsements).serialize(writer)?;
         (self.witness_bytes, self.certified_after_ms).serialize(writer)?;
-        self.header.version.write_field(ProtocolVersion::V2, &self.dropped_credits, writer)?;
-        self.header.version.write_field(ProtocolVersion::V5, &self.inbox, writer)
+        if self.header.version.has(Feature::CreditOverlay) {
+            return self.inbox.serialize(writer);
+        }
+        self.header.version.write_field(ProtocolVersion::V2, &self.dropped_credits, writer)
     }
 }
 
@@ -136,7 +139,10 @@ impl BorshDeserialize for IncludedChunk {
             endorsements: read_value(reader)?,
             witness_bytes: read_value(reader)?,
             certified_after_ms: read_value(reader)?,
-            dropped_credits: header.version.read_field(ProtocolVersion::V2, reader)?,
+            dropped_credits: match header.version.has(Feature::CreditOverlay) {
+                true => None,
+                false => header.version.read_field(ProtocolVersion::V2, reader)?,
+            },
             inbox: header.version.read_field(ProtocolVersion::V5, reader)?,
             header,
         })

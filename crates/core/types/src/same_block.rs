@@ -11,8 +11,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Bitmap, Chunk, ChunkHeader, ChunkPointer, Hash, HashDomain, IncludedChunk, ReceiptBatch,
-    ShardId,
+    Bitmap, Chunk, ChunkHeader, ChunkPointer, Feature, Hash, HashDomain, IncludedChunk,
+    ReceiptBatch, ShardId,
 };
 
 /// The chunks whose batches a chunk of the same height applies.
@@ -141,7 +141,10 @@ impl IncludedChunk {
     pub fn to_endorsed_header(&self) -> ChunkHeader {
         let mut header = self.header.clone();
         header.remove_delay();
-        if let Some(credits) = self.dropped_credits.clone() {
+        // Under the credit overlay, the hash would not cover the roots that this moves.
+        if let Some(credits) = self.dropped_credits.clone()
+            && !header.version.has(Feature::CreditOverlay)
+        {
             header.add_same_block_credits(credits);
         }
         header

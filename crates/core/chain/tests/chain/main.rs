@@ -6,6 +6,7 @@ mod epochs;
 mod fixture;
 mod full_committee;
 mod late;
+mod overlay;
 mod participation;
 mod repair;
 mod seed_bias;
