@@ -24,6 +24,8 @@
 //! - Changes: in 25% of seeds, a replacement of a validator, or a new region and a higher stake,
 //!   often after a key rotation; the other faults are spread over them. `--only-changes` selects
 //!   these seeds.
+//! - Restarts: in 20% of seeds, up to three from backups that lack up to 60 blocks, with missed nodes,
+//!   wrong clocks, delayed transactions and replayed blocks. `--only-restarts` selects these seeds.
 //! - Fault scope: one node, several, a shard's replicas, a region or all, for 0.1 s to longer than
 //!   every retention window.
 //! - Adversary: in 40% of seeds, up to just under a third of stake with a random subset of its
@@ -49,12 +51,12 @@ const LONG_FAULT_PERIOD_MS: u64 = 130_000;
 /// Longer than any run. The progress check ends the fault.
 pub(crate) const LASTING_FAULT_DURATION: Duration = Duration::from_secs(3600);
 
-fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
+pub(crate) fn choose_value<T: Copy>(rng: &mut ChaCha8Rng, values: &[T]) -> T {
     *values.choose(rng).expect("values is not empty")
 }
 
 /// Draws from a log-uniform distribution.
-fn draw_duration(rng: &mut ChaCha8Rng, min_ms: u64, max_ms: u64) -> Duration {
+pub(crate) fn draw_duration(rng: &mut ChaCha8Rng, min_ms: u64, max_ms: u64) -> Duration {
     let bit_count = rng.random_range(0..=(max_ms / min_ms).ilog2());
     Duration::from_millis(
         rng.random_range(min_ms << bit_count..min_ms << (bit_count + 1)).min(max_ms),
@@ -136,6 +138,9 @@ impl Scenario {
         if rng.random_bool(0.4) {
             scenario.draw_late_chunks(rng);
         }
+        if !is_large && rng.random_bool(0.2) {
+            scenario.draw_restarts(rng);
+        }
         scenario
     }
 
@@ -185,7 +190,7 @@ impl Scenario {
 
     /// Returns random validators with as much stake as possible below a third, leaving each shard
     /// enough honest replicas to keep running.
-    fn select_faulty_validators(&self) -> Vec<ValidatorId> {
+    pub(crate) fn select_faulty_validators(&self) -> Vec<ValidatorId> {
         let spec = TestChain::new(self).spec;
         let mut candidates: Vec<_> = spec.genesis_validators().iter_validators().collect();
         candidates.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32)));

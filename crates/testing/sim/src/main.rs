@@ -36,6 +36,9 @@ struct Arguments {
     /// Runs only the seeds of the range that change the validator set.
     #[arg(long)]
     only_changes: bool,
+    /// Runs only the seeds of the range that restart the chain.
+    #[arg(long)]
+    only_restarts: bool,
     /// Sends forged chunks to the committee with the fewest members instead of the most.
     #[arg(long)]
     smallest_committee: bool,
@@ -100,6 +103,7 @@ fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
         let scenario = arguments.build_scenario(seed);
         only.is_none_or(|only| only.occurs_in(&scenario))
             && !(arguments.only_changes && scenario.changes.is_empty())
+            && !(arguments.only_restarts && scenario.restarts.is_empty())
     };
     let seeds = (seed..seed.saturating_add(count)).par_bridge().filter(is_selected);
     let results = seeds.map(|seed| run_seed(&arguments, seed));

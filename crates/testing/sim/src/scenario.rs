@@ -6,7 +6,7 @@ use std::time::Duration;
 use basalt_protocol::ProtocolConfig;
 use basalt_types::{Parameters, PeerId, ProtocolVersion, ShardId};
 
-use crate::{AdversaryPlan, Fault, Hardware, PlannedChange, Recipients, Workload};
+use crate::{AdversaryPlan, Fault, Hardware, PlannedChange, PlannedRestart, Recipients, Workload};
 
 /// Number of regions with known round-trip times.
 pub const MAX_REGION_COUNT: usize = 4;
@@ -23,6 +23,8 @@ pub struct Scenario {
     pub joiner_count: usize,
     /// Changes of the validator set, each submitted after the preceding one is active.
     pub changes: Vec<PlannedChange>,
+    /// Restarts of the chain, in the order of their starts.
+    pub restarts: Vec<PlannedRestart>,
     /// The shards of each observer. Observers are numbered after the validators.
     pub observers: Vec<Vec<ShardId>>,
     /// Nodes are assigned to this many regions in rotation, at most [`MAX_REGION_COUNT`].
@@ -70,6 +72,7 @@ impl Scenario {
             stakes: vec![1000; validator_count],
             joiner_count: 0,
             changes: Vec::new(),
+            restarts: Vec::new(),
             observers: Vec::new(),
             region_count: MAX_REGION_COUNT,
             mislabeled_validators: Vec::new(),

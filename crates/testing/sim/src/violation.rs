@@ -52,6 +52,8 @@ pub enum Violation {
     ReusedNonce { account: AccountId, nonce: Nonce, height: Height },
     #[error("P4: account {account} used payment id {payment_id} again at height {height}")]
     ReusedPaymentId { account: AccountId, payment_id: PaymentId, height: Height },
+    #[error("P4: the transactions {hashes:?} of one order have both executed by height {height}")]
+    RepeatedOrder { hashes: [Hash; 2], height: Height },
     #[error("P4: the payment set of shard {shard} differs from the model at height {height}")]
     WrongPaymentSet { shard: ShardId, height: Height },
     #[error("P4: {batch:?} at height {height} is not pending or differs from its debits")]

@@ -17,6 +17,8 @@ use crate::checker::Model;
 use crate::genesis::{ACCOUNT_KEYS, TestChain, get_account_key};
 use crate::{OPENING_BALANCE, Scenario};
 
+const MAX_DELAYED_TRANSACTIONS: usize = 64;
+
 /// The shard of each transfer's recipient.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipients {
@@ -56,6 +58,20 @@ impl Wallets {
             next_nonces: BTreeMap::new(),
             submitted: Vec::new(),
         }
+    }
+
+    /// Signs in the incarnation of `chain` from now on. Returns the latest transactions of the earlier one.
+    pub fn restart(&mut self, chain: &TestChain) -> Vec<SignedTransaction> {
+        self.spec = chain.spec.clone();
+        let mut submitted = std::mem::take(&mut self.submitted);
+        submitted.split_off(submitted.len().saturating_sub(MAX_DELAYED_TRANSACTIONS))
+    }
+
+    /// Returns `transaction` under a new payment id, as a client sends it once it cannot execute.
+    pub fn repeat_order(&mut self, model: &Model, transaction: &Transaction) -> Transaction {
+        let payment_id = PaymentId::new(model.timestamp_ms(), self.rng.random());
+        let expiry_height = self.draw_expiry(model);
+        Transaction { replay_key: payment_id.into(), expiry_height, ..transaction.clone() }
     }
 
     pub fn sign_transaction(&self, model: &Model, transaction: Transaction) -> SignedTransaction {

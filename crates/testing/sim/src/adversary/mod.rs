@@ -190,6 +190,13 @@ impl Adversary {
         }
     }
 
+    /// Continues in the incarnation of `spec`, whose first block `validators` sign.
+    pub fn restart(&mut self, spec: Arc<ChainSpec>, validators: &Arc<basalt_types::ValidatorSet>) {
+        (self.spec, self.validators) = (spec, validators.clone());
+        (self.chunk_behaviors, self.release_heights) = Default::default();
+        (self.original_parts, self.vote_shares) = Default::default();
+    }
+
     pub fn add_validator(&mut self, validator: ValidatorId) {
         self.plan.validators.push(validator);
     }

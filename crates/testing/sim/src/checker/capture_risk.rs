@@ -29,10 +29,11 @@ impl CaptureRisk {
         height.0.checked_sub(3).map_or(0, |index| self.bias_levels[index as usize])
     }
 
-    pub fn record_block(&mut self, block: &Block) {
+    pub fn record_block(&mut self, block: &Block, starts_incarnation: bool) {
         let level = self.bias_levels.last().copied().unwrap_or(0);
         let change = match block.body.seed_reveal {
             _ if block.header.version == ProtocolVersion::V1 => 0,
+            _ if starts_incarnation => 268,
             Some(_) => -3,
             None => 5,
         };

@@ -17,6 +17,8 @@
 //! - P6: Every account of every honest replica equals the model. A transaction never executes after
 //!   a replica's state has shown it as expired, its nonce as used or its payment id as never used.
 //! - Records: Each chunk has exactly the model's records, with their pointers and credit heights.
+//! - Restarts: No order is paid by a delayed transaction and by its repeat. No chunk executes at or
+//!   below the first height, and only registrars send transactions below `resume_height`.
 //! - Signing: No honest validator sends two votes or proposals for one round and step. In generated
 //!   scenarios, signatures lost with an old disk are exempt, as faulty stake.
 //! - Accusations: No honest node bans an honest peer, reports a rollback of an intact disk, or
@@ -29,6 +31,7 @@ mod late_chunks;
 mod model;
 mod payment_model;
 mod records;
+mod restarts;
 mod signatures;
 
 use std::collections::BTreeMap;
@@ -77,6 +80,8 @@ pub(crate) struct Checker {
     capture_risk: CaptureRisk,
     records: RecordModel,
     counting: CountingChecker,
+    /// The hashes of a transaction of a replaced branch, and of the one that repeats its order.
+    orders: Vec<[Hash; 2]>,
     pub claims: Claims,
     pub model: Model,
     pub signatures: SignatureLog,
@@ -93,6 +98,7 @@ impl Checker {
             capture_risk: CaptureRisk::default(),
             records: RecordModel::default(),
             counting: CountingChecker::default(),
+            orders: Vec::new(),
             claims: Claims::default(),
             model: Model::new(chain),
             signatures: SignatureLog::new(*chain.spec.signing_domain()),
@@ -194,15 +200,21 @@ impl Checker {
                 body.ok_or(Violation::UnavailableChunk { shard: chunk.header.shard, height })?,
             );
         }
-        let result = self.model.apply_block(&chunks, finalized.block.header.timestamp_ms);
+        self.append_block(BlockRecord { finalized_at: now, finalized, chunks, head })
+    }
+
+    fn append_block(&mut self, record: BlockRecord) -> Result<(), Violation> {
+        let BlockRecord { finalized, chunks, head, .. } = &record;
+        let result = self.model.apply_block(chunks, finalized.block.header.timestamp_ms);
         let result =
-            result.and_then(|()| self.records.check_block(head.spec(), &self.model, &chunks));
+            result.and_then(|()| self.records.check_block(head.spec(), &self.model, chunks));
         let result =
-            result.and(self.counting.check_block(&self.model, &head, &finalized.block, &chunks));
+            result.and(self.counting.check_block(&self.model, head, &finalized.block, chunks));
         self.model.currency_count = head.validators().config().currencies.len() as u8;
-        self.capture_risk.record_block(&finalized.block);
-        self.blocks.push(BlockRecord { finalized_at: now, finalized, chunks, head });
-        result.and(self.claims.check_outcomes(&self.model))
+        self.capture_risk
+            .record_block(&finalized.block, head.spec().starts_incarnation(head.height()));
+        self.blocks.push(record);
+        self.check_incarnation().and(result).and(self.claims.check_outcomes(&self.model))
     }
 
     fn check_endorsements(&self, chunk: &IncludedChunk) -> Result<(), Violation> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use basalt_protocol::Input;
 use basalt_types::bls::ShareSigner;
 use basalt_types::{
-    AggregateSignature, Bitmap, Change, ChangeError, Edit, PeerId, SignedChange, SigningPayload,
-    ValidatorId, ValidatorSet,
+    AggregateSignature, Bitmap, Change, ChangeError, Edit, Hash, PeerId, SignedChange,
+    SigningPayload, ValidatorId, ValidatorSet,
 };
 use rand::seq::IteratorRandom;
 
@@ -38,7 +38,14 @@ impl Simulation {
         validators: &ValidatorSet,
         payload: SigningPayload,
     ) -> AggregateSignature {
-        let digest = payload.compute_digest(self.chain.spec.signing_domain());
+        self.sign_digest(validators, payload.compute_digest(self.chain.spec.signing_domain()))
+    }
+
+    pub(super) fn sign_digest(
+        &self,
+        validators: &ValidatorSet,
+        digest: Hash,
+    ) -> AggregateSignature {
         let sign_share = |id: ValidatorId| {
             let is_rotated =
                 validators.get_validator(id).network_key != derive_public_keys(id).network_key;

@@ -11,11 +11,13 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::machine::ProcessEvent;
 use super::{Simulation, Task};
+use crate::checker::Checker;
 use crate::genesis::TestChain;
 use crate::workload::Wallets;
 use crate::{Scenario, Violation};
 
 const READ_PROBABILITY: f64 = 0.25;
+const DELAYED_SUBMISSION_PROBABILITY: f64 = 0.1;
 
 enum Request {
     Submit(Vec<Transaction>),
@@ -44,6 +46,8 @@ pub(super) struct Clients {
     request_count: u64,
     open_requests: BTreeMap<RequestId, (ProcessId, Height, Request)>,
     accepted: BTreeMap<Hash, Acceptance>,
+    /// Unexecuted transactions of replaced branches, each with the transaction that repeats its order.
+    delayed: Vec<(SignedTransaction, Option<Transaction>)>,
 }
 
 impl Clients {
@@ -54,6 +58,23 @@ impl Clients {
             request_count: 0,
             open_requests: BTreeMap::new(),
             accepted: BTreeMap::new(),
+            delayed: Vec::new(),
+        }
+    }
+
+    /// Accepts the restart of `chain`, to which `checker` has been rewound.
+    pub fn restart(&mut self, chain: &TestChain, checker: &mut Checker) {
+        self.accepted.clear();
+        self.delayed.clear();
+        for signed in self.wallets.restart(chain) {
+            let (hash, from) =
+                (signed.transaction.compute_hash(chain.spec.chain_id()), signed.transaction.from);
+            let leaf_index = from.get_leaf_index(chain.spec.shard_count());
+            if checker.model.find_outcome(&hash).is_none()
+                && leaf_index < u64::from(checker.model.count_accounts(chain.spec.get_shard(from)))
+            {
+                self.delayed.push((signed, None));
+            }
         }
     }
 }
@@ -103,6 +124,32 @@ impl Simulation {
         self.submit_batch(replica.into(), batch);
     }
 
+    /// Submits each delayed transaction with its old signature, and repeats its order.
+    pub(super) fn submit_delayed_transactions(&mut self) {
+        let spec = self.chain.spec.clone();
+        let is_running = self.head().height() > spec.get_restart_height();
+        let mut delayed = std::mem::take(&mut self.clients.delayed);
+        for (signed, repeat) in delayed.iter_mut().filter(|_| is_running) {
+            let shard = spec.get_shard(signed.transaction.from);
+            let replicas = self.checker.head().placement().get_replicas(shard);
+            let node = PeerId::from(*replicas.choose(&mut self.rng).expect("a shard has replicas"));
+            let repeat = repeat.get_or_insert_with(|| {
+                let repeat =
+                    self.clients.wallets.repeat_order(&self.checker.model, &signed.transaction);
+                let transactions = [&signed.transaction, &repeat];
+                self.checker.add_order(transactions.map(|one| one.compute_hash(spec.chain_id())));
+                self.counters.add("restart.repeated_order", 1);
+                repeat
+            });
+            if self.rng.random_bool(DELAYED_SUBMISSION_PROBABILITY) {
+                self.counters.add("restart.delayed_transaction", 1);
+                self.submit_batch(node, vec![signed.clone()]);
+                self.submit_transaction(node, repeat.clone());
+            }
+        }
+        self.clients.delayed = delayed;
+    }
+
     fn submit_batch(&mut self, node: PeerId, transactions: Vec<SignedTransaction>) {
         let shard = self.chain.spec.get_shard(transactions[0].transaction.from);
         let unsigned = transactions.iter().map(|signed| signed.transaction.clone()).collect();
@@ -116,7 +163,9 @@ impl Simulation {
         request: Request,
         build_input: impl FnOnce(RequestId) -> Input,
     ) {
-        let Some(status) = self.get_status(node) else { return };
+        // Clients reject the answers of another incarnation.
+        let status = self.get_status(node).filter(|_| !self.has_missed_restart(node));
+        let Some(status) = status else { return };
         let view_height = status.shards.iter().map(|shard| shard.height).min().flatten();
         let process = ProcessId { node, start_count: self.machines[node.as_index()].start_count };
         self.clients.request_count += 1;

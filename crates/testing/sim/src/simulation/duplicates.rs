@@ -33,12 +33,13 @@ impl Simulation {
         let data_loss_height = Some(self.head().height());
         let original = &mut self.machines[node.as_index()];
         (original.data_loss_height, original.was_duplicated) = (data_loss_height, true);
-        let disk = original.disk.deep_copy();
+        let (disk, spec) = (original.disk.deep_copy(), original.spec.clone());
         let machine = Machine::new(&self.scenario, &self.chain, node);
         let host_index = self.hosts.len();
         self.hosts.push(Host::new(&self.scenario.hardware, host_index));
         self.machines.push(Machine {
             disk,
+            spec,
             host_index,
             data_loss_height,
             was_duplicated: true,

@@ -203,6 +203,10 @@ impl Simulation {
     /// `shard` needs, or `None` if the shard is unprotected.
     fn find_first_recovery_height(&self, shard: ShardId) -> Option<Height> {
         let cycle = self.head().state().snapshot_cycles().find_certified(shard)?;
+        // A restart has discarded the slices, which its first block records.
+        if cycle.start_height <= self.chain.spec.get_restart_height() {
+            return None;
+        }
         let pending = self.head().ledger().iter_pending_chunks().filter(|chunk| chunk.1 == shard);
         let height = pending.map(|(height, _)| height).fold(cycle.start_height, Ord::min);
         Some(height.saturating_sub(MAX_ENDORSEMENT_LEAD_BLOCKS))

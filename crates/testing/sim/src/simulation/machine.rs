@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use basalt_attacks::Attacker;
@@ -10,7 +11,7 @@ use basalt_protocol::{
     NodeStatus, Now, Role, SharedShardView,
 };
 use basalt_store::{MemoryFileSystem, Store, StoreError};
-use basalt_types::{ChunkPointer, Height, PeerId, ShardId};
+use basalt_types::{ChainSpec, ChunkPointer, Height, PeerId, ShardId};
 use rand::RngExt;
 
 use super::host::CpuWork;
@@ -41,7 +42,7 @@ pub(super) struct Process {
     pub lanes: Lanes,
     pub status: Option<NodeStatus>,
     pub halt_cause: Option<HaltCause>,
-    pub retirements: std::sync::Arc<basalt_chain::Retirements>,
+    pub retirements: Arc<basalt_chain::Retirements>,
     /// The last report of each kind of record and shard.
     pub history_gaps: BTreeMap<(&'static str, Option<ShardId>), basalt_protocol::HistoryStatus>,
     pub readability: super::readability::Readability,
@@ -57,6 +58,10 @@ pub(super) struct Machine {
     pub identity: PeerId,
     pub was_duplicated: bool,
     pub role: Role,
+    /// The trust file, without epochs.
+    pub spec: Arc<ChainSpec>,
+    /// `None` if an operator confirms the trust file at each start.
+    pub trust_confirmed_ms: Option<u64>,
     pub disk: MemoryFileSystem,
     pub backup: Option<MemoryFileSystem>,
     pub conditions: Conditions,
@@ -79,6 +84,8 @@ impl Machine {
         Self {
             disk: chain.create_disk(&role),
             role,
+            spec: chain.spec.clone(),
+            trust_confirmed_ms: None,
             identity: node,
             was_duplicated: false,
             backup: None,
@@ -113,16 +120,21 @@ impl Simulation {
         config.confirmed_unix_seconds = (self.now >= self.scenario.time_confirmation_start)
             .then_some(START_UNIX_MS / 1000 + self.now.as_secs());
         let setup = NodeSetup {
-            spec: self.chain.spec.clone_without_epochs().into(),
+            spec: machine.spec.clone_without_epochs().into(),
             other_keys: self.scenario.list_rotated_keys(machine.identity),
             config,
             role: machine.role.clone(),
             observers: self.scenario.list_observers(id),
-            trust_confirmed_ms: machine.read_clocks(self.now).unix_ms,
+            trust_confirmed_ms: (machine.trust_confirmed_ms)
+                .unwrap_or(machine.read_clocks(self.now).unix_ms),
             random_seed: self.rng.random(),
         };
         let store = self.chain.open_store(&machine.disk, &machine.role)?;
-        let node = Node::open(setup, &store, machine.read_clocks(self.now))?;
+        let node = match Node::open(setup, &store, machine.read_clocks(self.now)) {
+            Err(error) if self.remove_replaced_data(id, &error) => return self.start_process(id),
+            result => result?,
+        };
+        let machine = &mut self.machines[id.as_index()];
         let (views, lanes, deadline) = (node.get_shard_views(), Lanes::default(), self.now);
         machine.process = Some(Process {
             node,
@@ -199,7 +211,11 @@ impl Simulation {
         lane: Lane,
         result: Result<Completion, StoreError>,
     ) -> Result<(), Violation> {
-        if lane == Lane::EndorsementDisk && result.is_ok() && self.is_honest(node) {
+        if lane == Lane::EndorsementDisk
+            && result.is_ok()
+            && self.is_honest(node)
+            && !self.has_missed_restart(node)
+        {
             self.record_endorsed_chunks(node);
         }
         let machine = &mut self.machines[node.as_index()];
@@ -253,7 +269,9 @@ impl Simulation {
                 }
                 let from = self.machines[node.as_index()].identity;
                 let envelope = Envelope { from, recipients, message };
-                if self.is_honest(node) {
+                if self.has_missed_restart(node) {
+                    self.send_message(envelope, expires_at);
+                } else if self.is_honest(node) {
                     if from == node || !self.scenario.permits_undetected_rollback {
                         self.checker.signatures.check_message(from, &envelope.message)?;
                     }
@@ -278,6 +296,9 @@ impl Simulation {
                 self.finish_submission(node, request, results)
             }
             Action::ReadBarrier { request, height } => self.finish_read(node, request, height)?,
+            Action::Report(event) if self.has_missed_restart(node) => {
+                self.handle_missed_report(node, event)?
+            }
             Action::Report(event) => self.handle_report(node, event)?,
         }
         Ok(())
@@ -354,6 +375,10 @@ impl Simulation {
                 for (&shard, view) in process.views.iter().filter(|_| is_honest) {
                     self.checker.check_view(node, shard, view)?;
                 }
+            }
+            Event::TrustConfirmed { unix_ms } => {
+                let confirmed_ms = &mut self.machines[node.as_index()].trust_confirmed_ms;
+                *confirmed_ms = confirmed_ms.and(Some(unix_ms));
             }
             Event::RetirementsChanged(retirements) => {
                 self.get_process(node).retirements = retirements

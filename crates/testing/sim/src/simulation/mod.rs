@@ -11,6 +11,7 @@ mod machine;
 mod network;
 mod progress;
 mod readability;
+mod restarts;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
@@ -33,7 +34,7 @@ pub(crate) use self::network::{PACKET_BYTES, ROUND_TRIPS_MS, count_weighted_byte
 use crate::adversary::{Adversary, Envelope};
 use crate::checker::{BlockRecord, Checker};
 use crate::genesis::TestChain;
-use crate::{Counters, Fault, MAX_REGION_COUNT, Scenario, Violation};
+use crate::{Counters, Fault, MAX_REGION_COUNT, PlannedRestart, Scenario, Violation};
 
 /// Replaces a message from the first peer to the second by any messages, each with an extra delay.
 pub type Interceptor = Box<dyn FnMut(PeerId, PeerId, &Message) -> Vec<(Duration, Message)>>;
@@ -62,6 +63,9 @@ enum Task {
     },
     SendClientRequest,
     SubmitChange,
+    RestartChain(PlannedRestart),
+    JoinRestart(PeerId),
+    ReplayBranch(Arc<[BlockRecord]>),
 }
 
 /// A network of production nodes with its clients, faults, adversary and checks.
@@ -124,6 +128,7 @@ impl Simulation {
             simulation.start_process(node).expect("a new disk opens");
         }
         scenario.faults.into_iter().for_each(|fault| simulation.schedule_fault(fault));
+        scenario.restarts.into_iter().for_each(|plan| simulation.schedule_restart(plan));
         if let Some(fault) = scenario.lasting_fault {
             simulation.schedule_task(fault.start, Task::StartFault(fault));
         }
@@ -260,6 +265,9 @@ impl Simulation {
             Task::EndFault { fault_id } => self.end_fault(fault_id)?,
             Task::SendClientRequest => self.send_client_request(),
             Task::SubmitChange => self.submit_planned_change(),
+            Task::RestartChain(plan) => _ = self.restart_chain(plan)?,
+            Task::JoinRestart(node) => self.join_restart(node, Duration::ZERO),
+            Task::ReplayBranch(replaced) => self.replay_branch(&replaced),
         }
         Ok(true)
     }

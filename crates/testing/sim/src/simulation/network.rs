@@ -58,6 +58,7 @@ impl Link {
 /// One copy of a message.
 #[derive(Clone)]
 pub(super) struct Transit {
+    incarnation_id: basalt_types::Hash,
     from: PeerId,
     to: PeerId,
     /// The `start_count` of the recipient when the copy left the uplink.
@@ -162,10 +163,19 @@ impl Simulation {
         let payload_bytes = (bytes.len() + added_weight * count_weighted_bytes(&message)) as u64;
         let packet_count = payload_bytes.div_ceil(PACKET_BYTES - PACKET_OVERHEAD_BYTES);
         let byte_count = payload_bytes + packet_count * PACKET_OVERHEAD_BYTES;
+        let incarnation_id = *self.machines[from.as_index()].spec.incarnation_id();
         let message = Rc::new(message);
         for to in recipients {
             let message = message.clone();
-            let transit = Transit { from, to, start_count: 0, message, byte_count, expires_at };
+            let transit = Transit {
+                incarnation_id,
+                from,
+                to,
+                start_count: 0,
+                message,
+                byte_count,
+                expires_at,
+            };
             self.process_message(Direction::Outbound, transit);
         }
     }
@@ -218,7 +228,11 @@ impl Simulation {
         if let Direction::Outbound = direction {
             return self.enter_uplink(transit);
         }
-        let Transit { from, to: node, start_count, message, .. } = transit;
+        let Transit { incarnation_id, from, to: node, start_count, message, .. } = transit;
+        if incarnation_id != *self.machines[node.as_index()].spec.incarnation_id() {
+            self.send_restart_notice(from, node);
+            return self.send_restart_notice(node, from);
+        }
         let event = ProcessEvent::Message { from, message };
         self.schedule_task(self.now, Task::Process { node, start_count, event });
     }

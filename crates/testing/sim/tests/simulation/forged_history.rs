@@ -3,8 +3,12 @@
 
 use std::time::Duration;
 
-use basalt_protocol::{HaltCause, HeightMessage, HistoryRecords, Message, SafetyMessage};
-use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation, build_rotation};
+use basalt_protocol::{
+    HaltCause, HeightMessage, HistoryRecords, MAX_TRUST_AGE_MS, Message, SafetyMessage,
+};
+use basalt_sim::{
+    FaultKind, Outage, START_UNIX_MS, Scenario, Simulation, Violation, build_rotation,
+};
 use basalt_types::{
     Commit, FinalizedBlock, Height, PeerId, Round, ShardId, SigningPayload, ValidatorId, Vote,
     VoteKind, encoding::encode,
@@ -29,7 +33,7 @@ fn start_rekeyed_chain(archive: bool) -> Simulation {
 
 /// Returns a valid block that conflicts with the final one at `height`, signed with the keys of its
 /// epoch, and the encoded state after it.
-fn forge_block(simulation: &Simulation, height: Height) -> (FinalizedBlock, Vec<u8>) {
+pub fn forge_block(simulation: &Simulation, height: Height) -> (FinalizedBlock, Vec<u8>) {
     let index = height.0 as usize - 1;
     let (parent, original) =
         (&simulation.blocks()[index - 1].head, &simulation.blocks()[index].finalized.block);
@@ -130,11 +134,33 @@ fn start_early_forgery() -> Simulation {
     simulation
 }
 
+/// No node can tell such a block from a final one, so retired keys must stay secret for as long as
+/// a node trusts them.
 #[test]
-#[should_panic(expected = "known issue")]
-fn node_without_epoch_proofs_keeps_no_forged_block_that_precedes_every_honest_answer() {
-    let result = start_early_forgery().run_for(60 * SECOND);
-    assert!(!matches!(result, Err(Violation::ConflictingBlock { .. })), "known issue");
+fn node_whose_trust_has_expired_stores_no_forged_block_that_precedes_every_honest_answer() {
+    let mut simulation = start_early_forgery();
+    let start_ms = START_UNIX_MS + (simulation.now() + SECOND).as_millis() as u64;
+    simulation.set_trust_confirmation(OBSERVER, start_ms - MAX_TRUST_AGE_MS);
+    let expected = Violation::Halted { node: OBSERVER, cause: HaltCause::TrustExpired };
+    assert_eq!(simulation.run_for(60 * SECOND), Err(expected));
+    assert_eq!(simulation.run_for(60 * SECOND), Ok(()));
+    assert_eq!(simulation.copy_store(OBSERVER).blocks().list_keys(..), []);
+}
+
+#[test]
+fn trust_expires_in_a_running_node_unless_a_third_of_stake_confirms_it() {
+    for is_isolated in [false, true] {
+        let mut scenario = Scenario::new(get_seed(), 4, 2);
+        scenario.observers = vec![Vec::new()];
+        let mut simulation = start_simulation(scenario).unwrap();
+        simulation.set_trust_confirmation(OBSERVER, START_UNIX_MS - MAX_TRUST_AGE_MS + 40_000);
+        simulation.set_interceptor(build_filter(move |from, to, _| {
+            (!is_isolated || to != OBSERVER || from == FORGER).then_some(Duration::ZERO)
+        }));
+        simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);
+        let halt = Violation::Halted { node: OBSERVER, cause: HaltCause::TrustExpired };
+        assert_eq!(simulation.run_for(60 * SECOND).err(), is_isolated.then_some(halt));
+    }
 }
 
 #[test]

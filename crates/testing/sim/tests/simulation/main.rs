@@ -32,6 +32,7 @@ mod recovery;
 mod regions;
 mod relays;
 mod repair;
+mod restarts;
 mod rollbacks;
 mod round_timeouts;
 mod routing;

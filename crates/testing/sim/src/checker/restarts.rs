@@ -1,0 +1,57 @@
+//! What must hold after a restart, checked without the signing domain of the product.
+
+use std::sync::Arc;
+
+use basalt_types::{Hash, Height};
+
+use super::{BlockRecord, Checker};
+use crate::Violation;
+use crate::genesis::TestChain;
+
+impl Checker {
+    /// Continues from `height` in the incarnation of `chain`, and returns the replaced blocks.
+    pub fn rewind(&mut self, chain: &TestChain, height: Height) -> Vec<BlockRecord> {
+        let mut earlier = std::mem::replace(self, Self::new(chain));
+        let replaced = earlier.blocks.split_off(height.0 as usize);
+        self.orders = earlier.orders;
+        for record in earlier.blocks {
+            let head = self.head().apply_finalized_block(&record.finalized);
+            let head = Arc::new(head.expect("a kept block stays valid"));
+            self.append_block(BlockRecord { head, ..record }).expect("it has passed these checks");
+        }
+        replaced
+    }
+
+    /// Records that `transaction_hashes` pay one order.
+    pub fn add_order(&mut self, transaction_hashes: [Hash; 2]) {
+        self.orders.push(transaction_hashes);
+    }
+
+    /// Checks the latest block against the restart that precedes it.
+    pub(super) fn check_incarnation(&self) -> Result<(), Violation> {
+        let BlockRecord { head, chunks, .. } = self.blocks.last().expect("a block was appended");
+        let (spec, height) = (self.genesis_head.spec(), head.height());
+        let mut restarts = spec.restarts().iter().map(|signed| signed.restart);
+        let Some(restart) = restarts.rfind(|restart| restart.height < height) else {
+            return Ok(());
+        };
+        for chunk in chunks {
+            let (shard, execution_height) =
+                (chunk.header.shard, chunk.header.get_execution_height());
+            if execution_height <= restart.height.next() {
+                return Err(Violation::StaleChunk { shard, height, execution_height });
+            }
+            let mut transactions = chunk.body.transactions.iter().map(|signed| &signed.transaction);
+            if execution_height < restart.resume_height
+                && let Some(transaction) =
+                    transactions.find(|one| one.from != spec.get_registrar_account(shard))
+            {
+                let hash = transaction.compute_hash(spec.chain_id());
+                return Err(Violation::InvalidTransaction { hash, height });
+            }
+        }
+        let is_executed = |hash| self.model.find_outcome(hash).is_some();
+        let repeated = self.orders.iter().find(|hashes| hashes.iter().all(is_executed));
+        repeated.map_or(Ok(()), |&hashes| Err(Violation::RepeatedOrder { hashes, height }))
+    }
+}
