@@ -4,7 +4,8 @@
 //! the commit of a block that honest validators precommitted but never finalized. Such a header needs
 //! a hash link from a *descendant*, which is either linked itself or signed by over a third of the
 //! latest stake. One of those signers is honest, and precommits only a block whose ancestors are final.
-//! A trusted hash of the [`basalt_types::ChainSpec`] counts as a link.
+//! A trusted hash of the [`basalt_types::ChainSpec`] counts as a link. Up to a restart that has ended
+//! a fork, current keys have signed two branches, so only links count.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,7 +79,11 @@ impl ProofVerifier {
     /// Checks that `header`, whose commit is verified, is of the latest epoch or linked.
     pub fn check_finality(&self, header: &BlockHeader) -> Result<(), ProofError> {
         let latest_epoch = self.spec.get_latest_validators().epoch();
-        if header.epoch < latest_epoch { self.check_link(latest_epoch, header) } else { Ok(()) }
+        if self.spec.needs_hash_link(header) {
+            self.check_link(latest_epoch, header)
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns whether the genesis or an accepted header has `feature`.
@@ -233,12 +238,7 @@ impl ProofVerifier {
     /// `latest`, and so include an honest one.
     fn has_current_signers(&self, height: Height, commit: &Commit, latest: &ValidatorSet) -> bool {
         let signers = self.spec.get_validator_set(height);
-        let members = signers.members().iter().zip(latest.members()).enumerate();
-        let current_signers = members.filter(|(index, (signer, current))| {
-            commit.precommits.signers.contains(*index)
-                && signer.consensus_key == current.consensus_key
-        });
-        current_signers.map(|(_, (_, current))| current.stake).sum::<u64>()
-            > latest.total_stake() / 3
+        !self.spec.precedes_fork_end(height)
+            && latest.sum_stake_of_keys(&signers, &commit.precommits) > latest.total_stake() / 3
     }
 }
