@@ -21,6 +21,7 @@ mod ledger;
 mod messages;
 mod payments;
 mod proofs;
+mod restarts;
 mod round_trip;
 mod signatures;
 mod store;
@@ -53,6 +54,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("payment-part", payments::build_part_seeds, payments::check_part),
     Target::new("block", chain::build_block_seeds, chain::check_block),
     Target::new("checkpoint", chain::build_checkpoint_seeds, chain::check_checkpoint),
+    Target::new("restart-notice", restarts::build_notice_seeds, restarts::check_notice),
     Target::new("log-segment", store::build_segment_seeds, store::check_segment_file),
     Target::new("vote-log", store::build_vote_seeds, store::check_vote_file),
     Target::new("voter-state", store::build_voter_seeds, store::check_voter_state),
