@@ -29,7 +29,7 @@ impl NodeArguments {
         setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
         let home = Home::new(self.home);
         crate::epochs_repair::repair_epochs_file(&home)?;
-        let loaded_home = home.load(&self.config.overrides)?;
+        let loaded_home = home.load_for_node(&self.config.overrides)?;
         let _lock = ProcessLock::acquire(&home.lock_path())?;
         revoke_public_access(home.path());
         revoke_public_access(&home.data_directory());

@@ -218,6 +218,11 @@ impl Home {
         self.load_files(&[], true)
     }
 
+    /// Like [`Self::load`], but leaves the refusal of revoked keys to [`Self::resolve_role`].
+    pub fn load_for_node(&self, overrides: &[ConfigOverride]) -> Result<LoadedHome, ConfigError> {
+        self.load_files(overrides, true)
+    }
+
     fn load_files(
         &self,
         overrides: &[ConfigOverride],

@@ -14,6 +14,10 @@ pub enum NodeError {
         "files that were unreadable at the start can be read now, and no block arrives; start the node again"
     )]
     RestartRequired,
+    #[error(
+        "the validators of genesis.epochs.json were not confirmed within the last 14 days, and may have retired; check the clock, then install a current file or run `basalt recovery confirm`"
+    )]
+    TrustExpired,
     #[error("the [protocol] table of the configuration is invalid")]
     ProtocolConfig(#[source] Box<toml::de::Error>),
     #[error(transparent)]

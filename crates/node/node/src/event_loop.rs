@@ -275,6 +275,9 @@ impl EventLoop {
                         Event::RetirementsChanged(retirements) => {
                             self.membership.report_retirements(retirements.clone())
                         }
+                        Event::TrustConfirmed { unix_ms } => {
+                            self.membership.report_trust_confirmation(*unix_ms)
+                        }
                         Event::EpochLearned { .. } => self.membership.report_epoch(),
                         _ => {}
                     }

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use basalt_config::{LoadedHome, NodeRole, PeerTransport};
+use basalt_config::{ConfigError, LoadedHome, NodeRole, PeerTransport};
 use basalt_gateway::{Gateway, GatewaySetup, MAX_PEER_MESSAGE_BYTES, ServerOptions};
 use basalt_network::{Network, NetworkConfig, NetworkDriver, Transport, ValidatorEndpoint};
 use basalt_protocol::{MAX_MESSAGE_BYTES, Node, NodeSetup, Role};
@@ -50,6 +50,8 @@ const RESERVED_DESCRIPTORS: usize = 256;
 const MIN_API_CONNECTIONS: usize = 16;
 /// Time for which a halted node stays connected, so that its proof reaches its peers.
 const HALT_FLUSH_TIME: Duration = Duration::from_secs(1);
+/// Time for which the old machine of a rekeyed validator runs.
+const LAST_BLOCK_SERVING_TIME: Duration = Duration::from_secs(15);
 /// Time that blocking tasks of a runtime get to finish at shutdown.
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -125,10 +127,23 @@ impl RunningNode {
         let observers = setup.observers.clone();
         let protocol_config = setup.config.clone();
         let node = Node::open(setup, &store, clock.read_time())?;
+        // A supervisor starts it again, which helps once the clock is right or the file is current.
+        if node.is_trust_expired() {
+            return Err(NodeError::TrustExpired);
+        }
         protocol_config.validate_retention(node.head().height())?;
         // The store may have had later epochs than the home, in which the node has another key.
         let home = &mut home.clone();
-        (home.role, home.network_key, _) = home.home.resolve_role(&home.config, &spec)?;
+        let is_at_epoch_end =
+            node.head().height().next() == spec.get_latest_validators().first_height();
+        let mut revocation = None;
+        match home.home.resolve_role(&home.config, &spec) {
+            Ok((role, network_key, _)) => (home.role, home.network_key) = (role, network_key),
+            Err(error @ ConfigError::RevokedKey { .. }) if is_at_epoch_end => {
+                revocation = Some(error)
+            }
+            Err(error) => return Err(error.into()),
+        }
         let membership = Membership::new(home.clone());
         *membership.retirements.lock() = node.retirements().clone();
         let (network, network_driver) =
@@ -162,7 +177,10 @@ impl RunningNode {
         let job_metrics = Arc::new(JobMetrics::register(registry));
         backend.registry.get_or_init(|| root_registry);
 
-        let required_restart = api_runtime.spawn(wait_for_required_restart(store.clone()));
+        let required_restart = match revocation {
+            Some(error) => api_runtime.spawn(serve_last_block(error)),
+            None => api_runtime.spawn(wait_for_required_restart(store.clone())),
+        };
         let worker_count = resolve_thread_count(home.config.threads.worker_count, 4);
         let executor =
             Executor::start(store, clock, worker_count, job_metrics).map_err(NodeError::Threads)?;
@@ -258,6 +276,15 @@ impl RunningNode {
     }
 }
 
+/// Returns `revocation` once the peers have had time to fetch the last block that the revoked key has
+/// signed. After a power loss no other node may have that block, and until then they accept the key.
+async fn serve_last_block(revocation: ConfigError) -> NodeError {
+    let seconds = LAST_BLOCK_SERVING_TIME.as_secs();
+    tracing::warn!(%revocation, seconds, "serving the last block of the old key, then stopping");
+    tokio::time::sleep(LAST_BLOCK_SERVING_TIME).await;
+    revocation.into()
+}
+
 /// Starts the gateway on a thread of `api_runtime`, whose niceness its own threads then inherit.
 fn start_gateway(
     home: &LoadedHome,
@@ -307,7 +334,8 @@ fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
         observers: (0..home.config.network.allowed_observers.len() as u16)
             .map(basalt_types::PeerId::from_observer_index)
             .collect(),
-        trust_confirmed_ms: Clock::start().read_time().unix_ms,
+        trust_confirmed_ms: basalt_files::read_trust_confirmation(&home.home.genesis_path())?
+            .unwrap_or_default(),
         random_seed: rand::random(),
     })
 }

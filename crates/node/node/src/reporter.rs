@@ -149,11 +149,7 @@ fn log_event(event: &Event) {
             )
         }
         Event::Halted(HaltCause::TrustExpired) => {
-            error!(
-                "halted: the known validators were last confirmed over 14 days ago, and may have \
-                 retired; check the clock, then install a current genesis.epochs.json or run \
-                 `basalt recovery confirm`, and start the node again"
-            )
+            error!("halted: {}", crate::NodeError::TrustExpired)
         }
         Event::Halted(HaltCause::DuplicateProcess) => {
             error!("halted: another process uses this validator's keys")

@@ -44,6 +44,7 @@ pub(crate) type SharedAddressRecords = Arc<RwLock<Vec<AddressRecord>>>;
 pub(crate) struct MembershipHandle {
     head: Arc<Mutex<Arc<ChainHead>>>,
     retirements: Arc<Mutex<Arc<Retirements>>>,
+    trust_confirmed_ms: Arc<Mutex<Option<u64>>>,
     /// `None` only wakes the thread.
     sender: mpsc::SyncSender<Option<(PeerId, Message)>>,
     pub observers: SharedObservers,
@@ -60,6 +61,10 @@ impl MembershipHandle {
 
     pub fn report_retirements(&self, retirements: Arc<Retirements>) {
         *self.retirements.lock() = retirements;
+    }
+
+    pub fn report_trust_confirmation(&self, unix_ms: u64) {
+        *self.trust_confirmed_ms.lock() = Some(unix_ms);
     }
 
     pub fn report_epoch(&self) {
@@ -82,6 +87,8 @@ pub(crate) struct Membership {
     pending_config: Option<Arc<EpochConfig>>,
     /// The latest epoch in the home's file, if this process has written it.
     stored_epoch: u32,
+    /// A confirmation that the trust file does not have yet.
+    trust_confirmed_ms: Arc<Mutex<Option<u64>>>,
     released: BTreeSet<PeerId>,
     book: AddressBook,
     pub address_records: SharedAddressRecords,
@@ -130,6 +137,7 @@ impl Membership {
             address_records: Arc::new(book.list_records(validators.iter_validators()).into()),
             pending_config: None,
             stored_epoch: 0,
+            trust_confirmed_ms: Arc::default(),
             released: BTreeSet::new(),
             keys: seeds.map(|seed| (seed.to_secret_key().get_public_key(), seed)).collect(),
             preferred_key_index: None,
@@ -176,6 +184,7 @@ impl Membership {
         let handle = MembershipHandle {
             head: head.clone(),
             retirements: self.retirements.clone(),
+            trust_confirmed_ms: self.trust_confirmed_ms.clone(),
             sender,
             observers: observers.clone(),
         };
@@ -273,6 +282,14 @@ impl Membership {
                 Ok(()) => self.stored_epoch = self.validators.epoch(),
                 Err(error) => tracing::warn!(%error, "cannot store the epoch proofs"),
             }
+        }
+        let (confirmed_ms, path) =
+            (self.trust_confirmed_ms.lock().take(), self.home.home.genesis_path());
+        if let Some(unix_ms) = confirmed_ms
+            && let Err(error) =
+                basalt_files::write_trust_confirmation(&path, &self.home.spec, unix_ms)
+        {
+            tracing::warn!(%error, "cannot store the confirmation of the validators");
         }
         self.delete_opening_states(head);
     }

@@ -267,6 +267,11 @@ impl Node {
         self.recovery.may_have_replaced_blocks()
     }
 
+    /// Returns whether the node has halted, or is about to, with [`HaltCause::TrustExpired`].
+    pub fn is_trust_expired(&self) -> bool {
+        self.recovery.trust.is_expired(&self.context)
+    }
+
     /// Returns what the driver sends to peers of other incarnations, once this one has a block.
     pub fn build_restart_notice(&self) -> Option<RestartNotice> {
         self.context.chain.spec.build_restart_notice(self.recovery.own_head()?)

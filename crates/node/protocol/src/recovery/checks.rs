@@ -66,7 +66,7 @@ pub enum HaltCause {
     ChainRestarted { height: Height },
     /// The latest known validators may have retired more than [`crate::MAX_TRUST_AGE_MS`] ago.
     TrustExpired,
-    /// The next block must have `min_version`, which this release does not support.
+    /// Blocks of the latest known epoch must have `min_version`, which this release does not support.
     OutdatedRelease { min_version: u16 },
     /// An earlier process stored such a pair of commits.
     #[strum(serialize = "conflicting_commits")]

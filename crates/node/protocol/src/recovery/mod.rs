@@ -134,7 +134,7 @@ pub(crate) struct Recovery {
     /// The validators that offer only a checkpoint after an epoch end whose proof this node has refused.
     checkpoint_senders: BTreeSet<PeerId>,
     duplicates: DuplicateDetector,
-    trust: Trust,
+    pub trust: Trust,
     is_verifying_notice: bool,
     next_check_at: Duration,
 }
@@ -380,7 +380,8 @@ impl Recovery {
     }
 
     pub fn poll(&mut self, context: &mut Context, record: &VoteRecord, consensus: &mut Consensus) {
-        let min_version = context.chain.head.validators().config().min_version;
+        // Peers may have pruned the blocks that would lead this node to that epoch.
+        let min_version = context.chain.spec.get_latest_validators().config().min_version;
         if min_version > u16::from(basalt_types::ProtocolVersion::LATEST) {
             self.halt_node(context, HaltCause::OutdatedRelease { min_version });
         }

@@ -22,7 +22,7 @@ const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(3600);
 const QUERY_INTERVAL: Duration = Duration::from_secs(60);
 const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(super) struct Trust {
+pub(crate) struct Trust {
     expires_at: Duration,
     /// When the next confirmation is due, or its replies are evaluated again.
     evaluate_at: Duration,

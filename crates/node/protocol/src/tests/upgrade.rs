@@ -4,8 +4,8 @@ use basalt_runtime::testing::derive_network_key;
 use basalt_types::*;
 
 use super::fixture::*;
-use super::safety::certify_block;
-use crate::{Action, HeightMessage, Message, Proposal, Request, VotingState};
+use super::safety::{certify_block, find_halt_cause, sign_commit};
+use crate::{Action, HaltCause, HeightMessage, Message, Proposal, Request, VotingState};
 
 #[test]
 fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
@@ -44,8 +44,8 @@ fn prevotes_for_a_new_block_on_a_version_1_head_only_if_it_has_version_2() {
 }
 
 /// Returns the version of the first block that a peer gets for a request that avoids checkpoints.
-/// Version 4 starts at height 4, and the server stores the blocks from `first_stored_height` on.
-fn get_first_served_version(first_stored_height: u64) -> ProtocolVersion {
+/// Version 4 starts at height 4.
+fn get_first_served_version() -> ProtocolVersion {
     let mut server = TestNode::open(ValidatorId(0));
     let mut head = server.node.head().clone();
     for height in 1..=5 {
@@ -54,9 +54,7 @@ fn get_first_served_version(first_stored_height: u64) -> ProtocolVersion {
         let version = if height < 4 { ProtocolVersion::V3 } else { ProtocolVersion::V4 };
         let block = Arc::make_mut(&mut finalized.block);
         (block.header.version, block.body.version) = (version, version);
-        if height >= first_stored_height {
-            server.store.blocks().put(Height(height), &finalized).unwrap();
-        }
+        server.store.blocks().put(Height(height), &finalized).unwrap();
         if height == 5 {
             server
                 .store
@@ -78,13 +76,29 @@ fn get_first_served_version(first_stored_height: u64) -> ProtocolVersion {
 
 #[test]
 fn serves_the_previous_release_its_next_block() {
-    assert_eq!(get_first_served_version(1), ProtocolVersion::V3);
+    assert_eq!(get_first_served_version(), ProtocolVersion::V3);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn serves_the_previous_release_a_decodable_answer_after_pruning_its_next_block() {
-    assert_eq!(get_first_served_version(2), ProtocolVersion::V3, "known issue");
+fn asks_for_a_newer_release_once_it_has_the_proof_of_the_activation_although_it_lacks_the_blocks() {
+    let latest = u16::from(ProtocolVersion::LATEST);
+    for (version, expected) in [(latest, false), (latest + 1, true)] {
+        let edits = vec![Edit::ActivateVersion { version, is_forced: true }];
+        let change = Change { epoch: 1, expiry_height: Height(100), edits };
+        let (state_hash, spec) = (Hash::default(), LEDGER.spec().clone_without_epochs());
+        let header = BlockHeader {
+            height: Height(100),
+            chain_state_hash: EpochProof::compute_commitment(&state_hash, &change),
+            ..certify_block(&GENESIS, 1000).block.header.clone()
+        };
+        let last_header = FinalizedHeader { commit: sign_commit(&header), header };
+        let mut node = TestNode::open_with_spec(ValidatorId(0), spec.into());
+        node.node.context.request_epoch_proofs(PeerId(1));
+        let proofs = vec![EpochProof { last_header, state_hash, change }];
+        node.receive_message(ValidatorId(1), Message::EpochProofs(proofs));
+        let cause = HaltCause::OutdatedRelease { min_version: version };
+        assert_eq!(find_halt_cause(&node), expected.then_some(cause));
+    }
 }
 
 /// An earlier release drops a whole message if it cannot decode one block.
