@@ -117,7 +117,7 @@ async fn run_that_is_paused_across_a_restore_reports_no_undone_payment() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn pruned_node_and_one_archive_pay_once_but_list_no_statement() {
+async fn pruned_node_and_one_archive_pay_once_and_list_the_statement() {
     let network = Network::start(NetworkOptions::default()).await;
     let (workspace, archive) = (&network.workspace, network.ledger.nodes[0].api_url());
     let fault = Fault::Pruned(network.ledger.wait_for_blocks(1).await);
@@ -128,8 +128,7 @@ async fn pruned_node_and_one_archive_pay_once_but_list_no_statement() {
     for options in ["second", "third"] {
         assert_eq!(run_payout(workspace, &format!("{payout} {options}")), [0, 1], "{options}");
     }
-    assert_failure(workspace, &format!("statement 0 {nodes}"), "or name only one archive");
-    let statement = run_json(workspace, &format!("statement 0 --node {archive}"));
+    let statement = run_json(workspace, &format!("statement 0 {nodes}"));
     assert_eq!(statement["entries"][0]["amount"], "100");
     assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 }

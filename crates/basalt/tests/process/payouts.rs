@@ -268,7 +268,7 @@ async fn simultaneous_copies_pay_each_row_once() {
 
 #[derive(Clone, Copy)]
 pub enum Fault {
-    /// The node has pruned the blocks and statements through this height, and all past transactions.
+    /// The node has pruned the blocks, chunks and statements through this height, and all past transactions.
     Pruned(Height),
     /// The node decides no look-up whose last payment id is that of a payout's lock, and was created
     /// before this Unix time in ms.
@@ -297,6 +297,7 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
         let from_height = query.split('&').find_map(|text| text.strip_prefix("from_height="));
         let first_height = match path.strip_prefix("/v1/blocks/") {
             None if is_statement => from_height.or(Some("1")),
+            None if path.contains("/chunks/") => path.split('/').nth(5),
             None if path.starts_with("/v1/transactions/0") => Some("1"),
             block_height => block_height,
         };
@@ -417,9 +418,7 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     assert_failure(workspace, &copy, "cannot show what payout \"a\" has paid");
     assert_eq!(run_payout(workspace, &format!("{copy},{archive_url}")), [0, 1]);
     assert_failure(workspace, &format!("statement 0 --csv {pruned}"), "not_retained");
-    // A second node must confirm the page.
-    let archive_urls = format!("{archive_url},{}", network.ledger.nodes[1].api_url());
-    let statement = run_json(workspace, &format!("statement 0 {pruned},{archive_urls}"));
+    let statement = run_json(workspace, &format!("statement 0 {pruned},{archive_url}"));
     assert_eq!(statement["entries"][0]["amount"], "100");
     assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
 

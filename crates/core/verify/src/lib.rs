@@ -13,7 +13,10 @@ mod history;
 mod listing;
 mod payments;
 mod record;
+mod saved_receipt;
 mod shard_history;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod verifier;
 
 pub use account::{check_leaf, sum_balances};
@@ -26,5 +29,6 @@ pub use finality::HEADER_CHECK_COUNT;
 pub use history::TimePosition;
 pub use payments::{is_absence_decisive, list_unused_payments};
 pub use record::{build_batch_details, build_record_evidence, check_record_evidence};
+pub use saved_receipt::{ReceiptError, SavedReceipt, verify_saved_receipt};
 pub use shard_history::{ShardHistory, read_shard_history};
 pub use verifier::{ProofVerifier, check_ancestors, check_chunk, proves_credit};

@@ -1,23 +1,22 @@
 //! Verified reads with failover and monotonic heights.
 
 use std::{
-    collections::BTreeMap,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use basalt_api::{AccountQuery, AccountResponse, ErrorCode, ReadQuery, ShardListResponse};
-use basalt_types::{
-    AccountId, Block, ChainSpec, Chunk, ChunkHeader, Hash, Height, ShardId, ValidatorId,
-};
-use basalt_verify::{ProofError, check_chunk};
+use basalt_api::{ReadQuery, ShardListResponse};
+use basalt_types::{Block, ChainSpec, Chunk, ChunkHeader, Hash, Height, ShardId};
+use basalt_verify::check_chunk;
 use rand::seq::SliceRandom;
 
 use crate::{
     CallOptions, ClientError, Endpoint, EpochTracker, NodeClient, NodeError, NodePool,
-    TransportOptions,
+    ScanProgress, TransportOptions,
     deadline::{apply_deadline, compute_deadline},
     head::HeadCache,
+    past_accounts::ScannedBalances,
     sender::KeyChecks,
     verification::{Verifier, check_min_height},
 };
@@ -44,6 +43,10 @@ pub struct ClientOptions {
     pub shuffle_endpoints: bool,
     /// Certificates and the proxy.
     pub transport: TransportOptions,
+    /// Keeps what scans of the chunks before protocol version 5 have proved. Its files are trusted.
+    pub scan_cache_directory: Option<PathBuf>,
+    /// Reports the progress of such scans.
+    pub scan_progress: Option<ScanProgress>,
 }
 
 impl Default for ClientOptions {
@@ -56,6 +59,8 @@ impl Default for ClientOptions {
             expiry_blocks: 48,
             shuffle_endpoints: true,
             transport: TransportOptions::default(),
+            scan_cache_directory: None,
+            scan_progress: None,
         }
     }
 }
@@ -71,7 +76,8 @@ pub struct Client {
     pub(crate) epochs_updated_at: tokio::sync::Mutex<Option<SystemTime>>,
     pub(crate) head_cache: HeadCache,
     pub(crate) key_checks: KeyChecks,
-    pub(crate) validator_urls: BTreeMap<ValidatorId, String>,
+    pub(crate) first_record_height: tokio::sync::OnceCell<Height>,
+    pub(crate) scanned_balances: ScannedBalances,
 }
 
 impl Client {
@@ -99,14 +105,9 @@ impl Client {
             verifier,
             head_cache: HeadCache::default(),
             key_checks: KeyChecks::default(),
-            validator_urls: BTreeMap::new(),
+            first_record_height: Default::default(),
+            scanned_balances: Default::default(),
         })
-    }
-
-    /// Names the validator behind each endpoint, so that [`Self::confirm_statement`] can find the
-    /// successors of replicas that have been replaced.
-    pub fn with_validator_urls(self, validator_urls: BTreeMap<ValidatorId, String>) -> Self {
-        Self { validator_urls, ..self }
     }
 
     /// The chain's genesis and derived tables.
@@ -127,37 +128,6 @@ impl Client {
     /// Returns the chain's time: the timestamp of the latest verified head or block, or 0.
     pub fn get_verified_timestamp_ms(&self) -> u64 {
         self.verifier.get_timestamp_ms()
-    }
-
-    /// Returns the proved state of `account`, or `None` if it is proved not to exist.
-    pub async fn get_account(
-        &self,
-        account: AccountId,
-    ) -> Result<Option<AccountResponse>, ClientError> {
-        self.read_at_head(Some(self.spec.get_shard(account)), |node, _| {
-            self.fetch_account(node, account, None)
-        })
-        .await
-    }
-
-    /// Like [`Self::get_account`] in one round trip, but the state may miss the latest blocks.
-    pub async fn get_recent_account(
-        &self,
-        account: AccountId,
-    ) -> Result<Option<AccountResponse>, ClientError> {
-        self.call_any(Some(self.spec.get_shard(account)), |node| {
-            self.fetch_account(node, account, None)
-        })
-        .await
-    }
-
-    /// Returns the proved number of accounts in `shard`. An account exists exactly if its leaf
-    /// index is below this number.
-    pub async fn get_account_count(&self, shard: ShardId) -> Result<u32, ClientError> {
-        // Every shard has a first account, and its proof includes the shard's summary.
-        let first_account = AccountId::from_leaf_index(shard, 0, self.spec.shard_count());
-        let proof = self.get_account(first_account).await?.and_then(|account| account.proof);
-        Ok(proof.map_or(0, |proof| proof.shard.summary.0.account_count))
     }
 
     /// Returns the verified block at `height`, which must be finalized and retained.
@@ -232,36 +202,6 @@ impl Client {
             self.fetch_head(node, Some(height)).await?;
         }
         check_min_height(height, min_height)
-    }
-
-    /// Returns the proved `account` at `height`, or else at the verified height or above.
-    pub(crate) async fn fetch_account(
-        &self,
-        node: &NodeClient,
-        account: AccountId,
-        height: Option<Height>,
-    ) -> Result<Option<AccountResponse>, NodeError> {
-        let min_height = height.is_none().then(|| self.verifier.get_min_height());
-        let query = AccountQuery { min_height, height, proof: Some(true), balances: None };
-        let check_height = |proved_height| match height {
-            Some(height) if height != proved_height => {
-                Err(ProofError::Mismatch { field: "height" }.into())
-            }
-            _ => check_min_height(proved_height, min_height),
-        };
-        match node.get_account(account, query).await {
-            Ok(response) => {
-                self.verify_response(node, || self.verifier.verify_account(&response, account))
-                    .await?;
-                check_height(response.height).map(|()| Some(response))
-            }
-            Err(NodeError::Problem(problem)) if problem.code == ErrorCode::AccountNotFound => {
-                let verify = || self.verifier.verify_unopened_account(&problem, account);
-                self.verify_response(node, verify).await?;
-                check_height(problem.height.unwrap_or_default()).map(|()| None)
-            }
-            Err(error) => Err(error),
-        }
     }
 }
 

@@ -26,16 +26,17 @@
 //! # }
 //! ```
 
-mod agreement;
+mod accounts;
 mod batch;
 mod changes;
 mod client;
-mod comparison;
 mod deadline;
 mod epochs;
 mod error;
 mod events;
+mod feed;
 mod head;
+mod history;
 mod links;
 mod lookup;
 mod node_client;
@@ -48,29 +49,34 @@ mod outcomes;
 mod past_accounts;
 mod receipt;
 mod restarts;
+mod scan;
+mod scan_cache;
 mod sender;
 mod signed_batch;
 mod signer;
 mod statement;
-mod statement_proofs;
 mod submission;
+mod times;
 mod tracker;
 mod transport;
 mod verification;
 
-pub use agreement::{AgreementError, StatementSource};
+pub use basalt_verify::{AccountEvent, ReceiptError, SavedReceipt};
 pub use batch::{BatchEntry, BatchJournal};
 pub use client::{Client, ClientOptions};
 pub use deadline::apply_deadline;
 pub use epochs::EpochTracker;
 pub use error::{ClientError, Rejection};
 pub use events::StreamEvent;
+pub use feed::{BlockEvents, FeedQuery};
 pub use lookup::PaymentStatus;
 pub use node_client::NodeClient;
 pub use node_error::{NodeError, NodeFailures};
 pub use node_pool::{CallOptions, Endpoint, NodePool};
 pub use node_selector::{NodeHealth, NodeLocation, NodeSelector};
-pub use receipt::{Receipt, ReceiptError, SavedReceipt, verify_receipt};
+pub use past_accounts::PastAccount;
+pub use receipt::{Receipt, verify_receipt};
+pub use scan::ScanProgress;
 pub use sender::{Attempt, Sender};
 pub use signer::{SignedAttempt, Signer, SignerError, prove_key};
 pub use submission::{SubmissionError, SubmissionResult};

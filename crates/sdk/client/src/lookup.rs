@@ -64,21 +64,39 @@ impl Client {
         from: AccountId,
         payment_id: PaymentId,
     ) -> Result<PaymentStatus, ClientError> {
-        apply_deadline(self.options.read_timeout, async {
-            self.get_head_height().await?;
-            let status = self.fetch_payments(from, &[payment_id]).await?.remove(0);
-            if status.get_state() != TransactionState::Debited {
-                return Ok(status);
-            }
-            let (keys, shard) = ([PaymentKey { from, payment_id }], self.spec.get_shard(from));
+        let payment_ids = [payment_id];
+        let lookup =
+            apply_deadline(self.options.read_timeout, self.get_payments(from, &payment_ids));
+        Ok(lookup.await?.remove(0))
+    }
+
+    /// Like [`Self::get_payment`] for many ids. It fails only after `read_timeout` without progress.
+    pub async fn get_payments(
+        &self,
+        from: AccountId,
+        payment_ids: &[PaymentId],
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
+        self.get_head_height().await?;
+        let mut statuses = self.fetch_payments(from, payment_ids).await?;
+        let is_debited = |&index: &usize| statuses[index].get_state() == TransactionState::Debited;
+        let debited_indexes = Vec::from_iter((0..statuses.len()).filter(is_debited));
+        for indexes in debited_indexes.chunks(MAX_STATUS_PAYMENTS) {
+            let build_key = |&index: &usize| PaymentKey { from, payment_id: payment_ids[index] };
+            let (keys, shard) =
+                (Vec::from_iter(indexes.iter().map(build_key)), self.spec.get_shard(from));
             let options = build_call_options(Some(shard), self.options.read_timeout, HEDGE_DELAY);
             let request = |node| self.fetch_statuses(node, &keys, |_| {});
-            let answers =
-                self.pool.call_several(CREDIT_CONFIRMATION_COUNT, options, request).await?;
-            let mut statuses = answers.into_iter().flatten();
-            Ok(statuses.find(|one| one.get_state() == TransactionState::Credited).unwrap_or(status))
-        })
-        .await
+            for answer in
+                self.pool.call_several(CREDIT_CONFIRMATION_COUNT, options, request).await?
+            {
+                for (&index, status) in indexes.iter().zip(answer) {
+                    if status.get_state() == TransactionState::Credited {
+                        statuses[index] = status;
+                    }
+                }
+            }
+        }
+        Ok(statuses)
     }
 
     /// Returns the status of any transaction, which is `Unknown` if no node retains the history.
@@ -303,6 +321,8 @@ impl Client {
         }
         let proved =
             self.verify_response(node, || self.verifier.verify_payments(keys, &response)).await?;
+        let statuses = Vec::from_iter(response.payments.iter().map(|payment| &payment.status));
+        self.wait_for_openings(node, statuses).await?;
         if proved.iter().any(|status| is_credit_overdue(status, min_height)) {
             self.pool.demote_node(node);
         }

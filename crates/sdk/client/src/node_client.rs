@@ -3,19 +3,20 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
-    AccountQuery, AccountResponse, ArchiveListQuery, BatchRequest, BatchResponse, BlockRangeQuery,
-    BlockRangeResponse, ChangeQuery, ChangeRequest, ChangeResponse, CheckpointListResponse,
-    EpochListResponse, EpochQuery, EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery,
-    HeaderRangeResponse, NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery,
-    PaymentStatusResponse, ReadQuery, ShardListResponse, SnapshotListResponse, StatementQuery,
-    StatementResponse, StatusResponse, SubmitRequest, TransactionQuery, TransactionResponse,
-    ValidatorListResponse,
+    AccountHistoryProof, AccountHistoryQuery, AccountQuery, AccountResponse, ArchiveListQuery,
+    BatchRequest, BatchResponse, BlockRangeQuery, BlockRangeResponse, ChangeQuery, ChangeRequest,
+    ChangeResponse, CheckpointListResponse, EpochListResponse, EpochQuery, EventsQuery, HeadQuery,
+    HeadResponse, HeaderRangeQuery, HeaderRangeResponse, LockHistoryProof, LockQuery,
+    NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery, PaymentStatusResponse,
+    ReadQuery, ShardHistoryProof, ShardHistoryQuery, ShardListResponse, SnapshotListResponse,
+    StatementQuery, StatementResponse, StatusResponse, SubmitRequest, TimeProof, TimeQuery,
+    TransactionQuery, TransactionResponse, ValidatorListResponse,
     limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
     routes::{self, BINARY_MEDIA_TYPE},
 };
 use basalt_types::{
-    AccountId, ChainSpec, Chunk, FinalizedBlock, Genesis, Hash, Height, ShardId, SignedTransaction,
-    TransactionId, encoding,
+    AccountId, ChainSpec, Chunk, CreditDetails, FinalizedBlock, Genesis, Hash, Height, ShardId,
+    SignedTransaction, TransactionId, encoding,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{
@@ -169,6 +170,48 @@ impl NodeClient {
         query: StatementQuery,
     ) -> Result<StatementResponse, NodeError> {
         fetch_json(self.build_get(&routes::format_statement_path(account)).query(&query)).await
+    }
+
+    /// Reads the proof of one page of an account's history.
+    pub async fn get_account_history(
+        &self,
+        account: AccountId,
+        query: AccountHistoryQuery,
+    ) -> Result<AccountHistoryProof, NodeError> {
+        fetch_binary(self.build_get(&routes::format_account_history_path(account)).query(&query))
+            .await
+    }
+
+    /// Reads the proof of one page of an account's payout locks.
+    pub async fn get_locks(
+        &self,
+        account: AccountId,
+        query: LockQuery,
+    ) -> Result<LockHistoryProof, NodeError> {
+        fetch_binary(self.build_get(&routes::format_locks_path(account)).query(&query)).await
+    }
+
+    /// Reads the proof of one page of a shard's events.
+    pub async fn get_shard_history(
+        &self,
+        shard: ShardId,
+        query: ShardHistoryQuery,
+    ) -> Result<ShardHistoryProof, NodeError> {
+        fetch_binary(self.build_get(&routes::format_shard_history_path(shard)).query(&query)).await
+    }
+
+    /// Reads the proof of the height of a time.
+    pub async fn get_time(&self, query: TimeQuery) -> Result<TimeProof, NodeError> {
+        fetch_binary(self.build_get(routes::HEIGHTS).query(&query)).await
+    }
+
+    /// Reads the transfers behind the credits that a finalized chunk applied.
+    pub async fn get_chunk_credits(
+        &self,
+        shard: ShardId,
+        height: Height,
+    ) -> Result<CreditDetails, NodeError> {
+        fetch_binary(self.build_get(&routes::format_chunk_credits_path(shard, height))).await
     }
 
     /// Opens an event stream. After an error, resume it from the cursor of the last event.

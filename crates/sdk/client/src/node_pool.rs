@@ -183,11 +183,6 @@ impl NodePool {
         result
     }
 
-    /// Returns a pool of the nodes other than `node`, if there are any.
-    pub(crate) fn exclude_node(&self, node: &NodeClient) -> Option<Self> {
-        self.filter_nodes(|other| other.api_url() != node.api_url())
-    }
-
     /// Returns a pool of the nodes that satisfy `predicate`, if there are any.
     pub(crate) fn filter_nodes(&self, predicate: impl Fn(&NodeClient) -> bool) -> Option<Self> {
         let indexes =
@@ -199,16 +194,6 @@ impl NodePool {
 
     pub(crate) fn get_node_count(&self) -> usize {
         self.nodes.len()
-    }
-
-    /// Returns a pool for each known replica of `shard`, or for each node if none is known.
-    pub(crate) fn split_replicas(&self, shard: ShardId) -> Vec<Self> {
-        let replicas = self.selector.get_replicas(shard);
-        (self.selector.rank_nodes(Some(shard)).into_iter())
-            .filter(|index| replicas.is_empty() || replicas.contains(index))
-            .take(MAX_COMPARED_NODES)
-            .filter_map(|index| self.filter_nodes(|node| std::ptr::eq(node, &self.nodes[index])))
-            .collect()
     }
 
     /// Makes later calls prefer other nodes than `node`, which must belong to this pool.

@@ -114,7 +114,7 @@ impl OpenAttempts {
         if let Err(history_error) =
             self.tracker.advance_to(client, client.get_verified_height()).await
         {
-            let Some(account) = client.get_recent_account(self.sender).await? else {
+            let Some(account) = client.get_recent_authority(self.sender).await? else {
                 return Err(history_error);
             };
             for (id, attempt) in
@@ -135,6 +135,10 @@ impl OpenAttempts {
             );
         }
         statuses.extend(self.tracker.take_statuses());
+        if let Some(height) = client.verifier.find_visible_height(statuses.values()) {
+            // The tracker has given up these statuses, so a halted chain must not lose them.
+            let _ = client.wait_for_height(height).await;
+        }
         Ok(statuses)
     }
 }

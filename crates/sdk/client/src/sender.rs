@@ -148,7 +148,7 @@ impl Client {
         &self,
         sender: &Sender,
     ) -> Result<AccountResponse, ClientError> {
-        let result = sender.check_account(self.get_account(sender.account).await?);
+        let result = sender.check_account(self.get_authority(sender.account).await?);
         Ok(result.inspect_err(|_| self.key_checks.remove_account(sender.account))?)
     }
 
@@ -347,7 +347,7 @@ impl Client {
         let is_check_due = self.key_checks.start_check(sender, self.options.max_staleness);
         let is_key_suspect = async {
             is_check_due
-                && apply_deadline(HEDGE_DELAY, self.get_recent_account(sender.account))
+                && apply_deadline(HEDGE_DELAY, self.get_recent_authority(sender.account))
                     .await
                     .is_ok_and(|state| sender.check_account(state).is_err())
         };

@@ -1,276 +1,156 @@
-//! The verification of statement pages against proved balances and timestamps.
-//!
-//! A page is completed to whole heights, and its entries must lead from the account's proved
-//! balances at one end to those at the other. Only every chunk of its heights could also exclude
-//! false entries that cancel, and false counterparties or references, so those are left to the
-//! [comparison](crate::comparison). So is an end whose [proof](crate::statement_proofs) is missing.
-
-use std::collections::{BTreeMap, BTreeSet};
+//! Statement pages, which the client derives from an account's proved [events](crate::history).
 
 use basalt_api::{
-    Cursor, Direction, ErrorCode, StatementEntry, StatementOrder, StatementQuery,
-    StatementResponse, describe_balances, limits::MAX_STATEMENT_ENTRIES,
+    Cursor, ErrorCode, Problem, StatementEntry, StatementOrder, StatementQuery, StatementResponse,
+    describe_balances, limits::MAX_STATEMENT_ENTRIES,
 };
-use basalt_types::{AccountId, Amount, Height};
-use basalt_verify::ProofError;
-use parking_lot::Mutex;
+use basalt_types::{AccountId, Height};
 
-use crate::client::{HEDGE_DELAY, build_call_options};
-use crate::comparison::{build_unconfirmed_error, confirm_page, is_height_boundary};
-use crate::deadline::apply_deadline;
-use crate::statement_proofs::{PageProofs, ProofFailure};
-use crate::{Client, ClientError, NodeClient, NodeError, NodePool, StatementSource};
+use crate::{Client, ClientError, NodeError, history::PageRequest, scan::Scanner};
 
-type BalancesByCode = BTreeMap<String, Amount>;
-
-/// Returns the highest height whose entries precede `boundary`, a position between two heights.
-fn get_height_below(boundary: Cursor) -> Height {
-    boundary.height.saturating_sub((boundary.index == 0).into())
+fn build_error(code: ErrorCode, detail: String) -> ClientError {
+    ClientError::from_several_nodes(NodeError::Problem(Problem::new(code, detail)))
 }
 
-/// Returns whether the ascending `entries` lead from `opening` to `closing`, as far as those are known.
-fn connects_balances<'a>(
-    opening: Option<BalancesByCode>,
-    entries: impl Iterator<Item = &'a StatementEntry>,
-    closing: Option<BalancesByCode>,
-) -> bool {
-    let mut balances = opening.unwrap_or_default();
-    for entry in entries {
-        let previous = match entry.direction {
-            Direction::Debit => entry.balance.0.checked_add(entry.amount.0),
-            Direction::Credit => entry.balance.0.checked_sub(entry.amount.0),
-        };
-        let known = balances.insert(entry.currency.clone(), entry.balance);
-        if previous.is_none_or(|previous| known.is_some_and(|known| known.0 != previous))
-            || entry.amount == Amount(0)
-        {
-            return false;
+fn check_order<T: Ord + std::fmt::Display>(
+    (start_name, start): (&str, Option<T>),
+    (end_name, end): (&str, Option<T>),
+) -> Result<(), ClientError> {
+    match start.zip(end) {
+        Some((start, end)) if start > end => {
+            let detail = format!("{start_name} {start} is above {end_name} {end}");
+            Err(build_error(ErrorCode::MalformedRequest, detail))
         }
+        _ => Ok(()),
     }
-    closing.is_none_or(|closing| {
-        balances.iter().all(|(code, amount)| closing.get(code) == Some(amount))
-    })
 }
 
 impl Client {
-    /// Returns one page of a statement, whose entries connect the proved balances at its ends. A
-    /// second node must list the same. A client with only one node instead refuses the heights whose
-    /// balances that node does not prove. To end with a whole height, a page can exceed 1,000 entries.
+    /// Returns one page of a statement. Every field is proved and no entry is omitted, whatever the
+    /// nodes answer. A page exceeds its limit only to end a height with over 1,000 entries.
+    /// Heights before protocol version 5 need a scan of every chunk of the account's shard.
     pub async fn get_statement(
         &self,
         account: AccountId,
         query: StatementQuery,
     ) -> Result<StatementResponse, ClientError> {
-        self.fetch_statement(self.into(), account, query).await
-    }
-
-    pub(crate) async fn fetch_statement(
-        &self,
-        StatementSource { pool, is_compared, .. }: StatementSource<'_>,
-        account: AccountId,
-        query: StatementQuery,
-    ) -> Result<StatementResponse, ClientError> {
-        let is_descending = query.order == Some(StatementOrder::Descending);
-        // The positions before and after the entries of a height, in the order of the listing.
-        let get_bounds = |height| {
-            let (start, end) = (Cursor::from_height_start(height), Cursor::from_height_end(height));
-            if is_descending { (end, start) } else { (start, end) }
-        };
-        let start = query.cursor.map(|cursor| match is_height_boundary(cursor) {
-            true => cursor,
-            false => get_bounds(cursor.height).0,
-        });
-        let whole_query = StatementQuery { cursor: start, ..query };
-        let (node, mut page) = self.fetch_compared_page(pool, account, whole_query).await?;
-        if let Some(Cursor { height, .. }) =
-            page.next_cursor.filter(|end| !is_height_boundary(*end))
+        let mut page = self.resolve_period(account, &query).await?;
+        (page.entries, page.next_cursor) = self.list_entries(&query, &page).await?;
+        if page.entries.is_empty()
+            && !self.is_genesis_account(account)
+            && self.get_recent_authority(account).await?.is_none()
         {
-            while let cursor @ Some(_) = page.next_cursor {
-                let rest_query = StatementQuery {
-                    from_height: Some(height),
-                    to_height: Some(height),
-                    cursor,
-                    order: query.order,
-                    limit: Some(MAX_STATEMENT_ENTRIES),
-                    ..StatementQuery::default()
-                };
-                let (_, rest) = self.fetch_compared_page(pool, account, rest_query).await?;
-                page.entries.extend(rest.entries);
-                page.next_cursor = rest
-                    .next_cursor
-                    .filter(|end| end.height == height && !is_height_boundary(*end));
-            }
-            let last_height = if is_descending { page.from_height } else { page.to_height };
-            page.next_cursor = (height != last_height).then_some(get_bounds(height).1);
+            let detail = format!("account {account} has not been opened");
+            return Err(build_error(ErrorCode::AccountNotFound, detail));
         }
-        let proofs = PageProofs { client: self, account, head_height: page.height, is_compared };
-        let last_time_ms = query.from_time_ms.max(query.until_time_ms);
-        let is_future_time = match last_time_ms {
-            Some(time_ms) => proofs.check_time(page.height, time_ms, true).await,
-            None => Ok(false),
-        };
-        let is_future_time =
-            is_future_time.map_err(|failure| failure.into_error(node, page.from_height))?;
-        page.is_unfinished = query.is_unfinished(page.height, is_future_time);
-        let mut result = self.find_false_field(proofs, &whole_query, &page).await;
-        // The entries above a gap remain readable, and the next page reports the gap.
-        if let Err(ProofFailure::Gap { last_height, .. }) = result
-            && is_descending
-            && query.balances != Some(true)
-            && last_height < start.map_or(page.to_height, get_height_below).min(page.to_height)
-        {
-            page.entries.retain(|entry| entry.height > last_height);
-            page.next_cursor = Some(Cursor::from_height_start(last_height.next()));
-            result = self.find_false_field(proofs, &whole_query, &page).await;
-        }
-        if let Some(field) = result.map_err(|failure| failure.into_error(node, page.from_height))? {
-            pool.demote_node(node);
-            let last_error = Box::new(ProofError::Mismatch { field }.into());
-            return Err(ClientError::Unavailable { api_url: node.api_url().into(), last_error });
-        }
-        page.entries
-            .retain(|entry| query.cursor.is_none_or(|cursor| query.precedes(cursor, entry.cursor)));
-        // The next page reads the rest of the height again, which is cheap unless the height is large.
-        let limit = query.get_limit() as usize;
-        if (limit + 1..=MAX_STATEMENT_ENTRIES as usize).contains(&page.entries.len()) {
-            page.entries.truncate(limit);
-            page.next_cursor = page.entries.last().map(|entry| entry.cursor);
+        if query.balances == Some(true) {
+            let to_height = page.to_height;
+            let opening_height = page.from_height.saturating_sub(1).min(to_height);
+            let closing = self.fetch_balances(account, to_height).await?;
+            let opening = self.fetch_balances(account, opening_height).await?;
+            let describe = |balances| describe_balances(&self.spec, account, to_height, &balances);
+            page.opening_balances = Some(describe(opening));
+            page.closing_balances = Some(describe(closing));
         }
         Ok(page)
     }
 
-    /// Returns the node that listed the page, and the result of [`confirm_page`].
-    async fn fetch_compared_page<'a>(
+    /// Returns a page without entries and balances.
+    async fn resolve_period(
         &self,
-        pool: &'a NodePool,
         account: AccountId,
-        query: StatementQuery,
-    ) -> Result<(&'a NodeClient, StatementResponse), ClientError> {
-        let (shard, timeout) = (self.spec.get_shard(account), self.options.read_timeout);
-        apply_deadline(timeout, async {
-            let min_height = query.min_height.max(Some(self.get_head_height().await?));
-            let query = StatementQuery { min_height, ..query };
-            let options = build_call_options(Some(shard), timeout, HEDGE_DELAY);
-            // The nodes that have listed the page, and have not pruned its heights since.
-            let listing_urls = &Mutex::new(BTreeSet::new());
-            let page = pool.call_any(options, |node| async move {
-                let page = node.get_statement(account, query).await.inspect_err(|error| {
-                    if error.get_code() == Some(ErrorCode::NotRetained) {
-                        listing_urls.lock().remove(node.api_url());
-                    }
-                })?;
-                self.confirm_height(node, page.height, min_height).await?;
-                if query
-                    .cursor
-                    .zip(page.next_cursor)
-                    .is_some_and(|(start, end)| !query.precedes(start, end))
-                {
-                    return Err(NodeError::from_invalid_response("next_cursor does not advance"));
-                }
-                listing_urls.lock().insert(node.api_url());
-                Ok((node, confirm_page(pool, node, (shard, account), query, page, timeout).await?))
-            });
-            page.await.map_err(|failures| {
-                let (cause, error) = (failures.to_string(), ClientError::from(failures));
-                match listing_urls.lock().first() {
-                    Some(&api_url) if error.get_code() == Some(ErrorCode::NotRetained) => {
-                        let last_error = Box::new(build_unconfirmed_error(&cause));
-                        ClientError::Unavailable { api_url: api_url.into(), last_error }
-                    }
-                    _ => error,
-                }
-            })
+        query: &StatementQuery,
+    ) -> Result<StatementResponse, ClientError> {
+        check_order(("from_height", query.from_height), ("to_height", query.to_height))?;
+        check_order(("from_time_ms", query.from_time_ms), ("until_time_ms", query.until_time_ms))?;
+        // A head below the cursor would omit entries from a descending page.
+        let min_height = query.min_height.max(query.cursor.map(|cursor| cursor.height));
+        if min_height > Some(self.get_head_height().await?) {
+            self.call_any(None, |node| self.fetch_head(node, min_height)).await?;
+        }
+        let (height, mut is_future_time) = (self.get_verified_height(), false);
+        let mut from_height = query.from_height.unwrap_or_default().max(Height(1));
+        let mut to_height = query.to_height.unwrap_or(height).min(height);
+        if let Some(time_ms) = query.from_time_ms {
+            let height_before = self.search_time(time_ms, height, Some(account)).await?;
+            from_height = from_height.max(height_before.next());
+            is_future_time = height_before == height;
+        }
+        if let Some(time_ms) = query.until_time_ms {
+            let height_before = self.search_time(time_ms, height, Some(account)).await?;
+            to_height = to_height.min(height_before);
+            is_future_time = height_before == height;
+        }
+        Ok(StatementResponse {
+            account,
+            height,
+            from_height,
+            to_height,
+            is_unfinished: query.is_unfinished(height, is_future_time),
+            opening_balances: None,
+            closing_balances: None,
+            entries: Vec::new(),
+            next_cursor: None,
         })
-        .await
     }
 
-    /// Returns the name of a part of `page` that a proof contradicts. The page and `query` must start
-    /// and end between two heights.
-    async fn find_false_field(
+    /// Returns the entries of `period` that follow the cursor of `query`, and the next cursor.
+    async fn list_entries(
         &self,
-        proofs: PageProofs<'_>,
         query: &StatementQuery,
-        page: &StatementResponse,
-    ) -> Result<Option<&'static str>, ProofFailure> {
-        let account = proofs.account;
-        if page.account != account || !Self::check_period(proofs, query, page).await? {
-            return Ok(Some("the statement's period"));
-        }
-        let (mut ends, mut entries) =
-            ([query.cursor, page.next_cursor], Vec::from_iter(&page.entries));
-        if query.order == Some(StatementOrder::Descending) {
-            ends.reverse();
-            entries.reverse();
-        }
-        let [low_end, high_end] = ends.map(|end| end.map(get_height_below));
-        let opening_height = page.from_height.saturating_sub(1).min(page.to_height);
-        let low = low_end.unwrap_or_default().max(opening_height);
-        let high = high_end.unwrap_or(page.to_height).min(page.to_height);
-        let is_within_page = |entry: &&StatementEntry| {
-            entry.height == entry.cursor.height && low < entry.height && entry.height <= high
-        };
-        if !entries.iter().all(is_within_page)
-            || !entries.is_sorted_by(|left, right| left.cursor < right.cursor)
-        {
-            return Ok(Some("the position of a statement entry"));
-        }
-        let mut heights = Vec::from_iter([low, high].into_iter().filter(|_| low < high));
-        let has_balances = query.balances == Some(true);
-        heights.extend([opening_height, page.to_height].into_iter().filter(|_| has_balances));
-        // A node replays a state forward from the one that it has cached.
-        let mut proved = BTreeMap::from_iter(heights.into_iter().map(|height| (height, None)));
-        for (&height, balances) in &mut proved {
-            let stored = proofs.find_balances(height).await?;
-            *balances = stored
-                .map(|stored| describe_balances(&self.spec, account, page.to_height, &stored));
-        }
-        let find_balances = |height| proved.get(&height).cloned().flatten();
-        if low < high
-            && !connects_balances(find_balances(low), entries.into_iter(), find_balances(high))
-        {
-            return Ok(Some("the sum of the statement's entries"));
-        }
-        let stated =
-            [(opening_height, &page.opening_balances), (page.to_height, &page.closing_balances)];
-        let is_false = stated.into_iter().any(|(height, stated)| {
-            stated.is_some() != has_balances
-                || (has_balances
-                    && find_balances(height).is_some_and(|proved| Some(proved) != *stated))
-        });
-        Ok(is_false.then_some("an opening or closing balance"))
-    }
-
-    /// Returns whether `page` has the period that `query` selects at the height of `page`.
-    async fn check_period(
-        proofs: PageProofs<'_>,
-        query: &StatementQuery,
-        page: &StatementResponse,
-    ) -> Result<bool, ProofFailure> {
-        let (from_height, to_height) = (page.from_height, page.to_height);
-        let min_height = query.from_height.unwrap_or_default().max(Height(1));
-        let max_height = query.to_height.unwrap_or(page.height).min(page.height);
-        if from_height < min_height
-            || from_height > min_height.max(page.height.next())
-            || to_height > max_height
-            || (query.from_time_ms.is_none() && from_height != min_height)
-            || (query.until_time_ms.is_none() && to_height != max_height)
-            || (page.is_unfinished && to_height != page.height)
-        {
-            return Ok(false);
-        }
-        // Each claim is whether the block at a height precedes a time.
-        let claims = [
-            (from_height > min_height, from_height.saturating_sub(1), query.from_time_ms, true),
-            (from_height <= page.height, from_height, query.from_time_ms, false),
-            (to_height > Height(0), to_height, query.until_time_ms, true),
-            (to_height < max_height, to_height.next(), query.until_time_ms, false),
-        ];
-        for (is_claimed, height, time_ms, is_earlier) in claims {
-            let Some(time_ms) = time_ms.filter(|_| is_claimed) else { continue };
-            if !proofs.check_time(height, time_ms, is_earlier).await? {
-                return Ok(false);
+        period: &StatementResponse,
+    ) -> Result<(Vec<StatementEntry>, Option<Cursor>), ClientError> {
+        let (account, order, limit) =
+            (period.account, query.order.unwrap_or_default(), query.get_limit() as usize);
+        let mut rest =
+            PageRequest { order, ..PageRequest::new(period.from_height, period.to_height) };
+        let is_descending = order == StatementOrder::Descending;
+        if let Some(Cursor { height, index }) = query.cursor {
+            if is_descending {
+                rest.to_height = rest.to_height.min(height.saturating_sub((index == 0).into()));
+            } else {
+                let first_height = height.saturating_add((index == u32::MAX).into());
+                rest.from_height = rest.from_height.max(first_height);
             }
         }
-        Ok(true)
+        let (mut scanner, mut entries, mut end) =
+            (Scanner::for_account(self, account), Vec::new(), None);
+        while !rest.is_empty() && entries.len() < limit {
+            rest.limit = (limit - entries.len()) as u32;
+            let mut page = match self.fetch_event_page(&mut scanner, account, rest).await {
+                Ok(page) => page,
+                Err(error) if entries.is_empty() => return Err(error),
+                // The entries before a gap remain readable, and the next page reports the gap.
+                Err(_) => break,
+            };
+            rest.advance(&page);
+            end = Some(Cursor::from_height_end(page.to_height));
+            if is_descending {
+                end = Some(Cursor::from_height_start(page.from_height));
+                page.events.reverse();
+            }
+            let listed =
+                page.events.iter().filter_map(|event| event.to_statement_entry(&self.spec));
+            let is_new = |entry: &StatementEntry| {
+                query.cursor.is_none_or(|cursor| query.precedes(cursor, entry.cursor))
+            };
+            entries.extend(listed.filter(is_new));
+        }
+        let entry_count = count_page_entries(&entries, limit);
+        if entry_count < entries.len() {
+            entries.truncate(entry_count);
+            let next_cursor = entries.last().map(|entry| entry.cursor);
+            return Ok((entries, next_cursor));
+        }
+        Ok((entries, end.filter(|_| !rest.is_empty())))
     }
+}
+
+/// Returns how many of `entries` the page keeps. The next page reads the height of its cursor again,
+/// so a large height is not divided.
+fn count_page_entries(entries: &[StatementEntry], limit: usize) -> usize {
+    let Some(last_entry) = entries.get(limit - 1) else { return entries.len() };
+    let has_same_height = |entry: &&StatementEntry| entry.height == last_entry.height;
+    let is_large = entries.iter().filter(has_same_height).count() > MAX_STATEMENT_ENTRIES as usize;
+    limit + if is_large { entries[limit..].iter().take_while(has_same_height).count() } else { 0 }
 }

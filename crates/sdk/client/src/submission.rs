@@ -256,7 +256,7 @@ impl Client {
                 .map(|one| one.compute_transaction_digest(&hash)),
         );
         self.key_checks.remove_account(account);
-        match self.get_account(account).await.ok()? {
+        match self.get_authority(account).await.ok()? {
             None => Some(Rejection::UnknownSender { account }),
             Some(state)
                 if digests.iter().any(|one| state.public_key.verify(one, &signed.signature)) =>

@@ -137,8 +137,9 @@ impl Tracker {
                 *debit_height,
                 Some(height),
             );
-            let credited =
-                transfers.extract_if(.., |(key, _)| chunk.header.covers_credit(batch, *key));
+            let is_counted = chunk.header.counts_batch(batch.destination, *debit_height);
+            let credited = transfers
+                .extract_if(.., |(key, _)| is_counted || chunk.header.covers_credit(batch, *key));
             self.statuses.extend(credited.map(|(_, id)| (id, status)));
             !transfers.is_empty()
         });

@@ -6,10 +6,12 @@ use std::sync::{
 };
 
 use basalt_api::{
-    AccountResponse, HeadResponse, PaymentKey, PaymentStatusResponse, Problem, TransactionResponse,
-    TransactionState,
+    HeadResponse, PaymentKey, PaymentStatusResponse, TransactionResponse, TransactionState,
+    TransactionStatus,
 };
-use basalt_types::{AccountId, Block, ChainSpec, FinalizedBlock, Height, TransactionId};
+use basalt_types::{
+    Block, ChainSpec, Feature, FinalizedBlock, Height, MAX_INCLUSION_DELAY_BLOCKS, TransactionId,
+};
 use basalt_verify::{ProofError, ProofVerifier};
 
 use crate::{Client, NodeClient, NodeError, PaymentStatus, Receipt};
@@ -66,26 +68,6 @@ impl Verifier {
         Ok(block.clone())
     }
 
-    pub fn verify_account(
-        &self,
-        response: &AccountResponse,
-        id: AccountId,
-    ) -> Result<(), ProofError> {
-        self.proofs.verify_account(id, response)?;
-        self.raise_height(Some(response.height));
-        Ok(())
-    }
-
-    pub fn verify_unopened_account(
-        &self,
-        problem: &Problem,
-        id: AccountId,
-    ) -> Result<(), ProofError> {
-        self.proofs.verify_unopened_account(id, problem)?;
-        self.raise_height(problem.height);
-        Ok(())
-    }
-
     pub fn verify_transaction(
         &self,
         response: &TransactionResponse,
@@ -132,7 +114,20 @@ impl Verifier {
         keys.iter().zip(&response.payments).map(convert_status).collect()
     }
 
-    fn raise_height(&self, height: Option<Height>) {
+    /// Returns the height to wait for before the openings among `statuses` are reported, unless it is
+    /// verified. Until then, a late chunk can still decline a transfer to such an account.
+    pub fn find_visible_height<'a>(
+        &self,
+        statuses: impl IntoIterator<Item = &'a TransactionStatus>,
+    ) -> Option<Height> {
+        let openings = statuses.into_iter().filter(|status| status.opened_account.is_some());
+        let height = openings.filter_map(|status| status.debit_height).max()?;
+        let height = height.saturating_add(MAX_INCLUSION_DELAY_BLOCKS.into());
+        (self.proofs.has_feature(Feature::DelayedOpenings) && height > self.get_height())
+            .then_some(height)
+    }
+
+    pub fn raise_height(&self, height: Option<Height>) {
         self.height.fetch_max(height.unwrap_or_default().0, Ordering::SeqCst);
     }
 }
@@ -144,7 +139,21 @@ impl Client {
         response: &TransactionResponse,
         id: &TransactionId,
     ) -> Result<Receipt, NodeError> {
-        self.verify_response(node, || self.verifier.verify_transaction(response, id)).await
+        let verify = || self.verifier.verify_transaction(response, id);
+        let receipt = self.verify_response(node, verify).await?;
+        self.wait_for_openings(node, [&receipt.status]).await.map(|()| receipt)
+    }
+
+    /// Waits until `node` proves a height from which no chunk can miss the accounts that `statuses` opened.
+    pub(crate) async fn wait_for_openings<'a>(
+        &self,
+        node: &NodeClient,
+        statuses: impl IntoIterator<Item = &'a TransactionStatus>,
+    ) -> Result<(), NodeError> {
+        match self.verifier.find_visible_height(statuses) {
+            Some(height) => self.fetch_head(node, Some(height)).await,
+            None => Ok(()),
+        }
     }
 }
 

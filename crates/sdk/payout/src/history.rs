@@ -14,7 +14,7 @@ use basalt_client::{Attempt, ClientError, PaymentStatus};
 use basalt_types::{Feature, Height, Outcome::Applied, PaymentId, Transaction};
 use futures::TryStreamExt;
 
-use crate::{Outcome, Payout, PayoutError, ids::Lock, scan::Scan};
+use crate::{Outcome, Payout, PayoutError, ids::Lock};
 
 /// The heights of one id window in which the payout may have paid.
 struct LockedWindow {

@@ -11,7 +11,7 @@ use basalt_client::ClientError;
 use basalt_types::{AccountId, Amount, CurrencyId, Height, Outcome::Applied, TransactionId};
 use futures::TryStreamExt;
 
-use crate::{Payment, Payout, PayoutError, ids::has_legacy_phase, scan::Scan};
+use crate::{Payment, Payout, PayoutError, ids::has_legacy_phase};
 
 /// Compares the sender's debits with the unpaid rows.
 struct DebitSearch<'a> {

@@ -34,7 +34,6 @@ mod resumption;
 mod rounds;
 mod row;
 mod run;
-mod scan;
 
 pub use error::PayoutError;
 pub use ids::PayoutName;

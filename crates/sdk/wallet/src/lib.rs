@@ -1,6 +1,7 @@
 //! The wallet subcommands of the `basalt` command line. `docs/wallet.md` describes them.
 
 mod account;
+mod events;
 mod key;
 mod output;
 mod payout;
@@ -32,6 +33,8 @@ pub enum WalletCommand {
     Balance(WithFormat<account::BalanceArguments>),
     /// List the debits and credits of an account
     Statement(WithFormat<statement::StatementArguments>),
+    /// Print the verified events of all shards as JSON Lines, in the order of heights
+    Events(events::EventsArguments),
     /// Show the status of a payment, a transaction or the network
     Status(WithFormat<status::StatusArguments>),
     /// Save the proof of a transaction, or verify a saved one offline
@@ -68,6 +71,7 @@ impl WalletCommand {
             Self::Transfer(command) => command.run_command(transfer::send_transfer).await,
             Self::Balance(command) => command.run_command(account::show_balance).await,
             Self::Statement(command) => command.run_command(statement::show_statement).await,
+            Self::Events(arguments) => events::run_events(arguments).await,
             Self::Status(command) => command.run_command(status::show_status).await,
             Self::Receipt(command) => command.run_command(receipt::run_receipt_command).await,
             Self::Payout(command) => command.run_command(payout::run_payout).await,

@@ -1,13 +1,15 @@
 //! `basalt statement`.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use basalt_api::{
-    Cursor, Direction, ErrorCode, StatementOrder, StatementQuery, StatementResponse,
+    Direction, ErrorCode, StatementOrder, StatementQuery, StatementResponse,
     limits::MAX_STATEMENT_ENTRIES,
 };
-use basalt_client::{ClientError, StatementSource};
+use basalt_client::{Client, ClientError, ScanProgress};
 use basalt_types::{AccountId, Amount, Height};
 use clap::Args;
 use jiff::{SignedDuration, civil::Date};
@@ -18,6 +20,9 @@ use crate::{
     },
     wallet::{NetworkArguments, Wallet},
 };
+
+/// The time between two lines about a scan.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Args)]
 pub struct StatementArguments {
@@ -99,11 +104,12 @@ fn format_balances(
     format!("{name} balance {}\n", Vec::from_iter(amounts).join(", "))
 }
 
-fn add_history_advice(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref().and_then(ClientError::get_code) {
+fn add_history_advice(error: ClientError) -> anyhow::Error {
+    let (code, error) = (error.get_code(), anyhow::Error::from(error));
+    match code {
         Some(ErrorCode::NotRetained | ErrorCode::HistoryUnavailable) => error.context(
-            "the statement needs two nodes that retain its period. Name them with --node, or name \
-             only one archive that you trust",
+            "the statement needs a node that retains its period. Name an archive with --node, or \
+             select a later period",
         ),
         _ => error,
     }
@@ -112,9 +118,10 @@ fn add_history_advice(error: anyhow::Error) -> anyhow::Error {
 pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
-    let pages = StatementPages::new((&wallet.client).into(), account, arguments.build_query()?);
+    let query = arguments.build_query()?;
     wallet.get_opened_account(account).await?;
-    let statement = fetch_pages(pages, arguments.last.unwrap_or(usize::MAX)).await;
+    let max_entry_count = arguments.last.unwrap_or(usize::MAX);
+    let statement = fetch_pages(&wallet.client, account, query, max_entry_count).await;
     let statement = statement.map_err(add_history_advice)?;
     let notice = format!(
         "UNFINISHED: the period has not ended, and the latest height is {}\n",
@@ -189,59 +196,47 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
     Ok(Output::new(text, &statement))
 }
 
-/// Returns the requested entries as one page, oldest first.
+/// Returns the newest `max_entry_count` entries of `period` as one page, oldest first. It reads
+/// backward, which ends even if the account gains entries faster than they are read.
 async fn fetch_pages(
-    mut pages: StatementPages<'_>,
+    client: &Client,
+    account: AccountId,
+    period: StatementQuery,
     max_entry_count: usize,
-) -> anyhow::Result<StatementResponse> {
-    let mut statement = pages.fetch_page(max_entry_count).await?.expect("there is a first page");
-    while statement.entries.len() < max_entry_count
-        && let Some(page) = pages.fetch_page(max_entry_count).await?
-    {
+) -> Result<StatementResponse, ClientError> {
+    let order = Some(StatementOrder::Descending);
+    let get_limit = |count: usize| Some(count.min(MAX_STATEMENT_ENTRIES as usize) as u32);
+    let first_query = StatementQuery { order, limit: get_limit(max_entry_count), ..period };
+    let mut statement = client.get_statement(account, first_query).await?;
+    while statement.entries.len() < max_entry_count && statement.next_cursor.is_some() {
+        let query = StatementQuery {
+            from_height: Some(statement.from_height),
+            cursor: statement.next_cursor,
+            order,
+            limit: get_limit(max_entry_count - statement.entries.len()),
+            ..StatementQuery::default()
+        };
+        let page = client.get_statement(account, query).await?;
         statement.entries.extend(page.entries);
+        statement.next_cursor = page.next_cursor;
     }
     statement.entries.truncate(max_entry_count);
     statement.entries.reverse();
     Ok(StatementResponse { next_cursor: None, ..statement })
 }
 
-/// Reads a statement backward, which ends even if the account gains entries faster than they are read.
-pub struct StatementPages<'a> {
-    source: StatementSource<'a>,
-    account: AccountId,
-    next_query: Option<StatementQuery>,
-}
-
-impl<'a> StatementPages<'a> {
-    pub fn new(source: StatementSource<'a>, account: AccountId, period: StatementQuery) -> Self {
-        let order = Some(StatementOrder::Descending);
-        let next_query = Some(StatementQuery { order, ..period });
-        Self { source, account, next_query }
-    }
-
-    /// Returns the next page of at most `max_entry_count` entries, or `None` after the last.
-    pub async fn fetch_page(
-        &mut self,
-        max_entry_count: usize,
-    ) -> anyhow::Result<Option<StatementResponse>> {
-        let Some(mut query) = self.next_query.take() else { return Ok(None) };
-        query.limit = Some(max_entry_count.min(MAX_STATEMENT_ENTRIES as usize) as u32);
-        let page = self.source.get_statement(self.account, query).await?;
-        if let Some(cursor) = page.next_cursor {
-            let previous = query.cursor.unwrap_or(Cursor::from_height_end(page.height));
-            ensure!(
-                cursor < previous,
-                "a node returned cursor {cursor}, expected below {previous}"
-            );
-            self.next_query = Some(StatementQuery {
-                from_height: Some(page.from_height),
-                cursor: Some(cursor),
-                order: query.order,
-                ..StatementQuery::default()
-            });
+/// Prints where a long scan of the chunks before protocol version 5 is.
+pub fn create_scan_progress() -> ScanProgress {
+    let printed_at = Mutex::new(None);
+    ScanProgress(Arc::new(move |height| {
+        let printed_at = &mut *printed_at.lock().expect("no holder panics");
+        if printed_at.get_or_insert_with(Instant::now).elapsed() >= PROGRESS_INTERVAL {
+            *printed_at = Some(Instant::now());
+            print_progress(format_args!(
+                "Scanning history before protocol version 5: height {height}"
+            ));
         }
-        Ok(Some(page))
-    }
+    }))
 }
 
 #[cfg(test)]

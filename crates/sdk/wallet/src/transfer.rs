@@ -64,7 +64,7 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
     arguments.payment.verify_key(from)?;
     // Accounts are never closed, so only a refusal needs the read barrier.
     let recipient_check = async {
-        if wallet.client.get_recent_account(to).await?.is_none() {
+        if wallet.client.get_recent_authority(to).await?.is_none() {
             wallet.get_opened_account(to).await?;
         }
         Ok(())

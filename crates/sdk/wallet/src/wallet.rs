@@ -1,6 +1,5 @@
 //! The connection to a network, and the parsing of values that depend on it.
 
-use std::collections::BTreeMap;
 use std::{
     path::{Path, PathBuf},
     sync::OnceLock,
@@ -20,6 +19,7 @@ use serde_json::json;
 use crate::output::{Output, UnknownOutcome, format_money, print_progress};
 use crate::saved_height::SavedHeight;
 use crate::signers::connect_signer;
+use crate::statement::create_scan_progress;
 
 #[derive(Debug, Args)]
 pub struct NetworkPath {
@@ -107,11 +107,7 @@ impl Wallet {
         };
         let mut endpoints: Vec<Endpoint> =
             arguments.nodes.iter().map(|url| url[..].into()).collect();
-        let mut validator_urls = BTreeMap::new();
         if endpoints.is_empty() {
-            validator_urls.extend(
-                nodes.iter().filter_map(|node| Some((node.validator?, node.api_url.clone()))),
-            );
             endpoints.extend(
                 nodes
                     .into_iter()
@@ -121,11 +117,16 @@ impl Wallet {
         let (defaults, timeout) =
             (ClientOptions::default(), Duration::from_secs(arguments.timeout.into()));
         let read_timeout = defaults.read_timeout.min(timeout);
-        let options = ClientOptions { transaction_timeout: timeout, read_timeout, ..defaults };
+        let options = ClientOptions {
+            transaction_timeout: timeout,
+            read_timeout,
+            scan_cache_directory: Some(genesis_path.with_extension("scans")),
+            scan_progress: Some(create_scan_progress()),
+            ..defaults
+        };
         let saved_height = SavedHeight::read(&genesis_path, *spec.chain_id());
-        let client = Client::new(spec.into(), endpoints, options)?
-            .with_validator_urls(validator_urls)
-            .with_saved_height(saved_height.height);
+        let client =
+            Client::new(spec.into(), endpoints, options)?.with_saved_height(saved_height.height);
         Ok(Self {
             client,
             test_accounts,

@@ -4,6 +4,8 @@ mod addresses;
 mod batches;
 mod changes;
 mod epochs;
+mod feeds;
+mod history_node;
 mod mock_chain;
 mod mock_node;
 mod openings;

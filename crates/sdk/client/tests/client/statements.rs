@@ -1,423 +1,277 @@
-//! Statements from nodes that agree on false pages.
+//! Statements, past balances and locks from a single node, before and after the records start.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use axum::extract::{Path, Query, State};
-use axum::{Json, Router, http::StatusCode, routing::get};
-use basalt_api::*;
-use basalt_client::{Client, ClientError, ClientOptions, StatementSource};
-use basalt_runtime::testing::OPENING_BALANCE;
-use basalt_types::{Amount, Height, encoding::encode};
-use futures::future::join_all;
-use parking_lot::Mutex;
+use basalt_api::{Direction, ErrorCode, StatementEntry, StatementOrder, StatementQuery};
+use basalt_client::{Client, ClientError, ClientOptions, ScanProgress};
+use basalt_runtime::TransactionRules;
+use basalt_types::{AccountId, Height};
+use basalt_verify::testing::{ModelEvent, TestChain};
+use futures::TryStreamExt;
 
-use crate::mock_chain::MockChain;
-use crate::mock_node::{MockNetwork, RECIPIENT, SENDER, start_server};
+use crate::history_node::{Fault, HistoryNetwork};
 
-/// The debits of [`SENDER`] at heights 2 to 4. The head is at height 5.
-const AMOUNTS: [&[u64]; 3] = [&[1], &[2, 3, 4], &[5]];
+const HEIGHT_COUNT: u64 = 40;
+const ACCOUNT: AccountId = AccountId(4);
+/// The records start with the genesis, in the middle of the chain, or never.
+const FIRST_HEIGHTS: [Height; 3] = [Height(1), Height(20), Height(u64::MAX)];
+const ORDERS: [StatementOrder; 2] = [StatementOrder::Ascending, StatementOrder::Descending];
 
-/// The chain after each height, and the true statement.
-struct History {
-    chains: Vec<MockChain>,
-    entries: Vec<StatementEntry>,
-    /// The height of each request for a state that a node has refused.
-    refused_heights: Mutex<Vec<Option<Height>>>,
+fn create_network(first_height: Height) -> Arc<HistoryNetwork> {
+    HistoryNetwork::new(TestChain::generate(1, first_height, HEIGHT_COUNT))
 }
 
-#[derive(Clone, Copy)]
-struct NodeOptions {
-    edit_page: fn(&mut StatementResponse),
-    /// Replaces every state below `retention_start`.
-    state_error: Option<ErrorCode>,
-    retention_start: Height,
-    first_block_height: Height,
-    listing: Listing,
-}
-
-/// The answer of a node to a request for a statement.
-#[derive(Clone, Copy)]
-enum Listing {
-    Page,
-    Error(ErrorCode),
-    Silence,
-}
-
-const HONEST: NodeOptions = NodeOptions {
-    edit_page: |_| {},
-    state_error: None,
-    retention_start: Height(6),
-    first_block_height: Height(1),
-    listing: Listing::Page,
-};
-/// Has only the state of the head.
-const PRUNED: NodeOptions =
-    NodeOptions { state_error: Some(ErrorCode::NotRetained), retention_start: Height(5), ..HONEST };
-
-type Node = State<(Arc<History>, NodeOptions)>;
-
-fn build_history() -> Arc<History> {
-    let (network, mut entries, mut balance) = (MockNetwork::new(), Vec::new(), OPENING_BALANCE);
-    let mut chains = vec![network.chain.lock().clone()];
-    for (height, amounts) in (2..).map(Height).zip(AMOUNTS.into_iter().chain([&[][..]])) {
-        for (index, &amount) in (1..).zip(amounts) {
-            let attempt = network.build_nonce_attempt(amount, amount);
-            network.queue_attempt(&attempt);
-            balance.0 -= amount;
-            entries.push(StatementEntry {
-                cursor: Cursor { height, index },
-                height,
-                timestamp_ms: None,
-                id: attempt.transaction.compute_id(chains[0].ledger.spec().chain_id()),
-                payment_id: None,
-                direction: Direction::Debit,
-                counterparty: RECIPIENT,
-                currency: "USD".into(),
-                amount: Amount(amount),
-                reference: String::new(),
-                balance,
-            });
-        }
-        network.chain.lock().finalize_blocks(1);
-        chains.push(network.chain.lock().clone());
-    }
-    Arc::new(History { chains, entries, refused_heights: Mutex::default() })
-}
-
-async fn get_account(
-    State((history, options)): Node,
-    Query(query): Query<AccountQuery>,
-) -> Result<Json<AccountResponse>, (StatusCode, Json<Problem>)> {
-    if let Some(code) = options.state_error.filter(|_| query.height < Some(options.retention_start))
-    {
-        history.refused_heights.lock().push(query.height);
-        return Err((StatusCode::GONE, Json(Problem::new(code, "mock"))));
-    }
-    Ok(Json(history.chains[query.height.unwrap().0 as usize - 1].get_account(SENDER).unwrap()))
-}
-
-async fn get_block(
-    State((history, options)): Node,
-    Path(height): Path<u64>,
-) -> Result<Vec<u8>, (StatusCode, Json<Problem>)> {
-    if Height(height) < options.first_block_height {
-        return Err((StatusCode::GONE, Json(Problem::new(ErrorCode::NotRetained, "mock"))));
-    }
-    Ok(encode(&history.chains[4].heights[height as usize - 1].block))
-}
-
-async fn get_statement(
-    State((history, options)): Node,
-    Query(query): Query<StatementQuery>,
-) -> Result<Json<StatementResponse>, (StatusCode, Json<Problem>)> {
-    match options.listing {
-        Listing::Page => {}
-        Listing::Error(code) => return Err((StatusCode::GONE, Json(Problem::new(code, "mock")))),
-        Listing::Silence => std::future::pending().await,
-    }
-    // The block at height `h` has the time `1000 * h`.
-    let to_height = query.until_time_ms.map(|time_ms| Height((time_ms - 1) / 1000));
-    let to_height = query.to_height.into_iter().chain(to_height).fold(Height(5), Ord::min);
-    let from_height = query.from_height.unwrap_or(Height(1));
-    let mut entries = history.entries.clone();
-    entries.retain(|entry| (from_height..=to_height).contains(&entry.height));
-    let get_balances = |height: Height| -> Option<BTreeMap<_, _>> {
-        let account = history.chains[height.0.max(1) as usize - 1].get_account(SENDER);
-        query.balances.and(account).map(|account| account.balances)
-    };
-    let mut page = StatementResponse {
-        account: SENDER,
-        height: Height(5),
-        from_height,
-        to_height,
-        is_unfinished: false,
-        opening_balances: get_balances(from_height.saturating_sub(1)),
-        closing_balances: get_balances(to_height),
-        entries,
-        next_cursor: None,
-    };
-    (options.edit_page)(&mut page);
-    if query.order == Some(StatementOrder::Descending) {
-        page.entries.reverse();
-    }
-    page.entries
-        .retain(|entry| query.cursor.is_none_or(|start| query.precedes(start, entry.cursor)));
-    if page.entries.len() > query.get_limit() as usize {
-        page.entries.truncate(query.get_limit() as usize);
-        page.next_cursor = page.entries.last().map(|entry| entry.cursor);
-    }
-    Ok(Json(page))
-}
-
-async fn create_client(history: &Arc<History>, nodes: &[NodeOptions]) -> Client {
-    create_client_with_timeout(history, nodes, ClientOptions::default().read_timeout).await
-}
-
-async fn create_client_with_timeout(
-    history: &Arc<History>,
-    nodes: &[NodeOptions],
-    read_timeout: Duration,
-) -> Client {
-    let mut api_urls = Vec::new();
-    for &options in nodes {
-        let head = Json(history.chains[4].get_head());
-        let router = Router::new()
-            .route(routes::HEAD, get(move || std::future::ready(head.clone())))
-            .route(routes::ACCOUNT, get(get_account))
-            .route(routes::BLOCK, get(get_block))
-            .route(routes::STATEMENT, get(get_statement));
-        api_urls.push(start_server(router.with_state((history.clone(), options))).await);
-    }
-    let spec = history.chains[0].ledger.spec().clone_without_epochs();
-    let options =
-        ClientOptions { shuffle_endpoints: false, read_timeout, ..ClientOptions::default() };
-    Client::new(spec.into(), api_urls.iter().map(String::as_str), options).unwrap()
-}
-
+/// Returns the entries of all pages in ascending order.
 async fn list_entries(
     client: &Client,
+    account: AccountId,
     mut query: StatementQuery,
 ) -> Result<Vec<StatementEntry>, ClientError> {
     let mut entries = Vec::new();
     loop {
-        let page = client.get_statement(SENDER, query).await?;
+        let page = client.get_statement(account, query).await?;
         assert!(page.entries.len() <= query.get_limit() as usize);
         entries.extend(page.entries);
         query.cursor = page.next_cursor;
         if query.cursor.is_none() {
-            entries.sort_by_key(|entry| entry.cursor);
-            return Ok(entries);
+            break;
         }
+    }
+    assert!(entries.is_sorted_by(|left, right| query.precedes(left.cursor, right.cursor)));
+    entries.sort_by_key(|entry| entry.cursor);
+    Ok(entries)
+}
+
+/// Checks that `entries` are those of `account` from `low` through `high`, with their times and balances.
+fn check_entries(
+    chain: &TestChain,
+    account: AccountId,
+    [low, high]: [u64; 2],
+    entries: &[StatementEntry],
+) {
+    let model = chain.list_events();
+    let expected = model.iter().filter(|event| {
+        event.account == account
+            && event.get_change().is_some()
+            && (low..=high).contains(&event.height.0)
+    });
+    let mut actual = Vec::from_iter(
+        entries.iter().map(|one| (one.height, one.direction == Direction::Credit, one.id)),
+    );
+    actual.sort();
+    assert_eq!(actual, Vec::from_iter(expected.map(|one| (one.height, one.is_credit, one.id))));
+    let mut balances = chain.sum_balances(&model, account, Height(low - 1));
+    for entry in entries {
+        let balance = &mut balances.get_mut(&entry.currency).unwrap().0;
+        match entry.direction {
+            Direction::Credit => *balance += entry.amount.0,
+            Direction::Debit => *balance -= entry.amount.0,
+        }
+        assert_eq!((entry.balance.0, entry.timestamp_ms), (*balance, Some(1000 * entry.height.0)));
+        assert!(entry.direction == Direction::Debit || entry.counterparty == entry.id.from);
     }
 }
 
-fn iter_queries() -> impl Iterator<Item = StatementQuery> {
-    [StatementOrder::Ascending, StatementOrder::Descending].into_iter().flat_map(|order| {
-        [1, 2, 100].map(|limit| StatementQuery {
-            order: Some(order),
-            limit: Some(limit),
-            balances: Some(true),
-            until_time_ms: Some(4500),
-            ..StatementQuery::default()
-        })
-    })
+/// Returns an account that the chain opens, with the height of that.
+fn find_last_opening(chain: &TestChain) -> (AccountId, Height) {
+    let mut events = chain.list_events().into_iter().rev();
+    let opening = events.find_map(|event| match event.outcome {
+        basalt_types::Outcome::Opened(account) => Some((account, event.height)),
+        _ => None,
+    });
+    opening.expect("the chain opens an account")
 }
 
 #[tokio::test]
-async fn lists_each_entry_once_with_any_limit() {
-    let history = build_history();
-    let pruned = NodeOptions { state_error: Some(ErrorCode::NotRetained), ..HONEST };
-    for nodes in [&[HONEST][..], &[pruned, HONEST], &[PRUNED, PRUNED]] {
-        let client = create_client(&history, nodes).await;
-        for query in iter_queries() {
-            assert_eq!(list_entries(&client, query).await.unwrap(), history.entries, "{query:?}");
-        }
-    }
-}
-
-#[tokio::test]
-async fn refuses_a_false_page_on_which_two_nodes_agree() {
-    let history = build_history();
-    let edits: [fn(&mut StatementResponse); 6] = [
-        |page| page.entries.retain(|entry| entry.amount.0 != 1),
-        |page| page.entries.retain(|entry| entry.amount.0 != 3),
-        |page| page.entries.retain(|entry| entry.amount.0 != 5),
-        |page| page.entries.iter_mut().for_each(|entry| entry.balance.0 += 1),
-        |page| page.closing_balances.iter_mut().for_each(BTreeMap::clear),
-        |page| {
-            page.to_height = page.to_height.min(Height(3));
-            page.entries.retain(|entry| entry.height <= Height(3));
-            page.closing_balances.iter_mut().flatten().for_each(|(code, amount)| {
-                amount.0 = OPENING_BALANCE.0 - if code == "USD" { 10 } else { 0 }
-            });
-        },
-    ];
-    for (index, edit_page) in edits.into_iter().enumerate() {
-        let liar = NodeOptions { edit_page, ..HONEST };
-        for nodes in [&[liar][..], &[liar, liar]] {
-            let client = create_client(&history, nodes).await;
-            for query in iter_queries() {
-                let error = list_entries(&client, query).await.unwrap_err().to_string();
-                assert!(error.contains("differs from the proved value"), "index={index}: {error}");
+async fn lists_each_entry_once_with_any_limit_and_order() {
+    for first_height in FIRST_HEIGHTS {
+        let network = create_network(first_height);
+        let chain = network.get_chain();
+        for fault in [Fault::None, Fault::LacksPastStates, Fault::RunsPreviousRelease] {
+            for (order, limit) in ORDERS.into_iter().flat_map(|order| [(order, 3), (order, 100)]) {
+                let client = network.create_client(&[fault]).await;
+                let query =
+                    StatementQuery { order: Some(order), limit: Some(limit), ..Default::default() };
+                let entries = list_entries(&client, ACCOUNT, query).await.unwrap();
+                assert!(entries.len() > 20);
+                check_entries(&chain, ACCOUNT, [1, HEIGHT_COUNT], &entries);
             }
         }
     }
 }
 
 #[tokio::test]
-async fn proves_whether_a_period_is_unfinished() {
-    let history = build_history();
-    let liar = NodeOptions { edit_page: |page| page.is_unfinished = true, ..HONEST };
-    for nodes in [[liar, HONEST], [HONEST, liar]] {
-        let client = create_client(&history, &nodes).await;
-        for (to_height, until_time_ms, expected) in [
-            (None, None, false),
-            (Some(5), Some(5001), false),
-            (Some(6), Some(5000), false),
-            (Some(6), None, true),
-            (None, Some(5001), true),
+async fn proves_the_heights_and_balances_of_a_period() {
+    for first_height in FIRST_HEIGHTS {
+        let network = create_network(first_height);
+        let (chain, client) = (network.get_chain(), network.create_client(&[Fault::None]).await);
+        let model = chain.list_events();
+        // The block at height `h` has the time `1000 * h`.
+        for (from_time_ms, until_time_ms, expected) in [
+            (0, 500, (1, 0, false)),
+            (0, 7000, (1, 6, false)),
+            (12_001, 30_001, (13, 30, false)),
+            (20_000, 20_001, (20, 20, false)),
+            (25_100, 25_200, (26, 25, false)),
+            (19_000, 40_000, (19, 39, false)),
+            (19_000, 40_001, (19, 40, true)),
+            (50_000, 60_000, (41, 40, true)),
         ] {
-            let to_height = to_height.map(Height);
-            let query = StatementQuery { to_height, until_time_ms, ..StatementQuery::default() };
-            let page = client.get_statement(SENDER, query).await.unwrap();
-            assert_eq!(page.is_unfinished, expected, "{query:?}");
+            let query = StatementQuery {
+                from_time_ms: Some(from_time_ms),
+                until_time_ms: Some(until_time_ms),
+                balances: Some(true),
+                limit: Some(1000),
+                ..StatementQuery::default()
+            };
+            let page = client.get_statement(ACCOUNT, query).await.unwrap();
+            let (low, high) = (page.from_height.0, page.to_height.0);
+            assert_eq!((low, high, page.is_unfinished), expected, "{query:?}");
+            check_entries(&chain, ACCOUNT, [low, high], &page.entries);
+            let expected =
+                [low - 1, high].map(|one| Some(chain.sum_balances(&model, ACCOUNT, Height(one))));
+            assert_eq!([page.opening_balances, page.closing_balances], expected, "{query:?}");
         }
     }
 }
 
 #[tokio::test]
-async fn one_node_cannot_omit_the_time_of_an_entry() {
-    let history = build_history();
-    let edit_page = |page: &mut StatementResponse| page.entries[0].timestamp_ms = Some(2000);
-    let correct = NodeOptions { edit_page, ..HONEST };
-    for nodes in [[HONEST, correct], [correct, HONEST]] {
-        let client = create_client(&history, &nodes).await;
-        let page = client.get_statement(SENDER, StatementQuery::default()).await.unwrap();
-        assert_eq!(page.entries[0].timestamp_ms, Some(2000));
+async fn a_lying_node_causes_an_error_alone_and_no_harm_beside_an_honest_one() {
+    let faults =
+        [Fault::OmitsEntries, Fault::ForgesCounterparties, Fault::ForgesTimes, Fault::DeniesChunks];
+    for first_height in FIRST_HEIGHTS {
+        let network = create_network(first_height);
+        // A chain with records from the start needs no chunk.
+        for fault in faults.into_iter().take(if first_height == Height(1) { 3 } else { 4 }) {
+            for order in ORDERS.map(Some) {
+                let query =
+                    StatementQuery { order, from_time_ms: Some(3000), ..Default::default() };
+                let client = network.create_client(&[fault, fault]).await;
+                let error = list_entries(&client, ACCOUNT, query).await.unwrap_err().to_string();
+                assert!(error.contains("invalid response"), "{first_height}, {fault:?}: {error}");
+                let client = network.create_client(&[fault, Fault::None]).await;
+                let entries = list_entries(&client, ACCOUNT, query).await.unwrap();
+                check_entries(&network.get_chain(), ACCOUNT, [3, HEIGHT_COUNT], &entries);
+            }
+        }
     }
 }
 
 #[tokio::test]
-async fn refuses_a_page_whose_proof_is_withheld() {
-    let history = build_history();
-    let edit_page = |page: &mut StatementResponse| page.entries.clear();
-    let liar = NodeOptions { edit_page, state_error: Some(ErrorCode::NotRetained), ..HONEST };
-    let unavailable = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..liar };
-    let retaining = NodeOptions { state_error: None, ..liar };
-    // This node's page has another period, so it confirms nothing.
-    let differing = NodeOptions { edit_page: |page| page.to_height = Height(4), ..unavailable };
-    let overloaded = NodeOptions { state_error: Some(ErrorCode::Overloaded), ..liar };
-    let check_nodes = async |nodes: &[NodeOptions]| {
-        let client = create_client_with_timeout(&history, nodes, Duration::from_secs(4)).await;
-        let error = client.get_statement(SENDER, StatementQuery::default()).await.unwrap_err();
-        assert_eq!(error.get_code(), None);
+async fn lists_the_retained_heights_and_then_reports_the_gap() {
+    for first_height in [Height(20), Height(u64::MAX)] {
+        let network = create_network(first_height);
+        let (chain, fault) = (network.get_chain(), Fault::PrunedBelow(Height(11)));
+        let client = network.create_client(&[fault]).await;
+        let (order, limit) = (Some(StatementOrder::Descending), Some(1000));
+        let query = StatementQuery { order, limit, ..StatementQuery::default() };
+        let mut page = client.get_statement(ACCOUNT, query).await.unwrap();
+        page.entries.reverse();
+        check_entries(&chain, ACCOUNT, [11, HEIGHT_COUNT], &page.entries);
+        for query in
+            [StatementQuery { cursor: page.next_cursor, ..query }, StatementQuery::default()]
+        {
+            let error = client.get_statement(ACCOUNT, query).await.unwrap_err();
+            assert_eq!(error.get_code(), Some(ErrorCode::NotRetained), "{error}");
+        }
+        let query = StatementQuery { from_height: Some(Height(11)), balances: Some(true), ..query };
+        let entries = list_entries(&client, ACCOUNT, query).await.unwrap();
+        check_entries(&chain, ACCOUNT, [11, HEIGHT_COUNT], &entries);
+    }
+}
+
+#[tokio::test]
+async fn needs_no_height_before_an_account_was_opened() {
+    for first_height in FIRST_HEIGHTS {
+        let network = create_network(first_height);
+        let chain = network.get_chain();
+        let (account, height) = find_last_opening(&chain);
+        assert!(height > Height(12));
+        let client = network.create_client(&[Fault::PrunedBelow(Height(6))]).await;
+        for (order, from_time_ms) in
+            ORDERS.into_iter().flat_map(|one| [(one, None), (one, Some(2000))])
+        {
+            let (order, balances) = (Some(order), Some(true));
+            let query = StatementQuery { order, from_time_ms, balances, ..Default::default() };
+            let entries = list_entries(&client, account, query).await.unwrap();
+            check_entries(&chain, account, [1, HEIGHT_COUNT], &entries);
+        }
+        let error =
+            client.get_statement(AccountId(3000), StatementQuery::default()).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::AccountNotFound), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn proves_the_balances_at_every_height() {
+    for first_height in FIRST_HEIGHTS {
+        let network = create_network(first_height);
+        let chain = network.get_chain();
+        let (model, opening) = (chain.list_events(), find_last_opening(&chain));
+        for fault in [Fault::None, Fault::LacksPastStates] {
+            let client = network.create_client(&[fault]).await;
+            for (account, opening_height) in [(ACCOUNT, Height(0)), opening] {
+                for height in (0..=HEIGHT_COUNT).map(Height) {
+                    let actual = client.get_account_at(account, height).await.unwrap();
+                    let expected = (height >= opening_height)
+                        .then(|| chain.sum_balances(&model, account, height));
+                    assert_eq!(actual.map(|one| one.balances), expected, "{account} at {height}");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn lists_the_locks_and_the_transactions_of_a_sender() {
+    for first_height in FIRST_HEIGHTS {
+        let network = create_network(first_height);
+        let (chain, client) = (network.get_chain(), network.create_client(&[Fault::None]).await);
+        for [low, high] in
+            [[0, HEIGHT_COUNT], [5, 15], [15, 30], [25, 35]].map(|one| one.map(Height))
+        {
+            let mut expected = chain.list_events();
+            expected.retain(|one| {
+                one.account == ACCOUNT && !one.is_credit && (low..=high).contains(&one.height)
+            });
+            let sent =
+                client.stream_sent_transactions(ACCOUNT, low, high).try_concat().await.unwrap();
+            assert_eq!(ModelEvent::from_events(&sent), expected);
+            expected.retain(|event| event.transaction.is_lock(3));
+            assert!(low > Height(0) || expected.len() > 1);
+            let locks = client.list_locks(ACCOUNT, low, high).await.unwrap();
+            assert_eq!(ModelEvent::from_events(&locks), expected);
+            assert!([sent, locks].iter().all(|events| events.is_sorted_by_key(|one| one.cursor)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_later_scan_reads_the_cached_windows_instead_of_their_chunks() {
+    let network = HistoryNetwork::new(TestChain::generate(1, Height(256), 260));
+    let (directory, report_count) = (tempfile::tempdir().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let counter = report_count.clone();
+    let options = ClientOptions {
+        scan_cache_directory: Some(directory.path().join("scans")),
+        scan_progress: Some(ScanProgress(Arc::new(move |_| {
+            _ = counter.fetch_add(1, Ordering::SeqCst)
+        }))),
+        ..ClientOptions::default()
     };
-    // These nodes prove the head's state, whose proof is always required.
-    let prove_head = |options| NodeOptions { retention_start: Height(5), ..options };
-    let node_lists: [&[_]; 9] = [
-        &[overloaded, overloaded].map(prove_head),
-        &[liar, differing].map(prove_head),
-        &[liar],
-        &[unavailable],
-        &[overloaded],
-        &[liar, liar],
-        &[liar, unavailable],
-        &[liar, differing],
-        &[liar, unavailable, retaining],
-    ];
-    join_all(node_lists.map(check_nodes)).await;
-}
-
-#[tokio::test]
-async fn only_node_cannot_falsify_a_page_by_calling_past_states_pruned() {
-    let history = build_history();
-    let edits: [fn(&mut StatementResponse); 3] = [
-        |page| page.entries.clear(),
-        |page| page.entries.retain(|entry| entry.amount.0 != 1),
-        |page| page.opening_balances.iter_mut().for_each(BTreeMap::clear),
-    ];
-    for edit_page in edits {
-        let client = create_client(&history, &[NodeOptions { edit_page, ..PRUNED }]).await;
-        for query in iter_queries().map(|query| StatementQuery { until_time_ms: None, ..query }) {
-            let error = client.get_statement(SENDER, query).await.unwrap_err();
-            let expected = HeightRange { first: Height(1), last: Height(5) };
-            assert_eq!(error.get_missing_heights(), Some(expected), "{error}");
-        }
+    let mut results = Vec::new();
+    for _ in 0..2 {
+        let client = network.create_client_with(&[Fault::None], options.clone()).await;
+        let locks = client.list_locks(ACCOUNT, Height(1), Height(260)).await.unwrap();
+        results.push((locks, std::mem::take(&mut *network.chunk_heights.lock()).len()));
     }
-}
-
-#[tokio::test]
-async fn only_node_cannot_move_the_start_of_a_period_by_calling_a_block_pruned() {
-    let history = build_history();
-    let edit_page = |page: &mut StatementResponse| {
-        page.from_height = Height(5);
-        page.entries.clear();
-    };
-    let liar = NodeOptions { edit_page, first_block_height: Height(5), ..HONEST };
-    let query = StatementQuery { from_time_ms: Some(3000), ..StatementQuery::default() };
-    let error = create_client(&history, &[liar]).await.get_statement(SENDER, query).await;
-    assert!(error.unwrap_err().to_string().contains("the only node gives no proof"));
-}
-
-#[tokio::test]
-async fn only_node_lists_the_heights_that_it_proves_and_names_the_others() {
-    let history = build_history();
-    for code in [ErrorCode::NotRetained, ErrorCode::HistoryUnavailable] {
-        let pruned = NodeOptions { state_error: Some(code), retention_start: Height(3), ..HONEST };
-        let client = create_client(&history, &[pruned]).await;
-        let order = Some(StatementOrder::Descending);
-        let query = StatementQuery { order, ..StatementQuery::default() };
-        let page = client.get_statement(SENDER, query).await.unwrap();
-        assert_eq!(page.entries, history.entries[4..]);
-        let next_query = StatementQuery { cursor: page.next_cursor, ..query };
-        for query in [next_query, StatementQuery::default()] {
-            let error = client.get_statement(SENDER, query).await.unwrap_err();
-            assert!(error.to_string().contains("from_height 4 starts after them"), "{error}");
-            let gap = HeightRange { first: Height(1), last: Height(3) };
-            let expected = (Some(code), (code == ErrorCode::NotRetained).then_some(gap));
-            assert_eq!((error.get_code(), error.get_missing_heights()), expected);
-        }
-        for query in iter_queries() {
-            let query = StatementQuery { from_height: Some(Height(4)), ..query };
-            assert_eq!(list_entries(&client, query).await.unwrap(), history.entries[4..]);
-        }
-        // A payout reads each replica alone, and counts the entries of all.
-        let read_statement = async |source: StatementSource<'_>| {
-            let page = source.get_statement(SENDER, StatementQuery::default()).await;
-            page.map(|page| assert_eq!(page.entries, history.entries))
-        };
-        client.confirm_statement(SENDER, read_statement).await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn accepts_a_confirmed_page_whose_proof_only_an_unavailable_node_may_have() {
-    let history = build_history();
-    let pruned = NodeOptions { state_error: Some(ErrorCode::HistoryUnavailable), ..PRUNED };
-    for node_count in [2, 3] {
-        let client = create_client(&history, &vec![pruned; node_count]).await;
-        let query = StatementQuery { from_height: Some(Height(2)), ..StatementQuery::default() };
-        assert_eq!(list_entries(&client, query).await.unwrap(), history.entries);
-        // Each node is asked once.
-        let expected = vec![Some(Height(1)); node_count];
-        assert_eq!(std::mem::take(&mut *history.refused_heights.lock()), expected);
-    }
-}
-
-#[tokio::test]
-async fn refuses_a_page_that_no_second_node_lists() {
-    let history = build_history();
-    let edit_page = |page: &mut StatementResponse| page.entries[0].reference = "false".into();
-    let errors = [ErrorCode::ShardUnavailable, ErrorCode::NotRetained].map(Listing::Error);
-    for listing in errors.into_iter().chain([Listing::Silence]) {
-        let nodes = [NodeOptions { edit_page, ..HONEST }, NodeOptions { listing, ..HONEST }];
-        let client = create_client_with_timeout(&history, &nodes, Duration::from_secs(6)).await;
-        let result = client.get_statement(SENDER, StatementQuery::default()).await;
-        assert!(matches!(result, Err(ClientError::Unavailable { .. })), "{result:?}");
-    }
-}
-
-#[tokio::test]
-async fn does_not_report_a_page_that_one_node_lists_as_pruned() {
-    let history = build_history();
-    let pruned = NodeOptions { listing: Listing::Error(ErrorCode::NotRetained), ..HONEST };
-    for (nodes, expected) in [
-        ([HONEST, pruned], ErrorCode::HistoryUnavailable),
-        ([pruned, HONEST], ErrorCode::HistoryUnavailable),
-        ([pruned, pruned], ErrorCode::NotRetained),
-    ] {
-        let client = create_client(&history, &nodes).await;
-        let error = client.get_statement(SENDER, StatementQuery::default()).await.unwrap_err();
-        assert_eq!(error.get_code(), Some(expected), "{error}");
-        assert_eq!(error.to_string().contains("no second node"), expected.is_retryable());
-    }
-}
-
-#[tokio::test]
-async fn finds_a_second_node_behind_silent_ones() {
-    let history = build_history();
-    let silent = NodeOptions { listing: Listing::Silence, ..HONEST };
-    let nodes = [HONEST, silent, silent, silent, HONEST];
-    let client = create_client_with_timeout(&history, &nodes, Duration::from_secs(120)).await;
-    assert_eq!(list_entries(&client, StatementQuery::default()).await.unwrap(), history.entries);
+    assert_eq!(results[0].0, results[1].0);
+    assert!(report_count.load(Ordering::SeqCst) > 200);
+    // Windows of fewer than 64 heights are not stored.
+    assert!(
+        results[0].1 > 200 && results[1].1 < 80,
+        "{} and {} chunks",
+        results[0].1,
+        results[1].1
+    );
 }

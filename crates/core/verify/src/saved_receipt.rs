@@ -1,0 +1,134 @@
+//! Receipts that are saved as JSON and verified without a network.
+
+use std::{collections::HashSet, fmt};
+
+use basalt_api::{Encoded, TransactionResponse};
+use basalt_types::{ChainSpec, EpochError, EpochProof, FinalizedHeader};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{MapAccess, Visitor},
+};
+use serde_json::{Value, json};
+
+use crate::{ProofError, ProofVerifier};
+
+/// A saved receipt that proves nothing.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ReceiptError {
+    #[error("the receipt is malformed: {0}")]
+    Malformed(serde_json::Error),
+    #[error("the receipt is altered or belongs to another chain: {0}")]
+    Unproved(ProofError),
+    #[error("the receipt has an invalid epoch proof: {0}")]
+    Epoch(#[from] EpochError),
+    #[error(
+        "{0}; export the receipt again from the network, or trust those keys and verify with a genesis that has no epochs file"
+    )]
+    RetiredKeys(ProofError),
+    #[error("the receipt has no proof; save a response to a request with proof=true")]
+    MissingProof,
+    #[error("the receipt is altered: the proof does not support its field {name:?}")]
+    AddedField { name: String },
+}
+
+/// The JSON of a receipt that can be verified without a network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedReceipt {
+    /// A status with its proof.
+    #[serde(flatten)]
+    pub response: TransactionResponse,
+    /// The proofs that lead from the genesis to the validators of the response's blocks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub epoch_proofs: Vec<Encoded<EpochProof>>,
+    /// Later headers that link to the response's blocks, which need them once their epoch has ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub descendants: Vec<Encoded<FinalizedHeader>>,
+}
+
+/// Fails if `text` states more than `receipt`, its decoded form, and its true sender.
+fn check_added_fields(receipt: &SavedReceipt, text: &str) -> Result<(), ReceiptError> {
+    let stated: Fields = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
+    let (mut decoded, from) = (json!(receipt), json!(receipt.response.id.from));
+    let is_sender = |(name, value): &(String, Field)| {
+        name == "from" && matches!(value, Field::Other(value) if *value == from)
+    };
+    if stated.0.iter().any(is_sender) {
+        decoded["from"] = from;
+    }
+    let name = stated.find_added_field(&decoded);
+    name.map_or(Ok(()), |name| Err(ReceiptError::AddedField { name: name.to_owned() }))
+}
+
+/// A JSON object with every value of a repeated key. Parsers differ in which one they keep.
+struct Fields(Vec<(String, Field)>);
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Field {
+    Object(Fields),
+    Other(Value),
+}
+
+impl Fields {
+    /// Returns a name, at any depth, that is repeated, or that has a value although `decoded` lacks it.
+    fn find_added_field(&self, decoded: &Value) -> Option<&str> {
+        let mut names = HashSet::new();
+        self.0.iter().find_map(|(name, field)| match (field, decoded.get(name)) {
+            _ if !names.insert(name) => Some(name.as_str()),
+            (Field::Object(fields), Some(decoded)) => fields.find_added_field(decoded),
+            (Field::Other(_), Some(_)) => None,
+            (Field::Other(value), None) if [Value::Null, json!([])].contains(value) => None,
+            (_, None) => Some(name.as_str()),
+        })
+    }
+}
+
+impl<'de> Deserialize<'de> for Fields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Fields {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(entry) = map.next_entry()? {
+            self.0.push(entry);
+        }
+        Ok(self)
+    }
+}
+
+/// Verifies a saved receipt without a network, and returns its proved response. `text` is
+/// the JSON of a [`SavedReceipt`]. Only the epochs that `spec` knows protect against retired keys.
+pub fn verify_saved_receipt(
+    spec: &ChainSpec,
+    text: &str,
+) -> Result<TransactionResponse, ReceiptError> {
+    let receipt: SavedReceipt = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
+    check_added_fields(&receipt, text)?;
+    let SavedReceipt { response: saved, epoch_proofs, descendants } = receipt;
+    let proof = saved.proof.as_ref().ok_or(ReceiptError::MissingProof)?;
+    // A receipt must not teach the caller's verifier an epoch.
+    let spec = spec.clone_through_epoch(u32::MAX);
+    epoch_proofs.into_iter().try_for_each(|proof| spec.add_epoch(proof.0).map(drop))?;
+    let proofs = ProofVerifier::new(spec.into());
+    if descendants.is_empty() {
+        for chunk in proof.credit.iter().chain([&proof.debit]) {
+            proofs.link_legacy_header(&chunk.shard.header.0, &chunk.shard.commit.0);
+        }
+    }
+    let result = (descendants.iter().try_for_each(|one| proofs.verify_descendant(&one.0)))
+        .and_then(|()| proofs.verify_transaction(&saved.id, &saved));
+    result.map_err(|error| match error {
+        ProofError::RetiredKeys { .. } => ReceiptError::RetiredKeys(error),
+        _ => ReceiptError::Unproved(error),
+    })?;
+    Ok(saved)
+}

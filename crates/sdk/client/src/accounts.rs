@@ -1,0 +1,95 @@
+//! Verified reads of an account's current state.
+
+use basalt_api::{AccountQuery, AccountResponse, ErrorCode};
+use basalt_types::{AccountId, Feature, Height, ShardId};
+use basalt_verify::ProofError;
+
+use crate::{Client, ClientError, NodeClient, NodeError, verification::check_min_height};
+
+impl Client {
+    /// Returns the proved state of `account`, or `None` if it is proved not to exist. The balances
+    /// include every credit that is final, so a node may wait for a credit batch.
+    pub async fn get_account(
+        &self,
+        account: AccountId,
+    ) -> Result<Option<AccountResponse>, ClientError> {
+        let shard = Some(self.spec.get_shard(account));
+        self.read_at_head(shard, |node, _| self.fetch_account(node, account, None, true)).await
+    }
+
+    /// Like [`Self::get_account`] in one round trip, but the state may miss the latest blocks.
+    pub async fn get_recent_account(
+        &self,
+        account: AccountId,
+    ) -> Result<Option<AccountResponse>, ClientError> {
+        let shard = Some(self.spec.get_shard(account));
+        self.call_any(shard, |node| self.fetch_account(node, account, None, true)).await
+    }
+
+    /// Like [`Self::get_account`] with empty `balances`. It never waits for a credit batch.
+    pub async fn get_authority(
+        &self,
+        account: AccountId,
+    ) -> Result<Option<AccountResponse>, ClientError> {
+        let shard = Some(self.spec.get_shard(account));
+        self.read_at_head(shard, |node, _| self.fetch_account(node, account, None, false)).await
+    }
+
+    /// Like [`Self::get_authority`] in one round trip, but the state may miss the latest blocks.
+    pub async fn get_recent_authority(
+        &self,
+        account: AccountId,
+    ) -> Result<Option<AccountResponse>, ClientError> {
+        let shard = Some(self.spec.get_shard(account));
+        self.call_any(shard, |node| self.fetch_account(node, account, None, false)).await
+    }
+
+    /// Returns the proved number of accounts in `shard`. An account exists exactly if its leaf
+    /// index is below this number.
+    pub async fn get_account_count(&self, shard: ShardId) -> Result<u32, ClientError> {
+        // Every shard has a first account, and its proof includes the shard's summary.
+        let first_account = AccountId::from_leaf_index(shard, 0, self.spec.shard_count());
+        let proof = self.get_authority(first_account).await?.and_then(|account| account.proof);
+        Ok(proof.map_or(0, |proof| proof.shard.summary.0.account_count))
+    }
+
+    /// Returns the proved `account` at `height`, or else at the verified height or above.
+    pub(crate) async fn fetch_account(
+        &self,
+        node: &NodeClient,
+        account: AccountId,
+        height: Option<Height>,
+        includes_balances: bool,
+    ) -> Result<Option<AccountResponse>, NodeError> {
+        let (proofs, min_height) =
+            (&self.verifier.proofs, height.is_none().then(|| self.verifier.get_min_height()));
+        // Release 0.4.0 refuses the parameter, and only the credit overlay needs it.
+        let omits_balances = !includes_balances && proofs.has_feature(Feature::CreditOverlay);
+        let balances = omits_balances.then_some(false);
+        let query = AccountQuery { min_height, height, proof: Some(true), balances };
+        let (proved_height, response) = match node.get_account(account, query).await {
+            Ok(mut response) => {
+                if !includes_balances {
+                    response.balances.clear();
+                }
+                let verify = || match includes_balances {
+                    true => proofs.verify_account(account, &response),
+                    false => proofs.verify_authority(account, &response),
+                };
+                self.verify_response(node, verify).await?;
+                (response.height, Some(response))
+            }
+            Err(NodeError::Problem(problem)) if problem.code == ErrorCode::AccountNotFound => {
+                let verify = || proofs.verify_unopened_account(account, &problem);
+                self.verify_response(node, verify).await?;
+                (problem.height.unwrap_or_default(), None)
+            }
+            Err(error) => return Err(error),
+        };
+        self.verifier.raise_height(Some(proved_height));
+        if height.is_some_and(|height| height != proved_height) {
+            return Err(ProofError::Mismatch { field: "height" }.into());
+        }
+        check_min_height(proved_height, min_height).map(|()| response)
+    }
+}

@@ -1,0 +1,228 @@
+//! One verified feed of the events of all shards, of some shards or of one account.
+//!
+//! The feed reads in rounds. Each round fetches a page for every shard that has no unread height, and
+//! then yields the heights that all shards have completed. It holds at most one page of each shard.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use basalt_api::{AccountHistoryQuery, LedgerEvent, ShardHistoryQuery};
+use basalt_types::{AccountId, Height, ShardId};
+use basalt_verify::{AccountEvent, ShardHistory};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use crate::{Client, ClientError, NodeClient, history::PageRequest, scan::Scanner};
+
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+/// The heights of a round double while it has under half this many events, and halve above it.
+const MAX_ROUND_EVENTS: usize = 1 << 17;
+const MIN_ROUND_HEIGHTS: u64 = 2;
+const MAX_ROUND_HEIGHTS: u64 = 1024;
+/// No node limits the size of a scanned window.
+const MAX_SCANNED_HEIGHTS: u64 = 32;
+/// A credit's resulting balance is in the chunk that applies it, normally the next one. After this many
+/// blocks without that chunk, the feed proves the balance of each recipient separately.
+const MAX_AWAITED_BLOCKS: u32 = 3;
+
+/// Selects the events of [`Client::stream_events`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FeedQuery {
+    /// The first height. To resume, pass the last processed one plus 1.
+    pub from_height: Height,
+    /// The last height. Without it, the feed never ends.
+    pub to_height: Option<Height>,
+    /// The default is all shards. Feeds of disjoint shards share no event.
+    pub shards: Option<Vec<ShardId>>,
+    /// Selects one account instead of `shards`.
+    pub account: Option<AccountId>,
+    /// Whether to also yield some heights without events, so that an idle consumer's position advances.
+    pub include_empty: bool,
+}
+
+/// All selected events of one block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct BlockEvents {
+    /// The height of the block.
+    pub height: Height,
+    /// By shard, and then in the order of execution.
+    pub events: Vec<LedgerEvent>,
+}
+
+/// The unread events of one shard or account, which are complete through `to_height`.
+#[derive(Default)]
+struct Buffer {
+    to_height: Height,
+    events: VecDeque<AccountEvent>,
+}
+
+struct Feed<'a> {
+    client: &'a Client,
+    query: FeedQuery,
+    buffers: BTreeMap<ShardId, Buffer>,
+    /// Everything through this height has been yielded.
+    height: Height,
+    round_heights: u64,
+}
+
+impl Client {
+    /// Yields each block that has selected events, in ascending order, with every event proved and none
+    /// omitted. From protocol version 5 on, and always for an account, each debit and credit has its
+    /// resulting balance. The stream ends after an error, as when no block arrives within
+    /// `transaction_timeout`; open another one after the last height.
+    pub fn stream_events(
+        &self,
+        query: FeedQuery,
+    ) -> impl Stream<Item = Result<BlockEvents, ClientError>> + Send + '_ {
+        let feed = Feed::new(self, query);
+        stream::try_unfold(feed, |feed| async move {
+            let mut feed = feed?;
+            Ok(feed.fetch_next_block().await?.map(|block| (block, Ok(feed))))
+        })
+    }
+
+    /// Returns the events of `shard` from the final `from_height` through some height up to `to_height`.
+    async fn fetch_shard_page(
+        &self,
+        shard: ShardId,
+        from_height: Height,
+        to_height: Height,
+    ) -> Result<ShardHistory, ClientError> {
+        let first_height = self.find_first_record_height_at(to_height).await?;
+        if first_height.is_none_or(|first_height| from_height < first_height) {
+            let last_height = first_height.map_or(to_height, |first| first.saturating_sub(1));
+            let max_height = from_height.saturating_add(MAX_SCANNED_HEIGHTS - 1);
+            let to_height = to_height.min(last_height).min(max_height);
+            let events =
+                Scanner::for_shard(self, shard).scan_window(from_height, to_height).await?;
+            return Ok(ShardHistory { to_height, events });
+        }
+        let mut query =
+            ShardHistoryQuery { from_height, to_height: Some(to_height), ..Default::default() };
+        for block_count in 0..=MAX_AWAITED_BLOCKS {
+            let min_height = from_height.saturating_add((block_count + 1).into());
+            if block_count < MAX_AWAITED_BLOCKS {
+                // The page is requested anyway if the chain is slow or halted.
+                let _ =
+                    timeout(self.get_block_interval() * 2, self.wait_for_height(min_height)).await;
+            }
+            query.min_height = Some(self.get_verified_height());
+            query.inbox = (block_count == MAX_AWAITED_BLOCKS).then_some(true);
+            let request = |node| async move {
+                let proof = NodeClient::get_shard_history(node, shard, query).await?;
+                let verify = || self.verifier.proofs.verify_shard_history(shard, &query, &proof);
+                Ok((node, self.verify_response(node, verify).await?))
+            };
+            let (node, mut page) = self.call_any(Some(shard), request).await?;
+            if page.to_height >= from_height {
+                self.add_missing_balances(&mut page.events).await?;
+                return Ok(page);
+            }
+            self.pool.demote_node(node);
+        }
+        unreachable!("a verified page with the inbox has from_height")
+    }
+
+    /// Sets the balances of the credits that no chunk has applied yet.
+    async fn add_missing_balances(&self, events: &mut [AccountEvent]) -> Result<(), ClientError> {
+        let lacks_balance = |event: &AccountEvent| event.is_credit && event.balance.is_none();
+        let get_key = |event: &AccountEvent| (event.account, event.cursor.height);
+        let keys = BTreeSet::from_iter(events.iter().filter(|one| lacks_balance(one)).map(get_key));
+        let reads = Vec::from_iter(keys.into_iter().map(|(account, height)| async move {
+            let (min_height, from_height, to_height) = (Some(height), Some(height), Some(height));
+            let query =
+                AccountHistoryQuery { min_height, from_height, to_height, ..Default::default() };
+            let history = self.fetch_account_history(account, query).await?;
+            Ok::<_, ClientError>(((account, height), history.events.into_iter()))
+        }));
+        let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        let mut histories: BTreeMap<_, _> = reads.try_collect().await?;
+        // Both listings have all events of the account and height, in the same order.
+        for event in events {
+            if let Some(proved) = histories.get_mut(&get_key(event)).and_then(Iterator::next) {
+                event.balance = proved.balance;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Feed<'a> {
+    fn new(client: &'a Client, query: FeedQuery) -> Result<Self, ClientError> {
+        let (spec, height) = (&client.spec, query.from_height.saturating_sub(1));
+        let shards = match (query.account, &query.shards) {
+            (Some(account), None) => vec![spec.get_shard(account)],
+            (None, None) => spec.iter_shards().collect(),
+            (None, Some(shards)) => shards.clone(),
+            (Some(_), Some(_)) => {
+                return Err(ClientError::Configuration("set either account or shards".to_owned()));
+            }
+        };
+        if shards.is_empty() || shards.iter().any(|shard| shard.0 >= spec.shard_count()) {
+            return Err(ClientError::Configuration(format!(
+                "shards is {:?}, expected one or more from 0 to {}",
+                Vec::from_iter(shards.iter().map(|shard| shard.0)),
+                spec.shard_count() - 1
+            )));
+        }
+        let create_buffer = |shard| (shard, Buffer { to_height: height, ..Buffer::default() });
+        let buffers = shards.into_iter().map(create_buffer).collect();
+        Ok(Self { client, query, buffers, height, round_heights: MIN_ROUND_HEIGHTS })
+    }
+
+    async fn fetch_next_block(&mut self) -> Result<Option<BlockEvents>, ClientError> {
+        while self.query.to_height.is_none_or(|to_height| self.height < to_height) {
+            let complete_height = self.buffers.values().map(|buffer| buffer.to_height).min();
+            let Some(complete_height) = complete_height.filter(|&height| height > self.height)
+            else {
+                self.fill_buffers().await?;
+                continue;
+            };
+            let first_events = self.buffers.values().filter_map(|buffer| buffer.events.front());
+            self.height = first_events.map(|one| one.cursor.height).fold(complete_height, Ord::min);
+            let (height, mut events) = (self.height, Vec::new());
+            for buffer in self.buffers.values_mut() {
+                let event_count = buffer.events.partition_point(|one| one.cursor.height <= height);
+                let block_events = buffer.events.drain(..event_count);
+                events.extend(block_events.map(|event| event.to_ledger_event(&self.client.spec)));
+            }
+            if !events.is_empty() || self.query.include_empty {
+                return Ok(Some(BlockEvents { height, events }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fetches the next page of each shard that has none left.
+    async fn fill_buffers(&mut self) -> Result<(), ClientError> {
+        let (client, from_height) = (self.client, self.height.next());
+        let head_height = client.wait_for_height(from_height).await?;
+        let to_height = self.query.to_height.unwrap_or(head_height).min(head_height);
+        if let Some(account) = self.query.account {
+            let (mut scanner, request) =
+                (Scanner::for_account(client, account), PageRequest::new(from_height, to_height));
+            let page = client.fetch_event_page(&mut scanner, account, request).await?;
+            let buffer = Buffer { to_height: page.to_height, events: page.events.into() };
+            self.buffers.insert(client.spec.get_shard(account), buffer);
+            return Ok(());
+        }
+        let to_height = to_height.min(self.height.saturating_add(self.round_heights));
+        let empty_buffers = self.buffers.iter().filter(|(_, one)| one.to_height < from_height);
+        let reads = Vec::from_iter(empty_buffers.map(|(&shard, _)| async move {
+            let page = client.fetch_shard_page(shard, from_height, to_height).await?;
+            let buffer = Buffer { to_height: page.to_height, events: page.events.into() };
+            Ok::<_, ClientError>((shard, buffer))
+        }));
+        let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        self.buffers.extend(reads.try_collect::<Vec<_>>().await?);
+        let event_count: usize = self.buffers.values().map(|buffer| buffer.events.len()).sum();
+        let height_count = to_height.count_blocks_since(self.height);
+        self.round_heights = match event_count {
+            _ if event_count > MAX_ROUND_EVENTS => height_count / 2,
+            _ if event_count < MAX_ROUND_EVENTS / 2 => height_count * 2,
+            _ => height_count,
+        }
+        .clamp(MIN_ROUND_HEIGHTS, MAX_ROUND_HEIGHTS);
+        Ok(())
+    }
+}

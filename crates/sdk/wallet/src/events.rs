@@ -1,0 +1,71 @@
+//! `basalt events`.
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::{pin::pin, process::ExitCode};
+
+use anyhow::{Context, ensure};
+use basalt_api::LedgerEvent;
+use basalt_client::{BlockEvents, FeedQuery};
+use basalt_types::{Height, ShardId};
+use clap::Args;
+use futures::TryStreamExt;
+
+use crate::output::print_result;
+use crate::wallet::{NetworkArguments, Wallet};
+
+#[derive(Debug, Args)]
+pub struct EventsArguments {
+    /// Only these shards, separated by commas [default: all]
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    shards: Option<Vec<u16>>,
+    /// The first height; to resume, the last completely processed one plus 1
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Height,
+    /// The last height [default: follow the chain]
+    #[arg(long, value_name = "HEIGHT")]
+    to_height: Option<Height>,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+/// Standard output has only events, so an error goes to standard error.
+pub async fn run_events(arguments: EventsArguments) -> ExitCode {
+    print_events(arguments)
+        .await
+        .map_or_else(|error| print_result(Err(error), false), |()| ExitCode::SUCCESS)
+}
+
+async fn print_events(arguments: EventsArguments) -> anyhow::Result<()> {
+    let EventsArguments { shards, from_height, to_height, network } = arguments;
+    if let Some(to_height) = to_height {
+        ensure!(
+            from_height <= to_height,
+            "--from-height {from_height} is above --to-height {to_height}"
+        );
+    }
+    let (wallet, shards) =
+        (Wallet::open(&network)?, shards.map(|ids| ids.into_iter().map(ShardId).collect()));
+    let query = FeedQuery { from_height, to_height, shards, ..FeedQuery::default() };
+    let (mut blocks, mut next_height) = (pin!(wallet.client.stream_events(query)), from_height);
+    while let Some(BlockEvents { height, events }) = (blocks.try_next().await)
+        .with_context(|| format!("cannot list the events from height {next_height} on"))?
+    {
+        match write_events(&events) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+            result => {
+                result.with_context(|| format!("cannot print the events of height {height}"))?
+            }
+        }
+        next_height = height.next();
+    }
+    Ok(())
+}
+
+fn write_events(events: &[LedgerEvent]) -> io::Result<()> {
+    let mut writer = BufWriter::new(io::stdout().lock());
+    for event in events {
+        serde_json::to_writer(&mut writer, event)?;
+        writer.write_all(b"\n")?;
+    }
+    writer.flush()
+}
