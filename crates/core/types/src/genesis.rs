@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Version of a new genesis.
-pub const GENESIS_VERSION: ProtocolVersion = ProtocolVersion::V4;
+pub const GENESIS_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
 /// One hour: the default `payment_id_window_ms`, and that of every chain with a version-1 genesis.
 pub const DEFAULT_PAYMENT_ID_WINDOW_MS: u64 = 3_600_000;
 /// The lowest `max_expiry_blocks`. A signature for this many blocks can execute in the next two.
