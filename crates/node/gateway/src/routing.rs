@@ -60,6 +60,8 @@ pub(crate) struct Route<'a> {
     /// The intersection of the ranges that replicas reported as missing.
     missing_heights: Option<HeightRange>,
     has_hidden_effect: bool,
+    /// A peer that takes longer is asked last for a while.
+    slow_duration: Duration,
     problem: Option<Problem>,
 }
 
@@ -77,8 +79,14 @@ impl<'a> Route<'a> {
             attempt_count: 0,
             missing_heights: None,
             has_hidden_effect: false,
+            slow_duration: SLOW_PEER_DURATION,
             problem: None,
         }
+    }
+
+    /// Creates a route for one of the many chunks of a page, whose delays add up.
+    pub fn new_for_scan(gateway: &'a Arc<Gateway>, shard: ShardId) -> Self {
+        Self { slow_duration: PING_DELAY, ..Self::new(gateway, shard) }
     }
 
     /// Creates a route that asks only `source`. Its errors are retryable.
@@ -224,7 +232,7 @@ impl<'a> Route<'a> {
             sleep(PING_DELAY).await;
             let queued_peers = self.queue.iter().filter_map(|source| source.get_peer());
             queued_peers.chain([peer]).for_each(|peer| gateway.start_pings(peer));
-            sleep(SLOW_PEER_DURATION - PING_DELAY).await;
+            sleep(self.slow_duration - PING_DELAY).await;
             self.penalize_source();
             std::future::pending().await
         };

@@ -50,7 +50,7 @@ impl Budget {
     fn add_record(&mut self, record: &ProvedRecord) -> bool {
         self.item_count = self.item_count.saturating_sub(record.evidence.proof.record.items.len());
         self.byte_count = self.byte_count.saturating_sub(count_encoded_bytes(record));
-        self.item_count == 0 || self.byte_count == 0 || Instant::now() >= self.deadline
+        self.item_count == 0 || self.byte_count == 0
     }
 }
 
@@ -101,6 +101,11 @@ impl PageBuilder<'_> {
                     return Ok(Some(chunk.execution_height));
                 }
             }
+            if Instant::now() >= self.budget.deadline
+                && let Some(pointer) = self.end_at_fetched_record()
+            {
+                return Ok(Some(pointer));
+            }
             next_height = fetched.last_height.next();
         }
         Ok(None)
@@ -141,6 +146,13 @@ impl PageBuilder<'_> {
         let mut omitted_count = 0;
         loop {
             let was_fetched = self.reader.fetched.contains_key(&pointer);
+            if let Some(height) = records.last().map(|record| record.entry.height)
+                && !(self.is_ascending || was_fetched)
+                && (self.from_height..=self.to_height).contains(&height)
+                && Instant::now() >= self.budget.deadline
+            {
+                self.from_height = height;
+            }
             let max_item_count = self.budget.item_count.max(1);
             match self.reader.follow_pointer(pointer, self.from_height, max_item_count).await {
                 Link::Record(record) => {
@@ -159,9 +171,13 @@ impl PageBuilder<'_> {
                         .as_ref()
                         .map_or(get_last_inclusion_height(pointer), |entry| entry.height);
                     if self.is_ascending || last_height >= self.to_height {
+                        // A descending statement can continue below the gap.
+                        let gap = problem.missing_heights.as_ref().filter(|_| !self.is_ascending);
+                        let first_height =
+                            gap.map_or(self.from_height, |gap| gap.first.max(self.from_height));
                         return Err(self.reader.describe_missing(
                             problem,
-                            self.from_height.min(last_height),
+                            first_height.min(last_height),
                             last_height,
                         ));
                     }

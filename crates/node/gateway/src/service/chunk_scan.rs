@@ -104,7 +104,8 @@ impl Gateway {
         {
             return Ok(Vec::new());
         }
-        let cached = self.fetch_event_chunk(&Route::new(self, shard), height, account).await?;
+        let cached =
+            self.fetch_event_chunk(&Route::new_for_scan(self, shard), height, account).await?;
         let mut events = cached.list_events(&self.spec, account);
         events.iter_mut().for_each(|event| event.timestamp_ms = Some(block.header.timestamp_ms));
         Ok(events)

@@ -11,9 +11,12 @@ use basalt_api::{
 };
 use basalt_types::{AccountId, Height, MAX_INCLUSION_DELAY_BLOCKS};
 use basalt_verify::check_record_evidence;
+use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
-use super::{account_history::TARGET_PAGE_DURATION, events::describe_gap};
+use super::{
+    account_history::TARGET_PAGE_DURATION, events::describe_gap, statement::MAX_CONCURRENT_BLOCKS,
+};
 use crate::replica::{RecordsQuery, Traversal, iter_credits};
 use crate::{Gateway, routing::Route, sources::Source};
 
@@ -95,8 +98,8 @@ impl RecordReader<'_> {
         );
     }
 
-    /// Returns the error of a page from `from_height` for the `problem` of a [`Link::Missing`]. The
-    /// lower records are unknown too, so the gap starts at `from_height`.
+    /// Returns `problem`, that of a [`Link::Missing`], with a gap from `from_height` through at least
+    /// `last_height`. Without the missing record's pointer, the lower heights are unknown too.
     pub fn describe_missing(
         &self,
         problem: Problem,
@@ -166,15 +169,19 @@ impl RecordReader<'_> {
         records: Vec<(Height, RecordEvidence)>,
     ) -> Result<Option<Vec<ProvedRecord>>, Problem> {
         let (mut verified, started_at) = (Vec::with_capacity(records.len()), Instant::now());
-        for (height, evidence) in records {
-            if !verified.is_empty() && started_at.elapsed() > TARGET_PAGE_DURATION {
-                break;
-            }
-            match self.verify_record(route, height, evidence).await {
+        let checks = records
+            .into_iter()
+            .map(|(height, evidence)| self.verify_record(route, height, evidence));
+        let mut checks = stream::iter(Vec::from_iter(checks)).buffered(MAX_CONCURRENT_BLOCKS);
+        while let Some(result) = checks.next().await {
+            match result {
                 Ok(Some(record)) => verified.push(record),
                 Ok(None) => return Ok(None),
                 Err(problem) if verified.is_empty() => return Err(problem),
                 Err(_) => break,
+            }
+            if started_at.elapsed() > TARGET_PAGE_DURATION {
+                break;
             }
         }
         Ok(Some(verified))

@@ -33,7 +33,8 @@ impl Gateway {
                 let Some(entry) = self.load_chunk_entry(shard, height).await? else {
                     return Ok(None);
                 };
-                let cached = self.fetch_event_chunk(&Route::new(self, shard), height, None).await?;
+                let route = Route::new_for_scan(self, shard);
+                let cached = self.fetch_event_chunk(&route, height, None).await?;
                 Ok(Some((entry, cached)))
             };
             match fetch_chunk.await {

@@ -14,7 +14,7 @@ use super::period::is_period_unfinished;
 use crate::replica::{BlockReply, StatementQuery, get_resume_height, read_block};
 use crate::{Gateway, chain_view::BlockView};
 
-const MAX_CONCURRENT_BLOCKS: usize = 8;
+pub(super) const MAX_CONCURRENT_BLOCKS: usize = 8;
 /// Time after which a page ends before a block that only a peer can supply.
 const TIMESTAMP_FETCH_DURATION: Duration = Duration::from_secs(2);
 

@@ -218,6 +218,7 @@ impl Cluster {
         genesis.validators[states.len()..]
             .iter_mut()
             .for_each(|validator| validator.region = "remote".into());
+        genesis.version = ProtocolVersion::LATEST;
         edit_genesis(&mut genesis);
         let ledger = TestLedger::from_genesis(genesis, states);
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
@@ -320,7 +321,6 @@ impl Cluster {
     }
 
     /// Finalizes the block that activates `version`. It has no chunks.
-    #[allow(dead_code)]
     pub fn activate_version(&mut self, version: ProtocolVersion) {
         self.finalize_height(&[], Some(version));
     }

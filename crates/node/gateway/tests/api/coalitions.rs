@@ -54,6 +54,21 @@ pub fn deny_execution(transfer: &VerifiedTransaction, serves_chunks: bool) -> Re
     })
 }
 
+/// Replaces `original` in each reply with `forged`, which has the same size.
+pub fn replace_transaction(
+    original: &VerifiedTransaction,
+    forged: &VerifiedTransaction,
+) -> ReplyFault {
+    let [original, forged] =
+        [original, forged].map(|transfer| encode(&transfer.signed.transaction));
+    Arc::new(move |mut reply| {
+        if let Some(index) = find_bytes(&reply, &original) {
+            reply[index..][..forged.len()].copy_from_slice(&forged);
+        }
+        Some(reply)
+    })
+}
+
 #[tokio::test]
 async fn no_coalition_makes_an_executed_transfer_rejected_or_expired() {
     let mut cluster = start_large_cluster();
@@ -148,13 +163,7 @@ async fn no_coalition_forges_a_statement_entry_or_an_event() {
         cluster.finalize_block(std::slice::from_ref(&paid), &[]);
         cluster.finalize_blocks(1);
         let expected_id = cluster.compute_id(&paid);
-        let [paid, forged] = [paid, forged].map(|transfer| encode(&transfer.signed.transaction));
-        let raise_amount: ReplyFault = Arc::new(move |mut reply| {
-            if let Some(index) = find_bytes(&reply, &paid) {
-                reply[index..][..forged.len()].copy_from_slice(&forged);
-            }
-            Some(reply)
-        });
+        let raise_amount = replace_transaction(&paid, &forged);
         corrupt_replicas(&cluster, 3, &raise_amount);
         let request = request_events(&cluster, ROUTER, &format!("account={ACCOUNT}&from_height=1"));
         assert_eq!(read_events(request, 3).await.unwrap()[0].id, expected_id);

@@ -1,9 +1,9 @@
-//! Answers about transfers whose batch applies in several chunks.
+//! Answers about transfers whose batch applies in several chunks, before the credit overlay.
 
 use basalt_api::{ChunkResponse, routes};
 use basalt_runtime::SEGMENT_CREDITS;
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig};
-use basalt_types::{AccountId, Height, ShardId};
+use basalt_types::{AccountId, Height, ProtocolVersion, ShardId};
 use basalt_verify::ProofVerifier;
 use serde_json::Value;
 
@@ -12,7 +12,8 @@ use crate::Cluster;
 #[tokio::test]
 async fn every_answer_has_a_credit_exactly_from_the_block_that_applied_it() {
     let config = TestConfig { shard_count: 2, accounts_per_shard: 130, ..TestConfig::default() };
-    let mut cluster = Cluster::start(&config);
+    let mut cluster =
+        Cluster::start_with_genesis(&config, |genesis| genesis.version = ProtocolVersion::V4);
     let observer = cluster.add_node(None, &[]);
     // The transfers execute in the opposite order of their credits.
     let get_recipient = |index: usize| AccountId(2 * index as u64 + 1);

@@ -6,14 +6,14 @@ use basalt_api::{
     routes,
 };
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig};
-use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId};
+use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ProtocolVersion, ShardId};
 
-use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
+use crate::{Cluster, OBSERVER, VERSIONS, get_error_code, start_gateways, start_gateways_at};
 
 pub const ACCOUNT: AccountId = AccountId(2);
 
 /// Finalizes heights 2 to 5 with each kind of activity of [`ACCOUNT`].
-fn finalize_activity(cluster: &mut Cluster) {
+pub fn finalize_activity(cluster: &mut Cluster) {
     let ledger = cluster.ledger.clone();
     let euros = Operation::Transfer {
         to: ACCOUNT,
@@ -104,7 +104,13 @@ pub fn request_events(cluster: &Cluster, node: usize, query: &str) -> reqwest::R
 
 #[tokio::test]
 async fn lists_each_debit_and_credit_with_its_resulting_balance() {
-    let mut cluster = start_gateways();
+    // The chunk at height 4 applies the credits of height 2, which count earlier from version 5 on.
+    for (version, credit_height) in VERSIONS.into_iter().zip([4, 2]) {
+        assert_entries(start_gateways_at(version), credit_height).await;
+    }
+}
+
+async fn assert_entries(mut cluster: Cluster, credit_height: u64) {
     finalize_activity(&mut cluster);
     let statement = get_statement(&cluster, 0, "").await.unwrap();
     assert_eq!(
@@ -123,9 +129,9 @@ async fn lists_each_debit_and_credit_with_its_resulting_balance() {
     });
     let expected_rows = [
         (2, Debit, 3, "USD", 999_900, ""),
-        (4, Credit, 3, "USD", 999_920, ""),
-        (4, Credit, 5, "USD", 999_950, ""),
-        (4, Credit, 5, "EUR", 1_000_009, "rent"),
+        (credit_height, Credit, 3, "USD", 999_920, ""),
+        (credit_height, Credit, 5, "USD", 999_950, ""),
+        (credit_height, Credit, 5, "EUR", 1_000_009, "rent"),
         (4, Debit, 2, "USD", 999_945, ""),
         (4, Credit, 2, "USD", 999_950, ""),
         (5, Credit, 4, "USD", 999_951, ""),
@@ -147,7 +153,7 @@ async fn lists_each_debit_and_credit_with_its_resulting_balance() {
         );
         assert_eq!(
             list_entries(&cluster, 1, &format!("limit={limit}&from_height=3")).await,
-            statement.entries[1..]
+            statement.entries[if credit_height < 3 { 4 } else { 1 }..]
         );
     }
 }
@@ -173,37 +179,48 @@ async fn pages_through_more_chunks_than_one_page_reads() {
 
 #[tokio::test]
 async fn stops_before_credits_whose_details_have_not_arrived() {
-    let mut cluster = start_gateways();
-    cluster.nodes.iter_mut().for_each(|node| node.stores_credit_details = false);
-    finalize_activity(&mut cluster);
-    let stream = tokio::spawn(read_events(
-        request_events(&cluster, 0, &format!("account={ACCOUNT}&from_height=1")),
-        5,
-    ));
-    let page = get_statement(&cluster, 0, "").await.unwrap();
-    assert_eq!(page.entries.len(), 1);
-    let query = format!("cursor={}", page.next_cursor.unwrap());
-    assert_eq!(
-        get_error_code(get_statement(&cluster, 0, &query).await),
-        ErrorCode::HistoryUnavailable
-    );
-    assert!(!stream.is_finished());
+    // A page has whole heights, and from version 5 on the credits count at the height of the debit.
+    for (version, first_count) in VERSIONS.into_iter().zip([1, 0]) {
+        let mut cluster = start_gateways_at(version);
+        for node in &mut cluster.nodes {
+            (node.stores_credit_details, node.receives_batches) = (false, false);
+        }
+        finalize_activity(&mut cluster);
+        let request = request_events(&cluster, 0, &format!("account={ACCOUNT}&from_height=1"));
+        let stream = tokio::spawn(read_events(request, 5));
+        let page = get_statement(&cluster, 0, "").await.unwrap();
+        assert_eq!(page.entries.len(), first_count);
+        let mut query = format!("cursor={}", page.next_cursor.unwrap());
+        if let Ok(page) = get_statement(&cluster, 0, &query).await {
+            // Height 3 has no chunk.
+            assert_eq!((page.entries, page.next_cursor.unwrap().height), (Vec::new(), Height(3)));
+            query = format!("cursor={}", page.next_cursor.unwrap());
+        }
+        assert_eq!(
+            get_error_code(get_statement(&cluster, 0, &query).await),
+            ErrorCode::HistoryUnavailable
+        );
+        assert!(!stream.is_finished());
 
-    let details = &cluster.history[3].chunks[0].1;
-    cluster.nodes[4]
-        .store
-        .get_shard(ShardId(0))
-        .unwrap()
-        .credit_details()
-        .put(Height(4), details)
-        .unwrap();
-    assert_eq!(get_statement(&cluster, 0, &query).await.unwrap().entries.len(), 6);
-    assert_eq!(stream.await.unwrap().unwrap().len(), 9);
+        let details = cluster.nodes[4].store.get_shard(ShardId(0)).unwrap().credit_details();
+        details.put(Height(4), &cluster.history[3].chunks[0].1).unwrap();
+        assert_eq!(
+            get_statement(&cluster, 0, &query).await.unwrap().entries.len(),
+            7 - first_count
+        );
+        assert_eq!(stream.await.unwrap().unwrap().len(), 9);
+    }
 }
 
 #[tokio::test]
 async fn reports_pruned_history_instead_of_skipping_it() {
-    let mut cluster = start_gateways();
+    for (version, first_balance) in [(ProtocolVersion::V4, 999_920), (ProtocolVersion::V5, 999_945)]
+    {
+        assert_pruned_history(start_gateways_at(version), Amount(first_balance)).await;
+    }
+}
+
+async fn assert_pruned_history(mut cluster: Cluster, first_balance: Amount) {
     finalize_activity(&mut cluster);
     cluster.finalize_blocks(10);
     for node in [0, 2, 4] {
@@ -217,7 +234,7 @@ async fn reports_pruned_history_instead_of_skipping_it() {
     }
     assert_eq!(get_error_code(get_statement(&cluster, OBSERVER, "").await), ErrorCode::NotRetained);
     let statement = get_statement(&cluster, OBSERVER, "from_height=3").await.unwrap();
-    assert_eq!((statement.from_height, statement.entries[0].balance), (Height(3), Amount(999_920)));
+    assert_eq!((statement.from_height, statement.entries[0].balance), (Height(3), first_balance));
     for query in ["from_height=2", "cursor=2-0"] {
         assert_eq!(
             get_error_code(get_statement(&cluster, OBSERVER, query).await),
@@ -267,17 +284,26 @@ async fn resumes_a_stream_after_any_event_on_any_node() {
 
     for (index, event) in events.iter().enumerate() {
         assert_eq!(event.timestamp_ms, Some(event.height.0 * 1000));
-        let mut expected = events[index + 1..].to_vec();
         let request = request_events(&cluster, index % 7, "shard=0&cursor=1-0")
             .header("last-event-id", event.cursor.to_string());
-        assert_eq!(read_events(request, 5).await.unwrap(), expected);
-        expected.retain(|event| event.account == ACCOUNT);
+        assert_eq!(read_events(request, 5).await.unwrap(), events[index + 1..]);
+    }
+    let request = request_events(&cluster, 0, &format!("account={ACCOUNT}&from_height=0"));
+    let own_events = read_events(request, 5).await.unwrap();
+    let expected = events.iter().filter(|event| event.account == ACCOUNT);
+    assert!(
+        own_events
+            .iter()
+            .map(|event| (event.id, event.kind))
+            .eq(expected.map(|event| (event.id, event.kind)))
+    );
+    for (index, event) in own_events.iter().enumerate() {
         let request = request_events(
             &cluster,
             index % 7,
             &format!("account={ACCOUNT}&cursor={}", event.cursor),
         );
-        assert_eq!(read_events(request, 5).await.unwrap(), expected);
+        assert_eq!(read_events(request, 5).await.unwrap(), own_events[index + 1..]);
     }
 }
 

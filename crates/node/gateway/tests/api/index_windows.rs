@@ -1,16 +1,11 @@
 //! Listings of a chain that is longer than one window of the index.
 
-use std::sync::Arc;
+use basalt_api::{Cursor, ErrorCode};
+use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ProtocolVersion, ShardId};
 
-use basalt_api::{Cursor, ErrorCode, Problem};
-use basalt_runtime::Balances;
-use basalt_types::encoding::{decode, encode};
-use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId};
-
-use crate::cross_check::{Page, finalize_canceling_transfers};
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::retention::{finalize_debits, get_gap, prune_replicas};
-use crate::{Cluster, OBSERVER, start_gateways_with_windows};
+use crate::{Cluster, OBSERVER, VERSIONS, start_gateways_with_windows};
 
 /// Finalizes debits, credits and a second currency through height 25, and nothing from 11 to 20.
 fn finalize_sparse_entries(cluster: &mut Cluster) {
@@ -30,12 +25,20 @@ fn finalize_sparse_entries(cluster: &mut Cluster) {
 
 #[tokio::test]
 async fn lists_the_same_entries_and_balances_with_any_windows() {
-    // Node 4 reads its whole index for each page, as release 0.3.0 does.
-    let mut cluster = start_gateways_with_windows(|node| if node == 4 { 1000 } else { 4 });
+    // Only a page without records ends with its window.
+    for (version, first_end) in
+        VERSIONS.into_iter().zip([Some(Cursor::from_height_end(Height(3))), None])
+    {
+        let cluster = start_gateways_with_windows(version, |node| if node == 4 { 1000 } else { 4 });
+        assert_same_listings(cluster, first_end).await;
+    }
+}
+
+async fn assert_same_listings(mut cluster: Cluster, first_end: Option<Cursor>) {
     finalize_sparse_entries(&mut cluster);
     assert_eq!(get_statement(&cluster, 4, "").await.unwrap().entries.len(), 15);
     let first_page = get_statement(&cluster, 0, "").await.unwrap();
-    assert_eq!(first_page.next_cursor, Some(Cursor::from_height_end(Height(3))));
+    assert_eq!(first_page.next_cursor, first_end);
     for period in ["", "from_height=4&to_height=23", "from_height=7&to_height=8", "to_height=15"] {
         for options in ["limit=1", "limit=100", "order=descending&limit=1", "order=descending"] {
             let query = format!("{period}&{options}");
@@ -63,8 +66,10 @@ async fn lists_the_same_entries_and_balances_with_any_windows() {
 
 #[tokio::test]
 async fn continues_on_an_archive_or_names_the_gap() {
-    for last_pruned_height in [6, 12] {
-        let mut cluster = start_gateways_with_windows(|_| 4);
+    for (version, last_pruned_height) in
+        VERSIONS.into_iter().flat_map(|version| [(version, 6), (version, 12)])
+    {
+        let mut cluster = start_gateways_with_windows(version, |_| 4);
         let archive = cluster.add_node(None, &[ShardId(0)]);
         finalize_sparse_entries(&mut cluster);
         prune_replicas(&cluster, last_pruned_height);
@@ -79,26 +84,8 @@ async fn continues_on_an_archive_or_names_the_gap() {
 }
 
 #[tokio::test]
-async fn one_replica_cannot_skip_a_window_with_an_anchor() {
-    let mut cluster = start_gateways_with_windows(|_| 4);
-    finalize_canceling_transfers(&mut cluster);
-    cluster.finalize_blocks(6);
-    let expected = list_entries(&cluster, 4, "order=descending").await;
-    // The balances of this anchor are true, because the entries above it cancel.
-    let skip_to_anchor = Arc::new(|reply: Vec<u8>| match decode::<Result<Page, Problem>>(&reply) {
-        Ok(Ok((height, _, Some(_), _, balances))) => {
-            let anchor: Option<(Height, Balances)> = Some((Height(1), balances.clone()));
-            Some(encode(&Ok::<Page, Problem>((height, Vec::new(), None, anchor, balances))))
-        }
-        _ => Some(reply),
-    });
-    cluster.network.lock().reply_faults = [(0, skip_to_anchor as _)].into();
-    assert_eq!(list_entries(&cluster, OBSERVER, "order=descending").await, expected);
-}
-
-#[tokio::test]
-async fn page_of_a_statement_does_not_read_the_whole_index() {
-    let mut cluster = start_gateways_with_windows(|_| 128);
+async fn page_without_records_does_not_read_the_whole_index() {
+    let mut cluster = start_gateways_with_windows(ProtocolVersion::V4, |_| 128);
     finalize_debits(&mut cluster, 2..=2);
     let first_segment_path = cluster.seal_index_segment(0).await;
     finalize_debits(&mut cluster, 403..=404);

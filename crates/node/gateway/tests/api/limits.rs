@@ -1,6 +1,5 @@
 //! A client that holds connections, streams or memory does not affect other clients.
 
-use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -197,17 +196,18 @@ async fn listings_over_the_limit_wait_for_a_permit() {
     rlimit::increase_nofile_limit(4096).unwrap();
     let (server, mut listings) = (Server::start(2000).await, Vec::new());
     let network = &server.cluster.network;
-    network.lock().query_log = Some(Vec::new());
+    // A query would otherwise go to a further replica after its timeout.
+    network.lock().disconnected_nodes = [3, 5].into();
     let reply_guard = network.lock().reply_lock.clone().try_write_owned().unwrap();
-    // Each statement holds its permit until a peer answers, and `limit` makes its query unique.
-    for limit in 1..=MAX_LISTINGS + 8 {
-        let path = format!("/v1/accounts/BP95-1/statement?min_height=1&limit={limit}");
+    // Each statement holds its permit until a peer answers, which is its first query.
+    for _ in 0..MAX_LISTINGS + 8 {
+        let path = "/v1/accounts/BP95-1/statement?min_height=1";
         listings.push(server.send_text(&format!("GET {path} HTTP/1.1\r\n")).await);
     }
     for listing in &mut listings {
         listing.write_all(b"\r\n").await.unwrap();
     }
-    let count_queries = || BTreeSet::from_iter(network.lock().query_log.iter().flatten()).len();
+    let count_queries = || network.lock().queried_nodes.len();
     let wait_for_queries = async {
         while count_queries() < MAX_LISTINGS {
             sleep(Duration::from_millis(10)).await;

@@ -2,8 +2,8 @@
 
 mod cluster;
 mod coalitions;
-mod cross_check;
 mod divided_batches;
+mod false_listings;
 mod history;
 mod incarnations;
 mod index_windows;
@@ -17,6 +17,7 @@ mod payments;
 mod periods;
 mod pruned_blocks;
 mod reads;
+mod records;
 mod repeats;
 mod replaced_blocks;
 mod requests;
@@ -32,7 +33,7 @@ mod transactions;
 
 use basalt_api::{ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionResponse, routes};
 use basalt_runtime::{VerifiedTransaction, testing::TestConfig};
-use basalt_types::{Parameters, TransactionId};
+use basalt_types::{Height, Parameters, ProtocolVersion, ShardId, TransactionId};
 use serde::de::DeserializeOwned;
 
 use cluster::Cluster;
@@ -41,16 +42,30 @@ const MAX_EXPIRY_BLOCKS: u32 = 8;
 /// The node that stores no shard. Nodes 0, 2 and 4 store shard 0, which has the even accounts.
 const OBSERVER: usize = 6;
 
+/// The last version without records, and the first with them.
+const VERSIONS: [ProtocolVersion; 2] = [ProtocolVersion::V4, ProtocolVersion::V5];
+
 /// Starts 6 validators and an observer at height 1.
 fn start_gateways() -> Cluster {
-    start_gateways_with_windows(|_| basalt_gateway::INDEX_WINDOW_HEIGHTS.get())
+    start_gateways_at(ProtocolVersion::LATEST)
 }
 
-fn start_gateways_with_windows(get_window_heights: fn(usize) -> u64) -> Cluster {
+fn start_gateways_at(version: ProtocolVersion) -> Cluster {
+    start_gateways_with_windows(version, |_| basalt_gateway::INDEX_WINDOW_HEIGHTS.get())
+}
+
+fn start_gateways_with_windows(
+    version: ProtocolVersion,
+    get_window_heights: fn(usize) -> u64,
+) -> Cluster {
     let parameters = Parameters { max_expiry_blocks: MAX_EXPIRY_BLOCKS, ..Parameters::default() };
     let config =
         TestConfig { shard_count: 2, replicas_per_shard: 3, parameters, ..TestConfig::default() };
-    let mut cluster = Cluster::start_with_windows(&config, |_| {}, get_window_heights);
+    let mut cluster = Cluster::start_with_windows(
+        &config,
+        |genesis| genesis.version = version,
+        get_window_heights,
+    );
     cluster.add_node(None, &[]);
     cluster.finalize_blocks(1);
     cluster
@@ -77,6 +92,21 @@ fn get_error_code<T: std::fmt::Debug>(result: Result<T, Problem>) -> ErrorCode {
 impl Cluster {
     fn finalize_blocks(&mut self, block_count: usize) {
         (0..block_count).for_each(|_| self.finalize_block(&[], &[]));
+    }
+
+    /// Returns once `node` has indexed the latest chunk of shard 0. Its queue can otherwise overflow.
+    async fn wait_for_index(&self, node: usize) {
+        let height = self.ledger.ledger().shards()[0].last_chunk.height;
+        let path = routes::format_chunk_path(ShardId(0), height);
+        self.get_json::<serde_json::Value>(node, &path).await.unwrap();
+    }
+
+    /// Makes `node` read the chunks of shard 0 at `heights`, which displace others from its caches.
+    async fn read_chunks(&self, node: usize, heights: std::ops::RangeInclusive<u64>) {
+        for height in heights.map(Height) {
+            let url = self.format_url(node, &routes::format_chunk_credits_path(ShardId(0), height));
+            self.client.get(url).send().await.unwrap().error_for_status().unwrap();
+        }
     }
 
     fn format_url(&self, node: usize, path: &str) -> String {

@@ -131,7 +131,8 @@ async fn answers_a_repeat_with_the_first_outcome_while_history_is_retained() {
 
 #[tokio::test]
 async fn accepts_an_opening_only_from_the_registrar_that_its_id_selects() {
-    let mut cluster = start_gateways();
+    // A later version accepts no opening in a binary batch.
+    let mut cluster = crate::start_gateways_at(basalt_types::ProtocolVersion::V4);
     let public_key = derive_account_key(AccountId(2)).get_public_key();
     let sign_opening = |cluster: &Cluster, shard, selected_shard| {
         let from = cluster.spec().get_registrar_account(ShardId(shard));

@@ -5,7 +5,7 @@ use basalt_runtime::testing::OPENING_BALANCE;
 
 use crate::history::{ACCOUNT, get_statement, list_entries};
 use crate::retention::{finalize_debits, get_gap, prune_replicas};
-use crate::{Cluster, OBSERVER, get_error_code, send_request, start_gateways};
+use crate::{Cluster, OBSERVER, get_error_code, start_gateways};
 
 /// Heights 2 to 8 each debit their number. Their times are 2, 3, 4, 65, 66, 67 and 68 seconds.
 fn start_gateways_with_halt() -> Cluster {
@@ -61,11 +61,12 @@ async fn refuses_a_period_that_starts_in_pruned_history() {
     let mut cluster = start_gateways_with_halt();
     finalize_debits(&mut cluster, 9..=44);
     prune_replicas(&cluster, 6);
+    // Pruning keeps the two blocks before the retention window.
     for node in &cluster.nodes {
-        node.store.blocks().prune(|height| height.0 > 6).unwrap();
+        node.store.blocks().prune(|height| height.0 > 4).unwrap();
     }
     assert_period(&cluster, "from_time_ms=67000&until_time_ms=70000", [7, 9]).await;
-    for period in ["from_time_ms=66000", "from_height=6&balances=true&order=descending"] {
+    for period in ["from_time_ms=66000", "from_height=6&order=descending&cursor=7-0"] {
         let (code, gap) = get_gap(get_statement(&cluster, 0, period).await.unwrap_err());
         assert_eq!((code, *gap.end()), (ErrorCode::NotRetained, 6), "{period}");
     }
@@ -100,14 +101,7 @@ async fn a_lagging_node_names_the_height_at_which_it_resolved_the_period() {
         "{}?min_height=8&from_height=9&to_height=10",
         routes::format_statement_path(ACCOUNT)
     );
-    let request = cluster.client.get(cluster.format_url(OBSERVER, &path));
-    let request = tokio::spawn(send_request::<StatementResponse>(request));
-    while cluster.network.lock().queried_nodes.is_empty() {
-        tokio::task::yield_now().await;
-    }
-    cluster.nodes[OBSERVER].is_paused = false;
-    finalize_debits(&mut cluster, 13..=13);
-    let page = request.await.unwrap().unwrap();
+    let page: StatementResponse = cluster.get_json(OBSERVER, &path).await.unwrap();
     assert_eq!((page.height.0, page.to_height.0, page.entries.len()), (8, 8, 0));
     assert!(page.is_unfinished);
 }

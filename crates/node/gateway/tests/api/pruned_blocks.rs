@@ -7,13 +7,13 @@ use basalt_api::{
     AccountResponse, BlockResponse, ChunkResponse, ErrorCode, StatementEntry, StatementResponse,
     StatusResponse, StoredHistory, routes,
 };
-use basalt_types::{AccountId, Height, ShardId, encoding::encode};
+use basalt_types::{AccountId, Height, ProtocolVersion, ShardId, encoding::encode};
 use basalt_verify::ProofVerifier;
 
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::payments::{create_key, look_up_payments, sign_payment};
 use crate::retention::{finalize_debits, get_gap, open_and_credit_account, prune_replicas};
-use crate::{Cluster, OBSERVER, send_request, start_gateways};
+use crate::{Cluster, OBSERVER, VERSIONS, send_request, start_gateways, start_gateways_at};
 
 pub fn prune_blocks(cluster: &Cluster, last_height: u64) {
     for node in &cluster.nodes {
@@ -46,20 +46,15 @@ async fn lists_routed_entries_up_to_a_pruned_block_and_then_names_the_gap() {
 }
 
 #[tokio::test]
-async fn needs_two_replicas_for_a_page_whose_opening_block_only_a_stopped_node_may_have() {
-    let mut cluster = start_gateways();
+async fn scan_fails_if_only_a_stopped_node_may_have_its_first_block() {
+    let mut cluster = start_gateways_at(ProtocolVersion::V4);
     cluster.finalize_blocks(41);
     finalize_debits(&mut cluster, 43..=43);
     prune_blocks(&cluster, 4);
-    let query = "from_height=4&balances=true";
-    // Node 1 stores only shard 1.
-    cluster.network.lock().disconnected_nodes.extend([1]);
-    assert_eq!(get_statement(&cluster, 3, query).await.unwrap().entries.len(), 1);
-    cluster.network.lock().disconnected_nodes.extend([2]);
-    assert_eq!(get_statement(&cluster, 3, query).await.unwrap().entries.len(), 1);
-    cluster.network.lock().disconnected_nodes.extend([4]);
-    let problem = get_statement(&cluster, 3, query).await.unwrap_err();
+    cluster.network.lock().disconnected_nodes.extend([1, 2, 4]);
+    let problem = get_statement(&cluster, 3, "from_height=4").await.unwrap_err();
     assert_eq!(problem.code, ErrorCode::HistoryUnavailable);
+    assert_eq!(get_statement(&cluster, 3, "from_height=5").await.unwrap().entries.len(), 1);
 }
 
 #[tokio::test]
@@ -194,13 +189,12 @@ async fn describes_a_chunk_whose_credits_were_debited_in_a_pruned_block() {
 }
 
 /// Prunes the blocks of node 0 through height 120, and returns the statement that it still indexes.
-async fn start_replica_without_blocks() -> (Cluster, Vec<StatementEntry>) {
-    let mut cluster = start_gateways();
+async fn start_replica_without_blocks(version: ProtocolVersion) -> (Cluster, Vec<StatementEntry>) {
+    let mut cluster = start_gateways_at(version);
     for first_height in (2..=146).step_by(16) {
         finalize_debits(&mut cluster, first_height..=first_height + 15);
-        // A statement waits for the index, whose queue would otherwise overflow.
         for node in [0, 2] {
-            get_statement(&cluster, node, "order=descending&limit=1").await.unwrap();
+            cluster.wait_for_index(node).await;
         }
     }
     let entries = list_entries(&cluster, 2, "").await;
@@ -210,14 +204,18 @@ async fn start_replica_without_blocks() -> (Cluster, Vec<StatementEntry>) {
 
 #[tokio::test]
 async fn page_ends_early_if_its_blocks_arrive_slowly() {
-    for query in ["limit=1000", "limit=1000&order=descending"] {
-        let (cluster, expected) = start_replica_without_blocks().await;
+    let queries = ["limit=1000", "limit=1000&order=descending"];
+    for (version, query) in
+        VERSIONS.into_iter().flat_map(|version| queries.map(|query| (version, query)))
+    {
+        let (cluster, expected) = start_replica_without_blocks(version).await;
         let delays = (1..cluster.nodes.len()).map(|node| (node, Duration::from_millis(400)));
         cluster.network.lock().reply_delays = delays.collect();
         let page = get_statement(&cluster, 0, query).await.unwrap();
         cluster.network.lock().reply_delays.clear();
         let query = format!("{query}&cursor={}", page.next_cursor.unwrap());
         let next_page = get_statement(&cluster, 2, &query).await.unwrap();
+        assert_eq!(next_page.next_cursor, None);
         let entries = page.entries.iter().chain(&next_page.entries);
         let mut cursors = Vec::from_iter(entries.map(|entry| entry.cursor));
         cursors.sort();
@@ -227,7 +225,13 @@ async fn page_ends_early_if_its_blocks_arrive_slowly() {
 
 #[tokio::test]
 async fn stream_delivers_events_before_all_their_slow_blocks_have_arrived() {
-    let (cluster, expected) = start_replica_without_blocks().await;
+    for version in VERSIONS {
+        let (cluster, expected) = start_replica_without_blocks(version).await;
+        assert_early_events(cluster, expected).await;
+    }
+}
+
+async fn assert_early_events(cluster: Cluster, expected: Vec<StatementEntry>) {
     let delays = (1..cluster.nodes.len()).map(|node| (node, Duration::from_millis(400)));
     cluster.network.lock().reply_delays = delays.collect();
     cluster.network.lock().query_log = Some(Vec::new());
@@ -242,8 +246,8 @@ async fn stream_delivers_events_before_all_their_slow_blocks_have_arrived() {
 
 #[tokio::test]
 async fn fetches_no_block_again_for_its_timestamp() {
-    let (cluster, expected) = start_replica_without_blocks().await;
-    // Like the check of a routed page, this fetches more blocks than the block cache holds.
+    let (cluster, expected) = start_replica_without_blocks(ProtocolVersion::V4).await;
+    // This fetches more blocks than the block cache holds.
     for height in 2..=120 {
         cluster.get_json::<BlockResponse>(0, &format!("/v1/blocks/{height}")).await.unwrap();
     }

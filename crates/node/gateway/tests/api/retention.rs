@@ -10,7 +10,9 @@ use basalt_api::{
 use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId};
 
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
-use crate::{Cluster, OBSERVER, get_error_code, send_request, start_gateways};
+use crate::{
+    Cluster, OBSERVER, VERSIONS, get_error_code, send_request, start_gateways, start_gateways_at,
+};
 
 /// Finalizes each of `heights` with one debit of [`ACCOUNT`].
 pub fn finalize_debits(cluster: &mut Cluster, heights: RangeInclusive<u64>) {
@@ -47,7 +49,12 @@ pub fn get_gap(problem: Problem) -> (ErrorCode, RangeInclusive<u64>) {
 
 #[tokio::test]
 async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
-    let mut cluster = start_gateways();
+    for version in VERSIONS {
+        assert_joined_ranges(start_gateways_at(version)).await;
+    }
+}
+
+async fn assert_joined_ranges(mut cluster: Cluster) {
     let archive = cluster.add_node(None, &[ShardId(0)]);
     cluster.network.lock().allowed_observers = vec![OBSERVER, archive];
     finalize_debits(&mut cluster, 2..=6);
@@ -90,9 +97,16 @@ async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
     prune_replicas(&cluster, 8);
     cluster.skip_to_head(archive);
     finalize_debits(&mut cluster, 13..=13);
+    cluster.finalize_blocks(8);
     for node in [0, OBSERVER, archive] {
-        let problem = get_statement(&cluster, node, "").await.unwrap_err();
-        assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 1..=1));
+        cluster.read_chunks(node, 14..=21).await;
+    }
+    for node in [0, OBSERVER, archive] {
+        // Only a record shows that the account has no entry at height 1.
+        match get_statement(&cluster, node, "").await {
+            Ok(page) => assert_eq!(page.entries, expected[..5]),
+            Err(problem) => assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 1..=1)),
+        }
         let page = get_statement(&cluster, node, "from_height=2").await.unwrap();
         assert_eq!(page.entries, expected[..5]);
         for query in
@@ -101,7 +115,10 @@ async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
             let problem = get_statement(&cluster, node, query).await.unwrap_err();
             assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 7..=8));
         }
-        for filter in &filters {
+        // The node has cached the page from height 2.
+        for filter in
+            &filters.clone().map(|filter| filter.replace("from_height=2", "from_height=3"))
+        {
             let problem =
                 read_events(request_events(&cluster, node, filter), 13).await.unwrap_err();
             assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 7..=8));
@@ -120,6 +137,8 @@ async fn needs_no_history_from_before_an_account_was_opened() {
     let page: StatementResponse = cluster.get_json(OBSERVER, &path).await.unwrap();
     assert_eq!((page.from_height.0, page.entries.len(), page.next_cursor), (1, 1, None));
     prune_replicas(&cluster, 6);
+    // These blocks displace the pruned chunks from the caches.
+    cluster.finalize_blocks(8);
     let problem = cluster.get_json::<StatementResponse>(OBSERVER, &path).await.unwrap_err();
     assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 1..=6));
 }

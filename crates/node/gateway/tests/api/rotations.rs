@@ -24,8 +24,12 @@ fn build_online_head(spec: &Arc<ChainSpec>) -> ChainHead {
         AggregateSignature { signers: Bitmap::from_indexes(count, 0..count), signature };
     let acknowledgements = Acknowledgements { aggregate, late: Bitmap::from_indexes(count, []) };
     for acknowledgements in [None, Some(acknowledgements)] {
-        let body =
-            BlockBody { acknowledgements, seed_reveal: Some(signature), ..BlockBody::default() };
+        let body = BlockBody {
+            version: spec.genesis().version,
+            acknowledgements,
+            seed_reveal: Some(signature),
+            ..BlockBody::default()
+        };
         let block =
             head.build_block(head.duties().get_base_proposer(), head.get_next_timestamp_ms(), body);
         head = head.apply_block(&block.unwrap()).unwrap();
@@ -154,7 +158,11 @@ async fn calls_no_validator_stopped_before_the_first_acknowledgements() {
     let cluster = start_gateways();
     let head = ChainHead::from_genesis(cluster.spec().clone());
     let signature = BlsSignature([0; 48]);
-    let body = BlockBody { seed_reveal: Some(signature), ..BlockBody::default() };
+    let body = BlockBody {
+        version: cluster.spec().genesis().version,
+        seed_reveal: Some(signature),
+        ..BlockBody::default()
+    };
     let block =
         head.build_block(head.duties().get_base_proposer(), head.get_next_timestamp_ms(), body);
     cluster.nodes[0].gateway.report_chain_head(head.apply_block(&block.unwrap()).unwrap().into());

@@ -6,7 +6,7 @@ use basalt_api::Direction::{Credit, Debit};
 use basalt_api::{AccountResponse, EventKind, routes};
 use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig};
-use basalt_types::{AccountId, Height, ShardId};
+use basalt_types::{AccountId, Height, ProtocolVersion, ShardId};
 use basalt_verify::ProofVerifier;
 
 use crate::Cluster;
@@ -18,7 +18,8 @@ const DESTINATION: ShardId = ShardId(2);
 
 fn start_gateways() -> Cluster {
     let config = TestConfig { shard_count: 3, replicas_per_shard: 2, ..TestConfig::default() };
-    let mut cluster = Cluster::start(&config);
+    let mut cluster =
+        Cluster::start_with_genesis(&config, |genesis| genesis.version = ProtocolVersion::V4);
     cluster.ledger.has_same_block_credits = true;
     cluster.add_node(None, &[]);
     cluster

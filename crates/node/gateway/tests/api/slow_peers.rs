@@ -3,55 +3,58 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use basalt_api::{ChunkResponse, StatementResponse, routes};
-use basalt_types::{AccountId, ShardId};
+use basalt_types::{AccountId, ProtocolVersion, ShardId};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::history::{get_statement, list_entries};
 use crate::retention::{finalize_debits, prune_replicas};
-use crate::{OBSERVER, start_gateways};
+use crate::{OBSERVER, start_gateways, start_gateways_at};
 
 #[tokio::test]
 async fn retry_of_a_canceled_request_goes_to_another_replica() {
     let mut cluster = start_gateways();
     finalize_debits(&mut cluster, 2..=2);
     cluster.network.lock().reply_delays = [(0, Duration::from_secs(7))].into();
-    assert!(timeout(Duration::from_secs(5), get_statement(&cluster, OBSERVER, "")).await.is_err());
+    let read_chunk = cluster.get_json::<ChunkResponse>(OBSERVER, "/v1/shards/0/chunks/2");
+    assert!(timeout(Duration::from_secs(5), read_chunk).await.is_err());
     cluster.network.lock().queried_nodes.clear();
     assert_eq!(list_entries(&cluster, OBSERVER, "").await.len(), 1);
     assert_ne!(cluster.network.lock().queried_nodes[0], 0);
 }
 
 #[tokio::test]
-async fn page_ends_early_if_its_chunks_arrive_slowly() {
-    let mut cluster = start_gateways();
+async fn scan_ends_early_if_its_chunks_arrive_slowly() {
+    let mut cluster = start_gateways_at(ProtocolVersion::V4);
     finalize_debits(&mut cluster, 2..=100);
-    cluster.network.lock().reply_delays = [(0, Duration::from_secs(1))].into();
+    cluster.network.lock().reply_delays =
+        [0, 2, 4].map(|node| (node, Duration::from_secs(1))).into();
     let page = get_statement(&cluster, OBSERVER, "").await.unwrap();
     assert!((1..50).contains(&page.entries.len()), "entry_count={}", page.entries.len());
     let query = format!("cursor={}", page.next_cursor.unwrap());
-    cluster.network.lock().queried_nodes.clear();
+    cluster.network.lock().reply_delays.clear();
     let next_page = get_statement(&cluster, OBSERVER, &query).await.unwrap();
     assert_eq!(next_page.entries[0].height, page.entries.last().unwrap().height.next());
-    assert_ne!(cluster.network.lock().queried_nodes[0], 0);
+}
+
+#[tokio::test]
+async fn scan_leaves_a_slow_replica() {
+    let mut cluster = start_gateways_at(ProtocolVersion::V4);
+    finalize_debits(&mut cluster, 2..=100);
+    cluster.network.lock().reply_delays = [(0, Duration::from_secs(1))].into();
+    assert_eq!(list_entries(&cluster, OBSERVER, "").await.len(), 99);
+    let queried_nodes = cluster.network.lock().queried_nodes.clone();
+    assert!(queried_nodes.iter().filter(|&&node| node == 0).count() < 50, "{queried_nodes:?}");
 }
 
 #[tokio::test]
 async fn slow_replica_delays_no_listing_of_another_shard() {
-    let mut cluster = start_gateways();
+    let mut cluster = start_gateways_at(ProtocolVersion::V4);
     finalize_debits(&mut cluster, 2..=20);
     cluster.finalize_block(&[cluster.ledger.sign_transfer(AccountId(3), AccountId(5), 1, 0)], &[]);
-    let reply_lock = cluster.network.lock().reply_lock.clone();
-    let reply_guard = reply_lock.write().await;
-    let count_queries = || cluster.network.lock().queried_nodes.len();
+    cluster.network.lock().reply_delays = [(0, Duration::from_secs(3600))].into();
     let read_other_shard = async {
-        // The replica lists each page once all five are requested, and then withholds the chunks.
-        while count_queries() < 5 {
-            sleep(Duration::from_millis(10)).await;
-        }
-        cluster.network.lock().reply_delays = [(0, Duration::from_secs(3600))].into();
-        drop(reply_guard);
-        while count_queries() < 5 + 8 {
+        while cluster.network.lock().queried_nodes.len() < 8 {
             sleep(Duration::from_millis(10)).await;
         }
         let path = routes::format_statement_path(AccountId(3));
@@ -62,7 +65,7 @@ async fn slow_replica_delays_no_listing_of_another_shard() {
     let slow_reads = join_all([(); 5].map(|()| get_statement(&cluster, OBSERVER, "")));
     tokio::select! {
         _ = slow_reads => panic!("the slow reads ended first"),
-        query_count = read_other_shard => assert_eq!(query_count, 5 + 8),
+        query_count = read_other_shard => assert_eq!(query_count, 8),
     }
 }
 

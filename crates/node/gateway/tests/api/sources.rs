@@ -77,10 +77,10 @@ async fn asks_former_replicas_and_waits_for_those_that_are_not_released() {
     assert_results(&cluster, &nodes, &paths, Err(ErrorCode::HistoryUnavailable)).await;
     cluster.network.lock().disconnected_nodes.clear();
     prune_chunks(&mut cluster, &[FORMER]);
-    // The former replica receives no chunks, so its caches still have height 2.
+    // The former replica receives no chunks, so its cache still has the lowest ones that it has read.
     let paths = [
         format!("{}?height=4", routes::format_account_path(ACCOUNT)),
-        routes::format_chunk_path(ShardId(0), Height(4)),
+        routes::format_chunk_path(ShardId(0), Height(8)),
     ];
     assert_results(&cluster, &nodes, &paths, Err(ErrorCode::NotRetained)).await;
 
@@ -108,7 +108,7 @@ async fn asks_an_archive_from_validators_and_observers_and_waits_for_it() {
     assert_results(&cluster, &nodes, &paths, Ok(())).await;
 
     // The nodes have cached the blocks that they have read.
-    *paths.last_mut().unwrap() = "/v1/blocks/7".into();
+    *paths.last_mut().unwrap() = "/v1/blocks/1".into();
     cluster.network.lock().disconnected_nodes.insert(archive);
     assert_results(&cluster, &nodes, &paths, Err(ErrorCode::HistoryUnavailable)).await;
     cluster.network.lock().disconnected_nodes.clear();
@@ -200,8 +200,7 @@ impl Cluster {
     pub async fn seal_index_segment(&mut self, node: usize) -> std::path::PathBuf {
         for _ in 0..25 {
             self.finalize_blocks(16);
-            // A statement waits for the index, whose queue would otherwise overflow.
-            crate::history::get_statement(self, node, "").await.unwrap();
+            self.wait_for_index(node).await;
         }
         self.nodes[node].index_directory.path().join("shard-0/00000000000000000001.index")
     }

@@ -13,7 +13,10 @@ use basalt_types::encoding::{decode, encode};
 use basalt_types::{AccountId, DeclineReason, Height, Operation, Outcome, SecretKey, ShardId};
 use basalt_verify::{ProofError, ProofVerifier};
 
-use crate::{Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, get_error_code, start_gateways};
+use crate::{
+    Cluster, MAX_EXPIRY_BLOCKS, OBSERVER, VERSIONS, get_error_code, start_gateways,
+    start_gateways_at,
+};
 
 pub async fn post_binary<T: borsh::BorshDeserialize>(
     cluster: &Cluster,
@@ -31,7 +34,12 @@ pub async fn post_binary<T: borsh::BorshDeserialize>(
 
 #[tokio::test]
 async fn reports_and_proves_each_stage_on_every_node() {
-    let mut cluster = start_gateways();
+    for version in VERSIONS {
+        assert_each_stage(start_gateways_at(version)).await;
+    }
+}
+
+async fn assert_each_stage(mut cluster: Cluster) {
     let verifier = ProofVerifier::new(cluster.spec().clone());
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0);
     let response = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap();
@@ -43,7 +51,7 @@ async fn reports_and_proves_each_stage_on_every_node() {
     );
 
     let steps = [
-        (vec![], Debited, None),
+        (vec![ShardId(1)], Debited, None),
         (vec![ShardId(1)], Debited, None),
         (vec![], Credited, Some(Height(4))),
         (vec![], Credited, Some(Height(4))),
@@ -70,7 +78,7 @@ async fn reports_and_proves_each_stage_on_every_node() {
 async fn verifier_rejects_each_altered_field() {
     let mut cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0);
-    cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
+    cluster.finalize_block(std::slice::from_ref(&transfer), &[ShardId(1)]);
     cluster.finalize_blocks(1);
     let original = cluster.get_transaction(0, &transfer, "proof=true").await.unwrap();
     let verify_altered = |alter: fn(&mut TransactionResponse)| {
@@ -133,7 +141,7 @@ async fn waits_for_the_requested_stage_or_the_timeout() {
     while cluster.network.lock().mempool.len() < 3 {
         tokio::task::yield_now().await;
     }
-    cluster.finalize_blocks(1);
+    cluster.finalize_block(&[], &[ShardId(1)]);
     assert_eq!(debit.await.unwrap().unwrap().status.state, Debited);
     cluster.finalize_blocks(1);
     assert_eq!(credit.await.unwrap().unwrap().status.credit_height, Some(Height(3)));
@@ -141,7 +149,8 @@ async fn waits_for_the_requested_stage_or_the_timeout() {
 
 #[tokio::test]
 async fn answers_each_item_of_a_binary_batch() {
-    let mut cluster = start_gateways();
+    // A later version accepts an opening only with the proof of its key, which JSON carries.
+    let mut cluster = start_gateways_at(basalt_types::ProtocolVersion::V4);
     let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
     let transactions = [
         cluster.ledger.sign_transfer(AccountId(3), AccountId(5), 1, 0),
@@ -193,7 +202,7 @@ async fn returns_the_recorded_outcome_after_key_rotation_and_expiry() {
             let response = cluster.submit_transaction(node, &transfer, "proof=true").await.unwrap();
             assert_eq!(
                 (response.status.state, response.status.credit_height),
-                (Credited, Some(Height(3)))
+                (Credited, Some(Height(2)))
             );
             assert_eq!(
                 ProofVerifier::new(cluster.spec().clone())
@@ -300,7 +309,7 @@ async fn replica_without_the_history_never_rejects_an_executed_transaction() {
         cluster.network.lock().disconnected_nodes.clear();
         assert_eq!(
             cluster.submit_transaction(node, &transfer, "").await.unwrap().status.credit_height,
-            Some(Height(3))
+            Some(Height(2))
         );
     }
 }
