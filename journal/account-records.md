@@ -27,7 +27,8 @@ pay again. The witness is the bottleneck, and a transfer touches about 2 leaves 
 
 A genesis is valid if its mandatory credits fit `max_witness_bytes`, and pointers could break that. The first design left pointer bytes out of the
 count. Every size check and the relays would then have needed two sizes, and the transport a bound of 30% above the limit. Instead the limit
-rises by 10 bytes for each mandatory credit. Producers still fill only `max_witness_bytes`.
+rises by 10 bytes for each mandatory credit. Producers still fill only `max_witness_bytes`. A record can be longer than
+its leaf in the witness, so by calculation a body can exceed its witness by a tenth, and the limit of a reply between gateways rose to 9.25 MiB.
 
 ## Transfers that wait
 
@@ -37,6 +38,9 @@ funds can as well send transfers that apply.
 
 While a shard cannot decline, probable declines would fill half of each producer's candidates and then be skipped. They follow the others
 instead, and do not count as a backlog.
+
+If the inbox exceeds the budget, a producer reserves up to half of it for the batches that fund its candidates. Selecting those batches first
+was written and dropped: the oldest batch nearly always has a due segment, so it must precede them, and it then fills the budget.
 
 ## Cost
 

@@ -1,13 +1,18 @@
-//! The credits of its inbox that a producer applies: the oldest first, as far as they fit.
+//! The credits of its inbox that a producer applies: the oldest first, as far as they fit. Up to half
+//! of the budget is reserved for the counted batches that fund its candidates.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use basalt_types::{BatchId, Credit, ReceiptBatch, ShardId};
+use basalt_types::{BatchId, ChainSpec, Credit, CreditKey, ReceiptBatch};
+use foldhash::{HashMap, HashMapExt};
 
 use crate::segments::{BatchPart, SEGMENT_CREDITS, count_max_part_bytes};
 use crate::witness::BatchProof;
 use crate::witness_size::WitnessSizeCounter;
-use crate::{BuildError, ChunkContext, InboxEntry, VerifiedBatch};
+use crate::{
+    BuildError, ChunkContext, Debit, InboxEntry, ShardState, TransactionRules, VerifiedBatch,
+    VerifiedTransaction,
+};
 
 /// Consecutive credits of a batch.
 pub(crate) struct SelectedBatch<'a> {
@@ -76,30 +81,102 @@ fn select_credits<'a>(
     Some(SelectedBatch { verified, range: start..start + credit_count })
 }
 
+/// Returns the debits of `candidates`, by account and currency, whose sum exceeds the leaf's balance.
+fn find_shortfalls(
+    spec: &ChainSpec,
+    state: &ShardState,
+    candidates: &[Arc<VerifiedTransaction>],
+) -> HashMap<CreditKey, u64> {
+    let mut sums = HashMap::<CreditKey, u64>::with_capacity(candidates.len());
+    let debits = candidates.iter().flat_map(|entry| entry.signed.transaction.list_debits());
+    for Debit { account, currency, amount } in debits {
+        let sum = sums.entry((account, currency)).or_default();
+        *sum = sum.saturating_add(amount.0);
+    }
+    sums.retain(|&(id, currency), sum| {
+        let account = state.get_account(spec, id);
+        account.is_some_and(|account| account.balances.get_unmasked(spec, id, currency).0 < *sum)
+    });
+    sums
+}
+
+/// Returns the witness bytes to reserve for each batch of `inbox`, at most `max_bytes` in all. A batch
+/// gets them if it, or a later one of its source, is counted and funds one of `candidates`.
+fn reserve_funding_bytes(
+    ChunkContext { spec, ledger, .. }: &ChunkContext,
+    (state, candidates): (&ShardState, &[Arc<VerifiedTransaction>]),
+    inbox: &[(InboxEntry, Option<&VerifiedBatch>)],
+    max_bytes: usize,
+) -> Vec<usize> {
+    let mut reserved_bytes = vec![0; inbox.len()];
+    let counted = inbox.iter().map_while(|(entry, verified)| {
+        entry.credit_height?;
+        Some((entry.id.source, verified.map(|batch| batch.get_unapplied_credits(entry))))
+    });
+    let counted = Vec::from_iter(counted);
+    let shortfalls =
+        find_shortfalls(spec, state, if counted.is_empty() { &[] } else { candidates });
+    if shortfalls.is_empty() {
+        return reserved_bytes;
+    }
+    let mut end_indexes = vec![0; spec.shard_count().into()];
+    for (index, (source, credits)) in counted.iter().enumerate() {
+        if credits
+            .unwrap_or_default()
+            .iter()
+            .any(|credit| shortfalls.contains_key(&credit.get_key()))
+        {
+            end_indexes[source.as_index()] = index + 1;
+        }
+    }
+    let mut size = WitnessSizeCounter::new(spec, state, false, Some(ledger.height().next()));
+    for (index, (source, credits)) in counted.into_iter().enumerate() {
+        let (end_index, byte_count) = (&mut end_indexes[source.as_index()], size.byte_count());
+        let part_bytes =
+            count_max_part_bytes(inbox[index].1.map_or(0, |batch| batch.batch().credits.len()));
+        if index < *end_index
+            && credits.is_some_and(|credits| size.try_add_batch(credits, part_bytes, max_bytes))
+        {
+            reserved_bytes[index] = size.byte_count() - byte_count;
+        } else {
+            *end_index = 0;
+        }
+    }
+    reserved_bytes
+}
+
 /// Selects from `batches`, and adds the selection to `size`. Only the credits that are due, or else
 /// one segment or indivisible batch, can take the witness above `max_bytes`.
 pub(crate) fn select_batches<'a>(
-    ChunkContext { spec, ledger, .. }: &ChunkContext,
-    shard: ShardId,
+    context: &ChunkContext,
+    (state, candidates): (&ShardState, &[Arc<VerifiedTransaction>]),
     size: &mut WitnessSizeCounter,
     batches: &'a [Arc<VerifiedBatch>],
     max_bytes: usize,
 ) -> Result<Vec<SelectedBatch<'a>>, BuildError> {
+    let (ChunkContext { spec, ledger, .. }, shard) = (context, state.shard);
     // The root is part of the key because a chunk that conflicts with the included one has the same batch ids.
     let available: BTreeMap<_, &VerifiedBatch> = batches
         .iter()
         .map(|batch| ((batch.batch().id, batch.receipts_root()), batch.as_ref()))
         .collect();
+    let inbox = Vec::from_iter(
+        ledger
+            .iter_inbox(shard)
+            .map(|entry| (entry, available.get(&(entry.id, &entry.receipts_root)).copied())),
+    );
+    let funding_bytes = reserve_funding_bytes(context, (state, candidates), &inbox, max_bytes / 2);
+    let mut max_bytes = max_bytes - funding_bytes.iter().sum::<usize>();
     let mandatory_count = ledger.count_mandatory_credits(spec, shard);
     let due_count = ledger.count_due_credits(spec, shard);
     let mut is_source_skipped = vec![false; spec.shard_count().into()];
     let (mut selected, mut older_count, mut has_partial_batch) = (Vec::new(), 0, false);
-    for entry in ledger.iter_inbox(shard) {
+    for ((entry, verified), reserved_bytes) in inbox.into_iter().zip(funding_bytes) {
+        max_bytes += reserved_bytes;
         let is_skipped = &mut is_source_skipped[entry.id.source.as_index()];
         let min_count = due_count.saturating_sub(older_count).max(selected.is_empty().into());
         let min_count = entry.round_up_credits(min_count);
-        let verified = available.get(&(entry.id, &entry.receipts_root)).filter(|_| !*is_skipped);
-        match verified.and_then(|&verified| {
+        match verified.filter(|_| !*is_skipped).and_then(|verified| {
             select_credits(size, (&entry, verified), min_count, max_bytes, !has_partial_batch)
         }) {
             Some(batch) => {

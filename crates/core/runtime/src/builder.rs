@@ -91,8 +91,13 @@ pub fn build_chunk(
 
     let inbox = context.ledger.get_inbox(shard);
     let mut selector = Selector::new(context, state, candidates.len(), has_hints);
-    let batches =
-        select_batches(context, shard, &mut selector.size, batches, byte_budget - reserved_bytes)?;
+    let batches = select_batches(
+        context,
+        (state, candidates),
+        &mut selector.size,
+        batches,
+        byte_budget - reserved_bytes,
+    )?;
     let incoming = Vec::from_iter(batches.iter().map(SelectedBatch::to_incoming));
     let partial_batch = batches.iter().find_map(SelectedBatch::find_partial_id);
     selector.apply_batches(&ChunkInput { incoming: &incoming, partial_batch, ..selector.input })?;

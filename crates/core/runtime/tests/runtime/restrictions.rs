@@ -85,6 +85,22 @@ fn partly_applied_batch_defers_only_declines_for_insufficient_funds() {
 }
 
 #[test]
+fn spends_a_counted_credit_at_once_although_an_older_batch_exceeds_the_budget() {
+    let mut fixture = start_ledger();
+    let flood = (0..3 * SEGMENT_CREDITS as u64)
+        .map(|index| fixture.sign_transfer(AccountId(1), AccountId(4 * (index + 2)), 1, index));
+    let funding = fixture.sign_transfer(AccountId(3), SENDER, 7, 0);
+    fixture.advance(&Vec::from_iter(flood.chain([funding])));
+    let transfers = [fixture.sign_transfer(SENDER, AccountId(2), OPENING_BALANCE.0 + 7, 0)];
+    for byte_budget in (5500..12_000).step_by(50) {
+        let built = fixture.build_chunk(SHARD, &transfers, byte_budget);
+        assert_eq!(built.chunk.body.outcomes, [Outcome::Applied], "byte_budget {byte_budget}");
+        assert!(built.witness.len() <= byte_budget);
+        assert_eq!(validate_witness(&fixture.context, &built.witness), Ok(built.chunk));
+    }
+}
+
+#[test]
 fn executes_only_registrars_below_resume_height() {
     let mut fixture = start_ledger();
     let (chain_id, resume_height) = (*fixture.spec().chain_id(), Height(2));

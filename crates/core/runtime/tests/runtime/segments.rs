@@ -51,7 +51,8 @@ fn create_stalled_ledger(credit_count: usize) -> TestLedger {
 #[test]
 fn a_batch_drains_within_any_byte_budget_after_a_stall() {
     const CREDIT_COUNT: usize = 2000;
-    for (byte_budget, max_witness_bytes, expected_chunk_count) in [(0, 3500, 32), (9000, 9000, 11)]
+    // The second budget fits three segments, also with a record pointer in each leaf.
+    for (byte_budget, max_witness_bytes, expected_chunk_count) in [(0, 3500, 32), (9200, 9200, 11)]
     {
         let (mut fixture, mut chunk_count) = (create_stalled_ledger(CREDIT_COUNT), 0);
         while !fixture.batches.is_empty() {

@@ -8,11 +8,11 @@ use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Height, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BULK_QUERY_TIMEOUT, Query, QueryKind, Replica};
-use crate::routing::MAX_PEER_MESSAGE_BYTES;
 use crate::{Gateway, concurrency::report_internal_error};
 
-/// Maximum size of the data in one reply. Larger data takes further queries.
-pub(crate) const MAX_PAGE_BYTES: usize = MAX_PEER_MESSAGE_BYTES - 16;
+/// Maximum size of the data in one reply. Larger data takes further queries. A shorter page ends a
+/// snapshot part, so all releases need the same value.
+pub(crate) const MAX_PAGE_BYTES: usize = (8 << 20) + (64 << 10) - 16;
 
 /// Returns the block at `height` from this node's memory or store.
 pub(crate) async fn read_block(gateway: &Gateway, height: Height) -> Result<BlockReply, Problem> {

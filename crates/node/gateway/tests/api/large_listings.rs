@@ -12,7 +12,7 @@ use crate::{Cluster, OBSERVER, start_gateways};
 
 #[tokio::test]
 async fn routes_a_statement_whose_credit_details_exceed_one_message() {
-    const CHUNK_TRANSFERS: u64 = 20_000;
+    const CHUNK_TRANSFERS: u64 = 22_000;
     let config = TestConfig { shard_count: 4, replicas_per_shard: 2, ..TestConfig::default() };
     let mut cluster = Cluster::start(&config);
     let (currency, reference) = (CurrencyId(0), "r".repeat(64).parse().unwrap());
