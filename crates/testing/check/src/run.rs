@@ -123,7 +123,7 @@ fn check_chain(
         .collect::<Result<Vec<_>, _>>()?;
     let transaction_count: usize = replays.iter().map(|replay| replay.transaction_count).sum();
     let read_count: usize = replays.iter().map(|replay| replay.compared_read_count).sum();
-    report.add_coverage(format!("replay: {} of {shard_count} shards, {transaction_count} transactions, {read_count} account reads compared", shards.len()));
+    report.add_coverage(format!("replay: {} of {shard_count} shards, {transaction_count} transactions, {read_count} account reads before version 5 compared", shards.len()));
     if chain.has_credit_overlay(head_height) {
         let balance_count = check_counted_credits(&chain, &replays, shard_count, report);
         report
