@@ -85,6 +85,13 @@ pub fn open_store(home: &Home, spec: &ChainSpec, shards: &[ShardId]) -> Result<S
     Ok(Store::open(file_system, spec.chain_id(), shards, StoreOptions::default())?)
 }
 
+/// Opens the store in `directory` without its shards, and without changing or locking it.
+pub fn open_read_only_store(directory: &Path, spec: &ChainSpec) -> Result<Store> {
+    ensure!(directory.is_dir(), "{} is not a directory", directory.display());
+    let file_system = Arc::new(DiskFileSystem::new_read_only(directory));
+    Ok(Store::open(file_system, spec.chain_id(), &[], StoreOptions::default())?)
+}
+
 /// Writes `state` as a snapshot of `shard`, which must be one of the store's shards.
 pub fn install_snapshot(store: &Store, shard: ShardId, state: &FrozenState) -> Result<()> {
     let shard_store = store.get_shard(shard).expect("the store was opened with this shard");

@@ -8,6 +8,7 @@ mod opening_copy;
 mod options;
 mod output;
 mod production;
+mod recovery;
 mod signals;
 mod test_network;
 
@@ -58,6 +59,9 @@ enum Command {
     /// Change the validator set
     #[command(subcommand)]
     Change(change::ChangeCommand),
+    /// Restart the chain from a backup, after lost disks or a fork
+    #[command(subcommand)]
+    Recovery(recovery::RecoveryCommand),
     /// Set up a gateway or an archive
     #[command(subcommand)]
     Observer(production::ObserverCommand),
@@ -89,6 +93,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Genesis(command) => command.run()?,
         Command::Validator(command) => command.run()?,
         Command::Change(command) => block_on(command.run())??,
+        Command::Recovery(command) => block_on(command.run())??,
         Command::Observer(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)

@@ -6,19 +6,18 @@
 //! `join` converts into the record once. The marker names the network key, so keys that are restored
 //! into a home have none.
 
-use std::{path::PathBuf, time::SystemTime};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use basalt_config::{
-    DEFAULT_API_PORT, Home, LoadedHome, NodeConfig, NodeRole, ProcessLock, VALIDATOR_ID_FILE_NAME,
+    DEFAULT_API_PORT, Home, NodeConfig, NodeRole, ProcessLock, VALIDATOR_ID_FILE_NAME,
     ValidatorSeeds,
 };
 use basalt_files::{
     KeySeed, WithPath, create_directory, remove_synced, write_atomically, write_json,
 };
-use basalt_protocol::{adopt_restarts, load_head, load_vote_height, reset_vote_record};
-use basalt_store::{Store, VoteReset};
-use basalt_types::{Height, ValidatorId, ValidatorSet};
+use basalt_protocol::{adopt_restarts, reset_vote_record};
+use basalt_types::{Height, ValidatorSet};
 use clap::Subcommand;
 
 use super::{
@@ -26,7 +25,7 @@ use super::{
     join::JoinOptions,
 };
 use crate::{
-    home_setup::{open_store, write_empty_vote_record},
+    home_setup::write_empty_vote_record,
     output::{print_chain_summary, print_line},
 };
 
@@ -62,17 +61,6 @@ pub enum ValidatorCommand {
         #[arg(long)]
         home: PathBuf,
     },
-    /// Last resort after over a third of stake lost its vote records: declare that this validator
-    /// has not voted above its last stored block. If it has since reported finalized blocks that it cannot
-    /// fetch, a further run gives those up. Finalized transfers can be lost
-    UnsafeResetVotes {
-        /// The stopped validator's home
-        #[arg(long)]
-        home: PathBuf,
-        /// Confirm that the validator may contradict its earlier votes
-        #[arg(long, required = true)]
-        accept_double_signing_risk: bool,
-    },
 }
 
 impl ValidatorCommand {
@@ -83,7 +71,6 @@ impl ValidatorCommand {
             }
             Self::Join { options, rejoin } => join_network(&options, rejoin),
             Self::RotateKeys { home } => generate_next_keys(&Home::new(home)),
-            Self::UnsafeResetVotes { home, .. } => reset_votes(&Home::new(home)),
         }
     }
 }
@@ -230,103 +217,4 @@ fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
         config.network.listen_address.set_port(options.read_peer_port(id)?);
     }
     options.write_config(config)
-}
-
-/// Writes a record without votes for the height after the stored head. An empty record would not
-/// suffice: the validator's acknowledgements on the chain would reveal it as a rollback.
-fn reset_votes(home: &Home) -> Result<()> {
-    let loaded_home = home.load_for_recovery()?;
-    let NodeRole::Validator { id, .. } = loaded_home.role else {
-        bail!("{} is the home of an observer, which never votes", home.path().display());
-    };
-    let _lock = ProcessLock::acquire(&home.lock_path())?;
-    let store = open_store(home, &loaded_home.spec, &[])?;
-    let head_height = store.blocks().get_last_key().unwrap_or_default();
-    let is_intact = load_vote_height(&store)? >= Some(head_height);
-    let mut branch = store.read_branch_record()?;
-    // Only this command sets that height, so the node has fetched blocks since an earlier run.
-    if !is_intact && branch.abandoned_height > Height(0) {
-        check_stored_chunks(&loaded_home, &store, id)?;
-    }
-    let has_discarded = discard_later_epochs(&loaded_home, &store, head_height)?;
-    // The run that resets the votes gives up no block, so that the node first reports what peers hold.
-    let abandons_blocks = is_intact && branch.missing_height > head_height;
-    ensure!(
-        !is_intact || has_discarded || abandons_blocks,
-        "validator {id} has an intact vote record for its head height {head_height}, which was left unchanged"
-    );
-    let abandoned_height = if abandons_blocks { branch.missing_height } else { head_height };
-    let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-    branch.abandoned_height = abandoned_height;
-    branch.reset = Some(VoteReset { height: head_height, unix_ms, next_hash: None });
-    store.write_branch_record(&branch)?;
-    if abandons_blocks {
-        print_line!(
-            "Validator {id} gives up blocks {} to {abandoned_height}, which a peer has proved final, and all later blocks of that peer. Their transfers will be lost",
-            head_height.next()
-        );
-    }
-    if !is_intact {
-        reset_vote_record(&store, head_height.next())?;
-        print_line!(
-            "Validator {id} will vote as if it had signed nothing after block {head_height}"
-        );
-    }
-    Ok(())
-}
-
-/// Fails if a shard of the replica `id` ends before the stored blocks. If the chain continued without
-/// those chunks, that shard would never run again.
-fn check_stored_chunks(loaded: &LoadedHome, store: &Store, id: ValidatorId) -> Result<()> {
-    let (head, _) = load_head(&loaded.spec, store)?;
-    let placement = head.duties().placement();
-    let shards = loaded.spec.iter_shards();
-    store.open_existing_shards(
-        shards.filter(|&shard| placement.get_replicas(shard).contains(&id)),
-    )?;
-    for stored in store.iter_shards() {
-        let snapshot_height = stored.snapshots().list_heights().into_iter().max();
-        let (shard, stored_height) =
-            (stored.shard(), stored.chunks().get_last_key().max(snapshot_height));
-        let expected_height = head.ledger().shards()[shard.as_index()].last_chunk.height;
-        if let Some(stored_height) = stored_height.filter(|&height| height < expected_height) {
-            bail!(
-                "validator {id} has blocks with chunks of shard {shard} through height {expected_height}, but those chunks only through {stored_height}. Start the validators so that it fetches them. If no node has them, restore the whole network again, and delete every data/ that has the later blocks"
-            );
-        }
-    }
-    Ok(())
-}
-
-/// Deletes the proofs of epochs that start in lost blocks above `head_height`, for which the node
-/// would wait without end. Returns whether there were any.
-fn discard_later_epochs(loaded: &LoadedHome, store: &Store, head_height: Height) -> Result<bool> {
-    let is_kept = |height: Height| height <= head_height;
-    let mut proofs = loaded.spec.list_epoch_proofs(0, usize::MAX);
-    let saved_count = proofs.len();
-    proofs.retain(|proof| is_kept(proof.last_header.header.height));
-    if proofs.len() == saved_count && store.epoch_proofs().get_last_key().is_none_or(is_kept) {
-        return Ok(false);
-    }
-    let spec = loaded.spec.clone_without_epochs();
-    // The store may have proofs that the file lacks.
-    for height in store.epoch_proofs().list_keys(..=head_height) {
-        proofs.extend(store.epoch_proofs().get(&height)?);
-    }
-    proofs.into_iter().try_for_each(|proof| spec.add_epoch(proof).map(drop))?;
-    for (&height, &hash) in loaded.spec.get_trusted_hashes().range(..=head_height) {
-        ensure!(spec.add_trusted_hash(height, hash), "block {height} has two trusted hashes");
-    }
-    loaded
-        .home
-        .resolve_role(&loaded.config, &spec)
-        .with_context(|| format!("this home has no validator of block {head_height}"))?;
-    write_atomically(
-        &basalt_files::get_epochs_path(&loaded.home.genesis_path()),
-        basalt_files::format_epochs(&spec).as_bytes(),
-    )?;
-    // The node stores the proofs of that file again with its next write.
-    store.epoch_proofs().clear()?;
-    print_line!("Discarded the changes that became active after block {head_height}");
-    Ok(true)
 }

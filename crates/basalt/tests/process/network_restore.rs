@@ -1,14 +1,16 @@
-//! Restores of validators that have all lost their disks, and of those that changes have added.
+//! Restarts of a network from a backup, and restores of single nodes.
 
-use std::{fs, sync::Arc};
+use std::fs;
 
 use basalt_api::{ReadQuery, ShardOverview};
-use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{AccountId, Height, ShardId};
+use basalt_client::{ClientError, Rejection, Sender};
+use basalt_types::{AccountId, Height, Operation, ProvenKey, SecretKey, ShardId};
 use serde_json::Value;
 
 use crate::epochs::NETWORK;
-use crate::harness::{Network, NetworkOptions, wait_for_value, wait_until};
+use crate::harness::{
+    Ledger, Network, NetworkOptions, create_transfer, wait_for_value, wait_until,
+};
 
 pub const FAST_BLOCKS: &str = "--block-interval-ms 250";
 
@@ -20,45 +22,77 @@ fn list_validators(network: &Network) -> std::ops::Range<usize> {
     0..network.ledger.spec.genesis().validators.len()
 }
 
-/// Replaces the data of all validators, which are stopped, by `backup`.
-pub fn restore_validators(network: &Network, backup: &str) {
-    network.workspace.run_command(&format!("snapshot verify --dir {backup}"));
-    for home in list_validators(network).map(|index| network.get_home(index)) {
-        delete_data(network, &home);
-        let workspace = &network.workspace;
-        workspace.run_command(&format!("snapshot restore --dir {backup} --home {home} --offline"));
-        reset_votes(network, &home);
+fn list_homes(network: &Network) -> Vec<String> {
+    list_validators(network).map(|index| network.get_home(index)).collect()
+}
+
+/// Proposes the restart `name` with `arguments`, and approves it with all validators.
+fn approve_restart(network: &Network, name: &str, arguments: &str) {
+    network.workspace.run_command(&format!("recovery propose --output {name} {arguments}"));
+    let approval = format!("recovery approve {name} --home {}", list_homes(network).join(" "));
+    assert!(network.workspace.run_command(&approval).contains("The nodes can join"));
+}
+
+fn join_validators(network: &Network, name: &str, backup: &str) {
+    for home in list_homes(network) {
+        network
+            .workspace
+            .run_command(&format!("recovery join {name} --home {home} --dir {backup}"));
     }
 }
 
-fn reset_votes(network: &Network, home: &str) -> String {
-    let command =
-        format!("validator unsafe-reset-votes --home {home} --accept-double-signing-risk");
-    network.workspace.run_command(&command)
+fn accept_restart(network: &mut Network, name: &str) {
+    network.workspace.run_command(&format!("recovery accept {name} {NETWORK}"));
+    network.ledger = Ledger::open(&network.workspace.resolve_path("net/network.json"));
 }
 
-/// Starts the validators, and stops the running node `node_index` once it has halted.
-async fn start_validators_and_stop_halted_node(network: &mut Network, node_index: usize) {
-    list_validators(network).for_each(|index| network.spawn_node(index));
-    wait_until("the node has halted", async || {
-        let status = network.ledger.nodes[node_index].get_node_status().await;
-        status.is_ok_and(|status| status.phase == "halted")
-    })
-    .await;
-    let query = ReadQuery { min_height: Some(Height(1)) };
-    let error = network.ledger.nodes[node_index].list_validators(query).await.unwrap_err();
-    assert!(error.to_string().contains("halted on a fork"), "{error}");
-    network.stop_node(node_index).await;
-    network.start_nodes([]).await;
+/// Restarts the stopped validators from `backup`. The commands accept that, but not `network.ledger`.
+pub fn restore_validators(network: &Network, backup: &str) {
+    let name = format!("{backup}-restart.json");
+    approve_restart(network, &name, &format!("--dir {backup}"));
+    join_validators(network, &name, backup);
+    network.workspace.run_command(&format!("recovery accept {name} {NETWORK}"));
+}
+
+/// Like [`restore_validators`], and `network.ledger` accepts the restart too.
+pub fn restart_validators(network: &mut Network, backup: &str) {
+    restore_validators(network, backup);
+    accept_restart(network, &format!("{backup}-restart.json"));
+}
+
+/// Pays from account 0 to account 1 with the wallet, and saves the receipt as `name`.
+fn pay_with_receipt(network: &Network, amount: &str, name: &str) {
+    let transfer = format!("transfer {NETWORK} --from 0 --to 1 --amount {amount} --json");
+    let result: Value = network.workspace.run_command(&transfer).parse().unwrap();
+    let id = result["id"].as_str().unwrap();
+    network.workspace.run_command(&format!("receipt save {id} {NETWORK} --output {name}"));
+}
+
+fn export_backup(network: &Network, directory: &str) {
+    network.workspace.run_command(&format!("snapshot export {NETWORK} --dir {directory}"));
+}
+
+/// Returns the names in the directory `path`, and the content of its trust file.
+fn describe_home(network: &Network, path: &str) -> (Vec<std::ffi::OsString>, String) {
+    let entries = fs::read_dir(network.workspace.resolve_path(path)).unwrap();
+    let mut names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name()));
+    names.sort();
+    (names, network.workspace.read_file(&format!("{path}/genesis.epochs.json")))
+}
+
+async fn start_small_network(init_arguments: &'static str) -> Network {
+    Network::start(NetworkOptions { validator_count: 4, init_arguments, ..Default::default() })
+        .await
 }
 
 async fn activate_change(network: &Network, name: &str, edits: &str) {
     let workspace = &network.workspace;
     workspace.run_command(&format!("change propose {NETWORK} --output {name} {edits}"));
-    let homes = Vec::from_iter(list_validators(network).map(|index| network.get_home(index)));
+    let homes = list_homes(network);
     workspace.run_command(&format!("change approve {name} --home {}", homes.join(" ")));
     let mut submission = workspace.spawn_command(name, &format!("change submit {name} {NETWORK}"));
     assert!(submission.wait_for_exit().await.success(), "{}", submission.read_output());
+    basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
 }
 
 /// Returns the head height and shard 0, as the node `node_index` sees them.
@@ -109,7 +143,7 @@ async fn credits_in_flight_to_a_stalled_shard_survive_a_backup_with_a_retention(
     drop(exporter);
     network.kill_nodes(list_validators(&network).filter(|index| !stopped.contains(index)));
 
-    restore_validators(&network, "backup");
+    restart_validators(&mut network, "backup");
     network.start_nodes(list_validators(&network)).await;
     wait_until("shard 0 has applied its credits", async || {
         let (_, shard) = get_first_shard(&network, running).await;
@@ -121,44 +155,292 @@ async fn credits_in_flight_to_a_stalled_shard_survive_a_backup_with_a_retention(
 }
 
 #[tokio::test]
-async fn resumes_below_a_lost_change_and_refuses_the_backup_of_the_replaced_branch() {
-    let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1";
-    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
-    let mut network = Network::start(options).await;
-    let export = |directory: &str| format!("snapshot export {NETWORK} --dir {directory}");
-    network.ledger.send_transfer(0, 1, 25).await;
+async fn nothing_of_a_replaced_branch_verifies_executes_or_is_served() {
+    let mut network = start_small_network("--block-interval-ms 250 --observer 127.0.0.1").await;
+    let (gateway_index, gateway) = (4, network.get_home(4));
     activate_change(&network, "kept.json", "--set-region 1=north").await;
-    network.workspace.run_command(&export("older"));
-    let kept_epochs = network.workspace.read_file("older/genesis.epochs.json");
+    pay_with_receipt(&network, "0.25", "kept-receipt.json");
+    export_backup(&network, "older");
+    let delayed = network.ledger.sign_transfer(2, 3, 500).await;
     activate_change(&network, "lost.json", "--set-region 1=south").await;
-    network.workspace.run_command(&export("newer"));
+    pay_with_receipt(&network, "1.00", "undone-receipt.json");
+    let keys = network.ledger.file.test_accounts.unwrap().get_keys();
+    let sender = Sender::new(AccountId(4), keys.derive_account_key(AccountId(4)));
+    let old_client = network.ledger.create_client();
+    let attempt =
+        old_client.prepare_attempts(&sender, vec![create_transfer(5, 9)]).await.unwrap().remove(0);
+    old_client.submit_attempt(&sender, &attempt).await.unwrap();
+    export_backup(&network, "newer");
     network.stop_all_nodes().await;
 
-    // The gateway and the clients have seen blocks that the older backup lacks.
-    let (gateway_index, gateway) = (4, network.get_home(4));
-    delete_data(&network, &gateway);
-    for directory in [&gateway, "net"] {
-        network.workspace.write_file(&format!("{directory}/genesis.epochs.json"), &kept_epochs);
-    }
-    restore_validators(&network, "older");
+    // The gateway misses the restart, and one validator has lost its disk.
+    delete_data(&network, &network.get_home(0));
+    approve_restart(&network, "restart.json", "--dir older");
+    join_validators(&network, "restart.json", "older");
     network.start_nodes(list_validators(&network)).await;
-    network.start_nodes([gateway_index]).await;
-    basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
-    network.ledger.send_transfer(0, 1, 7).await;
-    assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [-32, 32]);
-    network.workspace.run_command(&format!("audit {NETWORK}"));
-
+    let restart: Value = network.workspace.read_file("restart.json").parse().unwrap();
+    let height = Height(restart["restart"]["height"].as_u64().unwrap());
+    wait_until("the old client has stopped", async || {
+        let result = old_client.get_account(AccountId(0)).await;
+        matches!(result, Err(ClientError::ChainRestarted { height: actual }) if actual == height)
+    })
+    .await;
+    let result = old_client.submit_attempt(&sender, &attempt).await;
+    assert!(matches!(result, Err(ClientError::ChainRestarted { .. })), "{result:?}");
+    let output =
+        network.workspace.create_command(&format!("balance 0 {NETWORK}")).output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("the chain has restarted"),
+        "{output:?}"
+    );
+    network.spawn_node(gateway_index);
+    wait_until("the gateway has halted", async || {
+        let status = network.ledger.nodes[gateway_index].get_node_status().await;
+        status.is_ok_and(|status| status.phase == "halted")
+    })
+    .await;
     network.stop_node(gateway_index).await;
-    let restore = format!("snapshot restore --dir newer --home {gateway}");
-    network.workspace.assert_failure(&format!("{restore} --offline"), "in the home, but");
-    delete_data(&network, &gateway);
-    network.workspace.assert_failure(&restore, "in the backup, but");
-    let lost_epochs = network.workspace.read_file("newer/genesis.epochs.json");
-    network.workspace.write_file("net/genesis.epochs.json", lost_epochs);
-    // The cause depends on whether the chain has reached the height of that proof.
-    network.workspace.assert_failure(&restore, "Nothing was copied");
+
+    accept_restart(&mut network, "restart.json");
+    let workspace = &network.workspace;
+    workspace.run_command(&format!("receipt verify kept-receipt.json {NETWORK}"));
+    workspace
+        .assert_failure(&format!("receipt verify undone-receipt.json {NETWORK}"), "has undone");
+    let batch = network.ledger.nodes[0]
+        .submit_batch(
+            network.ledger.spec.chain_id(),
+            std::slice::from_ref(&delayed),
+            ReadQuery::default(),
+        )
+        .await;
+    assert_eq!(
+        batch.unwrap().results[0].error.as_ref().unwrap().code,
+        basalt_api::ErrorCode::InvalidSignature
+    );
+    let client = network.ledger.create_client();
+    for _ in 0..2 {
+        client.submit_attempt(&sender, &attempt).await.unwrap();
+    }
+    assert_eq!(network.ledger.get_balance_changes(0..6).await, [-25, 25, 0, 0, -9, 9]);
+
+    // Only the backup that ends at the restart continues. The other is usable through that height.
+    workspace.assert_failure(
+        &format!("snapshot export {NETWORK} --dir newer"),
+        "a restart has replaced",
+    );
+    workspace.assert_failure(
+        "snapshot verify --dir newer --genesis net/genesis.json",
+        "a restart has replaced",
+    );
+    export_backup(&network, "older");
+    workspace.run_command("snapshot verify --dir older");
+    workspace.assert_failure(
+        &format!("snapshot restore --dir older --home {gateway}"),
+        "that the trust file lacks",
+    );
+    workspace.run_command(&format!("recovery join restart.json --home {gateway} --dir newer"));
     network.start_nodes([gateway_index]).await;
+    activate_change(&network, "again.json", "--set-region 1=south").await;
+    for arguments in ["", "--snapshot newer", "--snapshot older"] {
+        network.workspace.run_command(&format!("audit {NETWORK} {arguments}"));
+    }
+}
+
+#[tokio::test]
+async fn gives_no_issued_account_number_to_another_key() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    let [alice, bob, mallory] = ["alice", "bob", "mallory"].map(|name| {
+        network.workspace.run_command(&format!("key generate {name}.key")).trim().to_owned()
+    });
+    let format_opening = |key: &str| format!("account open {NETWORK} --shard 0 --public-key {key}");
+    let [alice_account, bob_account] = [&alice, &bob]
+        .map(|key| network.workspace.run_command(&format_opening(key)).trim().to_owned());
+    let old_id = network.ledger.create_client().create_opening_id(ShardId(0)).await.unwrap();
+    network.stop_all_nodes().await;
+    approve_restart(&network, "restart.json", "--dir backup --pause-blocks 20");
+    join_validators(&network, "restart.json", "backup");
+    accept_restart(&mut network, "restart.json");
+    network.start_nodes(list_validators(&network)).await;
+
+    let workspace = &network.workspace;
+    workspace.assert_failure(&format_opening(&mallory), "basalt recovery reopen");
+    workspace.assert_failure(&format!("recovery reopen {NETWORK}"), "--replaced-data");
+    // Only the old data shows that the second number was issued.
+    workspace.write_file("accounts.csv", format!("account,public_key\n{alice_account},{alice}\n"));
+    let home = network.get_home(0);
+    let names = describe_home(&network, &home).0;
+    let old_data = names
+        .iter()
+        .find_map(|name| name.to_str().filter(|name| name.starts_with("data.before-")))
+        .unwrap();
+    let reopen = format!(
+        "recovery reopen {NETWORK} --accounts accounts.csv --replaced-data {home}/{old_data}"
+    );
+    for expected in ["Reserved 2 account numbers", "Reserved 0 account numbers"] {
+        let output = workspace.run_command(&reopen);
+        assert!(output.contains(expected) && output.contains("1 of 1 listed"), "{output}");
+    }
+    let new_account = workspace.run_command(&format_opening(&mallory));
+    assert!(
+        ![&alice_account, &bob_account].contains(&&new_account.trim().to_owned()),
+        "{new_account}"
+    );
+
+    workspace.write_file("accounts.csv", format!("account,public_key\n{bob_account},{bob}\n"));
+    workspace.run_command(&reopen);
+    for (name, account) in [("alice", alice_account), ("bob", bob_account)] {
+        workspace.run_command(&format!("transfer {NETWORK} --from 0 --to {account} --amount 2"));
+        let spend = format!("transfer {NETWORK} --from {account} --to 1 --amount 1 --key");
+        workspace.assert_failure(&format!("{spend} mallory.key"), "the signing key has");
+        workspace.run_command(&format!("{spend} {name}.key"));
+    }
+
+    let (spec, keys) =
+        (&network.ledger.spec, network.ledger.file.test_accounts.unwrap().get_keys());
+    let key = ProvenKey::from_secret_key(&SecretKey::from_seed(&[1; 32]));
+    let registrar = Sender::new(
+        spec.get_registrar_account(ShardId(0)),
+        keys.derive_registrar_seed().to_secret_key(),
+    );
+    let (registrar, opening) =
+        (registrar.with_new_keys([key]), Operation::OpenAccount { public_key: key.public_key() });
+    let result = network.ledger.create_client().execute_payment(&registrar, old_id, opening).await;
+    assert!(
+        matches!(result, Err(ClientError::Rejected(Rejection::OpeningPrecedesRestart { .. }))),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn each_step_refuses_wrong_input_without_a_change_and_is_safe_to_repeat() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "older");
+    network.ledger.send_transfer(0, 1, 25).await;
+    for shard in 0..2 {
+        export_backup(&network, &format!("shard-{shard} --shards {shard}"));
+    }
+    let (workspace, home) = (&network.workspace, network.get_home(0));
+    let both = "--dir shard-0 --dir shard-1";
+    workspace
+        .assert_failure("recovery propose --dir shard-0 --output first.json", "the shards [1]");
+    workspace.assert_failure("recovery propose --dir net --output first.json", "holds no backup");
+    workspace.assert_failure(
+        "recovery propose --dir older --output first.json --height 9999",
+        "outside",
+    );
+    assert!(!workspace.resolve_path("first.json").exists());
+    let (propose, approve) = (
+        format!("recovery propose {both} --output first.json"),
+        format!("recovery approve first.json --home {home}"),
+    );
+    workspace.run_command(&propose);
+    assert!(workspace.run_command(&approve).contains("More must follow"));
+    let text = workspace.read_file("first.json");
+    workspace.run_command(&propose);
+    workspace.run_command(&approve);
+    workspace
+        .assert_failure("recovery propose --dir older --output first.json", "has another restart");
+    assert_eq!(workspace.read_file("first.json"), text);
+    let mut future: Value = text.parse().unwrap();
+    future["restart"]["created_ms"] =
+        (future["restart"]["created_ms"].as_u64().unwrap() + 3_600_000).into();
+    workspace.write_file("future.json", future.to_string());
+    workspace.assert_failure(
+        &format!("recovery approve future.json --home {home}"),
+        "this machine's clock",
+    );
+
+    let join = format!("recovery join first.json --home {home}");
+    workspace.assert_failure(&format!("{join} {both}"), "stop the node first");
+    network.stop_all_nodes().await;
+    let (workspace, before) = (&network.workspace, describe_home(&network, &home));
+    workspace.assert_failure(&format!("{join} {both}"), "expected a stake of at least");
+    workspace.assert_failure(
+        &format!("recovery accept first.json {NETWORK}"),
+        "expected a stake of at least",
+    );
+    approve_restart(&network, "first.json", both);
+    workspace.assert_failure(&format!("{join} --dir older"), "outside the backup's heights");
+    let other_shard = 1 - network.ledger.file.nodes[0].shards[0].0;
+    workspace
+        .assert_failure(&format!("{join} --dir shard-{other_shard}"), "no backup has the shards");
+    assert_eq!(describe_home(&network, &home), before);
+
+    join_validators(&network, "first.json", "shard-0 --dir shard-1");
+    for _ in 0..2 {
+        accept_restart(&mut network, "first.json");
+    }
+    network.start_nodes(list_validators(&network)).await;
+    network.ledger.send_transfer(0, 1, 7).await;
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [32]);
+    network.stop_all_nodes().await;
+    let workspace = &network.workspace;
+    assert!(workspace.run_command(&format!("{join} {both}")).contains("has already joined"));
+    delete_data(&network, &home);
+    assert!(workspace.run_command(&format!("{join} {both}")).contains("may have voted"));
+
+    // The older backup does not know the first restart, which must not return after the second.
+    restart_validators(&mut network, "older");
+    let workspace = &network.workspace;
+    workspace.assert_failure(&approve, "has joined the later restart");
+    workspace.assert_failure(&format!("{join} {both}"), "is not later than");
+    workspace.assert_failure(&format!("recovery accept first.json {NETWORK}"), "is not later than");
+    network.start_nodes(list_validators(&network)).await;
     network.ledger.send_transfer(0, 1, 1).await;
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [1]);
+}
+
+#[tokio::test]
+async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    let rename_data = |network: &Network, from: &str, to: &str| {
+        for home in list_homes(network).iter().map(|home| network.workspace.resolve_path(home)) {
+            fs::rename(home.join(from), home.join(to)).unwrap();
+        }
+    };
+    // All validators return to old disks, which no peer can reveal.
+    network.stop_all_nodes().await;
+    for home in list_homes(&network).iter().map(|home| network.workspace.resolve_path(home)) {
+        let copy = std::process::Command::new("cp")
+            .arg("-a")
+            .args([home.join("data"), home.join("old")])
+            .status();
+        assert!(copy.unwrap().success());
+    }
+    network.start_nodes(list_validators(&network)).await;
+    pay_with_receipt(&network, "1.00", "losing-receipt.json");
+    export_backup(&network, "losing");
+    let losing_height = network.ledger.wait_for_blocks(1).await;
+    network.stop_all_nodes().await;
+    rename_data(&network, "data", "losing");
+    rename_data(&network, "old", "data");
+    network.start_nodes(list_validators(&network)).await;
+    network.ledger.send_transfer(2, 3, 5).await;
+    network.ledger.wait_for_height(losing_height.next()).await;
+    export_backup(&network, "winning");
+    network.stop_all_nodes().await;
+
+    let home = network.get_home(0);
+    network.workspace.run_command("recovery propose --dir losing --output plain.json");
+    network
+        .workspace
+        .assert_failure(&format!("recovery approve plain.json --home {home}"), "--after-fork");
+    approve_restart(&network, "restart.json", "--dir winning --after-fork");
+    network.workspace.assert_failure(
+        &format!("recovery join restart.json --home {home} --dir losing"),
+        "losing branch",
+    );
+    join_validators(&network, "restart.json", "winning");
+    let verify = format!("receipt verify losing-receipt.json {NETWORK}");
+    network.workspace.run_command(&verify);
+    accept_restart(&mut network, "restart.json");
+    network.workspace.assert_failure(&verify, "export the receipt again");
+    network.start_nodes(list_validators(&network)).await;
+    pay_with_receipt(&network, "0.07", "receipt.json");
+    assert_eq!(network.ledger.get_balance_changes(0..4).await, [-7, 7, -5, 5]);
+    export_backup(&network, "winning");
+    network.workspace.run_command(&format!("audit {NETWORK}"));
 }
 
 #[tokio::test]
@@ -171,6 +453,7 @@ async fn restore_and_import_first_delete_the_index_segments_that_are_ahead_of_th
     let home = network.get_home(observer_index);
     let segment = format!("{home}/data/index/shard-0/{:020}.index", 1_000_000);
     for command in ["restore --dir backup".to_owned(), format!("import {NETWORK}")] {
+        fs::create_dir_all(network.workspace.resolve_path(&segment).parent().unwrap()).unwrap();
         network.workspace.write_file(&segment, "");
         network.workspace.run_command(&format!("snapshot {command} --home {home}"));
         assert!(!network.workspace.resolve_path(&segment).exists(), "{command}");
@@ -198,62 +481,13 @@ async fn restores_a_validator_whose_keys_a_lost_change_has_revoked() {
     let epochs = network.workspace.read_file("net/genesis.epochs.json");
     network.workspace.write_file(&format!("{home}/genesis.epochs.json"), epochs);
     network.workspace.assert_failure(&format!("node --home {home}"), "a change has revoked");
-    restore_validators(&network, "backup");
+    restart_validators(&mut network, "backup");
     network.start_nodes(list_validators(&network)).await;
     network.ledger.select_node(index).wait_for_blocks(2).await;
 }
 
 #[tokio::test]
-async fn nodes_with_the_blocks_of_a_replaced_branch_stop_only_themselves() {
-    let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1";
-    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
-    let (mut network, gateway_index) = (Network::start(options).await, 4);
-    for (directory, amount) in [("older", 25), ("newer", 100)] {
-        network.ledger.send_transfer(0, 1, amount).await;
-        network.workspace.run_command(&format!("snapshot export {NETWORK} --dir {directory}"));
-    }
-    network.ledger.select_node(gateway_index).wait_for_blocks(2).await;
-    network.stop_all_nodes().await;
-
-    // The gateway proves blocks that the older backup lacks, which only a second reset gives up.
-    restore_validators(&network, "older");
-    network.list_node_indexes().into_iter().for_each(|index| network.spawn_node(index));
-    for home in list_validators(&network).map(|index| network.get_home(index)) {
-        let path = network.workspace.resolve_path(&home).join("data");
-        let read_missing_height = || {
-            let files = Arc::new(DiskFileSystem::new_read_only(path.clone()));
-            let store = Store::open(files, network.ledger.spec.chain_id(), &[], Default::default());
-            store.unwrap().read_branch_record().unwrap().missing_height
-        };
-        wait_until("blocks are missing", async || read_missing_height() > Height(0)).await;
-    }
-    for index in list_validators(&network) {
-        network.stop_node(index).await;
-        let output = reset_votes(&network, &network.get_home(index));
-        assert!(output.contains("gives up blocks"), "{output}");
-    }
-    start_validators_and_stop_halted_node(&mut network, gateway_index).await;
-    network.ledger.send_transfer(0, 1, 7).await;
-    assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [-32, 32]);
-
-    // Without the records of their resets, the validators would halt on seeing a replaced block.
-    network.stop_all_nodes().await;
-    for home in list_validators(&network).map(|index| network.get_home(index)) {
-        fs::remove_file(network.workspace.resolve_path(&home).join("data/branch")).unwrap();
-    }
-    let gateway = network.get_home(gateway_index);
-    delete_data(&network, &gateway);
-    network
-        .workspace
-        .run_command(&format!("snapshot restore --dir newer --home {gateway} --offline"));
-    network.spawn_node(gateway_index);
-    start_validators_and_stop_halted_node(&mut network, gateway_index).await;
-    network.ledger.send_transfer(0, 1, 1).await;
-    assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [-33, 33]);
-}
-
-#[tokio::test]
-async fn observer_that_reaches_no_validator_after_its_start_serves_only_an_export_of_its_disk() {
+async fn exports_the_disk_of_an_observer_that_reaches_no_validator() {
     let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1 --observer-shards all";
     let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
     let (mut network, observer_index) = (Network::start(options).await, 4);
@@ -269,15 +503,9 @@ async fn observer_that_reaches_no_validator_after_its_start_serves_only_an_expor
     network.spawn_node(observer_index);
     let observer = &network.ledger.nodes[observer_index];
     wait_until("the observer runs", async || observer.get_node_status().await.is_ok()).await;
-    let query = ReadQuery { min_height: Some(Height(1)) };
-    let error = observer.list_validators(query).await.unwrap_err();
-    assert!(error.to_string().contains("not yet confirmed"), "{error}");
     network.workspace.run_command(&format!("{export} backup"));
     let report = network.workspace.run_command("snapshot verify --dir backup --json");
     assert_eq!(report.parse::<Value>().unwrap()["to_height"], height.0);
-
-    network.spawn_node(0);
-    get_first_shard(&network, observer_index).await;
 }
 
 #[tokio::test]
@@ -317,38 +545,4 @@ async fn restores_the_shard_of_an_added_validator_to_an_empty_disk() {
     let output = workspace.run_command("snapshot restore --dir backup --home joiner --offline");
     assert!(output.starts_with(&format!("restored shards {shard}:")), "{output}");
     assert!(!workspace.resolve_path(&segment).exists());
-}
-
-#[tokio::test]
-async fn second_reset_refuses_blocks_whose_chunks_the_replica_lacks() {
-    let options =
-        NetworkOptions { validator_count: 4, init_arguments: FAST_BLOCKS, ..Default::default() };
-    let mut network = Network::start(options).await;
-    network.ledger.send_transfer(0, 1, 5).await;
-    network.workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
-    network.ledger.wait_for_blocks(3).await;
-    network.ledger.send_transfer(0, 1, 5).await;
-    network.workspace.run_command(&format!("snapshot export {NETWORK} --dir later"));
-    network.stop_all_nodes().await;
-    restore_validators(&network, "backup");
-
-    // The replica has fetched the later blocks from a survivor that lacks their chunks.
-    let spec = &network.ledger.spec;
-    let replica = spec.genesis_placement().get_replicas(spec.get_shard(AccountId(0)))[0];
-    let (workspace, home) = (&network.workspace, network.get_home(replica.as_index()));
-    let [source, target] = ["later/store".into(), format!("{home}/data")].map(|path: String| {
-        let files = Arc::new(DiskFileSystem::new(workspace.resolve_path(&path)));
-        Store::open(files, spec.chain_id(), &[], StoreOptions::default()).unwrap()
-    });
-    for height in source.blocks().list_keys(target.blocks().get_last_key().unwrap().next()..) {
-        target.blocks().put(height, &source.blocks().get(&height).unwrap().unwrap()).unwrap();
-    }
-    target.blocks().sync().unwrap();
-    drop((source, target));
-    let command =
-        format!("validator unsafe-reset-votes --home {home} --accept-double-signing-risk");
-    workspace.assert_failure(&command, "but those chunks only through");
-
-    workspace.run_command(&format!("snapshot restore --dir later --home {home} --offline"));
-    assert!(reset_votes(&network, &home).contains("will vote as if"));
 }

@@ -143,6 +143,12 @@ pub fn remove_synced(path: &Path) -> Result<(), FileError> {
     }
 }
 
+/// Renames `from` to `to` in the same directory, and syncs that directory.
+pub fn rename_synced(from: &Path, to: &Path) -> Result<(), FileError> {
+    fs::rename(from, to).with_path(from)?;
+    sync_parent(to)
+}
+
 /// Checks the format version read from the file at `path`.
 pub fn check_version(path: &Path, version: u16, expected: u16) -> Result<(), FileError> {
     if version != expected {

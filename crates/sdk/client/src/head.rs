@@ -49,8 +49,8 @@ impl Client {
         Ok(self.get_verified_height())
     }
 
-    /// Continues from the `height` that an earlier process has verified. Reads fail below it, unless
-    /// a majority of at least two nodes has a lower head, as after a restore of the chain.
+    /// Continues from the `height` that an earlier process has verified. Reads fail below it. A height
+    /// is valid only in the incarnation in which it was saved.
     pub fn with_saved_height(self, height: Height) -> Self {
         self.head_cache.saved_height.store(height.0, Ordering::SeqCst);
         self
@@ -74,15 +74,13 @@ impl Client {
         let options = build_call_options(None, self.options.read_timeout, hedge_delay);
         let node_count = self.pool.get_node_count().min(MAX_COMPARED_NODES);
         let request = |node| self.fetch_head(node, None);
-        let head_count = self.pool.call_several(node_count, options, request).await?.len();
+        self.pool.call_several(node_count, options, request).await?;
         let height = self.get_verified_height();
-        if height < saved_height && head_count <= (node_count / 2).max(1) {
+        if height < saved_height {
             return Err(ClientError::from_several_nodes(NodeError::InvalidResponse(format!(
-                "height {height} is below the saved height {saved_height}, and only {head_count} of \
-                 {node_count} nodes answered; if the chain was restored, name more nodes"
+                "height {height} is below the saved height {saved_height}; name a node that is current"
             ))));
         }
-        self.head_cache.saved_height.store(height.0, Ordering::SeqCst);
         Ok(())
     }
 

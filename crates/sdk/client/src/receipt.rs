@@ -73,7 +73,7 @@ impl Client {
         let headers = Vec::from_iter(chunks.map(|chunk| chunk.shard.header.0.clone()));
         for header in &headers {
             let link = proofs.link_height(header.height, &fetch_descendant);
-            if header.epoch < self.spec.get_latest_validators().epoch() {
+            if self.spec.needs_hash_link(header) {
                 link.await?;
             } else {
                 let link = self.wait_for_height(header.height.next()).and_then(|_| link);

@@ -1,7 +1,7 @@
 //! The greatest height that earlier commands have verified, in `genesis.height` beside the genesis.
 //!
-//! The file has one line with the chain id and the height. It only adds a check, so a file that is
-//! missing, damaged or of another chain counts as height 0, and a failed write is no error.
+//! The file has one line with the incarnation id and the height. It only adds a check, so a file that is
+//! missing, damaged or of another incarnation counts as height 0, and a failed write is no error.
 
 use std::{
     fs::{self, File},
@@ -13,29 +13,28 @@ use basalt_types::{Hash, Height};
 
 pub struct SavedHeight {
     path: PathBuf,
-    chain_id: Hash,
+    incarnation_id: Hash,
     /// The height in the file at the start of the command.
     pub height: Height,
 }
 
 impl SavedHeight {
-    pub fn read(genesis_path: &Path, chain_id: Hash) -> Self {
+    pub fn read(genesis_path: &Path, incarnation_id: Hash) -> Self {
         let saved =
-            Self { path: genesis_path.with_extension("height"), chain_id, height: Height(0) };
+            Self { path: genesis_path.with_extension("height"), incarnation_id, height: Height(0) };
         Self { height: saved.read_height().unwrap_or_default(), ..saved }
     }
 
-    /// Stores `height` unless a concurrent command has stored a greater one. A height below the
-    /// initial one results from a restore of the chain, and is always stored.
+    /// Stores `height` unless a concurrent command has stored a greater one.
     pub fn store_height(&self, height: Height) -> io::Result<()> {
-        if height == self.height {
+        if height <= self.height {
             return Ok(());
         }
         let mut file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
         file.lock()?;
-        if height < self.height || Some(height) > self.read_height() {
+        if Some(height) > self.read_height() {
             // Lines of one length replace each other without a truncation that a reader could see.
-            let line = format!("{} {:020}\n", self.chain_id, height.0);
+            let line = format!("{} {:020}\n", self.incarnation_id, height.0);
             file.write_all(line.as_bytes())?;
             file.set_len(line.len() as u64)?;
         }
@@ -44,7 +43,7 @@ impl SavedHeight {
 
     fn read_height(&self) -> Option<Height> {
         let text = fs::read_to_string(&self.path).ok()?;
-        text.strip_prefix(&self.chain_id.to_string())?.trim().parse().ok().map(Height)
+        text.strip_prefix(&self.incarnation_id.to_string())?.trim().parse().ok().map(Height)
     }
 }
 
@@ -53,7 +52,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn keeps_the_greatest_height_of_one_chain_until_a_restore() {
+    fn keeps_the_greatest_height_of_one_incarnation() {
         let directory = tempfile::tempdir().unwrap();
         let read_file =
             |byte| SavedHeight::read(&directory.path().join("genesis.json"), Hash([byte; 32]));
@@ -61,7 +60,7 @@ mod tests {
         first.store_height(Height(100)).unwrap();
         concurrent.store_height(Height(99)).unwrap();
         assert_eq!((read_file(1).height, read_file(2).height), (Height(100), Height(0)));
-        read_file(1).store_height(Height(7)).unwrap();
-        assert_eq!(read_file(1).height, Height(7));
+        read_file(2).store_height(Height(7)).unwrap();
+        assert_eq!(read_file(2).height, Height(7));
     }
 }

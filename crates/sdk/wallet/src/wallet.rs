@@ -124,7 +124,7 @@ impl Wallet {
             scan_progress: Some(create_scan_progress()),
             ..defaults
         };
-        let saved_height = SavedHeight::read(&genesis_path, *spec.chain_id());
+        let saved_height = SavedHeight::read(&genesis_path, *spec.incarnation_id());
         let client =
             Client::new(spec.into(), endpoints, options)?.with_saved_height(saved_height.height);
         Ok(Self {

@@ -94,6 +94,7 @@ pub async fn audit_node(pool: &Arc<NodePool>) -> Result<AuditReport> {
 /// Audits the shards and heights of `backup` without a network, and reads all that a restore needs.
 pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
     backup.check_lost_shards(&[])?;
+    backup.refuse_replaced_heights()?;
     let replay_backup = |backup: Backup| async move {
         let shards = &backup.manifest.shards;
         let base = backup.load_base(backup.manifest.base_height).await?;
@@ -103,20 +104,41 @@ pub async fn verify_backup(backup: Backup) -> Result<AuditReport> {
         // A restore may end at any height, whose other pending chunks follow the first base.
         let first_base = backup.load_base(backup.manifest.get_first_height()).await?;
         if first_base.requires_pending_chunks() {
-            check_pending_chunks(&backup, &first_base, &first_base.head).await?;
+            check_pending_chunks(&backup, shards, &first_base, &first_base.head).await?;
         }
         let auditor = Auditor::replay_backup(backup.clone()).await?;
         backup.check_saved_epochs().await?;
-        check_pending_chunks(&backup, &base, &auditor.head).await?;
+        check_pending_chunks(&backup, shards, &base, &auditor.head).await?;
         Ok(auditor)
     };
     let auditor = backup.read_with_restarts(replay_backup).await?;
     run_blocking(move || auditor.finish()).await
 }
 
-/// Fails if `backup` cannot supply a batch that is in flight at `head` to a restore from `base`.
-async fn check_pending_chunks(backup: &Backup, base: &Base, head: &ChainHead) -> Result<()> {
-    for pending in list_pending_chunks(head, &backup.manifest.shards) {
+/// Audits `shards` from the newest base of `backup` to its last height, and reads their pending credits.
+pub(crate) async fn verify_last_state(backup: &Backup, shards: &[ShardId]) -> Result<()> {
+    let base = backup.load_base(backup.manifest.base_height).await?;
+    let states = backup.load_states(&base, shards).await?;
+    let is_audited = |batch: &&VerifiedBatch| {
+        let id = batch.batch().id;
+        shards.contains(&id.source) && shards.contains(&id.destination)
+    };
+    let (head, in_flight) =
+        (base.head.clone(), base.in_flight.iter().filter(is_audited).cloned().collect());
+    let auditor = run_blocking(move || Auditor::new(head, states, in_flight)).await?;
+    let auditor = auditor.advance(backup.get_source(), backup.manifest.last_height).await?;
+    check_pending_chunks(backup, shards, &base, &auditor.head).await?;
+    run_blocking(move || auditor.finish()).await.map(drop)
+}
+
+/// Fails if `backup` cannot supply a batch of `shards` that is in flight at `head` to a restore from `base`.
+async fn check_pending_chunks(
+    backup: &Backup,
+    shards: &[ShardId],
+    base: &Base,
+    head: &ChainHead,
+) -> Result<()> {
+    for pending in list_pending_chunks(head, shards) {
         if pending.find_batches(head, &base.in_flight).is_none() {
             pending.read_chunk(&backup.get_source()).await?;
         }
@@ -252,7 +274,7 @@ impl Auditor {
         }
         let shard_sums: Vec<_> =
             self.states.par_iter().map(|state| sum_balances(&self.head, state)).collect();
-        check_supply(&self.head, &shard_sums, self.credits.iter_in_flight())
+        check_supply(&self.head, &shard_sums, self.credits.iter_unapplied(self.head.ledger()))
     }
 
     fn finish(self) -> Result<AuditReport> {

@@ -4,7 +4,7 @@
 //! A base is a checkpoint, its block and a snapshot of each shard, all at one height. The store holds
 //! a first base, every later block and chunk, and a recent base from which a restore is quick. It also
 //! holds the older chunks whose credits are in flight at a base, with their blocks. The
-//! manifest is replaced only after the data that it names is durable, so an interrupted export
+//! store names the restarts with which its records were verified. The manifest is replaced only after the data that it names is durable, so an interrupted export
 //! leaves the previous backup valid.
 
 use std::path::{Path, PathBuf};
@@ -12,9 +12,9 @@ use std::sync::Arc;
 
 use basalt_chain::ChainHead;
 use basalt_config::GENESIS_FILE_NAME;
-use basalt_files::load_epochs;
+use basalt_files::{FileError, FileErrorKind, load_epochs};
 use basalt_runtime::{ShardState, VerifiedBatch};
-use basalt_store::{DiskFileSystem, Store, StoreOptions};
+use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{ChainSpec, Feature, FinalizedBlock, Height, ReceiptDelivery, ShardId};
 use rayon::prelude::*;
@@ -87,32 +87,85 @@ pub struct Backup {
     has_manifest_file: bool,
     /// The argument of [`Self::limit_height`].
     max_height: Option<Height>,
+    /// The last height on disk, if a restart has replaced it.
+    replaced_height: Option<Height>,
     directory: PathBuf,
     pub(crate) spec: Arc<ChainSpec>,
     pub(crate) store: Arc<Store>,
 }
 
 impl Backup {
-    /// Opens the backup in `directory`, which must belong to the chain of `spec`.
+    /// Opens the backup in `directory`, which must belong to the chain of `spec`. It hides the heights that
+    /// a restart of `spec` has replaced.
     pub fn open(directory: &Path, spec: Arc<ChainSpec>) -> Result<Self> {
         loop {
             let has_manifest_file = Manifest::read_file(directory, &spec)?.is_some();
             let manifest = Manifest::read(directory, &spec)?;
-            load_epochs(&directory.join(GENESIS_FILE_NAME), &spec)?;
+            match load_epochs(&directory.join(GENESIS_FILE_NAME), &spec) {
+                // `spec` has the epochs of all heights that the two incarnations have in common.
+                Err(FileError { kind: FileErrorKind::OtherIncarnation { .. }, .. }) => {}
+                result => drop(result?),
+            }
             let store = open_read_only_store(directory, &spec, &manifest.shards)?;
             // An export deletes the old snapshots after it moves the base. Open ones stay readable.
             if Manifest::read(directory, &spec)?.base_height == manifest.base_height {
                 let (directory, store) = (directory.into(), Arc::new(store));
-                return Ok(Self {
+                let (max_height, replaced_height) = (None, None);
+                let backup = Self {
                     manifest,
                     has_manifest_file,
-                    max_height: None,
+                    max_height,
+                    replaced_height,
                     directory,
                     spec,
                     store,
-                });
+                };
+                return backup.hide_replaced_heights();
             }
         }
+    }
+
+    fn hide_replaced_heights(self) -> Result<Self> {
+        let (restarts, last_height) = (self.spec.restarts(), self.manifest.last_height);
+        let stored = match self.store.read_restarts() {
+            // Each block is verified anyway, and the next export writes the list again.
+            Err(StoreError::CorruptRestarts { .. }) => return Ok(self),
+            result => result?,
+        };
+        let Some(height) = stored.find_divergence_height(restarts) else { return Ok(self) };
+        if stored.is_later_than(restarts) {
+            return if last_height <= height {
+                Ok(self)
+            } else {
+                Err(AuditError::UnacceptedRestart { height })
+            };
+        }
+        let kept_height = last_height.min(height);
+        let mut added =
+            restarts.iter().filter(|signed| stored.iter().all(|one| one.restart != signed.restart));
+        if let Some(fork_end) = added.find(|signed| signed.restart.follows_fork) {
+            // Only the restart's own block shows which branch the backup has.
+            let block = self.store.blocks().get(&kept_height)?;
+            if block
+                .is_none_or(|one| one.block.header.compute_hash() != fork_end.restart.block_hash)
+            {
+                return Err(AuditError::BackupBeforeFork { last_height: kept_height });
+            }
+        }
+        if last_height <= height {
+            return Ok(self);
+        }
+        if height < self.manifest.get_first_height() {
+            return Err(AuditError::ReplacedBackup { height, last_height });
+        }
+        Self { replaced_height: Some(last_height), ..self }.limit_height(Some(height))
+    }
+
+    /// Fails if the directory has blocks that a restart has replaced.
+    pub(crate) fn refuse_replaced_heights(&self) -> Result<()> {
+        let height = self.manifest.last_height;
+        self.replaced_height
+            .map_or(Ok(()), |last_height| Err(AuditError::ReplacedBackup { height, last_height }))
     }
 
     /// Hides the heights above `max_height`, which must be one of the backup's heights.
@@ -156,18 +209,21 @@ impl Backup {
         self.get_source().advance_head(base, self.manifest.last_height).await
     }
 
-    /// Fails if the backup's own epochs file lacks the epoch of the last block, which a restore needs.
+    /// Fails if the backup's own epochs file lacks the epoch or the incarnation of the last block, which a restart needs.
     pub(crate) async fn check_saved_epochs(&self) -> Result<()> {
-        let (spec, height) = (self.spec.clone_without_epochs(), self.manifest.last_height);
-        let saved_count = load_epochs(&self.directory.join(GENESIS_FILE_NAME), &spec)?;
+        let (genesis_path, height) =
+            (self.directory.join(GENESIS_FILE_NAME), self.manifest.last_height);
+        let saved = basalt_files::build_spec(self.spec.genesis().clone(), &genesis_path)?;
         let epoch = match height {
             Height(0) => 0,
             _ => self.get_source().fetch_block(&self.spec, height).await?.block.header.epoch,
         };
-        if epoch as usize <= saved_count {
+        if epoch <= saved.get_latest_validators().epoch()
+            && saved.get_signing_domain(height) == self.spec.get_signing_domain(height)
+        {
             return Ok(());
         }
-        let cause = format!("its genesis.epochs.json lacks epoch {epoch}");
+        let cause = format!("its genesis.epochs.json lacks epoch {epoch} or a restart");
         Err(AuditError::CorruptBackup { record: Record::Block(height), cause })
     }
 

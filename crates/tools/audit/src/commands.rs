@@ -8,29 +8,26 @@ use std::time::{Duration, SystemTime};
 
 use basalt_api::routes::LOCAL_PREFIX;
 use basalt_chain::ChainHead;
-use basalt_client::NodeClient;
 use basalt_config::{GENESIS_FILE_NAME, Home};
-use basalt_files::{NetworkFile, NetworkNode, WithPath, read_spec};
+use basalt_files::{FileErrorKind, NetworkFile, NetworkNode, WithPath, read_spec};
 use basalt_history::truncate_indexes;
-use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig};
+use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig, adopt_restarts};
 use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{ChainSpec, Height, ShardId, ValidatorId};
 use clap::{Args, Subcommand};
 use tokio::net::TcpListener;
 
 use crate::{
-    AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, NodePool, Record, Result,
+    AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, NodePool, Result,
     audit_network, audit_node, check_restored_shards, export_trial_balance, import_history,
     restore_backup, verify_backup,
 };
 use crate::{
-    branch::check_network_branch, download::download_head, monitor::BackupMonitor,
-    node_pool::update_shard_lists, tasks::spawn_task,
+    download::download_head, monitor::BackupMonitor, node_pool::update_shard_lists,
+    tasks::spawn_task,
 };
 
 const DEFAULT_RETRY_SECONDS: u64 = 30;
-/// A restore compares branches only if some node runs, so it does not wait for one to start.
-const BRANCH_RETRY_SECONDS: u64 = 2;
 
 /// Selects the nodes to read from.
 #[derive(Args, Debug)]
@@ -139,7 +136,7 @@ pub enum SnapshotCommand {
         /// The node's home directory
         #[arg(long)]
         home: PathBuf,
-        /// The network.json with which to check that the backup is current and of the running branch [default: that of the export]
+        /// The network.json with which to check that the backup is current [default: that of the export]
         #[arg(long, value_name = "FILE")]
         network: Option<PathBuf>,
         /// Do not check the backup against the network
@@ -236,9 +233,6 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             let home = StoppedHome::open(home)?;
             let backup = Backup::open(&directory, home.spec.clone())?.limit_height(height)?;
             let network = network.or(backup.manifest.network_path.clone());
-            if let Some(network) = network.clone().filter(|_| !offline) {
-                check_running_branch(&backup, &home.store, network).await?;
-            }
             if home.validator.is_some() {
                 home.open_assigned_shards(&*backup.load_last_head().await?)?;
             }
@@ -257,6 +251,10 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
                 let path = network.network.display().to_string();
                 return Err(StoreError::WrongChain { path, actual, expected }.into());
             }
+            if pool.spec.incarnation_id() != home.spec.incarnation_id() {
+                let expected = *home.spec.incarnation_id();
+                Err(FileErrorKind::OtherIncarnation { expected }).with_path(&network.network)?;
+            }
             if home.validator.is_some() {
                 let head_height = pool.fetch_head(Height(1)).await?.height;
                 home.open_assigned_shards(&*download_head(&pool, head_height).await?)?;
@@ -265,34 +263,6 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             print_line(format_args!("imported heights {from_height} to {last_height}"))
         }
     }
-}
-
-/// Fails if the nodes of `network` have replaced a block of `backup` or `home`, or run a chain that cannot be
-/// verified. They may be stopped, or may have pruned those heights.
-async fn check_running_branch(backup: &Backup, home: &Store, network: PathBuf) -> Result<()> {
-    let mut arguments = NetworkArguments { network, retry_seconds: BRANCH_RETRY_SECONDS };
-    let query_heights = async {
-        let request =
-            |node: NodeClient| async move { Ok(node.get_node_status().await?.head_height) };
-        let record = Record::Head { min_height: Height(0) };
-        arguments.build_pool(None).await?.query_several_nodes(record, request).await
-    };
-    let cause = match query_heights.await {
-        Err(error) => error,
-        Ok(heights) if heights.iter().all(|&height| height == Height(0)) => return Ok(()),
-        Ok(_) => {
-            arguments.retry_seconds = DEFAULT_RETRY_SECONDS;
-            let pool = arguments.build_pool(None).await?;
-            let head = pool.fetch_head(Height(1)).await;
-            let head = head.map_err(|error| AuditError::UnknownBranch(error.into()))?;
-            match check_network_branch(&pool, backup, Some(home), head.height).await {
-                Err(error @ AuditError::Unavailable { .. }) => error,
-                result => return result,
-            }
-        }
-    };
-    eprintln!("warning: cannot check for blocks of a replaced branch: {cause}");
-    Ok(())
 }
 
 /// The home of a node that does not run, with its store locked.
@@ -314,6 +284,7 @@ impl StoppedHome {
         let files = Arc::new(DiskFileSystem::new(loaded.home.data_directory()));
         let store =
             Arc::new(Store::open(files, spec.chain_id(), &loaded.shards, StoreOptions::default())?);
+        adopt_restarts(&spec, &store)?;
         let validator = loaded.role.find_validator_id();
         if validator.is_some() {
             // It may have become a replica of shards that the genesis does not list.

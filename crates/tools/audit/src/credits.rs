@@ -114,8 +114,15 @@ impl CreditTracker {
         if is_equal { Ok(()) } else { Err(AuditError::InboxMismatch { height: ledger.height() }) }
     }
 
-    pub fn iter_in_flight(&self) -> impl Iterator<Item = &Credit> {
-        self.in_flight.values().flat_map(|(_, batch)| &batch.credits)
+    /// Iterates over the unapplied credits, given that [`Self::check_inboxes`] holds for `ledger`.
+    pub fn iter_unapplied(
+        &self,
+        ledger: &LedgerState,
+    ) -> impl Iterator<Item = (InboxEntry, &Credit)> {
+        let batches =
+            list_inbox_entries(ledger, &self.shards).into_iter().zip(self.in_flight.values());
+        batches
+            .flat_map(|(entry, (_, batch))| batch.credits.iter().map(move |credit| (entry, credit)))
     }
 }
 

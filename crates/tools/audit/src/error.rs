@@ -53,14 +53,24 @@ pub enum AuditError {
     #[error("two blocks are finalized at height {height}: {first} and {second}")]
     Fork { height: Height, first: Hash, second: Hash },
     #[error(
-        "block {height} is {} in {}, but {} in {}: one of them holds blocks that a recovery has replaced. Nothing was copied. Use only backups and homes of the running branch, and export it to a new directory",
+        "block {height} is {} in {}, but {} in {}: they belong to two branches. Nothing was copied. Use only backups and homes of the running branch, and export it to a new directory",
         hashes[0], names[0], hashes[1], names[1]
     )]
     OtherBranch { height: Height, names: [&'static str; 2], hashes: [Hash; 2] },
     #[error(
-        "the backup cannot be compared with the running nodes: {0}. Nothing was copied. If a recovery has undone a change, replace the genesis.epochs.json beside the genesis of network.json. --offline skips the comparison"
+        "the backup has the heights through {last_height}, but a restart has replaced those above {height}; keep it for the reconciliation, and export to a new directory"
     )]
-    UnknownBranch(Box<AuditError>),
+    ReplacedBackup { height: Height, last_height: Height },
+    #[error(
+        "the backup continues a restart at height {height} that the trust file lacks; add it with `basalt recovery accept`, or `basalt recovery join` for a home"
+    )]
+    UnacceptedRestart { height: Height },
+    #[error(
+        "the backup ends at height {last_height}, before a restart that ended a fork, so it may hold the losing branch; export to a new directory"
+    )]
+    BackupBeforeFork { last_height: Height },
+    #[error("no backup has the shards {missing:?}; name each backup with its own --dir")]
+    UnsavedShards { missing: Vec<u16> },
     #[error(
         "retired keys have forged block {height}: a node served {hash}, expected {expected}; remove that node from the list"
     )]

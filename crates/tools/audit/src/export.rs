@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use basalt_chain::ChainHead;
 use basalt_config::GENESIS_FILE_NAME;
-use basalt_files::{WithPath, get_epochs_path, load_epochs, save_epochs, write_json};
+use basalt_files::{WithPath, build_spec, get_epochs_path, save_epochs, write_json};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::{ChainSpec, Feature, FinalizedBlock, Height, ShardId, ShardSummary};
 use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backup::{STORE_DIRECTORY_NAME, check_rebuilt_shards, encode_base, normalize_shards};
-use crate::branch::check_network_branch;
+use crate::continuity::check_common_block;
 use crate::download::{download_final_block, download_head, download_in_flight, download_state};
 use crate::history::{Source, get_shard_store, put_missing, sync_history};
 use crate::pending::{PendingChunk, list_pending_chunks};
@@ -86,6 +86,7 @@ impl Exporter {
         let is_new = Manifest::find(directory, &pool.spec)?.is_none();
         discard_corrupt_epochs(directory, &pool.spec)?;
         let backup = (!is_new).then(|| Backup::open(directory, pool.spec.clone())).transpose()?;
+        backup.iter().try_for_each(Backup::refuse_replaced_heights)?;
         let last_height = backup.as_ref().map_or(Height(0), |backup| backup.manifest.last_height);
         if let Some(height) = height.filter(|&height| height < last_height) {
             return Err(AuditError::HeightBelowBackup { height, last_height });
@@ -95,15 +96,20 @@ impl Exporter {
         let first_height = backup.as_ref().and_then(|backup| backup.manifest.first_height);
         let (base_height, head) = match backup {
             Some(backup) => {
-                match check_network_branch(&pool, &backup, None, network_head.height).await {
+                let (source, names) =
+                    (Source::Network(pool.clone()), ["the backup", "the network"]);
+                let heights = Height(1)..=last_height;
+                match check_common_block(&pool.spec, &backup.store, &source, heights, names).await {
                     // The `parent_hash` of the next block is checked in any case.
-                    Err(AuditError::Unavailable { .. }) => {}
-                    result => result?,
+                    Ok(_) | Err(AuditError::Unavailable { .. }) => {}
+                    Err(error) => return Err(error),
                 }
                 (backup.manifest.base_height, load_last_head(&backup, &pool).await?)
             }
             None => {
                 write_json(&directory.join(GENESIS_FILE_NAME), pool.spec.genesis())?;
+                // A base makes the directory a backup, even without a manifest.
+                writer.store.write_restarts(pool.spec.restarts())?;
                 let head = if options.skip_history || options.retention_blocks.is_some() {
                     writer.clone().write_base(download_head(&pool, height).await?).await?
                 } else {
@@ -112,6 +118,7 @@ impl Exporter {
                 (head.height(), head)
             }
         };
+        writer.store.write_restarts(pool.spec.restarts())?;
         let shards = writer.shards.clone();
         let mut exporter = Self {
             directory: directory.into(),
@@ -215,7 +222,7 @@ impl Exporter {
     async fn commit_manifest(&mut self) -> Result<()> {
         self.writer.pool.verify_final_head(&self.head).await?;
         sync_history(&self.writer.store).await?;
-        save_backup_epochs(&self.directory, self.head.spec(), self.head.height())?;
+        save_backup_epochs(&self.directory, self.head.spec())?;
         self.manifest.last_height = self.head.height();
         self.manifest.write(&self.directory)
     }
@@ -291,7 +298,7 @@ impl Exporter {
 /// accept a corrupt commit of an epoch that it knows.
 pub(crate) fn discard_corrupt_epochs(directory: &Path, spec: &ChainSpec) -> Result<()> {
     let genesis_path = directory.join(GENESIS_FILE_NAME);
-    let Err(error) = load_epochs(&genesis_path, &spec.clone_without_epochs()) else {
+    let Err(error) = build_spec(spec.genesis().clone(), &genesis_path) else {
         return Ok(());
     };
     eprintln!("warning: repairing {error}");
@@ -303,34 +310,8 @@ pub(crate) fn discard_corrupt_epochs(directory: &Path, spec: &ChainSpec) -> Resu
     }
 }
 
-/// Returns a copy of `spec` without the proofs and hashes above `last_height`, if it has any.
-fn truncate_spec(spec: &ChainSpec, last_height: Height) -> Option<ChainSpec> {
-    let hashes = spec.get_trusted_hashes();
-    if spec.get_latest_validators().first_height() <= last_height.next()
-        && hashes.keys().all(|&height| height <= last_height)
-    {
-        return None;
-    }
-    let copy = spec.clone_without_epochs();
-    let proofs = spec.list_epoch_proofs(0, usize::MAX).into_iter();
-    for proof in proofs.take_while(|proof| proof.last_header.header.height <= last_height) {
-        copy.add_epoch(proof).expect("spec has verified the proof");
-    }
-    for (&height, &hash) in hashes.range(..=last_height) {
-        assert!(copy.add_trusted_hash(height, hash), "height {height} has two hashes");
-    }
-    Some(copy)
-}
-
-/// Saves the epoch proofs of `spec` in the backup, replacing a file that cannot be parsed. It omits
-/// those above `last_height`, because a restore of the whole network replaces their blocks.
-pub(crate) fn save_backup_epochs(
-    directory: &Path,
-    spec: &ChainSpec,
-    last_height: Height,
-) -> Result<()> {
-    let truncated = truncate_spec(spec, last_height);
-    let spec = truncated.as_ref().unwrap_or(spec);
+/// Saves the epoch proofs and restarts of `spec` in the backup, replacing a file that cannot be parsed.
+pub(crate) fn save_backup_epochs(directory: &Path, spec: &ChainSpec) -> Result<()> {
     let genesis_path = directory.join(GENESIS_FILE_NAME);
     save_epochs(&genesis_path, spec).or_else(|_| {
         discard_corrupt_epochs(directory, spec)?;

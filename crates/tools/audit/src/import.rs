@@ -14,7 +14,7 @@ use basalt_types::{ChainSpec, CreditDetails, Height, ShardId};
 use futures::{Stream, StreamExt, TryStreamExt, future::join_all, stream, stream::TryChunksError};
 
 use crate::backup::Base;
-use crate::branch::{compare_branches, mark_restored_head};
+use crate::continuity::check_common_block;
 use crate::download::{download_base, download_state};
 use crate::history::{
     HeightRecord, Source, count_buffered_heights, get_shard_store, put_missing, sync_history,
@@ -32,12 +32,13 @@ pub async fn import_history(
     let last_height = pool.fetch_head(first_height.max(Height(1))).await?.height;
     let source_shards: Vec<_> = pool.spec.iter_shards().collect();
     let (source, names) = (Source::Network(pool.clone()), ["the home", "the source"]);
-    let compare_heights = |heights| compare_branches(&pool.spec, store, &source, heights, names);
-    let has_common_block = compare_heights(first_height..=last_height).await?
-        || match compare_heights(Height(1)..=first_height).await {
-            Err(AuditError::Unavailable { .. }) => false,
-            result => result?,
-        };
+    let compare_heights = |heights| check_common_block(&pool.spec, store, &source, heights, names);
+    if !compare_heights(first_height..=last_height).await? {
+        match compare_heights(Height(1)..=first_height).await {
+            Ok(_) | Err(AuditError::Unavailable { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
     let base = &download_base(pool, first_height, &source_shards).await?;
     // The state comes first, because the source may prune it during a long copy.
     let downloads = stream::iter(store.iter_shards().map(ShardStore::shard)).map(|shard| {
@@ -45,7 +46,6 @@ pub async fn import_history(
     });
     let states = downloads.buffered(count_cores()).try_collect().await?;
     let copy = HistoryCopy { source, source_shards: &source_shards, store, config, last_height };
-    mark_restored_head(store, last_height, has_common_block)?;
     copy.copy_records(base).await?;
     copy.write_snapshots(base, states, last_height).await.map(|()| last_height)
 }

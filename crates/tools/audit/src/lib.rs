@@ -5,8 +5,8 @@
 
 mod auditor;
 mod backup;
-mod branch;
 mod commands;
+mod continuity;
 mod credits;
 mod download;
 mod error;
@@ -19,6 +19,7 @@ mod node_pool;
 mod pending;
 mod repair;
 mod report;
+mod restart;
 mod restore;
 mod supply;
 mod tasks;
@@ -37,5 +38,6 @@ pub use manifest::{BACKUP_VERSION, Manifest};
 pub use node_pool::NodePool;
 pub use repair::BackupRepairer;
 pub use report::{AuditReport, CreditTotals, CurrencySupply};
+pub use restart::RestartBackups;
 pub use restore::{check_restored_shards, restore_backup};
 pub use trial_balance::{TrialBalance, export_trial_balance};

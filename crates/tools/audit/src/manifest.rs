@@ -12,8 +12,8 @@ use crate::backup::{STORE_DIRECTORY_NAME, normalize_shards, open_read_only_store
 use crate::{AuditError, Result};
 
 /// Version of the backup layout. Version 1 has only one base. Version 3 adds the manifest's checksum
-/// and the chunks with credits in flight.
-pub const BACKUP_VERSION: u16 = 3;
+/// and the chunks with credits in flight, and version 4 the restarts.
+pub const BACKUP_VERSION: u16 = 4;
 const FIRST_CHECKSUM_VERSION: u16 = 3;
 const MANIFEST_FILE_NAME: &str = "manifest.json";
 
@@ -94,8 +94,10 @@ impl Manifest {
         let file = ManifestFile::deserialize(&value).ok();
         // The checksum distinguishes a corrupt version from that of a later release.
         let has_current_checksum = file.as_ref().is_some_and(|file| {
-            let current = Self { version: BACKUP_VERSION, ..file.manifest.clone() };
-            file.checksum == Some(current.compute_checksum())
+            let compute_checksum =
+                |version| Self { version, ..file.manifest.clone() }.compute_checksum();
+            (FIRST_CHECKSUM_VERSION..=BACKUP_VERSION)
+                .any(|version| file.checksum == Some(compute_checksum(version)))
         });
         if let Ok(version) = u16::deserialize(&value["version"])
             && version > BACKUP_VERSION

@@ -79,7 +79,8 @@ impl NodePool {
             nodes.iter().map(build_endpoint).collect(),
             REQUEST_TIMEOUT,
         )
-        .map_err(|error| AuditError::Client(error.into()))?;
+        .map_err(|error| AuditError::Client(error.into()))?
+        .with_incarnation(spec.clone());
         let max_shard_requests = (MAX_TOTAL_SHARD_REQUESTS / usize::from(spec.shard_count()))
             .clamp(1, MAX_ROUTE_REQUESTS);
         let shard_permits =
@@ -167,20 +168,7 @@ impl NodePool {
         self.epochs.check_conflict().map_err(|error| AuditError::Client(error.into()))?;
         // Retired keys can sign a greater height, but no header of a later epoch.
         let head = headers.iter().max_by_key(|header| (header.epoch, header.height));
-        let head = head.expect("at least one node has responded");
-        // Timestamps never decrease, and later requests could mix the records of both branches.
-        let is_later = |other: &&BlockHeader| {
-            other.epoch == head.epoch && other.timestamp_ms > head.timestamp_ms
-        };
-        if let Some(other) = headers.iter().find(is_later) {
-            let causes = format!(
-                "block {} is dated before block {}, so a node has a replaced branch. Stop that node",
-                head.height, other.height
-            );
-            let record = Record::Head { min_height };
-            return Err(AuditError::Unavailable { record, causes, is_retryable: true });
-        }
-        Ok(head.clone())
+        Ok(head.expect("at least one node has responded").clone())
     }
 
     /// Returns the verifier that links the blocks of ended epochs. If no node has a block of the latest
@@ -203,9 +191,10 @@ impl NodePool {
     }
 
     /// Checks that the block with `hash`, whose commit of `epoch` is verified, is final even if that
-    /// epoch has ended. Its ancestors then are too.
+    /// epoch has ended or the chain has forked. Its ancestors then are too.
     async fn verify_finality(&self, epoch: u32, height: Height, hash: Hash) -> Result<()> {
-        if height == Height(0) || epoch == self.spec.get_latest_validators().epoch() {
+        let is_current = epoch == self.spec.get_latest_validators().epoch();
+        if height == Height(0) || (is_current && !self.spec.precedes_fork_end(height)) {
             return Ok(());
         }
         let proofs = &*self.select_verifier().await?;

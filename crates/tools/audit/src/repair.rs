@@ -40,7 +40,7 @@ impl BackupRepairer {
             write_json(&genesis_path, spec.genesis())?;
         }
         discard_corrupt_epochs(&self.directory, spec)?;
-        save_backup_epochs(&self.directory, spec, self.read_manifest()?.last_height)?;
+        save_backup_epochs(&self.directory, spec)?;
         // A read turns a corrupt record into a gap.
         let read_records = move || {
             let (heights, blocks) = (first_height.., store.blocks());

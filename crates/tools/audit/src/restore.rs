@@ -15,7 +15,7 @@ use basalt_types::{Feature, Height, ShardId};
 use futures::TryStreamExt;
 
 use crate::backup::Base;
-use crate::branch::{compare_branches, mark_restored_head};
+use crate::continuity::check_common_block;
 use crate::download::download_in_flight;
 use crate::history::{get_shard_store, put_missing, sync_history};
 use crate::import::HistoryCopy;
@@ -69,9 +69,7 @@ impl Restore<'_> {
         let (backup, copy) = (&self.backup, self.create_copy(self.shards));
         let heights = backup.store.blocks().get_first_key().unwrap_or_default()..=copy.last_height;
         let names = ["the home", "the backup"];
-        let has_common_block =
-            compare_branches(&backup.spec, self.store, &copy.source, heights, names).await?;
-        mark_restored_head(self.store, copy.last_height, has_common_block)?;
+        check_common_block(&backup.spec, self.store, &copy.source, heights, names).await?;
 
         // The node can run after this first copy, even if an older record is corrupt.
         let base = backup.load_base(backup.manifest.base_height).await?;

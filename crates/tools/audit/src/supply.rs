@@ -1,7 +1,7 @@
 //! The check that balances and credits in flight add up to each currency's supply.
 
 use basalt_chain::ChainHead;
-use basalt_runtime::ShardState;
+use basalt_runtime::{InboxEntry, ShardState};
 use basalt_types::{AccountId, Amount, ChainSpec, Credit, CurrencyId, MAX_CURRENCY_COUNT};
 
 use crate::{AuditError, CurrencySupply, Result};
@@ -19,7 +19,7 @@ fn sum_amounts(amounts: impl Iterator<Item = (CurrencyId, Amount)>) -> CurrencyS
     sums
 }
 
-/// Iterates over the balances above zero of `state`, which is a shard's state at `head`.
+/// Iterates over the leaves' balances above zero of `state`, which is a shard's state at `head`.
 pub(crate) fn iter_balances(
     head: &ChainHead,
     state: &ShardState,
@@ -37,17 +37,22 @@ pub(crate) fn sum_balances(head: &ChainHead, state: &ShardState) -> CurrencySums
     sum_amounts(iter_balances(head, state).map(|(_, balance)| balance))
 }
 
-/// Checks the supply at `head`, given the sums of all shards and all credits in flight.
+/// Checks the supply at `head`, given the sums of all shards' leaves and all unapplied credits. Those
+/// that a block has counted are part of the balances, and the others are in flight.
 pub(crate) fn check_supply<'a>(
     head: &ChainHead,
     shard_sums: &[CurrencySums],
-    in_flight: impl Iterator<Item = &'a Credit>,
+    unapplied: impl Iterator<Item = (InboxEntry, &'a Credit)>,
 ) -> Result<Vec<CurrencySupply>> {
-    let in_flight = sum_amounts(in_flight.map(|credit| (credit.currency, credit.amount)));
+    let (counted, in_flight): (Vec<_>, Vec<_>) =
+        unapplied.partition(|(entry, _)| entry.credit_height.is_some());
+    let [counted, in_flight] = [counted, in_flight].map(|credits| {
+        sum_amounts(credits.iter().map(|(_, credit)| (credit.currency, credit.amount)))
+    });
     let currency_count = head.spec().count_currencies(head.height());
     let currencies =
         head.spec().iter_currencies().take(currency_count).enumerate().map(|(index, currency)| {
-            let balances: u128 = shard_sums.iter().map(|sums| sums[index]).sum();
+            let balances: u128 = shard_sums.iter().chain([&counted]).map(|sums| sums[index]).sum();
             let (code, actual, expected) =
                 (currency.code.clone(), balances + in_flight[index], currency.supply.0);
             if actual != expected.into() {

@@ -18,6 +18,9 @@ use crate::{CurrencySupply, NodePool, Record, Result};
 
 const CSV_HEADER: &str = "kind,account,currency,amount,debit_height\n";
 
+/// The sums of one shard's credits that a block has counted and no chunk has applied.
+type CountedCredits = BTreeMap<(AccountId, CurrencyId), u64>;
+
 /// The totals of an exported trial balance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct TrialBalance {
@@ -73,12 +76,28 @@ pub async fn export_trial_balance(
     };
     let shards = Vec::from_iter(spec.iter_shards());
     let base = download_base(pool, height, &shards).await?;
-    let summaries = shards.into_iter().zip(base.head.ledger().shards().to_vec());
-    let exports = stream::iter(summaries).map(async |(shard, summary)| -> Result<_> {
+    let inboxes = spec.iter_shards().flat_map(|shard| base.head.ledger().get_inbox(shard));
+    let entries = BTreeMap::from_iter(inboxes.map(|entry| (entry.id, entry)));
+    let unapplied = base.in_flight.iter().flat_map(|verified| {
+        let entry = entries[&verified.batch().id];
+        verified.get_unapplied_credits(&entry).iter().map(move |credit| (entry, credit))
+    });
+    let mut counted = vec![CountedCredits::new(); shards.len()];
+    for (entry, credit) in unapplied.clone().filter(|(entry, _)| entry.credit_height.is_some()) {
+        let sum = counted[entry.id.destination.as_index()]
+            .entry((credit.account, credit.currency))
+            .or_default();
+        // An overflow fails the check of the supply.
+        *sum = sum.saturating_add(credit.amount.0);
+    }
+    let summaries = shards.into_iter().zip(base.head.ledger().shards().to_vec()).zip(counted);
+    let exports = stream::iter(summaries).map(async |((shard, summary), counted)| -> Result<_> {
         let (state, head) =
             (download_state_to_memory(pool, shard, summary).await?, base.head.clone());
-        Ok(run_blocking(move || (format_balances(&head, &state), sum_balances(&head, &state)))
-            .await)
+        Ok(run_blocking(move || {
+            (format_balances(&head, &state, counted), sum_balances(&head, &state))
+        })
+        .await)
     });
     let (mut exports, mut shard_sums) =
         (exports.buffered(count_cores()), Vec::<CurrencySums>::new());
@@ -86,17 +105,12 @@ pub async fn export_trial_balance(
         file.write_all(rows.as_bytes()).with_path(path)?;
         shard_sums.push(sums);
     }
-    let inboxes = spec.iter_shards().flat_map(|shard| base.head.ledger().get_inbox(shard));
-    let entries = BTreeMap::from_iter(inboxes.map(|entry| (entry.id, entry)));
-    let credits = base.in_flight.iter().flat_map(|verified| {
-        let entry = &entries[&verified.batch().id];
-        verified.get_unapplied_credits(entry).iter().map(|credit| (credit, entry.debit_height))
-    });
-    let rows = credits.clone().map(|(credit, debit_height)| {
-        format_row(spec, credit.account, (credit.currency, credit.amount), Some(debit_height))
+    let in_flight = unapplied.clone().filter(|(entry, _)| entry.credit_height.is_none());
+    let rows = in_flight.map(|(entry, credit)| {
+        format_row(spec, credit.account, (credit.currency, credit.amount), Some(entry.debit_height))
     });
     file.write_all(String::from_iter(rows).as_bytes()).with_path(path)?;
-    let supply = check_supply(&base.head, &shard_sums, credits.map(|(credit, _)| credit))?;
+    let supply = check_supply(&base.head, &shard_sums, unapplied)?;
     file.commit()?;
     let timestamp_ms = base.finalized.map_or(0, |finalized| finalized.block.header.timestamp_ms);
     Ok(TrialBalance {
@@ -120,9 +134,20 @@ async fn fetch_latest_height(pool: &NodePool) -> Result<Height> {
 }
 
 /// Returns a row for each balance above zero.
-fn format_balances(head: &ChainHead, state: &ShardState) -> String {
-    let balances = iter_balances(head, state);
-    balances.map(|(id, balance)| format_row(head.spec(), id, balance, None)).collect()
+fn format_balances(head: &ChainHead, state: &ShardState, counted: CountedCredits) -> String {
+    let (mut rows, mut counted) = (String::new(), counted.into_iter().peekable());
+    let mut add_row = |(id, currency), amount| {
+        rows += &format_row(head.spec(), id, (currency, Amount(amount)), None)
+    };
+    for (id, (currency, amount)) in iter_balances(head, state) {
+        while let Some((key, sum)) = counted.next_if(|(key, _)| *key < (id, currency)) {
+            add_row(key, sum);
+        }
+        let sum = counted.next_if(|(key, _)| *key == (id, currency)).map_or(0, |(_, sum)| sum);
+        add_row((id, currency), amount.0.saturating_add(sum));
+    }
+    counted.for_each(|(key, sum)| add_row(key, sum));
+    rows
 }
 
 /// No cell needs quotes: a currency code has only letters and digits.

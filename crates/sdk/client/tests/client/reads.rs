@@ -77,7 +77,7 @@ async fn reports_expiry_only_with_the_complete_history() {
 }
 
 #[tokio::test]
-async fn only_a_majority_of_nodes_can_report_a_height_below_the_saved_one() {
+async fn no_nodes_can_report_a_height_below_the_saved_one() {
     let network = MockNetwork::new();
     execute_transfer(&network);
     for (behaviors, expected) in [
@@ -85,11 +85,11 @@ async fn only_a_majority_of_nodes_can_report_a_height_below_the_saved_one() {
         (&[Stale, ForgesHeight, ForgesHeight], None),
         (&[Stale, Stale, ForgesHeight, ForgesHeight], None),
         (&[Stale, Stale, Honest], Some(Height(3))),
-        (&[Stale, Stale, ForgesHeight], Some(Height(1))),
+        (&[Stale, Stale, Stale], None),
     ] {
         let client = network.create_client(behaviors).await.with_saved_height(Height(3));
         assert_eq!(client.get_head_height().await.ok(), expected, "{behaviors:?}");
-        assert_eq!(client.get_saved_height(), expected.unwrap_or(Height(3)));
+        assert_eq!(client.get_saved_height(), Height(3));
     }
 }
 

@@ -126,7 +126,7 @@ async fn opens_the_manifests_of_earlier_releases_and_refuses_a_later_one() {
     setup.options.shards = vec![ShardId(0), ShardId(1)];
     setup.export_backup(None).await.unwrap();
     let path = setup.directory.path().join("manifest.json");
-    for (version, shards) in [(1, "0, 1"), (2, "0, 1"), (2, "0, 0"), (4, "0, 1")] {
+    for (version, shards) in [(1, "0, 1"), (2, "0, 1"), (2, "0, 0"), (5, "0, 1")] {
         let heights = r#""base_height": 12, "last_height": 12"#;
         std::fs::write(
             &path,
@@ -136,11 +136,11 @@ async fn opens_the_manifests_of_earlier_releases_and_refuses_a_later_one() {
         match setup.export_backup(None).await {
             Ok(exporter) => {
                 assert_eq!(
-                    (version < 4, &exporter.manifest().shards),
+                    (version < 5, &exporter.manifest().shards),
                     (true, &setup.options.shards)
                 );
             }
-            Err(error) => assert!(version == 4 && error.to_string().contains("version"), "{error}"),
+            Err(error) => assert!(version == 5 && error.to_string().contains("version"), "{error}"),
         }
     }
 }

@@ -143,18 +143,14 @@ async fn restore_and_import_replace_no_block_of_another_branch() {
 }
 
 #[tokio::test]
-async fn blocks_below_the_copied_heights_are_compared_or_left_for_the_node_to_confirm() {
-    let (mut setup, config) = (Setup::new().await, ProtocolConfig::default());
-    setup.options.skip_history = true;
-    setup.export_backup(Some(10)).await.unwrap();
+async fn import_compares_the_blocks_below_the_copied_heights() {
+    let (setup, config) = (Setup::new().await, ProtocolConfig::default());
     let store = setup.open_node_store(&MemoryFileSystem::new(), ShardId(0));
     for (&height, block) in &create_other_branch(5).blocks {
         store.blocks().put(height, block).unwrap();
     }
     let error = import_history(&setup.pool, &store, &config, Height(6)).await.unwrap_err();
     assert!(error.to_string().starts_with("block 5 is"), "{error}");
-    restore_backup(&setup.open_backup(), &store, &config).await.unwrap();
-    assert_eq!(store.read_branch_record().unwrap().restored_heights, [5, 10].map(Height).into());
 }
 
 #[tokio::test]
@@ -337,17 +333,4 @@ async fn keeps_verifies_and_repairs_the_pending_chunks_of_the_first_base() {
     let repairer = setup.export_backup(None).await.unwrap().create_repairer();
     repairer.repair_backup(Height(0)).await.unwrap();
     assert_eq!(count_restored_batches().await, batch_count);
-}
-
-#[tokio::test]
-async fn exports_nothing_while_a_node_serves_the_higher_head_of_a_replaced_branch() {
-    let (mut replaced, mut continued) = (TestChain::with_blocks(10), TestChain::with_blocks(3));
-    continued.delay_ms = 60_000;
-    continued.add_blocks(2, &[]);
-    replaced.take_snapshots();
-    let nodes = [replaced, continued].map(|chain| MockNode::new(&chain.into_shared()));
-    let options = ExportOptions { skip_history: true, ..Default::default() };
-    let (pool, directory) = (start_nodes(&nodes).await, tempfile::tempdir().unwrap());
-    let error = run_export(&pool, directory.path(), &options, None).await.err().unwrap();
-    assert!(error.to_string().contains("block 10 is dated before block 5"), "{error}");
 }

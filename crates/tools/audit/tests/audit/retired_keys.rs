@@ -142,16 +142,6 @@ async fn export_claims_no_forged_block_and_replaces_it_later() {
 }
 
 #[tokio::test]
-async fn backup_has_no_proof_or_hash_above_its_last_height() {
-    let setup = Setup::new().await;
-    let repairer = setup.export_backup(FORGED_HEIGHT).await.unwrap().create_repairer();
-    repairer.repair_backup(Height(0)).await.unwrap();
-    let spec = basalt_files::read_spec(&setup.directory.path().join("genesis.json")).unwrap();
-    assert_eq!(spec.get_latest_validators().epoch(), 0);
-    assert!(spec.get_trusted_hashes().keys().all(|&height| height <= FORGED_HEIGHT));
-}
-
-#[tokio::test]
 async fn repair_fills_no_gap_with_a_forged_block() {
     let mut setup = Setup::new().await;
     let repairer = setup.export_backup(Height(3)).await.unwrap().create_repairer();

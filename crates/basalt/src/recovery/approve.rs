@@ -1,0 +1,113 @@
+//! `basalt recovery approve`.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use basalt_config::Home;
+use basalt_files::{RestartFile, WithPath, lock_parent, read_genesis, read_spec, write_json};
+use basalt_types::{BlsSecretKey, ChainSpec, Restart, ValidatorSet};
+use clap::Args;
+
+use crate::home_setup::{get_unix_ms, open_read_only_store};
+use crate::output::print_line;
+
+/// A restart that is dated further ahead would outrank the next one.
+const MAX_CLOCK_SKEW_MS: u64 = 60_000;
+
+#[derive(Args)]
+pub struct ApproveArguments {
+    /// The restart file
+    #[arg(value_name = "RESTART")]
+    path: PathBuf,
+    /// The homes of the validators that approve
+    #[arg(long = "home", value_name = "HOME", num_args = 1.., required = true)]
+    homes: Vec<PathBuf>,
+    /// Also add the signatures in these copies of the file
+    #[arg(long = "merge", value_name = "COPY", num_args = 1..)]
+    copies: Vec<PathBuf>,
+}
+
+pub fn approve_restart(ApproveArguments { path, homes, copies }: &ApproveArguments) -> Result<()> {
+    let _lock = lock_parent(path)?;
+    let mut file = RestartFile::read(path)?;
+    let (restart, digest) = (file.restart, file.restart.compute_approval_digest());
+    let lead_ms = restart.created_ms.saturating_sub(get_unix_ms());
+    ensure!(
+        lead_ms <= MAX_CLOCK_SKEW_MS,
+        "the restart is dated {} s after this machine's clock; correct the wrong clock, and propose a \
+         new restart if it is the proposer's",
+        lead_ms / 1000
+    );
+    for copy_path in copies {
+        let copy = RestartFile::read(copy_path)?;
+        ensure!(copy.restart == restart, "{} has another restart", copy_path.display());
+        file.approvals.merge_signatures(copy.approvals);
+    }
+    let genesis = read_genesis(&Home::new(&homes[0]).genesis_path())?;
+    let validators: Arc<ValidatorSet> = file.find_validators(&genesis).with_path(path)?;
+    for home in homes.iter().map(Home::new) {
+        let find_key = || {
+            let spec = read_spec(&home.genesis_path())?;
+            ensure!(*spec.genesis() == genesis, "it belongs to another chain, {}", spec.chain_id());
+            check_home(&home, &spec, &restart)?;
+            find_consensus_key(&home, &validators)
+        };
+        let key =
+            find_key().with_context(|| format!("{} cannot approve", home.path().display()))?;
+        file.approvals.add_signature(&key, &digest);
+    }
+    write_json(path, &file)?;
+    super::print_restart(&restart);
+    match file.approvals.aggregate_signatures(&validators, digest, validators.quorum_stake()) {
+        Ok(_) => print_line!("Approved by over two-thirds of stake. The nodes can join"),
+        Err(error) => print_line!("Approved. More must follow: {error}"),
+    }
+    Ok(())
+}
+
+fn find_consensus_key(home: &Home, validators: &ValidatorSet) -> Result<BlsSecretKey> {
+    ensure!(home.read_config()?.observer.is_none(), "it is an observer, expected a validator");
+    let keys =
+        home.read_validator_keys()?.into_iter().map(|keys| keys.consensus.to_bls_secret_key());
+    let is_member = |key: &BlsSecretKey| {
+        let public_key = key.get_public_key();
+        validators.members().iter().any(|member| member.consensus_key == public_key)
+    };
+    keys.into_iter().find(is_member).with_context(|| {
+        format!(
+            "it has no key of epoch {}; restore its older keys, or use a later backup",
+            validators.epoch()
+        )
+    })
+}
+
+/// Compares `restart` with what the home knows, and prints which of its blocks would be undone.
+fn check_home(home: &Home, spec: &ChainSpec, restart: &Restart) -> Result<()> {
+    if spec.restarts().last().is_some_and(|last| last.restart == *restart) {
+        return Ok(());
+    }
+    if let Some(last) = spec.restarts().last() {
+        ensure!(
+            last.restart.created_ms < restart.created_ms,
+            "it has joined the later restart {}; propose a new one",
+            spec.incarnation_id()
+        );
+    }
+    // The approval must also be possible with a lost or unreadable disk.
+    let Ok(store) = open_read_only_store(&home.data_directory(), spec) else { return Ok(()) };
+    let height = restart.height;
+    let has_other_block = *spec.get_signing_domain(height).incarnation_id() == restart.parent
+        && (store.blocks().get(&height).ok().flatten())
+            .is_some_and(|stored| stored.block.header.compute_hash() != restart.block_hash);
+    ensure!(
+        restart.follows_fork || !(has_other_block || store.has_conflicting_commits()?),
+        "it has seen a fork, whose losing blocks would still verify; propose a new restart with --after-fork"
+    );
+    if let Some(last_height) = store.blocks().get_last_key().filter(|&last| last > height) {
+        print_line!(
+            "{} has blocks through {last_height}, which the backup lacks",
+            home.path().display()
+        );
+    }
+    Ok(())
+}

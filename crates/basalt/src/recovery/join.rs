@@ -1,0 +1,226 @@
+//! `basalt recovery join`.
+//!
+//! The new `data/` is built beside the old one, so a refusal changes nothing. Once it is complete, the
+//! command writes the trust file, from which on the node refuses the old one, and then exchanges the two.
+//! A repeat after a crash continues with the complete directory.
+//!
+//! An empty vote record states that the validator has not signed in the new incarnation. It cannot have
+//! while its trust file lacked the restart, so only then does the new directory get one.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{fs, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use basalt_audit::RestartBackups;
+use basalt_chain::ChainHead;
+use basalt_config::{ConfigError, Home, NodeConfig, NodeRole, ProcessLock};
+use basalt_files::{
+    RestartFile, WithPath, create_directory, read_spec, read_trust_confirmation, rename_synced,
+    write_trust_confirmation,
+};
+use basalt_protocol::{ProtocolConfig, reset_vote_record};
+use basalt_store::{DiskFileSystem, Store, StoreOptions};
+use basalt_types::{ChainSpec, ShardId, ValidatorId};
+use clap::Args;
+
+use super::ApprovedRestart;
+use crate::{home_setup::open_read_only_store, output::print_line};
+
+/// Number of digits of the incarnation id in the name of a directory.
+const ID_DIGIT_COUNT: usize = 12;
+
+#[derive(Args)]
+pub struct JoinArguments {
+    #[command(flatten)]
+    restart: ApprovedRestart,
+    /// The home of the stopped node
+    #[arg(long)]
+    home: PathBuf,
+    /// A backup with the restart's height. Repeat it for separate backups of shards
+    #[arg(long = "dir", value_name = "BACKUP", required = true)]
+    directories: Vec<PathBuf>,
+}
+
+/// What the node is at the restart's height.
+enum Member {
+    Validator(ValidatorId),
+    Observer(Vec<ShardId>),
+    /// An undone change gave this home its place.
+    Outsider,
+}
+
+impl Member {
+    fn from_home(home: &Home, config: &NodeConfig, spec: &ChainSpec) -> Result<Self> {
+        // The home may know later epochs of the new incarnation.
+        let epoch = spec.get_validator_set(spec.get_restart_height().next()).epoch();
+        match home.resolve_role(config, &spec.clone_through_epoch(epoch)) {
+            Ok((NodeRole::Validator { id, .. }, ..)) => Ok(Self::Validator(id)),
+            Ok((NodeRole::Observer, _, shards)) => Ok(Self::Observer(shards)),
+            Err(ConfigError::UnknownValidator { .. }) => Ok(Self::Outsider),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn follows_shard(&self, head: &ChainHead, shard: ShardId) -> bool {
+        match self {
+            Self::Validator(id) => [head.duties(), head.following_duties()]
+                .iter()
+                .any(|duties| duties.placement().iter_followed_shards(*id).any(|one| one == shard)),
+            Self::Observer(shards) => shards.contains(&shard),
+            Self::Outsider => false,
+        }
+    }
+}
+
+/// The directories of one join, all on the volume of `data/`.
+struct Directories {
+    data: PathBuf,
+    partial: PathBuf,
+    complete: PathBuf,
+    replaced: PathBuf,
+}
+
+impl Directories {
+    fn new(home: &Home, spec: &ChainSpec) -> Result<Self> {
+        let link = home.data_directory();
+        // The target of a link may be missing, after a lost disk or an interrupted join.
+        let data = fs::read_link(&link).map_or(link, |target| home.path().join(target));
+        let get_device = |path: &Path| fs::metadata(path).map(|metadata| metadata.dev());
+        if let Ok(device) = get_device(&data) {
+            ensure!(
+                device == get_device(&data.join("..")).with_path(&data)?,
+                "{} is a mount point, which cannot be moved aside; mount the volume elsewhere, and \
+                 make data/ a symbolic link to a directory on it",
+                data.display()
+            );
+        }
+        let id = &spec.incarnation_id().to_string()[..ID_DIGIT_COUNT];
+        let [partial, complete, replaced] = ["partial", "joining", "before"]
+            .map(|state| data.with_added_extension(format!("{state}-{id}")));
+        Ok(Self { data, partial, complete, replaced })
+    }
+}
+
+fn remove_directory(path: &Path) -> Result<()> {
+    if path.exists() {
+        fs::remove_dir_all(path).with_path(path)?;
+    }
+    Ok(())
+}
+
+pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
+    let (home, path) = (Home::new(&arguments.home), &arguments.restart.path);
+    let config = home.read_config()?;
+    let _lock = ProcessLock::acquire(&home.lock_path()).context("stop the node first")?;
+    let (file, known) = (RestartFile::read(path)?, read_spec(&home.genesis_path())?);
+    let spec = file.apply_to_spec(&known, arguments.restart.discard_later_validators);
+    let spec = Arc::new(spec.with_path(path)?);
+    let (is_known, directories) =
+        (known.incarnation_id() == spec.incarnation_id(), Directories::new(&home, &spec)?);
+
+    let old_store = open_read_only_store(&directories.data, &spec).ok();
+    let old_restarts = old_store.as_ref().and_then(|store| store.read_restarts().ok());
+    let is_archive = old_store.is_some_and(|store| store.is_archive().unwrap_or(true));
+    let has_joined = old_restarts
+        .as_ref()
+        .is_some_and(|old| old.find_divergence_height(spec.restarts()).is_none());
+    ensure!(
+        !old_restarts.is_some_and(|old| old.is_later_than(spec.restarts())),
+        "{} belongs to a later restart; join that one",
+        directories.data.display()
+    );
+    if !has_joined && !directories.complete.exists() {
+        ensure!(
+            !(directories.data.exists() && directories.replaced.exists()),
+            "{} exists, so data/ cannot be moved there; move one of them away",
+            directories.replaced.display()
+        );
+        let member = Member::from_home(&home, &config, &spec)?;
+        let protocol = config.protocol.try_into::<ProtocolConfig>();
+        let protocol = protocol.context("the [protocol] table of config.toml is invalid")?;
+        let protocol = ProtocolConfig { archive: protocol.archive || is_archive, ..protocol };
+        let copy = DataCopy { spec: &spec, member: &member, protocol, has_never_voted: !is_known };
+        remove_directory(&directories.partial)?;
+        if let Err(error) = copy.write_directory(&directories.partial, &arguments.directories).await
+        {
+            return remove_directory(&directories.partial).and(Err(error));
+        }
+        rename_synced(&directories.partial, &directories.complete)?;
+    }
+
+    // The approvals show which validators were current when the restart was created.
+    let confirmed_ms = read_trust_confirmation(&home.genesis_path())?.unwrap_or_default();
+    write_trust_confirmation(
+        &home.genesis_path(),
+        &spec,
+        confirmed_ms.max(file.restart.created_ms),
+    )?;
+    if has_joined {
+        remove_directory(&directories.complete)?;
+    } else {
+        if directories.data.exists() {
+            rename_synced(&directories.data, &directories.replaced)?;
+            print_line!("Moved the old data to {}", directories.replaced.display());
+        }
+        rename_synced(&directories.complete, &directories.data)?;
+    }
+    let (id, height) = (spec.incarnation_id(), file.restart.height);
+    let state = if has_joined { "has already joined" } else { "has joined" };
+    print_line!(
+        "{} {state} restart {id} at height {height}. Start the node",
+        home.path().display()
+    );
+    Ok(())
+}
+
+struct DataCopy<'a> {
+    spec: &'a Arc<ChainSpec>,
+    member: &'a Member,
+    protocol: ProtocolConfig,
+    /// Whether the node cannot have run in the new incarnation.
+    has_never_voted: bool,
+}
+
+impl DataCopy<'_> {
+    async fn write_directory(
+        &self,
+        directory: &Path,
+        backup_directories: &[PathBuf],
+    ) -> Result<()> {
+        let Self { spec, member, .. } = *self;
+        let height = spec.get_restart_height();
+        let is_needed = |head: &ChainHead, shard| member.follows_shard(head, shard);
+        // `spec` accepts only the restart's own block at that height.
+        let backups =
+            RestartBackups::verify(backup_directories, spec, Some(height), is_needed).await;
+        let backups =
+            backups.with_context(|| format!("cannot restore block {height} of the restart"))?;
+        let shards =
+            Vec::from_iter(spec.iter_shards().filter(|&shard| is_needed(backups.head(), shard)));
+        create_directory(directory)?;
+        let files = Arc::new(DiskFileSystem::new(directory));
+        let store =
+            Arc::new(Store::open(files, spec.chain_id(), &shards, StoreOptions::default())?);
+        store.write_restarts(spec.restarts())?;
+        if self.protocol.archive {
+            store.mark_archive()?;
+        }
+        backups.restore_store(&store, &self.protocol).await?;
+        match member {
+            Member::Validator(_) if self.has_never_voted => {
+                reset_vote_record(&store, height.next())?
+            }
+            Member::Validator(_) => print_line!(
+                "This home knew the restart before, and may have voted. The node votes after it catches up \
+                 with a running quorum"
+            ),
+            Member::Observer(_) => {}
+            Member::Outsider => print_line!(
+                "These keys belong to no validator of block {height}. Repeat the undone change, copy its \
+                 genesis.epochs.json into this home, and only then start the node"
+            ),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,275 @@
+//! `basalt recovery reopen`.
+//!
+//! A chunk orders its openings freely, so they cannot be given particular numbers. The command therefore
+//! opens the missing numbers under the registrar's own key, then ends each shard's suspension of openings
+//! with a lock, and then rotates each number whose owner is known to that owner's key.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{io, sync::Arc};
+
+use anyhow::{Context, Result, bail, ensure};
+use basalt_client::{
+    Attempt, BatchEntry, BatchJournal, Client, ClientError, ClientOptions, Receipt, Rejection,
+    Sender,
+};
+use basalt_files::{CsvReader, KeySeed, NetworkFile, parse_account, parse_public_key};
+use basalt_runtime::LOCK_LEAF_INDEX;
+use basalt_types::{
+    AccountId, Amount, ChainSpec, CurrencyId, Height, Operation, ProvenKey, Reference, SecretKey,
+    ShardId,
+};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+
+use crate::{home_setup::open_read_only_store, output::print_line};
+
+/// Limits the accounts that a mistyped number opens on one shard.
+const MAX_RESERVED_ACCOUNTS: u64 = 1_000_000;
+const MAX_CONCURRENT_ROTATIONS: usize = 128;
+
+#[derive(Args)]
+pub struct ReopenArguments {
+    /// The network.json of a client that has accepted the restart
+    #[arg(long, value_name = "FILE", env = "BASALT_NETWORK", hide_env_values = true)]
+    network: PathBuf,
+    /// The registrar's key file [default: derived on a test network]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    issued: IssuedNumbers,
+}
+
+/// The evidence of the numbers that the undone blocks have issued. All of it counts.
+#[derive(Args)]
+#[group(required = true, multiple = true)]
+struct IssuedNumbers {
+    /// CSV with the columns account and public_key. A row without a key only reserves its number
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
+    /// Reserve every number that these old data directories of nodes have seen issued
+    #[arg(long, value_name = "DIR", num_args = 1..)]
+    replaced_data: Vec<PathBuf>,
+    /// Reserve this many further numbers on each shard. 0 states that no other number was issued
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=MAX_RESERVED_ACCOUNTS))]
+    reserve: Option<u64>,
+}
+
+type Owners = BTreeMap<AccountId, Option<ProvenKey>>;
+
+fn read_owners(path: &Path, allows_numbers: bool) -> Result<Owners> {
+    let (mut reader, mut owners) =
+        (CsvReader::open(path, &["account", "public_key"], &[])?, Owners::new());
+    while let Some(row) = reader.read_row()? {
+        let describe_row = || format!("{}: line {}", path.display(), row.line());
+        let account = row.parse_with("account", |text| parse_account(text, allows_numbers))?;
+        // The usual error would quote the cell, which may hold a secret key.
+        let text = Some(row.get("public_key")).filter(|text| !text.is_empty());
+        let key = text.map(parse_public_key).transpose().with_context(describe_row)?;
+        if owners.insert(account, key).is_some_and(|earlier| earlier != key) {
+            bail!("{}: an earlier row gives account {account} another key", describe_row());
+        }
+    }
+    Ok(owners)
+}
+
+/// Raises each shard's entry of `account_counts` to its count in the last blocks in `directory`.
+fn read_account_counts(
+    directory: &Path,
+    spec: &ChainSpec,
+    account_counts: &mut [u64],
+) -> Result<()> {
+    let store = open_read_only_store(directory, spec)?;
+    ensure!(store.blocks().get_last_key().is_some(), "{} has no blocks", directory.display());
+    let mut unseen = Vec::from_iter(spec.iter_shards());
+    for height in store.blocks().iter_keys_descending(spec.get_restart_height()..=Height(u64::MAX))
+    {
+        let block = store.blocks().get(&height)?;
+        let block = block
+            .with_context(|| format!("{}: block {height} is corrupt", directory.display()))?
+            .block;
+        for header in block.body.chunks.iter().map(|chunk| &chunk.header) {
+            let count = &mut account_counts[header.shard.as_index()];
+            *count = u64::from(header.account_count).max(*count);
+            unseen.retain(|&shard| shard != header.shard);
+        }
+        if unseen.is_empty() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
+    let (network, issued) = (NetworkFile::read(&arguments.network)?, &arguments.issued);
+    let spec = Arc::new(network.read_spec()?);
+    let restart = spec
+        .restarts()
+        .last()
+        .context("the trust file has no restart; run `basalt recovery accept` first")?
+        .restart;
+    let seed = match (&arguments.key, network.test_accounts) {
+        (Some(path), _) => KeySeed::read_file(path)?,
+        (None, Some(accounts)) => accounts.get_keys().derive_registrar_seed(),
+        (None, None) => bail!("--key is required: the registrar's key file"),
+    };
+    let owners =
+        issued.accounts.as_ref().map(|path| read_owners(path, network.test_accounts.is_some()));
+    let owners = owners.transpose()?.unwrap_or_default();
+    let mut account_counts = vec![0; spec.shard_count().into()];
+    for account in owners.keys() {
+        let count = &mut account_counts[spec.get_shard(*account).as_index()];
+        *count = account.get_leaf_index(spec.shard_count()).saturating_add(1).max(*count);
+    }
+    for directory in &issued.replaced_data {
+        read_account_counts(directory, &spec, &mut account_counts)?;
+    }
+
+    let urls = network.nodes.iter().map(|node| node.api_url.as_str());
+    let client = Client::new(spec.clone(), urls, ClientOptions::default())?;
+    let registrar = Registrar { client, secret_key: seed.to_secret_key() };
+    let margin = issued.reserve.unwrap_or_default();
+    let plans = spec
+        .iter_shards()
+        .zip(account_counts)
+        .map(|(shard, count)| registrar.plan_shard(shard, count, margin));
+    let plans = try_join_all(plans).await?;
+    let reserved_count: u64 =
+        try_join_all(plans.into_iter().map(|plan| registrar.resume_shard(plan)))
+            .await?
+            .into_iter()
+            .sum();
+    print_line!("Reserved {reserved_count} account numbers. Openings have resumed on all shards");
+
+    let owned =
+        Vec::from_iter(owners.into_iter().filter_map(|(account, key)| Some((account, key?))));
+    let mut height = registrar.client.get_head_height().await?;
+    if !owned.is_empty() && spec.is_restricted(height.next()) {
+        print_line!("Waiting for height {}, from which keys can rotate", restart.resume_height);
+        while spec.is_restricted(height.next()) {
+            height = registrar.client.wait_for_height(height.next()).await?;
+        }
+    }
+    let rotations =
+        stream::iter(&owned).map(|&(account, key)| registrar.return_account(account, key));
+    let results: Vec<bool> =
+        rotations.buffer_unordered(MAX_CONCURRENT_ROTATIONS).try_collect().await?;
+    let returned_count = results.into_iter().filter(|&has_key| has_key).count();
+    print_line!("{returned_count} of {} listed accounts have their owners' keys", owned.len());
+    Ok(())
+}
+
+struct Registrar {
+    client: Client,
+    secret_key: SecretKey,
+}
+
+struct ShardPlan {
+    shard: ShardId,
+    sender: Sender,
+    is_suspended: bool,
+    /// The number of accounts that the shard must have.
+    account_count: u64,
+}
+
+/// An opening that a repeat does not know of can only reserve one more number.
+struct NoJournal;
+
+impl BatchJournal for NoJournal {
+    fn record_attempts(&mut self, _: &[(usize, Attempt)]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn record_receipts(&mut self, _: &[(usize, Receipt)]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Registrar {
+    /// Checks the key and the size of the task. It sends nothing.
+    async fn plan_shard(
+        &self,
+        shard: ShardId,
+        issued_count: u64,
+        margin: u64,
+    ) -> Result<ShardPlan> {
+        let (client, account) = (&self.client, self.client.spec().get_registrar_account(shard));
+        let own_key = ProvenKey::from_secret_key(&self.secret_key);
+        let sender = Sender::new(account, self.secret_key.clone()).with_new_keys([own_key]);
+        client.get_sender_account(&sender).await?;
+        let is_suspended = client.has_suspended_openings(account).await?;
+        let current_count = u64::from(client.get_account_count(shard).await?);
+        let account_count =
+            issued_count.max(current_count).saturating_add(if is_suspended { margin } else { 0 });
+        ensure!(
+            account_count - current_count <= MAX_RESERVED_ACCOUNTS,
+            "shard {shard} would get {} accounts, expected at most {MAX_RESERVED_ACCOUNTS}; check the numbers",
+            account_count - current_count
+        );
+        Ok(ShardPlan { shard, sender, is_suspended, account_count })
+    }
+
+    /// Returns the number of accounts that it has opened.
+    async fn resume_shard(&self, plan: ShardPlan) -> Result<u64> {
+        let (client, ShardPlan { shard, sender, is_suspended, account_count }) =
+            (&self.client, plan);
+        let count_missing = async || {
+            Ok::<_, ClientError>(
+                account_count.saturating_sub(client.get_account_count(shard).await?.into()),
+            )
+        };
+        let missing_count = count_missing().await?;
+        let opening = Operation::OpenAccount { public_key: self.secret_key.get_public_key() };
+        client
+            .execute_batch(
+                &sender,
+                &vec![BatchEntry::New(opening); missing_count as usize],
+                &mut NoJournal,
+            )
+            .await?;
+        ensure!(
+            count_missing().await? == 0,
+            "shard {shard} has not opened every number; repeat the command"
+        );
+        if is_suspended {
+            let to =
+                AccountId::from_leaf_index(shard, LOCK_LEAF_INDEX, client.spec().shard_count());
+            let lock = Operation::Transfer {
+                to,
+                currency: CurrencyId(0),
+                amount: Amount(1),
+                reference: Reference::default(),
+            };
+            match client.execute_operation(&sender, lock).await {
+                // The recipient of a lock does not exist.
+                Ok(_) | Err(ClientError::Rejected(Rejection::Declined { .. })) => {}
+                Err(error) => bail!(error),
+            }
+        }
+        Ok(missing_count)
+    }
+
+    /// Returns whether `account` then has `key`.
+    async fn return_account(&self, account: AccountId, key: ProvenKey) -> Result<bool> {
+        let state = self.client.get_account(account).await?;
+        let current_key =
+            state.with_context(|| format!("account {account} has not been opened"))?.public_key;
+        if current_key == key.public_key() {
+            return Ok(true);
+        }
+        let spec = self.client.spec();
+        if current_key != self.secret_key.get_public_key()
+            || account == spec.get_registrar_account(spec.get_shard(account))
+        {
+            eprintln!(
+                "warning: account {account} is not reserved, and keeps its key {current_key}; unless its \
+                 owner has rotated to that key, stop all payments to it"
+            );
+            return Ok(false);
+        }
+        let sender = Sender::new(account, self.secret_key.clone()).with_new_keys([key]);
+        let rotation = Operation::RotateKey { public_key: key.public_key() };
+        let result = self.client.execute_operation(&sender, rotation).await;
+        result.map(|_| true).with_context(|| format!("cannot return account {account}"))
+    }
+}

@@ -1,0 +1,89 @@
+//! The backups from which a restart continues the chain.
+//!
+//! A shard whose state or pending credits are missing at the restart's height never runs again, so both
+//! the proposer and each node read all of that before anything changes.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use basalt_chain::ChainHead;
+use basalt_protocol::ProtocolConfig;
+use basalt_store::{ShardStore, Store};
+use basalt_types::{ChainSpec, Height, ShardId};
+
+use crate::auditor::verify_last_state;
+use crate::{AuditError, Backup, Result, restore_backup};
+
+/// Backups of any shards that all end with one block, and can restore their shards there.
+pub struct RestartBackups {
+    backups: Vec<Backup>,
+    head: Arc<ChainHead>,
+}
+
+impl RestartBackups {
+    /// Verifies the backups in `directories` at `height`, or else at the last height that all of them have.
+    /// Of their shards, it reads those for which `is_needed` holds, and fails if one of these is absent.
+    pub async fn verify(
+        directories: &[PathBuf],
+        spec: &Arc<ChainSpec>,
+        height: Option<Height>,
+        is_needed: impl Fn(&ChainHead, ShardId) -> bool,
+    ) -> Result<Self> {
+        let opened = directories.iter().map(|directory| Backup::open(directory, spec.clone()));
+        let opened = opened.collect::<Result<Vec<_>>>()?;
+        let height = height.or(opened.iter().map(|backup| backup.manifest.last_height).min());
+        let (mut backups, mut head) = (Vec::new(), None::<Arc<ChainHead>>);
+        for backup in opened {
+            let backup = backup.limit_height(height)?;
+            let last_head = backup.load_last_head().await?;
+            let (first, second) = (head.get_or_insert(last_head.clone()).hash(), last_head.hash());
+            if first != second {
+                return Err(AuditError::Fork { height: last_head.height(), first, second });
+            }
+            backups.push(backup);
+        }
+        let head = head.expect("the caller names at least one backup");
+        let mut missing =
+            Vec::from_iter(spec.iter_shards().filter(|&shard| is_needed(&head, shard)));
+        for backup in &backups {
+            let shards = missing.extract_if(.., |shard| backup.manifest.shards.contains(shard));
+            let shards = Vec::from_iter(shards);
+            if !shards.is_empty() {
+                verify_last_state(backup, &shards).await?;
+            }
+        }
+        if !missing.is_empty() {
+            let missing = missing.iter().map(|shard| shard.0).collect();
+            return Err(AuditError::UnsavedShards { missing });
+        }
+        Ok(Self { backups, head })
+    }
+
+    /// The chain at the last kept height.
+    pub fn head(&self) -> &Arc<ChainHead> {
+        &self.head
+    }
+
+    /// Copies the chain and the shards of `store`, as a node with `config` retains them.
+    pub async fn restore_store(&self, store: &Arc<Store>, config: &ProtocolConfig) -> Result<()> {
+        let mut missing = Vec::from_iter(store.iter_shards().map(ShardStore::shard));
+        let needs_only_blocks = missing.is_empty();
+        for backup in &self.backups {
+            let shard_count = missing.len();
+            missing.retain(|shard| !backup.manifest.shards.contains(shard));
+            if missing.len() == shard_count && !needs_only_blocks {
+                continue;
+            }
+            match restore_backup(backup, store, config).await {
+                // `verify` has read all that the chain needs.
+                Err(
+                    error @ (AuditError::IncompleteRestore(_) | AuditError::MissingShards { .. }),
+                ) => {
+                    eprintln!("warning: {error}");
+                }
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+}
