@@ -27,7 +27,7 @@ pub enum HashDomain {
     BlockHeaderV3 = 64,
     BlockHeaderV4 = 65,
     BlockHeaderV5 = 66,
-    Objection = 33,
+    HaltRequest = 33,
     BlockBody = 10,
     ChainState = 11,
     SigningPayload = 12,

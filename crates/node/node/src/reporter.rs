@@ -127,14 +127,7 @@ fn log_event(event: &Event) {
                 "cannot fetch the blocks that a peer has proved final"
             )
         }
-        Event::ReplacedBlockIgnored { peer, height } => {
-            warn!(
-                peer = peer.0,
-                height = height.0,
-                "a peer holds a finalized block that `unsafe-reset-votes` has replaced"
-            )
-        }
-        Event::Halted(HaltCause::ReplacedBackup { height }) => {
+        Event::Halted(HaltCause::ReplacedHead { height }) => {
             error!(
                 height = height.0,
                 "halted: the validators have another block at this height, so this node or its \

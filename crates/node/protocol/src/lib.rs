@@ -42,7 +42,7 @@ pub use peer::message::{
 };
 pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{
-    HaltCause, MAX_TRUST_AGE_MS, NON_VOTING_BLOCK_COUNT, Objection, ProcessId, SafetyMessage,
+    HaltCause, HaltRequest, MAX_TRUST_AGE_MS, NON_VOTING_BLOCK_COUNT, ProcessId, SafetyMessage,
     VotingState, adopt_restarts,
 };
 pub use sync::handover::{HistoryReport, HistoryReports};

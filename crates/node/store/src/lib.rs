@@ -9,7 +9,6 @@
 //! each 512-byte sector and each rename being atomic, and any stored byte may later be corrupted.
 //! A failed sync may leave unwritten sectors readable, so opening rewrites what it recovers.
 
-mod branch_record;
 mod coverage;
 mod error;
 mod file_system;
@@ -31,7 +30,6 @@ mod value_file;
 mod volume;
 mod vote_log;
 
-pub use branch_record::{BranchRecord, VoteReset};
 pub use error::{Result, StoreError};
 pub use file_system::{DiskFileSystem, File, FileSystem, FileSystemLock, SECTOR_BYTES};
 pub use format::FORMAT_VERSION;

@@ -18,16 +18,14 @@ use crate::format::{
 use crate::record_log::SegmentLimits;
 use crate::shard_store::SHARDS_DIRECTORY;
 use crate::volume::Volume;
-use crate::{
-    BranchRecord, FileSystem, RecordLog, Result, ShardStore, StoreError, ValueFile, VoteLog,
-};
+use crate::{FileSystem, RecordLog, Result, ShardStore, StoreError, ValueFile, VoteLog};
 
 const ARCHIVE_MARKER_PATH: &str = "archive";
 const CONFLICTING_COMMITS_PATH: &str = "conflicting-commits";
 const RELEASED_PATH: &str = "released-validators";
 const RELEASED_MAGIC: Magic = b"BSLTRLSD";
-const BRANCH_PATH: &str = "branch";
-const BRANCH_MAGIC: Magic = b"BSLTBRCH";
+/// Release 0.4.0 recorded restores in this file.
+const OBSOLETE_BRANCH_PATH: &str = "branch";
 const RESTARTS_PATH: &str = "restarts";
 const RESTARTS_MAGIC: Magic = b"BSLTRSTS";
 const NOTICE_PATH: &str = "restart-notice";
@@ -98,6 +96,7 @@ impl Store {
         let volume = &Volume::lock(file_system, chain_id)?;
         volume.check_versions("")?;
         check_chain_id(volume, chain_id)?;
+        volume.remove_file(OBSOLETE_BRANCH_PATH)?;
         let history_limits = options.get_limits(options.history_segment_bytes);
         let checkpoint_limits = options.get_limits(options.checkpoint_segment_bytes);
         let endorsed_limits = options.get_limits(options.endorsed_segment_bytes);
@@ -233,20 +232,6 @@ impl Store {
     /// only supply history.
     pub fn released_validators(&self) -> ValueFile<[BTreeSet<ValidatorId>; 2]> {
         ValueFile::new(&self.volume, RELEASED_PATH, RELEASED_MAGIC)
-    }
-
-    /// Returns the record of restores and vote resets. A corrupt or unreadable one may have stated a
-    /// restore, and counts as one.
-    pub fn read_branch_record(&self) -> Result<BranchRecord> {
-        let file = self.volume.open_file(BRANCH_PATH)?;
-        let restored_heights = BTreeSet::from_iter(file.map(|_| Height(u64::MAX)));
-        let record = ValueFile::new(&self.volume, BRANCH_PATH, BRANCH_MAGIC).read_value()?;
-        Ok(record.unwrap_or(BranchRecord { restored_heights, ..BranchRecord::default() }))
-    }
-
-    /// Durably replaces that record.
-    pub fn write_branch_record(&self, record: &BranchRecord) -> Result<()> {
-        ValueFile::new(&self.volume, BRANCH_PATH, BRANCH_MAGIC).write_value(record)
     }
 
     /// Opens or creates the data of `shard`, which must be below [`MAX_SHARD_COUNT`].

@@ -9,7 +9,7 @@ use basalt_chain::ChainHead;
 use basalt_runtime::{LedgerState, compute_details_hash};
 use basalt_store::{RecordLog, Result, ShardStore, Store};
 use basalt_types::{
-    Chunk, ChunkPointer, CreditDetails, FinalizedBlock, Height, PeerId, ShardSummary,
+    Chunk, ChunkPointer, CreditDetails, Feature, FinalizedBlock, Height, PeerId, ShardSummary,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -134,22 +134,19 @@ impl Verifier<'_> {
         let (store, spec) = (self.store, self.head.spec());
         match (records, stored) {
             (HistoryRecords::Blocks(records), None) => {
-                let (mut parent_hash, reset) =
-                    (self.head.hash(), store.read_branch_record()?.reset);
+                let mut parent_hash = self.head.hash();
                 self.store_records(
                     store.blocks(),
                     records,
                     |height, FinalizedBlock { block, commit }| {
                         let (header, hash) = (&block.header, block.header.compute_hash());
-                        let may_be_replaced = reset.is_some_and(|reset| {
-                            height > reset.height && header.timestamp_ms <= reset.unix_ms
-                        });
-                        // Such a block needs a successor, like one of an ended epoch, whose keys may have leaked.
+                        // Before version 5, a restore of the network left replaced blocks valid.
+                        let needs_link =
+                            spec.needs_hash_link(header) || !header.version.has(Feature::Restarts);
                         let is_authentic = (header.height, header.body_hash)
                             == (height, block.body.compute_hash())
                             && spec.verify_commit(header, commit).is_ok()
-                            && ((header.epoch == self.head.validators().epoch()
-                                && !may_be_replaced)
+                            && (!needs_link
                                 || hash == parent_hash
                                 || store
                                     .blocks()

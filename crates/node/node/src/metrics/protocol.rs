@@ -141,7 +141,6 @@ impl ProtocolMetrics {
             | Event::ChunkBuildFailed { .. }
             | Event::RetirementsChanged(_)
             | Event::TrustConfirmed { .. }
-            | Event::ReplacedBlockIgnored { .. }
             | Event::CreditDetailsStored { .. }
             | Event::BatchVerified(_) => return,
         };

@@ -53,8 +53,6 @@ pub enum Event {
     ChainTimeDiverged { lead_ms: i64 },
     /// `peer` has proved that `height` is final, and the head stays below it. The report repeats.
     FinalizedBlocksMissing { peer: PeerId, height: Height },
-    /// `peer` holds a block at `height` that the reset of this validator's votes has replaced.
-    ReplacedBlockIgnored { peer: PeerId, height: Height },
     /// The latest known validators are current. The driver should store the time for the next start.
     TrustConfirmed { unix_ms: u64 },
     /// The node ignores its peers from now on. The driver should disconnect them.

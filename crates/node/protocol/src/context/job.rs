@@ -11,7 +11,7 @@ use basalt_types::{Hash, Height, PeerId, ShardId, SliceId, ValidatorId, Vote};
 use crate::Message;
 use crate::chunk::{ChunkJobResult, DurableEndorsements};
 use crate::consensus::{Offer, tally::Aggregation, write_ahead::DeferredMessages};
-use crate::recovery::{BlockConflict, HeadComparison};
+use crate::recovery::HeadComparison;
 use crate::replica::job::ReplicaJobResult;
 use crate::slices::SliceJobResult;
 use crate::sync::block_sync::VerifiedBlocks;
@@ -127,17 +127,10 @@ pub(crate) enum JobResult {
         from: PeerId,
         comparison: HeadComparison,
     },
-    RestoredBlockCompared {
-        peer: ValidatorId,
-        conflict: Option<BlockConflict>,
-        /// Whether a gap separates the peer's head from the checked block.
-        is_behind: bool,
-    },
     RestartNoticeVerified {
         from: PeerId,
         result: Result<Height, basalt_types::RestartError>,
     },
-    BranchRecordWritten,
     ConflictWritten,
     ReleaseWritten,
     StorePruned(Vec<Inquiry>),

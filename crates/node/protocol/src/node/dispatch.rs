@@ -7,7 +7,7 @@ use basalt_types::{Block, Height, PeerId, ShardConfirmation, ShardId, ValidatorI
 
 use crate::{
     Action, HeightMessage, HistoryRecords, Input, Message, Node, Request, VotingState,
-    context::Context, recovery::Recovery, replica::Replica, sync::block_sync::VerifiedBlocks,
+    context::Context, replica::Replica, sync::block_sync::VerifiedBlocks,
 };
 
 impl Node {
@@ -62,17 +62,10 @@ impl Node {
         let sender = context.chain.head.validators().find_validator(peer).or_else(|| {
             context.chain.find_any_validator(peer).filter(|_| message.is_valid_across_epochs())
         });
-        self.recovery.report_reset_before_blocks(context, peer, &message);
         match (message, sender) {
             (Message::AddressRequest(_) | Message::Addresses(_), _) => {}
             (Message::Change(signed), _) => context.handle_change(Some(peer), signed),
-            (Message::EpochProofs(proofs), _) => {
-                let proofs = self.recovery.filter_epoch_proofs(context, peer, proofs);
-                context.handle_epoch_proofs(peer, proofs)
-            }
-            (Message::Request(request), _) if self.recovery.must_withhold_answer(&request) => {
-                Recovery::decline_request(context, peer, &request)
-            }
+            (Message::EpochProofs(proofs), _) => context.handle_epoch_proofs(peer, proofs),
             // A replica that will delete the history sooner than the former one confirms nothing.
             (Message::Request(Request::HistoryCopy(copy)), _)
                 if context.chain.config.get_retention().get_retention_blocks()
@@ -190,9 +183,7 @@ impl Node {
                 }
             }
             (Message::Checkpoint { block, state }, Some(from)) => {
-                if self.recovery.check_checkpoint(context, peer, &block) {
-                    self.block_sync.handle_checkpoint(context, from, block, state)
-                }
+                self.block_sync.handle_checkpoint(context, from, block, state)
             }
             (Message::Transactions { shard, transactions }, Some(from)) => {
                 self.visit_replica(shard, |context, replica| {
@@ -238,15 +229,12 @@ impl Node {
         }
     }
 
-    /// A checkpoint would hide that a disaster recovery has replaced the head, so it is dropped until
+    /// A checkpoint would hide that the head is on another branch, so it is dropped until
     /// the validators have confirmed that head.
     pub(crate) fn apply_synced_blocks(&mut self, blocks: VerifiedBlocks) {
         for (finalized, head) in blocks {
             let is_checkpoint = head.height() > self.context.chain.height();
-            if !is_checkpoint || {
-                let stake = self.block_sync.sum_ahead_stake(&self.context.chain, head.height());
-                self.recovery.may_skip_to(&mut self.context, &finalized, stake)
-            } {
+            if !is_checkpoint || self.recovery.confirm_head(&self.context) {
                 self.advance_head(finalized, head);
             }
         }

@@ -40,16 +40,10 @@ impl Node {
             JobResult::HeadCompared { from, comparison } => {
                 self.recovery.finish_comparison(context, from, comparison)
             }
-            JobResult::RestoredBlockCompared { peer, conflict, is_behind } => {
-                self.recovery.finish_restore_comparison(context, peer, conflict, is_behind)
-            }
             JobResult::RestartNoticeVerified { from, result } => {
                 self.recovery.finish_notice_verification(context, from, result)
             }
-            JobResult::BranchRecordWritten
-            | JobResult::ConflictWritten
-            | JobResult::ReleaseWritten
-            | JobResult::Expired => {}
+            JobResult::ConflictWritten | JobResult::ReleaseWritten | JobResult::Expired => {}
             JobResult::StorePruned(departed) => self.retention.finish_pruning(context, departed),
         }
     }

@@ -127,13 +127,8 @@ impl Node {
             replicas.insert(shard, Replica::new(&mut context, shard, state));
         }
         let record = VoteRecord::load(store)?;
-        let mut recovery = Recovery::new(
-            &mut context,
-            record.as_ref(),
-            head_block.as_ref(),
-            store.read_branch_record()?,
-            trust_confirmed_ms,
-        );
+        let mut recovery =
+            Recovery::new(&mut context, record.as_ref(), head_block.as_ref(), trust_confirmed_ms);
         if let Some(cause) = load_halt_cause(&context.chain.spec, store)? {
             recovery.halt_node(&mut context, cause);
         }
@@ -373,7 +368,7 @@ impl Node {
         }
         let context = &mut self.context;
         if !self.write_ahead.is_full() {
-            self.block_sync.poll(context, self.recovery.must_replay_blocks(context));
+            self.block_sync.poll(context);
         }
         context.poll_delayed_messages();
         let is_voting = self.recovery.get_voting_state(&context.chain) == VotingState::Voting;

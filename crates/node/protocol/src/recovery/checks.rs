@@ -7,13 +7,12 @@
 
 use std::time::Duration;
 
-use basalt_store::VoteReset;
 use basalt_types::{FinalizedHeader, Hash, Height, PeerId, Round};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::broadcast::{sample_recipients, send_first_copy};
 use super::certified_heads::HeadComparison;
-use super::{Objection, ProcessId, Recovery, VotingState};
+use super::{HaltRequest, ProcessId, Recovery, VotingState};
 use crate::consensus::{Consensus, write_ahead::VoteRecord};
 use crate::{Event, HeightMessage, Message, SignedVote, context::Context};
 
@@ -40,11 +39,11 @@ pub enum SafetyMessage {
     /// Another process of the recipient's validator has sent a `Check`.
     OtherProcess(ProcessId),
     /// Answers `OtherProcess`.
-    Objection(Objection),
-    /// Answers a `Check` from the process that the objection names.
-    RelayedObjection(Objection),
-    /// The latest reset that the sender knows. It answers a `Check` and a request for past blocks.
-    ResetReport { reset: VoteReset, head_hash: Hash },
+    HaltRequest(HaltRequest),
+    /// Answers a `Check` from the process that the halt request names.
+    RelayedHaltRequest(HaltRequest),
+    /// Sent only by release 0.4.0, and ignored.
+    ResetReport { reset: (Height, u64, Option<Hash>), head_hash: Hash },
 }
 
 /// Why a node has stopped following the chain until an operator intervenes.
@@ -59,9 +58,9 @@ pub enum HaltCause {
     /// A peer supplied the proof of an epoch that contradicts the finalized block at `height`.
     #[strum(serialize = "conflicting_commits")]
     ConflictingEpoch { height: Height },
-    /// The validators have another block at `height` than the one that was restored or stored.
+    /// The validators have another block at `height` than this node.
     #[strum(serialize = "conflicting_commits")]
-    ReplacedBackup { height: Height },
+    ReplacedHead { height: Height },
     /// A later incarnation has replaced the blocks above `height`.
     ChainRestarted { height: Height },
     /// The latest known validators may have retired more than [`crate::MAX_TRUST_AGE_MS`] ago.
@@ -85,13 +84,7 @@ impl Recovery {
         let validator =
             context.chain.validator_id().and(context.chain.head.validators().find_validator(peer));
         match (message, validator) {
-            (SafetyMessage::Head(head), _) => {
-                // A validator sends its head to an observer only if it has given up that observer's.
-                if self.voting_state == VotingState::Observing {
-                    self.check_contradiction(context, peer, &head);
-                }
-                self.heads.handle_head(context, peer, *head)
-            }
+            (SafetyMessage::Head(head), _) => self.heads.handle_head(context, peer, *head),
             // The first header is the sender's. Its comparison does not occupy the event loop.
             (SafetyMessage::Conflict(heads), _)
                 if context.peers.is_banned(&context.timers, peer) =>
@@ -99,28 +92,21 @@ impl Recovery {
                 self.heads.handle_head(context, peer, heads[0].clone())
             }
             (SafetyMessage::Conflict(heads), _) => {
-                self.check_contradiction(context, peer, &heads[0]);
                 if let Some(cause) = self.heads.handle_conflict(context, peer, &heads) {
                     self.halt_node(context, cause);
                 }
             }
-            (SafetyMessage::ResetReport { reset, head_hash }, _) => {
-                self.handle_reset_report(context, peer, reset, head_hash)
-            }
+            (SafetyMessage::ResetReport { .. }, _) => {}
             // The other messages pass only between validators.
             (_, None) => {}
             (SafetyMessage::Check { process, head_hash, round, is_voting }, Some(from)) => {
                 self.duplicates.handle_check(context, from, process);
-                self.heads.send_reset_report(context, peer);
                 if let Some(&signed) = self.latest_votes.get(&from).filter(|_| is_voting) {
                     context.send([from], Message::Safety(SafetyMessage::LatestVote(signed)));
                 }
                 if head_hash != context.chain.head.hash() {
                     self.heads.send_own_head(context, [from]);
-                } else if let Some((_, higher)) = &self.heads.higher_head
-                    // Relays would keep a replaced head from expiring.
-                    && !self.heads.is_replaced(higher)
-                {
+                } else if let Some((_, higher)) = &self.heads.higher_head {
                     context
                         .send([from], Message::Safety(SafetyMessage::Head(higher.clone().into())));
                 } else if let Some(certificate) =
@@ -135,11 +121,11 @@ impl Recovery {
             (SafetyMessage::OtherProcess(process), Some(from)) => {
                 self.duplicates.handle_other_process(context, from, process)
             }
-            (SafetyMessage::Objection(objection), Some(from)) => {
-                self.duplicates.store_objection(from, objection)
+            (SafetyMessage::HaltRequest(request), Some(from)) => {
+                self.duplicates.store_halt_request(from, request)
             }
-            (SafetyMessage::RelayedObjection(objection), Some(from)) => {
-                if self.duplicates.verify_objection(context, from, objection) {
+            (SafetyMessage::RelayedHaltRequest(request), Some(from)) => {
+                if self.duplicates.verify_halt_request(context, from, request) {
                     self.halt_node(context, HaltCause::DuplicateProcess);
                 }
             }
@@ -158,7 +144,7 @@ impl Recovery {
     }
 
     pub(super) fn poll_checks(&mut self, context: &mut Context, round: Round) {
-        self.heads.poll(context, self.voting_state == VotingState::Voting);
+        self.heads.poll(context);
         if context.timers.poll_deadline(self.next_check_at).is_pending() {
             return;
         }

@@ -1,8 +1,8 @@
 //! Detects a second process with this validator's keys.
 //!
 //! Each process has an unpredictable id, which peers pass on to other processes of its validator.
-//! A process that learns of a higher id signs an objection to it. A process halts only on a valid
-//! objection to its own id, which proves that another holder of the key ran after it started. A
+//! A process that learns of a higher id signs a halt request for it. A process halts only on a valid
+//! halt request for its own id, which proves that another holder of the key ran after it started. A
 //! faulty peer can therefore neither forge nor replay one, and two processes never halt each other.
 
 use std::collections::BTreeMap;
@@ -14,9 +14,9 @@ use rand::RngExt;
 use super::SafetyMessage;
 use crate::{Message, context::Context};
 
-/// The charge for signing an objection on the event loop. A peer's quota covers 16 a block, and an
+/// The charge for signing a halt request on the event loop. A peer's quota covers 16 a block, and an
 /// honest peer asks for at most 2.
-const OBJECTION_COST_ITEMS: usize = 64;
+const HALT_REQUEST_COST_ITEMS: usize = 64;
 
 /// Identifies one run of a node. Of two concurrent processes, the one with the lower id continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -29,7 +29,7 @@ pub struct ProcessId {
 /// A demand that `process` halts, signed with its own validator's network key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
-pub struct Objection {
+pub struct HaltRequest {
     pub process: ProcessId,
     pub signature: Signature,
 }
@@ -39,7 +39,7 @@ pub struct Objection {
 struct PeerProcesses {
     /// The last two distinct ids, the latest first.
     ids: [Option<ProcessId>; 2],
-    objection: Option<Objection>,
+    request: Option<HaltRequest>,
 }
 
 pub(super) struct DuplicateDetector {
@@ -48,7 +48,7 @@ pub(super) struct DuplicateDetector {
 }
 
 pub(super) fn compute_digest(context: &Context, process: ProcessId) -> Hash {
-    Hash::from_value(HashDomain::Objection, &(context.chain.spec.signing_domain(), process))
+    Hash::from_value(HashDomain::HaltRequest, &(context.chain.spec.signing_domain(), process))
 }
 
 impl DuplicateDetector {
@@ -58,20 +58,20 @@ impl DuplicateDetector {
         Self { own_process, peers: BTreeMap::new() }
     }
 
-    /// Tells `process` of `from` about an objection to it, or about a process with a higher id.
+    /// Tells `process` of `from` about a halt request for it, or about a process with a higher id.
     pub fn handle_check(&mut self, context: &mut Context, from: ValidatorId, process: ProcessId) {
         let peer = self.peers.entry(from).or_default();
         if peer.ids[0] != Some(process) {
             peer.ids = [Some(process), peer.ids[0]];
         }
-        let objection = peer.objection.filter(|objection| objection.process == process);
+        let request = peer.request.filter(|request| request.process == process);
         let other = peer.ids[1].filter(|&other| other > process).map(SafetyMessage::OtherProcess);
-        if let Some(answer) = objection.map(SafetyMessage::RelayedObjection).or(other) {
+        if let Some(answer) = request.map(SafetyMessage::RelayedHaltRequest).or(other) {
             context.send([from], Message::Safety(answer));
         }
     }
 
-    /// Objects to `process` if its id is higher. That has no effect if no such process runs.
+    /// Requests the halt of `process` if its id is higher. That has no effect if no such process runs.
     pub fn handle_other_process(
         &self,
         context: &mut Context,
@@ -82,13 +82,13 @@ impl DuplicateDetector {
             && context.peers.quotas.admit_request(
                 &context.timers,
                 from.into(),
-                OBJECTION_COST_ITEMS,
+                HALT_REQUEST_COST_ITEMS,
             )
         {
             let signature =
                 context.chain.identity().network_key.sign(&compute_digest(context, process));
-            let objection = SafetyMessage::Objection(Objection { process, signature });
-            context.send([from], Message::Safety(objection));
+            let request = SafetyMessage::HaltRequest(HaltRequest { process, signature });
+            context.send([from], Message::Safety(request));
         }
     }
 
@@ -96,32 +96,32 @@ impl DuplicateDetector {
         self.peers.remove(&validator);
     }
 
-    pub fn store_objection(&mut self, from: ValidatorId, objection: Objection) {
-        self.peers.entry(from).or_default().objection = Some(objection);
+    pub fn store_halt_request(&mut self, from: ValidatorId, request: HaltRequest) {
+        self.peers.entry(from).or_default().request = Some(request);
     }
 
-    /// Returns whether `objection` proves that this process is a duplicate.
-    pub fn verify_objection(
+    /// Returns whether `request` proves that this process is a duplicate.
+    pub fn verify_halt_request(
         &self,
         context: &mut Context,
         from: ValidatorId,
-        objection: Objection,
+        request: HaltRequest,
     ) -> bool {
-        if objection.process != self.own_process {
+        if request.process != self.own_process {
             return false;
         }
         let digest = compute_digest(context, self.own_process);
         let validators = context.chain.get_latest_validators();
         let latest_key = validators.get_validator(context.chain.identity().id).network_key;
-        if latest_key.verify(&digest, &objection.signature) {
+        if latest_key.verify(&digest, &request.signature) {
             return true;
         }
         // A revoked key may have leaked, so it proves nothing. A process in another epoch signs with
-        // another key too, and repeats its objection later.
+        // another key too, and repeats its halt request later.
         let mut own_keys =
             context.chain.identities().iter().map(|one| one.network_key.get_public_key());
-        if !own_keys.any(|key| key.verify(&digest, &objection.signature)) {
-            context.ban_peer(from, "objection with an invalid signature");
+        if !own_keys.any(|key| key.verify(&digest, &request.signature)) {
+            context.ban_peer(from, "halt request with an invalid signature");
         }
         false
     }

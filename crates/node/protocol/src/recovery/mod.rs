@@ -12,11 +12,9 @@ mod broadcast;
 mod certified_heads;
 mod checks;
 mod duplicate;
-mod lost_epochs;
+mod head_check;
 mod probe;
-mod reset_reports;
 mod restarts;
-mod restore_check;
 #[cfg(test)]
 mod tests;
 mod trust;
@@ -27,24 +25,26 @@ use std::{
 };
 
 use basalt_chain::ACTIVATION_DELAY_BLOCKS;
-use basalt_store::{BranchRecord, VoteReset};
 use basalt_types::bls::AggregateClaim;
 use basalt_types::{
-    FinalizedBlock, FinalizedHeader, Hash, Height, PeerId, Round, SigningPayload, ValidatorId,
+    FinalizedBlock, FinalizedHeader, Height, PeerId, Round, SigningPayload, ValidatorId,
     ValidatorSet, VoteKind,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::checks::{HaltCause, SafetyMessage};
-pub use self::duplicate::{Objection, ProcessId};
+pub use self::duplicate::{HaltRequest, ProcessId};
+use self::head_check::HeadCheck;
 pub use self::restarts::adopt_restarts;
 pub(crate) use self::restarts::load_halt_cause;
-pub(crate) use self::restore_check::BlockConflict;
-use self::restore_check::RestoreCheck;
 pub use self::trust::MAX_TRUST_AGE_MS;
 use self::trust::Trust;
 pub(crate) use self::{barrier::ReadBarrier, certified_heads::HeadComparison};
-use self::{certified_heads::CertifiedHeads, duplicate::DuplicateDetector, probe::Probe};
+use self::{
+    certified_heads::{CertifiedHeads, is_comparable},
+    duplicate::DuplicateDetector,
+    probe::Probe,
+};
 use crate::consensus::Consensus;
 use crate::context::height_context::HeightContext;
 use crate::{
@@ -120,19 +120,11 @@ pub(crate) struct Recovery {
     has_conflict: bool,
     heads: CertifiedHeads,
     /// `None` unless the head awaits its confirmation.
-    restore_check: Option<RestoreCheck>,
+    head_check: Option<HeadCheck>,
     /// The head that the validators have last confirmed.
     confirmed_height: Height,
-    /// The latest reset that each validator has reported while it had this node's head.
-    reset_reports: BTreeMap<ValidatorId, VoteReset>,
-    /// The hashes of the epoch ends that each validator has sent and that a reset may have replaced.
-    reported_epoch_ends: BTreeMap<ValidatorId, Vec<Hash>>,
-    /// The validators that have contradicted the head with headers that prove no fork.
-    contradicting_validators: ValidatorTally,
-    /// The validators that have reported a reset that may have replaced the head.
-    resetting_validators: ValidatorTally,
-    /// The validators that offer only a checkpoint after an epoch end whose proof this node has refused.
-    checkpoint_senders: BTreeSet<PeerId>,
+    /// The validators that have contradicted the head with blocks that prove no fork.
+    contradicting_validators: BTreeSet<ValidatorId>,
     duplicates: DuplicateDetector,
     pub trust: Trust,
     is_verifying_notice: bool,
@@ -144,7 +136,6 @@ impl Recovery {
         context: &mut Context,
         record: Option<&VoteRecord>,
         head_block: Option<&FinalizedBlock>,
-        branch: BranchRecord,
         trust_confirmed_ms: u64,
     ) -> Self {
         let voting_state = match context.chain.find_own_id() {
@@ -153,11 +144,6 @@ impl Recovery {
             Some(_) => VotingState::Rejoining,
         };
         let probe = Some(Probe::new(context));
-        // A restore of the network covers every validator, but may have missed a stopped observer.
-        let observer_height = head_block
-            .filter(|_| voting_state == VotingState::Observing)
-            .map(|_| context.chain.head.height());
-        let unconfirmed_height = branch.restored_heights.last().copied().or(observer_height);
         Self {
             voting_state,
             probe,
@@ -172,14 +158,10 @@ impl Recovery {
             first_voting_height: Height(0),
             is_halted: false,
             has_conflict: false,
-            heads: CertifiedHeads::new(head_block, branch),
-            restore_check: unconfirmed_height.map(|height| RestoreCheck::new(context, height)),
+            heads: CertifiedHeads::new(head_block),
+            head_check: HeadCheck::from_stored_head(&context.chain),
             confirmed_height: Height(0),
-            reset_reports: BTreeMap::new(),
-            reported_epoch_ends: BTreeMap::new(),
-            contradicting_validators: ValidatorTally::default(),
-            resetting_validators: ValidatorTally::default(),
-            checkpoint_senders: BTreeSet::new(),
+            contradicting_validators: BTreeSet::new(),
             duplicates: DuplicateDetector::new(context),
             trust: Trust::new(context, trust_confirmed_ms),
             is_verifying_notice: false,
@@ -200,16 +182,14 @@ impl Recovery {
     }
 
     pub fn may_have_replaced_blocks(&self) -> bool {
-        self.has_conflict || self.restore_check.is_some()
+        self.has_conflict || self.head_check.is_some()
     }
 
     pub fn is_caught_up(&self, chain: &HeightContext) -> bool {
         let has_reached = |probe: &Probe| {
             probe.find_voting_height(chain).is_some_and(|height| height <= chain.head.height())
         };
-        !self.is_halted
-            && self.restore_check.is_none()
-            && self.probe.as_ref().is_none_or(has_reached)
+        !self.is_halted && self.head_check.is_none() && self.probe.as_ref().is_none_or(has_reached)
     }
 
     /// Returns the state that the node shows to its operator and its own components.
@@ -220,7 +200,6 @@ impl Recovery {
     /// Forgets what the holders of the previous key of `validator` have sent.
     pub fn forget_validator(&mut self, validator: ValidatorId) {
         self.latest_votes.remove(&validator);
-        self.reset_reports.remove(&validator);
         self.duplicates.forget_validator(validator);
     }
 
@@ -232,13 +211,11 @@ impl Recovery {
     pub fn observe_block(&mut self, context: &mut Context, finalized: &FinalizedBlock) {
         self.heads.observe_block(context, finalized);
         self.contradicting_validators.clear();
-        self.resetting_validators.clear();
-        self.checkpoint_senders.clear();
     }
 
-    /// Examines a fetched block that names another parent than the head, and returns whether block sync
+    /// Checks a fetched block that names another parent than the head, and returns whether block sync
     /// may have it. Block sync only bans its sender, although a valid commit proves a fork. That of an
-    /// ended epoch proves nothing about either node, nor does any while the head is dated before a reset.
+    /// ended epoch proves nothing about either node.
     pub fn check_fetched_block(
         &mut self,
         context: &mut Context,
@@ -250,38 +227,12 @@ impl Recovery {
             return true;
         }
         let header = finalized.to_finalized_header();
-        let is_proof = self.check_contradiction(context, from, &header);
+        let is_proof = is_comparable(context, &header);
+        if !is_proof {
+            self.record_contradiction(context, from);
+        }
         self.heads.handle_head(context, from, header);
-        is_proof && self.restore_check.is_none() && !self.heads.is_head_before_reset()
-    }
-
-    /// Returns whether block sync may have the checkpoint at `finalized`.
-    pub fn check_checkpoint(
-        &mut self,
-        context: &mut Context,
-        from: PeerId,
-        finalized: &FinalizedBlock,
-    ) -> bool {
-        let header = finalized.to_finalized_header();
-        self.record_checkpoint_sender(context, from, &header);
-        self.check_descent(context, from, &header)
-    }
-
-    /// Returns whether the head may skip to the verified `checkpoint`, toward which validators with `ahead_stake`
-    /// claim to be ahead. No hash links it to the head, and its commit stays valid if a reset has replaced it.
-    /// A validator that has lost its vote record may be fetching the blocks of a survivor.
-    pub fn may_skip_to(
-        &mut self,
-        context: &mut Context,
-        checkpoint: &FinalizedBlock,
-        ahead_stake: u64,
-    ) -> bool {
-        let may_be_replaced = self.heads.is_abandoned(&checkpoint.to_finalized_header())
-            || (self.heads.has_continued() && self.voting_state >= VotingState::Resumable);
-        // The check of the head also collects the claims of all validators.
-        self.confirm_head(context)
-            && (!may_be_replaced
-                || has_honest_stake(&context.chain.get_latest_validators(), ahead_stake))
+        is_proof && self.head_check.is_none()
     }
 
     /// Keeps a vote so that its voter can recognize a rollback of its own disk.
@@ -328,9 +279,6 @@ impl Recovery {
         reply: &HeadReply,
     ) {
         self.trust.handle_reply(from, reply.height);
-        if let Some(check) = &mut self.restore_check {
-            check.handle_reply(context, from, reply);
-        }
         if self.probe.as_mut().is_some_and(|probe| probe.handle_reply(from, reply))
             && let Some(signed) = reply.latest_vote
         {
@@ -357,13 +305,6 @@ impl Recovery {
         if is_covered || vote.kind == VoteKind::Timeout || !self.is_logged_height(vote.height) {
             return;
         }
-        // A reset may have replaced the vote. Otherwise a higher block exists, which stops the voting too.
-        if self.voting_state == VotingState::Voting
-            && self.heads.has_continued()
-            && vote.height > context.chain.height()
-        {
-            return;
-        }
         let is_known = is_epoch_known(&context.chain, vote.height);
         let latest_epoch = context.chain.get_latest_validators().epoch();
         // A verification occupies the event loop, so a peer may cause one failure in each epoch.
@@ -386,7 +327,7 @@ impl Recovery {
             self.halt_node(context, HaltCause::OutdatedRelease { min_version });
         }
         self.poll_trust(context);
-        self.poll_restore_check(context);
+        self.poll_head_check(context);
         if self.is_halted {
             return;
         }
@@ -416,7 +357,7 @@ impl Recovery {
     ) {
         let Some(probe) = &mut self.probe else { return };
         probe.poll(context);
-        if self.restore_check.is_some() {
+        if self.head_check.is_some() {
             return;
         }
         let head_height = context.chain.head.height();
@@ -491,25 +432,7 @@ impl Recovery {
     fn report_rollback(&mut self, context: &mut Context) {
         (self.voting_state, self.has_unrecorded_rollback) = (VotingState::Rejoining, true);
         self.probe.get_or_insert_with(|| Probe::new(context));
-        self.heads.clear_next_hash(context);
         context.outbox.report_event(Event::RollbackDetected);
-    }
-}
-
-/// The validators that have sent one kind of evidence.
-#[derive(Default)]
-struct ValidatorTally(BTreeSet<ValidatorId>);
-
-impl ValidatorTally {
-    /// Returns whether `peer` is a further validator, with which they have a third of stake.
-    fn add_peer(&mut self, context: &Context, peer: PeerId) -> bool {
-        let validators = context.chain.get_latest_validators();
-        validators.find_validator(peer).is_some_and(|id| self.0.insert(id))
-            && has_honest_stake(&validators, validators.sum_stake(self.0.iter().copied()))
-    }
-
-    fn clear(&mut self) {
-        self.0.clear();
     }
 }
 

@@ -57,13 +57,7 @@ impl Fixture {
         let unix_ms = context.timers.unix_ms();
         let record = VoteRecord { height: Height(1), ..VoteRecord::default() };
         let consensus = Consensus::new(&mut context, &record);
-        let recovery = Recovery::new(
-            &mut context,
-            has_log.then_some(&record),
-            None,
-            Default::default(),
-            unix_ms,
-        );
+        let recovery = Recovery::new(&mut context, has_log.then_some(&record), None, unix_ms);
         let mut fixture =
             Self { context, record, consensus, recovery, store, sent_messages: Vec::new() };
         fixture.poll_recovery();
@@ -345,18 +339,18 @@ fn halts_only_the_later_of_two_concurrent_processes() {
         |fixture: &Fixture| SafetyMessage::OtherProcess(fixture.recovery.duplicates.own_process);
     assert_eq!(later.receive_message(build_report(&earlier)), None);
     assert_eq!(later.receive_message(build_report(&later)), None);
-    let Some(SafetyMessage::Objection(objection)) = earlier.receive_message(build_report(&later))
+    let Some(SafetyMessage::HaltRequest(request)) = earlier.receive_message(build_report(&later))
     else {
         panic!("the earlier process must object");
     };
     let halt_flags = [&mut earlier, &mut later, &mut restarted].map(|fixture| {
-        fixture.receive_message(SafetyMessage::RelayedObjection(objection));
+        fixture.receive_message(SafetyMessage::RelayedHaltRequest(request));
         fixture.recovery.is_halted
     });
     assert_eq!(halt_flags, [false, true, false]);
 
-    let forged = Objection { process: restarted.recovery.duplicates.own_process, ..objection };
-    restarted.receive_message(SafetyMessage::RelayedObjection(forged));
+    let forged = HaltRequest { process: restarted.recovery.duplicates.own_process, ..request };
+    restarted.receive_message(SafetyMessage::RelayedHaltRequest(forged));
     assert!(!restarted.recovery.is_halted && restarted.has_banned_peer());
 }
 
@@ -397,14 +391,15 @@ fn halts_only_on_two_valid_commits_that_conflict() {
 }
 
 #[test]
-fn ignores_an_objection_by_a_revoked_key() {
+fn ignores_a_halt_request_by_a_revoked_key() {
     let (mut fixture, new_key_id) = (Fixture::start_voting(), ValidatorId(9));
     fixture.learn_rotation(new_key_id);
     let process = fixture.recovery.duplicates.own_process;
     let digest = duplicate::compute_digest(&fixture.context, process);
     for (key_id, expected) in [(ValidatorId(0), false), (new_key_id, true)] {
         let signature = derive_network_key(key_id).sign(&digest);
-        fixture.receive_message(SafetyMessage::RelayedObjection(Objection { process, signature }));
+        fixture
+            .receive_message(SafetyMessage::RelayedHaltRequest(HaltRequest { process, signature }));
         assert_eq!([fixture.recovery.is_halted, fixture.has_banned_peer()], [expected, false]);
     }
 }

@@ -91,14 +91,6 @@ impl BlockSync {
         }
     }
 
-    /// Returns the stake whose claims are at least halfway from the head to `checkpoint_height`. They can be
-    /// older than that checkpoint.
-    pub fn sum_ahead_stake(&self, chain: &HeightContext, checkpoint_height: Height) -> u64 {
-        let min_height = chain.height().0.midpoint(checkpoint_height.0);
-        let claims = self.claimed_heights.iter().filter(|(_, height)| height.0 >= min_height);
-        chain.get_latest_validators().sum_stake(claims.map(|(&id, _)| id))
-    }
-
     /// Returns whether a peer has claimed a higher head.
     pub fn is_behind(&self) -> bool {
         !self.claimed_heights.is_empty()
@@ -116,8 +108,7 @@ impl BlockSync {
         (self.asked_claim, self.unlinked, self.link_attempt_count) = (None, None, 0);
     }
 
-    /// With `must_replay`, requests ask for a checkpoint only if the peer has pruned the next block.
-    pub fn poll(&mut self, context: &mut Context, must_replay: bool) {
+    pub fn poll(&mut self, context: &mut Context) {
         if self.is_verifying {
             return;
         }
@@ -130,7 +121,7 @@ impl BlockSync {
             }
             let peer = self.choose_claimant(context, attempt_index);
             self.asked_claim = peer.map(|peer| (peer, self.claimed_heights[&peer]));
-            self.send_request(context, peer, must_replay);
+            self.send_request(context, peer);
         }
         let (first_delay_ms, timeout_ms, peer_count) = match context.chain.validator_id() {
             Some(_) => (STALLED_DELAY_MS, REQUEST_TIMEOUT_MS, 1),
@@ -144,7 +135,7 @@ impl BlockSync {
                     context.chain.get_latest_validators().iter_validators(),
                     attempt_index,
                 );
-                self.send_request(context, peer, must_replay);
+                self.send_request(context, peer);
             }
         }
     }
@@ -230,12 +221,7 @@ impl BlockSync {
         }
     }
 
-    fn send_request(
-        &mut self,
-        context: &mut Context,
-        peer: Option<ValidatorId>,
-        must_replay: bool,
-    ) {
+    fn send_request(&mut self, context: &mut Context, peer: Option<ValidatorId>) {
         let Some(peer) = peer else { return };
         let is_replay_failing = self.behind_retry.attempt_count > MAX_REPLAY_ATTEMPTS;
         // Peers that have the next blocks may all lack those that link them to the latest epoch.
@@ -253,7 +239,7 @@ impl BlockSync {
         }
         let request = Request::Blocks {
             first_height: context.chain.height(),
-            min_skipped_blocks: if must_replay { u64::MAX } else { self.min_skipped_blocks },
+            min_skipped_blocks: self.min_skipped_blocks,
         };
         context.send([peer], Message::Request(request));
         // A peer that has pruned the requested blocks offers a nearer checkpoint. Taking it leaves

@@ -7,7 +7,7 @@ use std::time::Duration;
 use basalt_chain::ChainHead;
 use basalt_runtime::testing::{TestConfig, TestLedger, derive_consensus_key, derive_network_key};
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};
-use basalt_types::{ChainSpec, Height, PeerId, ValidatorId};
+use basalt_types::{ChainSpec, Height, PeerId, ProtocolVersion, ShardId, ValidatorId};
 
 use crate::{
     Action, HeightMessage, Input, Job, Lane, Message, Node, NodeSetup, Now, ProtocolConfig, Role,
@@ -56,6 +56,19 @@ fn read_clocks(monotonic: Duration) -> Now {
     Now { monotonic, unix_ms: START_UNIX_MS + monotonic.as_millis() as u64 }
 }
 
+/// Returns the head at height 0 of a chain like that of [`LEDGER`], whose genesis has `version`.
+pub fn build_genesis_head(version: ProtocolVersion) -> ChainHead {
+    let mut genesis = LEDGER.spec().genesis().clone();
+    (genesis.version, genesis.parameters) =
+        (version, genesis.parameters.convert_to_version(version));
+    ChainHead::from_genesis(Arc::new(ChainSpec::new(genesis).unwrap()))
+}
+
+pub fn open_store(spec: &ChainSpec, shards: &[ShardId]) -> Store {
+    let disk = Arc::new(MemoryFileSystem::new());
+    Store::open(disk, spec.chain_id(), shards, StoreOptions::default()).unwrap()
+}
+
 fn build_role(id: ValidatorId) -> Role {
     let consensus_key = Arc::new(derive_consensus_key(id));
     Role::Validator { id, consensus_key, network_key: derive_network_key(id) }
@@ -75,8 +88,7 @@ impl TestNode {
     /// Like [`Self::open`], for a chain with the validators and shards of `ledger`.
     pub fn open_with_ledger(id: ValidatorId, spec: Arc<ChainSpec>, ledger: &TestLedger) -> Self {
         let role = build_role(id);
-        let (disk, shards) = (Arc::new(MemoryFileSystem::new()), role.get_shards(&spec));
-        let store = Store::open(disk, spec.chain_id(), shards, StoreOptions::default()).unwrap();
+        let store = open_store(&spec, role.get_shards(&spec));
         for stored in store.iter_shards() {
             stored.snapshots().write(&ledger.states[stored.shard().as_index()].freeze()).unwrap();
         }
@@ -168,7 +180,7 @@ impl TestNode {
         }
     }
 
-    fn handle_input(&mut self, input: Input) {
+    pub fn handle_input(&mut self, input: Input) {
         self.node.handle(read_clocks(self.now), input);
         for action in self.node.take_actions() {
             match action {

@@ -14,25 +14,36 @@ const PEER: ValidatorId = ValidatorId(1);
 
 /// Returns a child of `parent` with a commit of all validators except [`NODE`].
 pub(super) fn certify_block(parent: &ChainHead, timestamp_ms: u64) -> FinalizedBlock {
-    let proposer = parent.duties().get_proposer(Round(1));
-    let block = parent.build_block(proposer, timestamp_ms, BlockBody::default()).unwrap();
-    FinalizedBlock { commit: sign_commit(&block.header), block: block.into() }
+    certify_versioned_block(parent, parent.duties().get_block_version(), timestamp_ms)
+}
+
+/// Like [`certify_block`], for a block of `version`.
+pub(super) fn certify_versioned_block(
+    parent: &ChainHead,
+    version: ProtocolVersion,
+    timestamp_ms: u64,
+) -> FinalizedBlock {
+    let proposers = (1..).map(|round| parent.duties().get_proposer(Round(round)));
+    let proposer = proposers.take(8).find(|&id| id != parent.duties().get_base_proposer()).unwrap();
+    let body = BlockBody { version, ..BlockBody::default() };
+    let block = parent.build_block(proposer, timestamp_ms, body).unwrap();
+    FinalizedBlock { commit: sign_commit(parent.spec(), &block.header), block: block.into() }
 }
 
 /// Returns a commit of all validators except [`NODE`].
-pub(super) fn sign_commit(header: &BlockHeader) -> Commit {
+pub(super) fn sign_commit(spec: &ChainSpec, header: &BlockHeader) -> Commit {
     let kind = VoteKind::Precommit(header.compute_hash());
     let vote = Vote { height: header.height, round: Round(1), kind };
-    let digest = SigningPayload::Vote(vote).compute_digest(LEDGER.spec().signing_domain());
-    let shares = (1..8).map(|id| derive_consensus_key(ValidatorId(id)).sign_share(&digest));
-    let signature = LEDGER
-        .spec()
-        .genesis_validators()
-        .scheme()
-        .aggregate_shares(&Vec::from_iter(shares))
-        .unwrap();
-    let precommits = AggregateSignature { signers: Bitmap::from_indexes(8, 1..8), signature };
-    Commit { round: vote.round, precommits }
+    let digest = SigningPayload::Vote(vote).compute_digest(spec.get_signing_domain(header.height));
+    Commit { round: vote.round, precommits: sign_digest(digest, 1..8) }
+}
+
+/// Returns the signatures of the genesis keys of the validators with `ids`.
+pub(super) fn sign_digest(digest: Hash, ids: std::ops::Range<u16>) -> AggregateSignature {
+    let shares = ids.clone().map(|id| derive_consensus_key(ValidatorId(id)).sign_share(&digest));
+    let scheme = LEDGER.spec().genesis_validators().scheme();
+    let signature = scheme.aggregate_shares(&Vec::from_iter(shares)).unwrap();
+    AggregateSignature { signers: Bitmap::from_indexes(8, ids.map(usize::from)), signature }
 }
 
 fn receive_head(voter: &mut TestNode, timestamp_ms: u64) -> Message {

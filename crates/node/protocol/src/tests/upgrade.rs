@@ -91,7 +91,7 @@ fn asks_for_a_newer_release_once_it_has_the_proof_of_the_activation_although_it_
             chain_state_hash: EpochProof::compute_commitment(&state_hash, &change),
             ..certify_block(&GENESIS, 1000).block.header.clone()
         };
-        let last_header = FinalizedHeader { commit: sign_commit(&header), header };
+        let last_header = FinalizedHeader { commit: sign_commit(&spec, &header), header };
         let mut node = TestNode::open_with_spec(ValidatorId(0), spec.into());
         node.node.context.request_epoch_proofs(PeerId(1));
         let proofs = vec![EpochProof { last_header, state_hash, change }];

@@ -1,6 +1,5 @@
 //! Tests of the store through its public interface, in memory and on real files.
 
-mod branch_record;
 mod disk;
 mod format;
 mod payment_pages;

@@ -417,7 +417,6 @@ impl Simulation {
                 self.restart_halted_original(identity);
             }
             Event::FinalizedBlocksMissing { .. } => self.counters.add("node.blocks_missing", 1),
-            Event::ReplacedBlockIgnored { .. } => self.counters.add("node.replaced_block", 1),
             Event::CommitteeGrown { .. } => self.counters.add("node.committee_grown", 1),
             Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
             Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),

@@ -176,7 +176,7 @@ fn node_that_has_stored_a_forged_block_halts_once_it_reaches_honest_validators()
         }
     }
     let causes = [VALIDATOR, OBSERVER].map(|node| simulation.get_halt_cause(node));
-    assert_eq!(causes, [None, Some(HaltCause::ReplacedBackup { height: Height(2) })]);
+    assert_eq!(causes, [None, Some(HaltCause::ReplacedHead { height: Height(2) })]);
 }
 
 #[test]
