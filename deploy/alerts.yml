@@ -33,6 +33,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} halted because the chain has forked. Stop payouts."
+      - alert: BasaltChainRestarted
+        expr: basalt_halted{cause="chain_restarted"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} halted because it has missed a restart of the chain. Run basalt recovery join."
+      - alert: BasaltTrustExpired
+        expr: basalt_halted{cause="trust_expired"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} halted because no third of stake has confirmed its validators for 14 days."
       - alert: BasaltDuplicateProcess
         expr: basalt_halted{cause="duplicate_process"} > 0
         labels: {severity: critical}

@@ -12,8 +12,16 @@ use rand_chacha::ChaCha8Rng;
 const DEFAULT_MUTATION_COUNT: u64 = 2000;
 const BOUNDARY_VALUES: [u64; 8] = [0, 1, 127, 255, 65_535, u32::MAX as u64, 1 << 63, u64::MAX];
 /// The targets whose inputs a peer or an API client chooses, and that have lists with a `u32` length.
-const REMOTE_TARGETS: [&str; 7] =
-    ["message", "block", "checkpoint", "chunk", "peer-query", "peer-reply", "api-request"];
+const REMOTE_TARGETS: [&str; 8] = [
+    "message",
+    "block",
+    "checkpoint",
+    "chunk",
+    "peer-query",
+    "peer-reply",
+    "api-request",
+    "restart-notice",
+];
 /// Repetitions of these are the shortest encodings of the first variants of each element type.
 const ELEMENT_PATTERNS: [&[u8]; 4] = [&[0], &[1], &[1, 0], &[2, 0]];
 /// At this size, twice the permitted growth per input byte exceeds the fixed allowance.

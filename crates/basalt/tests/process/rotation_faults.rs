@@ -3,11 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use basalt_config::Home;
+use basalt_types::Height;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::epochs::{NETWORK, VALIDATOR_COUNT, approve_change, get_json};
-use crate::harness::{Network, NetworkOptions, Relay, wait_for_value, wait_until};
+use crate::harness::{Network, NetworkOptions, Relay, open_store, wait_for_value, wait_until};
 
 /// The heads at which a fault must occur, relative to the first height of the epoch.
 const HEAD_OFFSETS: [i64; 4] = [-3, -2, -1, 0];
@@ -181,4 +182,54 @@ async fn resumes_after_a_pause_at_each_height_around_a_rotation() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn resumes_after_a_partition_at_each_height_around_a_rotation() {
     assert_recovery_at_each_height(Fault::Partition).await;
+}
+
+/// A power loss can leave the last block of an epoch only on a machine whose key that block revokes.
+#[tokio::test]
+async fn old_machine_of_a_rekeyed_validator_serves_the_last_block_of_its_epoch_and_exits() {
+    let options =
+        NetworkOptions { init_arguments: "--block-interval-ms 250", ..Default::default() };
+    let mut network = Network::start(options).await;
+    let mut indexes = network.list_node_indexes();
+    indexes.sort_by_key(|&index| network.ledger.file.nodes[index].stake);
+    let [rekeyed, behind, source] = [indexes[0], indexes[1], indexes[2]];
+    let get_field = async |url: &str, path: &str, pointer: &str| {
+        get_json(format!("{url}{path}")).await?.pointer(pointer)?.as_u64()
+    };
+    let [behind_url, source_url] =
+        [behind, source].map(|index| network.ledger.file.nodes[index].api_url.to_string());
+    network.ledger.wait_for_blocks(33).await;
+    let init = "validator init --home new --peer-address 127.0.0.1:1 --api-url http://127.0.0.1:2";
+    network.workspace.run_command(init);
+    let edits = format!("--rotate-keys {rekeyed}=new/descriptor.json");
+    let submit = approve_change(&network, "change.json", &edits);
+    let mut submission = network.workspace.spawn_command("submit", &submit);
+    let first_height = wait_for_value("the epoch is scheduled", async || {
+        get_field(&source_url, "/v1/validators", "/pending_change/first_height").await
+    })
+    .await;
+    network.kill_nodes([rekeyed, behind]);
+    assert!(submission.wait_for_exit().await.success(), "{}", submission.read_output());
+    network.stop_all_nodes().await;
+
+    let [old_store, source_store] = [rekeyed, source]
+        .map(|index| open_store(&network.workspace.resolve_path(&network.get_home(index))));
+    for height in (1..first_height).map(Height) {
+        let block = source_store.blocks().get(&height).unwrap().unwrap();
+        old_store.blocks().put(height, &block).unwrap();
+    }
+    old_store.blocks().sync().unwrap();
+    drop((old_store, source_store));
+    let (home, epochs) =
+        (network.get_home(rekeyed), network.workspace.read_file("net/genesis.epochs.json"));
+    network.workspace.write_file(&format!("{home}/genesis.epochs.json"), epochs);
+
+    network.spawn_node(behind);
+    let mut old_machine = network.workspace.spawn_command("old", &format!("node --home {home}"));
+    wait_until("the other validator has the last block", async || {
+        get_field(&behind_url, "/v1/status", "/head_height").await == Some(first_height - 1)
+    })
+    .await;
+    assert!(!old_machine.wait_for_exit().await.success());
+    assert!(old_machine.read_output().contains("error: a change has revoked network key"));
 }
