@@ -108,6 +108,8 @@ tests:
     input_series:
       - {series: 'basalt_halted{instance="copy",cause="duplicate_process"}', values: 1x6}
       - {series: 'basalt_halted{instance="forked",cause="conflicting_commits"}', values: 1x6}
+      - {series: 'basalt_halted{instance="missed",cause="chain_restarted"}', values: 1x6}
+      - {series: 'basalt_halted{instance="isolated",cause="trust_expired"}', values: 1x6}
       - {series: 'basalt_missing_block_reports_total{instance="outdated"}', values: 0+1x6}
       - {series: 'basalt_missing_block_reports_total{instance="recovered"}', values: 0 0 0 1 1 1 1}
     alert_rule_test:
@@ -116,6 +118,16 @@ tests:
         exp_alerts:
           - exp_labels: {instance: copy, cause: duplicate_process, severity: critical}
             exp_annotations: {summary: copy halted because another process uses its keys.}
+      - eval_time: 0m
+        alertname: BasaltChainRestarted
+        exp_alerts:
+          - exp_labels: {instance: missed, cause: chain_restarted, severity: critical}
+            exp_annotations: {summary: missed halted because it has missed a restart of the chain. Run basalt recovery join.}
+      - eval_time: 0m
+        alertname: BasaltTrustExpired
+        exp_alerts:
+          - exp_labels: {instance: isolated, cause: trust_expired, severity: critical}
+            exp_annotations: {summary: isolated halted because no third of stake has confirmed its validators for 14 days.}
       - eval_time: 0m
         alertname: BasaltConflictingCommits
         exp_alerts:
