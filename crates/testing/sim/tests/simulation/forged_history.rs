@@ -60,7 +60,7 @@ fn replace_synced_blocks(simulation: &mut Simulation, target: PeerId, messages: 
 }
 
 /// Erases the disk of `target`, sends it `messages`, and requires that it then stores the whole chain.
-fn check_replay(mut simulation: Simulation, target: PeerId, messages: Vec<Message>) {
+pub fn check_replay(mut simulation: Simulation, target: PeerId, messages: Vec<Message>) {
     replace_synced_blocks(&mut simulation, target, Vec::new());
     simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [target], SECOND);
     simulation.run_for(20 * SECOND).unwrap();

@@ -7,9 +7,9 @@ use basalt_protocol::{HaltCause, Message, SafetyMessage};
 use basalt_sim::{
     FaultKind, Outage, PlannedRestart, Scenario, Simulation, Violation, build_rotation,
 };
-use basalt_types::{AccountId, Feature, Height, PeerId, ShardId, ValidatorId};
+use basalt_types::{AccountId, Feature, Height, PeerId, ProtocolVersion, ShardId, ValidatorId};
 
-use crate::forged_history::forge_block;
+use crate::forged_history::{check_replay, forge_block};
 use crate::support::*;
 
 const MISSED_VALIDATOR: PeerId = PeerId(6);
@@ -33,12 +33,12 @@ fn wait_for_height(simulation: &mut Simulation, height: Height) -> TestResult {
     simulation.run_until(90 * SECOND, |state| state.head().height() >= height)
 }
 
-/// Runs for `duration`, during which nodes may halt and ban the sender of forged messages.
+/// Runs for `duration`, during which nodes may halt.
 fn run_through_halts(simulation: &mut Simulation, duration: Duration) -> TestResult {
     let end = simulation.now() + duration;
     while simulation.now() < end {
         match simulation.run_for(end - simulation.now()) {
-            Err(Violation::Halted { .. } | Violation::HonestPeerBanned { .. }) => {}
+            Err(Violation::Halted { .. }) => {}
             result => result?,
         }
     }
@@ -47,7 +47,8 @@ fn run_through_halts(simulation: &mut Simulation, duration: Duration) -> TestRes
 
 #[test]
 fn restored_network_continues_with_an_empty_block_of_version_5() -> TestResult {
-    let mut simulation = start_chain(build_scenario())?;
+    let genesis_version = ProtocolVersion::V4;
+    let mut simulation = start_chain(Scenario { genesis_version, ..build_scenario() })?;
     let height = simulation.head().height().saturating_sub(5);
     assert!(simulation.head().state().snapshot_cycles().find_certified(ShardId(0)).is_some());
     simulation.restart_chain(plan_restart(5))?;
@@ -195,13 +196,10 @@ fn restart_ends_a_fork_although_the_other_branch_has_valid_commits() -> TestResu
     let (first, forged) =
         (simulation.blocks()[0].finalized.clone(), forge_block(&simulation, Height(2)).0);
     let heads = [&forged, &simulation.blocks()[1].finalized].map(|one| one.to_finalized_header());
-    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+    simulation.set_interceptor(Some(Box::new(move |from, _, message| {
         let mut messages = vec![message.clone()];
         if from == PeerId(0) {
             messages.push(Message::Safety(SafetyMessage::Conflict(heads.clone().into())));
-        }
-        if to == OBSERVER && matches!(message, Message::Blocks(_)) && from.0 < 2 {
-            messages = vec![Message::Blocks(vec![first.clone(), forged.clone()])];
         }
         messages.into_iter().map(|message| (Duration::ZERO, message)).collect()
     })));
@@ -211,10 +209,6 @@ fn restart_ends_a_fork_although_the_other_branch_has_valid_commits() -> TestResu
 
     simulation.restart_chain(PlannedRestart { follows_fork: true, ..plan_restart(0) })?;
     simulation.run_for(15 * SECOND)?;
-    for _ in 0..8 {
-        simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [OBSERVER], SECOND);
-        run_through_halts(&mut simulation, 5 * SECOND)?;
-    }
-    simulation.set_interceptor(None);
-    simulation.run_until_recovered()
+    check_replay(simulation, OBSERVER, vec![Message::Blocks(vec![first, forged])]);
+    Ok(())
 }
