@@ -28,7 +28,7 @@ pub use chunk::{
     encode_witness, initialize_coding_tables,
 };
 pub use consensus::Voter;
-pub use consensus::write_ahead::{load_epochs, load_head, load_vote_height, reset_vote_record};
+pub use consensus::write_ahead::{load_epochs, load_head, reset_vote_record};
 pub use context::config::{ProtocolConfig, RetentionError};
 pub use context::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
 pub use context::interface::{

@@ -49,11 +49,6 @@ impl VoteRecord {
     }
 }
 
-/// Returns the height of the vote record, or `None` if the log is missing, corrupt or outdated.
-pub fn load_vote_height(store: &Store) -> Result<Option<Height>, StoreError> {
-    Ok(VoteRecord::load(store)?.map(|record| record.height))
-}
-
 /// Records that the validator has signed nothing at `height` or above. If that is false, it may
 /// sign twice and counts as faulty stake.
 pub fn reset_vote_record(store: &Store, height: Height) -> Result<(), StoreError> {
