@@ -369,7 +369,9 @@ impl Membership {
             .zip(self.home.config.network.public_address.as_ref());
         if Instant::now() >= self.next_request_at {
             let mut recipients = announcement.map_or_else(Vec::new, |(key_index, address)| {
-                self.own_record_requests.select_recipients(key_index, address, peers.clone())
+                let connections =
+                    peers.iter().filter_map(|&peer| Some((peer, network.get_connection_id(peer)?)));
+                self.own_record_requests.select_recipients(key_index, address, connections)
             });
             // One message has all ids, because a peer handles one request in each poll interval.
             let mut ids = Vec::from_iter(own_id.filter(|_| !recipients.is_empty()));

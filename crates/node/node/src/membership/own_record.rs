@@ -1,7 +1,8 @@
 //! Selects the peers that a validator asks for its own address record.
 //!
 //! A peer can hold a record that outranks the validator's current one, if the home has lost that
-//! record. The validator signs a higher one once it has received it.
+//! record. The validator signs a higher one once it has received it. Another process of the validator
+//! can leave such a record too. It takes over the connection to do so, so each new connection gets the requests.
 
 use std::collections::BTreeMap;
 
@@ -15,25 +16,29 @@ const MAX_REQUESTS_PER_PEER: u8 = 3;
 pub(super) struct OwnRecordRequests {
     /// The key index and the address that `request_counts` applies to.
     announcement: (usize, String),
-    request_counts: BTreeMap<PeerId, u8>,
+    /// The id of the latest connection to each peer, and the requests on it.
+    request_counts: BTreeMap<PeerId, (u64, u8)>,
 }
 
 impl OwnRecordRequests {
-    /// Returns the `peers` to ask now, and counts a request to each. The counts restart if
+    /// Returns the `peers` to ask now, which come with their connection ids, and counts a request to each. The counts restart if
     /// `key_index` or `address` differs from the previous call.
     pub fn select_recipients(
         &mut self,
         key_index: usize,
         address: &str,
-        peers: impl IntoIterator<Item = PeerId>,
+        peers: impl IntoIterator<Item = (PeerId, u64)>,
     ) -> Vec<PeerId> {
         let announcement = (key_index, address.to_owned());
         if self.announcement != announcement {
             *self = Self { announcement, request_counts: BTreeMap::new() };
         }
         let mut recipients = Vec::new();
-        for peer in peers {
-            let request_count = self.request_counts.entry(peer).or_default();
+        for (peer, connection_id) in peers {
+            let (known_id, request_count) = self.request_counts.entry(peer).or_default();
+            if std::mem::replace(known_id, connection_id) != connection_id {
+                *request_count = 0;
+            }
             if *request_count < MAX_REQUESTS_PER_PEER {
                 *request_count += 1;
                 recipients.push(peer);
@@ -62,6 +67,7 @@ mod tests {
         validators: Arc<ValidatorSet>,
         book: AddressBook,
         requests: OwnRecordRequests,
+        connection_id: u64,
     }
 
     impl TestNode {
@@ -75,7 +81,7 @@ mod tests {
                     AddressRecord::sign(&CHAIN_ID, &key, VALIDATOR, sequence, address.into());
                 book.insert_record(record, &validators);
             }
-            Self { validators, book, requests: OwnRecordRequests::default() }
+            Self { validators, book, requests: OwnRecordRequests::default(), connection_id: 0 }
         }
 
         /// Runs one request interval with `peer`, and returns whether it signed a record.
@@ -85,7 +91,11 @@ mod tests {
             for record in self.book.list_records([VALIDATOR]) {
                 peer.book.insert_record(record, &self.validators);
             }
-            for _ in self.requests.select_recipients(0, address, [ValidatorId(0).into()]) {
+            for _ in self.requests.select_recipients(
+                0,
+                address,
+                [(ValidatorId(0).into(), self.connection_id)],
+            ) {
                 for record in peer.book.list_records([VALIDATOR]) {
                     self.book.insert_own_record(record, &self.validators);
                 }
@@ -118,10 +128,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn keeps_its_address_after_the_replaced_machine_has_run_again() {
         let [mut peer, mut current, mut replaced] = [None; 3].map(TestNode::new);
         let mut run_node = |node: &mut TestNode, address| {
+            // A peer has one connection for each validator, so each process displaces the other's.
+            node.connection_id += 1;
             for _ in 0..=MAX_REQUESTS_PER_PEER {
                 node.exchange_records(address, &mut peer);
             }
@@ -129,7 +140,7 @@ mod tests {
         run_node(&mut current, "new:1");
         run_node(&mut replaced, "old:1");
         run_node(&mut current, "new:1");
-        assert_eq!(peer.book.find_address(VALIDATOR).unwrap(), "new:1", "known issue");
+        assert_eq!(peer.book.find_address(VALIDATOR).unwrap(), "new:1");
     }
 
     #[test]
@@ -142,7 +153,7 @@ mod tests {
             (0, "b:1", 0, 3),
             (1, "b:1", 0, 3),
         ] {
-            let peers = [ValidatorId(peer).into()];
+            let peers = [(ValidatorId(peer).into(), 1)];
             let recipients =
                 (0..9).flat_map(|_| requests.select_recipients(key_index, address, peers));
             assert_eq!(recipients.count(), expected_count);
