@@ -1,10 +1,11 @@
-"""Fixtures that run a local network for the Python tests."""
+"""Provides the SDK's extension module and local networks to the Python tests."""
 
 import json
 import os
 import shutil
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -15,6 +16,8 @@ from typing import Any
 import pytest
 
 REPOSITORY_ROOT = Path(__file__).parent
+BUILD_DIRECTORY = REPOSITORY_ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
+EXTENSION_LINK = REPOSITORY_ROOT / "clients/python/src/basalt_ledger/_native.abi3.so"
 STARTUP_TIMEOUT_SECONDS = 180
 SHUTDOWN_TIMEOUT_SECONDS = 60
 
@@ -29,13 +32,27 @@ class Localnet:
     api_urls: list[str]
 
 
+def link_extension() -> None:
+    """Link the extension of the dev build into the package. BASALT_BINARY skips that build."""
+    suffix = "dylib" if sys.platform == "darwin" else "so"
+    library = BUILD_DIRECTORY / f"libbasalt_python.{suffix}"
+    if "BASALT_BINARY" not in os.environ or not library.exists():
+        command = ["cargo", "build", "--quiet", "-p", "basalt", "-p", "basalt-python"]
+        subprocess.run(command, cwd=REPOSITORY_ROOT, check=True)
+    if EXTENSION_LINK.resolve() != library.resolve():
+        EXTENSION_LINK.unlink(missing_ok=True)
+        EXTENSION_LINK.symlink_to(library)
+
+
+# pytest imports the SDK's conftest.py before it calls any hook.
+if "PYTEST_XDIST_WORKER" not in os.environ:
+    link_extension()
+
+
 @pytest.fixture(scope="session")
 def basalt_binary() -> Path:
-    """Return the path in BASALT_BINARY, or build the binary with the dev profile."""
-    if configured_path := os.environ.get("BASALT_BINARY"):
-        return Path(configured_path).resolve()
-    subprocess.run(["cargo", "build", "--quiet", "-p", "basalt"], cwd=REPOSITORY_ROOT, check=True)
-    return REPOSITORY_ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug" / "basalt"
+    """Return the path in BASALT_BINARY, or that of the dev build."""
+    return Path(os.environ.get("BASALT_BINARY") or BUILD_DIRECTORY / "basalt").resolve()
 
 
 def require_program(name: str) -> str:

@@ -1,6 +1,6 @@
 """Time each feature through each interface, on 8 validator processes with 2 shards.
 
-Prints a Markdown table of medians. Run it with PYTHONPATH=clients/python/src, after
+Prints a Markdown table of medians. Run it after `pip install ./clients/python`,
 `cargo build --release -p basalt` and `cargo build --release -p basalt-client --examples`.
 """
 
@@ -31,7 +31,6 @@ from basalt_ledger import (
     Transfer,
     format_account_id,
 )
-from basalt_ledger.encoding import encode_list
 
 T = TypeVar("T")
 
@@ -121,9 +120,8 @@ def encode_batch(client: Client, transfer_count: int, media_type: str) -> bytes:
     chain_id, attempts = client.genesis.chain_id, sign_transfers(client, transfer_count)
     time.sleep(2)  # The previous batch leaves the mempool.
     if media_type == "octet-stream":
-        return chain_id + encode_list(
-            [bytes.fromhex(item.transaction_hex + item.signature_hex) for item in attempts]
-        )
+        digits = "".join(item.transaction_hex + item.signature_hex for item in attempts)
+        return chain_id + len(attempts).to_bytes(4, "little") + bytes.fromhex(digits)
     operation = {"type": "transfer", "to": format_account_id(21), "currency": "USD", "amount": "1"}
     transactions = [
         {"from": item.sender, "expiry_height": item.expiry_height, "operation": operation}

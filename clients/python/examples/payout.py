@@ -5,19 +5,14 @@ A payout is its sender and its --payout-id. Reruns with that name, by this progr
 """
 
 import argparse
-import sqlite3
+import signal
 import sys
-from datetime import UTC, date, datetime, time
 from pathlib import Path
 from typing import NoReturn
 
-from basalt_ledger import BasaltError, Receipt, SigningKey, Transfer
-from basalt_ledger.keys import has_secret_key_prefix, redact_secret_keys
-from basalt_ledger.payout_files import read_rows
-from basalt_ledger.payout_history import ChunkClient
-from basalt_ledger.payout_ids import DERIVED_NAME_PREFIX, Row, fold_name
-from basalt_ledger.payout_journals import settle_journal
-from basalt_ledger.payouts import Payout
+from basalt_ledger import BasaltError, Client, Receipt, SigningKey, Transfer
+from basalt_ledger.keys import redact_secret_keys
+from basalt_ledger.payouts import Payout, Row, read_rows
 
 
 class RedactingParser(argparse.ArgumentParser):
@@ -31,16 +26,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--network", type=Path, default=Path("localnet/network.json"))
     parser.add_argument("--sender", required=True, help="the sender's account id")
     parser.add_argument("--key", type=Path, required=True, help="the sender's key file")
-    identity = parser.add_mutually_exclusive_group()
-    identity.add_argument("--payout-id", help="the payout's name, such as salaries-2027-01")
-    identity.add_argument("--journal", type=Path, help="finish a payout of an earlier release")
-    parser.add_argument("--date", type=parse_date, help="the --date of that earlier payout")
-    parser.add_argument(
-        "--accept-earlier-run",
-        action="store_true",
-        help="state that release 0.3.0 has run this file with these ids, and has continued no "
-        "other journal with equal rows",
-    )
+    parser.add_argument("--payout-id", help="the payout's name, such as salaries-2027-01")
+    parser.add_argument("--currency", help="the currency of a file without that column")
+    parser.add_argument("--ignore-column", action="append", default=[], metavar="NAME")
+    parser.add_argument("--ignore-title", action="append", default=[], metavar="TEXT")
+    parser.add_argument("--journal", help=argparse.SUPPRESS)
     parser.add_argument(
         "--new-payments",
         action="store_true",
@@ -52,33 +42,19 @@ def parse_arguments() -> argparse.Namespace:
         help="state that this is the file that the payout has paid, with other references",
     )
     parser.add_argument(
-        "--trust-statement",
-        action="store_true",
-        help="state that one replica is honest, so that statements replace the proofs of past ids",
-    )
-    parser.add_argument(
         "--allow-hex-text",
         action="store_true",
         help="accept a value of 64 hexadecimal digits, which is public and no secret key",
     )
     arguments = parser.parse_args()
-    if has_secret_key_prefix(arguments.payout_id or ""):
-        parser.error("--payout-id is a secret key")
-    if arguments.payout_id is None and not arguments.journal:
+    if arguments.journal:
+        parser.error("finish a payout with the --journal of 0.1.0 or 0.2.0 with release 0.4.0")
+    if arguments.payout_id is None:
         parser.error(
             "name the payout with --payout-id. If a release before 0.3.0 has run this file, a name "
-            "would start a second payout: pass that run's --journal, or remove the rows it paid"
+            "would start a second payout: finish it with release 0.4.0, or remove the rows it paid"
         )
-    if fold_name(arguments.payout_id or "").startswith(DERIVED_NAME_PREFIX):
-        parser.error("only its --journal identifies a payout whose name starts with unnamed-")
-    if arguments.date and not arguments.journal:
-        parser.error("--date needs --journal; only its --payout-id identifies a new payout")
     return arguments
-
-
-def parse_date(text: str) -> int:
-    """Return the Unix time in milliseconds at which the date `text` starts in UTC."""
-    return 1000 * int(datetime.combine(date.fromisoformat(text), time(), UTC).timestamp())
 
 
 def describe_result(row: Row, receipt: Receipt | None) -> str:
@@ -93,45 +69,35 @@ def describe_result(row: Row, receipt: Receipt | None) -> str:
 
 def main() -> int:
     arguments = parse_arguments()
-    sender, payout_id = arguments.sender, arguments.payout_id
+    # A container's first process has no default action for SIGTERM.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("error: terminated; run the payout again"))
     key = SigningKey.from_file(arguments.key)
-    with ChunkClient.from_network_file(arguments.network) as client:
-        client.track_branch()  # Also learns the currencies that were added after the genesis.
-        rows = all_rows = read_rows(
-            client.genesis, arguments.file, allow_hex_text=arguments.allow_hex_text
+    with Client.from_network_file(arguments.network) as client:
+        client.get_head_height()  # Learns the currencies that were added after the genesis.
+        rows = read_rows(
+            client.genesis,
+            arguments.file,
+            currency=arguments.currency,
+            ignored_columns=arguments.ignore_column,
+            ignored_titles=arguments.ignore_title,
+            allow_hex_text=arguments.allow_hex_text,
         )
-        if arguments.journal:
-            payout_id, rows = settle_journal(
-                client,
-                arguments.journal,
-                sender,
-                rows,
-                arguments.date or 0,
-                accept_earlier_run=arguments.accept_earlier_run,
-            )
-        receipts: list[Receipt | None] = []
-        with Payout(
-            arguments.network,
-            sender,
-            payout_id,
+        payout = Payout(
+            client,
+            arguments.sender,
+            arguments.payout_id,
             rows,
             new_payments=arguments.new_payments,
             accept_changed_references=arguments.accept_changed_references,
-            accept_earlier_run=arguments.accept_earlier_run,
-            trust_statement=arguments.trust_statement,
-        ) as payout:
-            receipts += payout.pay_rows(key) if rows else []
-        if arguments.journal:
-            client.check_branch()  # A restore may have undone the journal's payments meanwhile.
-    results = dict(zip(map(id, rows), map(describe_result, rows, receipts), strict=True))
-    for row in all_rows:
-        print(f"{row.id or row.transfer.reference!r} {results.get(id(row), 'credited')}")
+        )
+        receipts = payout.pay_rows(key)
+    for row, receipt in zip(rows, receipts, strict=True):
+        print(f"{row.id or row.transfer.reference!r} {describe_result(row, receipt)}")
     sys.stdout.flush()
     credits = [receipt for receipt in receipts if receipt and not receipt.decline_reason]
     new_count = sum(receipt.debit_height > payout.start_height for receipt in credits)
     unpaid_count = len(rows) - len(credits)
-    earlier_count = len(all_rows) - unpaid_count - new_count
-    summary = f"{new_count} paid during this run, {earlier_count} already paid"
+    summary = f"{new_count} paid during this run, {len(credits) - new_count} already paid"
     print(f"{summary}, {unpaid_count} unpaid", file=sys.stderr)
     return 1 if unpaid_count else 0
 
@@ -139,5 +105,5 @@ def main() -> int:
 if __name__ == "__main__":
     try:
         sys.exit(main())
-    except (BasaltError, OSError, ValueError, sqlite3.Error) as error:
+    except (BasaltError, OSError, ValueError) as error:
         sys.exit(redact_secret_keys(f"error: {error}"))

@@ -1,11 +1,14 @@
 import json
+import os
 import threading
 from contextlib import ExitStack, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from uuid import UUID
 
+import httpx
 import pytest
+from blake3 import blake3
 
 from basalt_ledger import (
     Client,
@@ -19,6 +22,9 @@ from basalt_ledger import (
 )
 
 OPENING_BALANCE = 1_000_000_000
+HEADER_DOMAINS = {3: 64, 4: 65}
+SOURCE_DIRECTORY = Path(__file__).parents[1] / "src"
+PROBLEM_FIELDS = {"title": "mock", "detail": "mock", "disposition": "unknown", "retryable": False}
 
 
 @pytest.fixture
@@ -29,6 +35,24 @@ def vectors():
 @pytest.fixture
 def genesis(vectors):
     return Genesis(vectors["genesis"])
+
+
+@pytest.fixture
+def describe_head(genesis):
+    """Return a function that gives the response of `/v1/head` for a header below height 128."""
+
+    def describe_header(proof):
+        header = bytes.fromhex(proof["header"])
+        return {
+            "chain_id": genesis.chain_id.hex(),
+            "height": header[6],
+            "hash": blake3(bytes([HEADER_DOMAINS[header[0]]]) + header).hexdigest(),
+            "timestamp_ms": int.from_bytes(header[39:47], "little"),
+            "header": proof["header"],
+            "commit": proof["commit"],
+        }
+
+    return describe_header
 
 
 @pytest.fixture
@@ -57,7 +81,7 @@ def sign_vector(vectors, genesis):
 
 
 class MockHandler(BaseHTTPRequestHandler):
-    """Answers with the route whose key starts the path: JSON, bytes, or a callback."""
+    """Answers with the route whose key starts the path: JSON, bytes, a response or a callback."""
 
     def do_GET(self):
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
@@ -65,9 +89,18 @@ class MockHandler(BaseHTTPRequestHandler):
         reply = next(reply for key, reply in self.server.routes.items() if path.startswith(key))
         with suppress(ConnectionError):
             if (reply := reply(self) if callable(reply) else reply) is not None:
-                self.send_response(reply.get("status", 200) if isinstance(reply, dict) else 200)
-                self.end_headers()
-                self.wfile.write(json.dumps(reply).encode() if isinstance(reply, dict) else reply)
+                self.send_reply(reply)
+
+    def send_reply(self, reply):
+        status = 200
+        if isinstance(reply, httpx.Response):
+            status, reply = reply.status_code, reply.content
+        elif isinstance(reply, dict):
+            status = reply.get("status", 200)
+            reply = json.dumps(PROBLEM_FIELDS | reply if "code" in reply else reply).encode()
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(reply)
 
     def do_POST(self):
         self.do_GET()
@@ -96,6 +129,34 @@ def start_mock_node(vectors):
 
 
 @pytest.fixture
+def start_proxy(start_mock_node):
+    """Return a function that starts a proxy of `node_url`.
+
+    `edit_response` gets the handler and the node's response, and returns a reply of `MockHandler`.
+    """
+
+    def start_server(node_url, edit_response=lambda _handler, response: response):
+        def forward_request(handler):
+            names = [name for name in ("Accept", "Content-Type") if name in handler.headers]
+            headers = {name: handler.headers[name] for name in names}
+            url, body = node_url + handler.path, handler.body
+            with suppress(httpx.TransportError, RuntimeError):
+                response = http_client.request(handler.command, url, content=body, headers=headers)
+                return edit_response(handler, response)
+
+        return start_mock_node(dict.fromkeys(("", "epochs", "head"), forward_request))
+
+    with httpx.Client(trust_env=False, timeout=60) as http_client:
+        yield start_server
+
+
+@pytest.fixture(scope="session")
+def sdk_environment():
+    """The environment of a program that imports the SDK."""
+    return os.environ | {"PYTHONPATH": str(SOURCE_DIRECTORY)}
+
+
+@pytest.fixture
 def create_client(genesis):
     with ExitStack() as stack:
         yield lambda *nodes, **options: stack.enter_context(
@@ -109,7 +170,7 @@ def client(localnet):
         yield client
 
 
-@pytest.fixture
+@pytest.fixture(scope="session")
 def derive_sender(localnet):
     """Return a function that gives the id and the key of a funded account's number."""
     seed = localnet.network["test_accounts"]["seed"]

@@ -4,7 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from basalt_ledger import Transfer
 from basalt_ledger.payout_files import read_rows
+from basalt_ledger.payout_ids import Row
 
 
 @pytest.fixture
@@ -38,3 +40,12 @@ def test_refuses_the_digits_of_a_secret_key_unless_they_are_allowed(genesis, rea
     assert read_references(f"BP95-1,1,USD,{digits}", allow_hex_text=True) == [digits]
     with pytest.raises(FileNotFoundError, match="<redacted>"):
         read_rows(genesis, Path(digits))
+
+
+def test_skips_only_the_named_titles_and_columns(genesis, tmp_path):
+    (path := tmp_path / "rows.csv").write_text("January\nto,amount,memo\nBP95-1,1.50,rent\n")
+    options = {"currency": "USD", "ignored_columns": ["memo"], "ignored_titles": ["January"]}
+    assert read_rows(genesis, path, **options) == [Row(Transfer("BP95-1", "USD", 150))]
+    for name in options:
+        with pytest.raises(ValueError, match=r"rows\.csv"):
+            read_rows(genesis, path, **{key: options[key] for key in options.keys() - {name}})

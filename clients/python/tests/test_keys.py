@@ -3,7 +3,7 @@
 import pytest
 
 from basalt_ledger import Client, Genesis, OpenAccount, RotateKey, SigningKey
-from basalt_ledger.keys import format_public_key, has_prime_order, parse_public_key, read_key_file
+from basalt_ledger.keys import format_public_key, parse_public_key
 
 
 def test_generates_a_private_file_once(tmp_path):
@@ -12,14 +12,6 @@ def test_generates_a_private_file_once(tmp_path):
     with pytest.raises(FileExistsError):
         SigningKey.generate_file(path)
     assert RotateKey(SigningKey.from_file(path).public_key).public_key == key.public_key
-
-
-def test_generates_no_secret_key_that_passes_for_a_public_key(tmp_path, monkeypatch):
-    seeds = [SigningKey(bytes(32)).public_key, bytes([2]) * 32]
-    assert list(map(has_prime_order, seeds)) == [True, False]
-    monkeypatch.setattr("secrets.token_bytes", lambda _count: seeds.pop(0))
-    SigningKey.generate_file(path := tmp_path / "account.key")
-    assert read_key_file(path)[0] == bytes([2]) * 32
 
 
 def test_opens_unmarked_files_but_never_takes_a_public_key_as_a_new_secret(tmp_path):
@@ -35,7 +27,6 @@ def test_opens_unmarked_files_but_never_takes_a_public_key_as_a_new_secret(tmp_p
         for operation_type in (OpenAccount, RotateKey):
             with pytest.raises(ValueError, match="appears to hold a public key"):
                 operation_type(SigningKey.from_file(path).public_key)
-    assert 0 < sum(map(has_prime_order, seeds)) < 32
 
 
 @pytest.mark.parametrize("prefix", ["", "basalt-secret-key-2:"])
@@ -56,7 +47,6 @@ def test_file_errors_omit_a_damaged_key_that_is_passed_as_a_path(load):
 
 def test_rejects_a_public_key_with_any_changed_digit_or_without_check_digits():
     text = format_public_key(SigningKey(bytes([7]) * 32).public_key)
-    assert text.endswith(".0871f3aa")
     variants = {
         text[:index] + digit + text[index + 1 :]
         for index in range(len(text))

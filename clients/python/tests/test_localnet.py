@@ -3,12 +3,12 @@
 import multiprocessing
 import time
 from dataclasses import replace
-from itertools import takewhile
-from uuid import UUID
 
 import pytest
+from blake3 import blake3
 
 from basalt_ledger import (
+    Attempt,
     Client,
     NotAcceptedError,
     OpenAccount,
@@ -23,8 +23,7 @@ from basalt_ledger import (
     create_payment_id,
     format_account_id,
 )
-from basalt_ledger.node import Node
-from basalt_ledger.session import Session
+from basalt_ledger.keys import format_public_key, parse_public_key
 
 EXCESSIVE_AMOUNT = 2_000_000_000
 
@@ -163,71 +162,6 @@ def test_retried_opening_opens_one_account(client, localnet):
     assert len({receipt.opened_account for receipt in client.submit_attempts(attempts)}) == 1
 
 
-def test_opening_that_another_registrar_sent_before_the_upgrade_is_not_repeated(
-    localnet, monkeypatch
-):
-    key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
-    with Client.from_network_file(localnet.network_file) as client:
-        genesis = client.genesis
-        payment_id = UUID(bytes=client.generate_payment_id().bytes[:14] + (1).to_bytes(2))
-        attempt = client.prepare_opening(key, key.public_key, payment_id=payment_id)
-        expected = client.submit_attempt(attempt).opened_account
-        # The API refuses an unselected registrar account, so the selection changes instead.
-        monkeypatch.setattr(
-            type(genesis), "select_registrar", lambda *_: genesis.get_registrar_account(0)
-        )
-        object.__setattr__(genesis, "version", 2)
-        retry = client.prepare_opening(key, key.public_key, payment_id=payment_id)
-        assert client.submit_attempt(retry).opened_account == expected
-
-
-@pytest.mark.parametrize(
-    ("genesis_version", "block_version", "shard_count"), [(4, 4, 1), (2, 3, 1), (2, 2, 2)]
-)
-def test_only_an_id_that_may_precede_the_upgrade_needs_the_other_shards(
-    localnet, monkeypatch, genesis_version, block_version, shard_count
-):
-    key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
-    fetch_payments, senders = Session.fetch_payments, set()
-
-    def record_senders(session, keys):
-        senders.update(sender for sender, _ in keys)
-        return fetch_payments(session, keys)
-
-    monkeypatch.setattr(Session, "fetch_payments", record_senders)
-    monkeypatch.setattr(Client, "get_block_version", lambda *_arguments: block_version)
-    with Client.from_network_file(localnet.network_file) as client:
-        client.wait_for_height(3)
-        genesis, payment_id = client.genesis, client.generate_payment_id()
-        # With these parameters, the id was signed at most one block ago.
-        genesis.version, genesis.max_expiry_blocks = genesis_version, 0
-        genesis.block_interval_ms = 10**6
-        registrar = genesis.select_registrar(payment_id)
-        assert client.resolve_payment_id(registrar, payment_id) == payment_id
-        client.prepare_attempt(registrar, key, OpenAccount(key.public_key), payment_id=payment_id)
-    assert len(senders - {registrar}) == shard_count - 1
-
-
-def test_attempts_that_wait_for_a_stalled_shard_delay_no_others(client, derive_sender, monkeypatch):
-    """Each attempt is a group, and the node refuses all but the last until that is sent."""
-    transfer = Transfer(format_account_id(903), "USD", 1)
-    attempts = [client.prepare_attempt(*derive_sender(902), transfer) for _ in range(8)]
-    fetch_json, sent_bodies = Node.fetch_json, []
-
-    async def refuse_stalled_transfers(node, path, body=None, *arguments, **query):
-        if path == "transactions/batch":
-            sent_bodies.append(body.hex())
-            if not any(attempts[-1].signature_hex in item for item in sent_bodies):
-                error = {"code": "congested", "detail": "mock", "retryable": True}
-                return {"results": [{"state": "refused", "error": error}]}
-        return await fetch_json(node, path, body, *arguments, **query)
-
-    monkeypatch.setattr(Node, "fetch_json", refuse_stalled_transfers)
-    monkeypatch.setattr("basalt_ledger.batch.MAX_GROUP_SIZE", 1)
-    monkeypatch.setattr("basalt_ledger.batch.MAX_QUEUED_ATTEMPTS", 6)
-    assert list(map(type, client.submit_attempts(attempts))) == [Receipt] * len(attempts)
-
-
 def test_proves_unopened_account_and_decline(client, derive_sender):
     recipient = format_account_id(10**7)
     assert client.get_account(recipient) is None
@@ -293,10 +227,8 @@ def test_resumed_consumer_sees_each_opening_of_a_large_batch_once(client, localn
     assert len(set(accounts)) == 4103
 
     last_height = client.verified_height
-    blocks = list(
-        takewhile(lambda block: block.height <= last_height, client.iter_events(height + 1))
-    )
-    while height < last_height:
+    blocks = list(client.iter_events(height + 1, to_height=last_height))
+    while height < blocks[-1].height:
         block = next(client.iter_events(height + 1))
         height, events = block.height, events + block.events
     assert events == [event for block in blocks for event in block.events]
@@ -309,3 +241,38 @@ def test_equal_attempts_in_a_batch_give_one_new_receipt(client, derive_sender):
     attempt = client.prepare_attempt(*derive_sender(940), Transfer(derive_sender(941)[0], "USD", 1))
     receipts = client.submit_attempts([attempt, attempt])
     assert [receipt.is_repeat for receipt in receipts] == [False, True]
+
+
+def test_id_whose_check_digits_omit_the_sender_is_never_unused(client, derive_sender):
+    attempt = client.prepare_attempt(*derive_sender(942), Transfer(derive_sender(943)[0], "USD", 1))
+    client.submit_attempt(attempt)
+    payment_ids = [attempt.payment_id, create_payment_id(1000), client.generate_payment_id()]
+    texts = [f"{item}.{blake3(str(item).encode()).hexdigest()[:6]}" for item in payment_ids]
+    states = [status.state for status in client.get_payments(attempt.sender, texts)]
+    assert states == ["credited", "unknown", "unknown"]
+
+
+def test_stored_opening_keeps_the_proof_of_its_key(client, localnet):
+    key = SigningKey.from_test_registrar_seed(localnet.network["test_accounts"]["seed"])
+    public_key = parse_public_key(format_public_key(SigningKey(bytes([3]) * 32).public_key))
+    attempt = client.prepare_opening(key, public_key, payment_id=client.generate_payment_id())
+    receipt = client.submit_attempt(Attempt.from_json(attempt.to_json()))
+    assert client.get_account(receipt.opened_account).public_key == public_key
+    with pytest.raises(RejectedError, match="proof"):
+        client.prepare_opening(key, bytes(public_key), payment_id=client.generate_payment_id())
+
+
+def test_chooses_the_requested_expiry_height(client):
+    assert client.genesis.max_expiry_blocks == 128
+    for expiry_blocks, expected in [(None, 48), (128, 128), (129, 128)]:
+        assert client.choose_expiry_height(expiry_blocks) == client.verified_height + expected
+
+
+def test_rejected_order_has_its_receipt(client, derive_sender):
+    transfer = Transfer(format_account_id(945), "USD", EXCESSIVE_AMOUNT)
+    options = {"payment_id": client.generate_payment_id()}
+    with pytest.raises(RejectedError, match=r"^insufficient_funds$") as decline:
+        client.execute_order(*derive_sender(944), transfer, **options)
+    with pytest.raises(PaymentConflictError) as conflict:
+        client.execute_order(*derive_sender(944), replace(transfer, amount=1), **options)
+    assert decline.value.receipt.operation == conflict.value.receipt.operation == transfer

@@ -1,9 +1,11 @@
 """Orders that wait until their payment ids have left the payment set."""
 
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+import httpx
 import pytest
 
 from basalt_ledger import (
@@ -14,10 +16,19 @@ from basalt_ledger import (
     SigningKey,
     Transfer,
     create_payment_id,
+    format_account_id,
 )
 from basalt_ledger.payment_ids import get_created_ms
 
 SENDER, RECIPIENT = "BP98-0", "BP95-1"
+
+
+def is_pruned(localnet, created_ms):
+    """The shard's summary ends with `pruned_before_ms` and two more varints."""
+    url = f"{localnet.api_urls[0]}/v1/accounts/{SENDER}?proof=true"
+    summary = bytes.fromhex(httpx.get(url, timeout=60).json()["proof"]["shard"]["summary"])
+    varint = re.findall(rb"[\x80-\xff]*[\x00-\x7f]", summary)[-3]
+    return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint)) > created_ms
 
 
 def test_workers_pay_each_old_order_once(start_localnet):
@@ -45,10 +56,7 @@ def test_workers_pay_each_old_order_once(start_localnet):
         client.prepare_attempt(registrars[0], registrar_key, OpenAccount(key.public_key))
     )
     deadline = time.monotonic() + 300
-    while (
-        client.get_account(SENDER).shard_summary.payments.pruned_before_ms
-        <= get_created_ms(opening.payment_id) + 1000
-    ):
+    while not is_pruned(localnet, get_created_ms(opening.payment_id) + 1000):
         assert time.monotonic() < deadline
         client.wait_for_height(client.verified_height + 1)
 
@@ -72,3 +80,15 @@ def test_workers_pay_each_old_order_once(start_localnet):
     assert len({item.id for item in receipts[1::2]}) == 1
     client.wait_for_height(max(item.credit_height for item in receipts))
     assert client.get_account(RECIPIENT).balances["USD"] == opening_balance + 2
+
+
+def test_order_continues_with_its_successor_just_before_its_window_ends(client, derive_sender):
+    (sender, key), transfer = derive_sender(860), Transfer(format_account_id(861), "USD", 1)
+    client.wait_for_height(client.get_head_height() + 1)
+    end_ms = client.verified_timestamp_ms + 4000
+    first_id = create_payment_id(end_ms - client.genesis.payment_id_window_ms)
+    payment_id = client.resolve_payment_id(sender, first_id)
+    attempt = client.prepare_attempt(sender, key, transfer, payment_id=payment_id)
+    receipt = client.submit_attempt(attempt)
+    assert (receipt.state, get_created_ms(receipt.payment_id)) == ("credited", end_ms)
+    assert client.execute_order(sender, key, transfer, payment_id=first_id).id == receipt.id

@@ -28,19 +28,14 @@ from typing import NamedTuple
 from urllib.parse import parse_qs, urlsplit
 
 import httpx
-import pytest
 
 from basalt_ledger import (
-    BasaltError,
     Client,
     RotateKey,
     SigningKey,
-    Transfer,
     UnavailableError,
     format_account_id,
 )
-from basalt_ledger.payout_ids import Row
-from basalt_ledger.payouts import Payout
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 SEEDS = range(*map(int, os.environ.get("PAYOUT_MODEL_SEEDS", "0:4").split(":")))
@@ -57,14 +52,12 @@ REFUSALS = (
     "no node retains its block",
     "the chain lacks its block",
     "no node proves",
+    "an unnamed payout",
 )
 TIMEOUT_SECONDS = 180
 NODE_COUNT = 4
 # The ports of the process tests, where binding the port below a range reserves it.
 GUARD_PORTS = range(28_000, 32_600, 100)
-SENDER = format_account_id(100)
-SENDER_KEY = SigningKey.from_test_seed(1, SENDER)
-NAMED_ROWS = [Row(Transfer(format_account_id(to), "USD", 2, f"row {to}")) for to in (1, 2)]
 
 
 class Cluster:
@@ -152,40 +145,30 @@ class ReplicaHandler(BaseHTTPRequestHandler):
         if server.fault == "paused":
             server.has_stopped.wait()
             return None
-        is_statement, first_height = url.path.endswith("/statement"), None
-        if is_statement:
-            first_height = int(parse_qs(url.query).get("from_height", [1])[0])
-        elif server.fault == "pruned" and url.path.startswith("/v1/blocks/"):
-            first_height = int(url.path.rpartition("/")[2])
+        is_listing = url.path.endswith(("/history", "/locks"))
+        if match := re.search(r"/(?:blocks|chunks)/(\d+)", url.path):
+            first_height = int(match[1])
+        else:
+            first_height = (
+                int(parse_qs(url.query).get("from_height", [1])[0]) if is_listing else None
+            )
         if server.fault in ("pruned", "outage") and (first_height or 10**9) <= server.last_height:
             is_outage = server.fault == "outage"
             status, code = (503, "shard_unavailable") if is_outage else (410, "not_retained")
             problem = {"status": status, "code": code, "retryable": is_outage, "detail": "mock"}
             problem |= {"type": "about:blank", "title": "mock", "disposition": "not_accepted"}
             problem["missing_heights"] = {"first": 1, "last": server.last_height}
-            if is_statement and not is_outage and "cursor=" not in url.query:
-                return self.send_retained_entries(url, problem)
             return self.send_content(status, json.dumps(problem).encode())
-        response = self.forward_request(self.path, body)
-        content = response.content
-        if server.fault == "lying" and is_statement and response.is_success:
-            content = json.dumps(response.json() | {"entries": []}).encode()
-        return self.send_content(response.status_code, content)
+        path = self.path
+        if server.fault == "lying" and is_listing:
+            path = re.sub(r"BP\d+-\d+", server.unused_account, path)
+        elif server.fault == "lying":
+            path = re.sub(r"/chunks/\d+", "/chunks/1", path)
+        response = self.forward_request(path, body)
+        return self.send_content(response.status_code, response.content)
 
     def do_POST(self):
         self.do_GET()
-
-    def send_retained_entries(self, url, problem):
-        """Like a node, end the first page at the pruned heights, and fail on the next."""
-        response, last_height = self.forward_request(self.path, b""), self.server.last_height
-        if not response.is_success:
-            return self.send_content(response.status_code, response.content)
-        page = response.json()
-        if int(parse_qs(url.query).get("to_height", [10**9])[0]) <= last_height:
-            return self.send_content(problem["status"], json.dumps(problem).encode())
-        entries = [entry for entry in page["entries"] if entry["height"] > last_height]
-        page |= {"entries": entries, "next_cursor": f"{last_height}-0"}
-        return self.send_content(200, json.dumps(page).encode())
 
     def forward_request(self, path, body):
         names = [name for name in ("Accept", "Content-Type") if name in self.headers]
@@ -206,7 +189,7 @@ class ReplicaHandler(BaseHTTPRequestHandler):
 class Run(NamedTuple):
     month: int
     name: str | None
-    """None continues the journal of the earlier release."""
+    """None passes the journal of the earlier release, which must be refused."""
     indexes: tuple[int, ...]
     variant: str = "a"
     """The last part of each reference, which a spreadsheet can convert."""
@@ -276,6 +259,7 @@ class Scenario:
             server.node_url, server.http_client = urls[index % len(urls)], self.http_client
             server.fault, server.last_height = fault, last_height
             server.has_stopped = threading.Event()
+            server.unused_account = format_account_id(198 + shard)
             threading.Thread(target=server.serve_forever, args=[0.01]).start()
             stack.callback(server.shutdown)
             stack.callback(server.has_stopped.set)
@@ -332,14 +316,11 @@ class Scenario:
                 + [["pruned"] * 3, ["lying", "lying", None]] * 2
                 + [["lying", "lying", "paused"], [None, None, "paused"], ["outage"] * 3]
             )
-            # Only statements show the payments of earlier releases, and they need an honest node.
             variation = self.variations.randrange(4)
             if faults[0] == "lying" and variation == 0:
                 faults = ["lying", "pruned", "pruned"]
-            elif faults[0] == "lying" and variation == 1 and run.month > 0:
+            elif faults[0] == "lying" and variation == 1:
                 faults = ["lying"] * 3
-            if variation in (0, 2):
-                run = run._replace(options=(*run.options, "--trust-statement"))
             with ExitStack() as stack:
                 outcome, _ = self.execute_run(run, self.start_replicas(faults, stack))
             self.outcomes[outcome] += 1
@@ -392,40 +373,3 @@ def test_pays_each_row_once_or_refuses_under_faults(basalt_binary, tmp_path):
 
     with ThreadPoolExecutor(len(RELEASES)) as executor:
         print(dict(zip(RELEASES, executor.map(run_release, RELEASES), strict=True)))
-
-
-def pay_rows(network_file, rows):
-    with Payout(network_file, SENDER, "restored", rows) as payout:
-        return payout.pay_rows(SENDER_KEY)
-
-
-def list_references(network_file):
-    with Client.from_network_file(network_file) as client:
-        return sorted(entry["reference"] for entry in client.iter_statement(SENDER))
-
-
-def test_run_sends_no_row_and_reports_no_payment_after_a_restore(
-    basalt_binary, tmp_path, monkeypatch
-):
-    with ExitStack() as stack:
-        cluster = Cluster(basalt_binary, None, tmp_path / "cluster", stack, window_ms=3_600_000)
-        network_file, send_round = cluster.network_file, Payout._send_round
-        cluster.start_nodes()
-        cluster.copy_disks("data", "backup")
-        pay_rows(network_file, NAMED_ROWS[:1])
-        finished = stack.enter_context(Payout(network_file, SENDER, "restored", NAMED_ROWS[:1]))
-        assert finished.pay_rows(SENDER_KEY)[0].state == "credited"
-
-        def restore_and_send_round(payout, *arguments):
-            monkeypatch.undo()
-            cluster.copy_disks("backup", "data")
-            with Client.from_network_file(network_file) as client:
-                client.wait_for_height(payout._client.verified_height + 1)
-            return send_round(payout, *arguments)
-
-        monkeypatch.setattr(Payout, "_send_round", restore_and_send_round)
-        with pytest.raises(BasaltError, match="the chain has replaced block"):
-            pay_rows(network_file, NAMED_ROWS)
-        with pytest.raises(BasaltError, match="the chain has replaced block"):
-            finished.pay_rows(SENDER_KEY)
-        assert list_references(network_file) == []

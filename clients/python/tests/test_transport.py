@@ -3,10 +3,13 @@
 import gzip
 import logging
 import socket
+import ssl
+import subprocess
 import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -17,7 +20,6 @@ from basalt_ledger import (
     UnavailableError,
     format_account_id,
 )
-from basalt_ledger.node import limit_duration
 
 ACCOUNT = "BP98-0"
 RESPONSE_PREFIXES = [b"HTTP/1.1 200 OK\r\nHeader: ", b"HTTP/1.1 200 OK\r\n\r\n"]
@@ -122,23 +124,56 @@ def test_errors_behind_nginx_name_the_cause_and_no_password(
         check_errors(nginx.authenticated_url, "HTTP 502 Bad Gateway: the proxy", timeout_seconds=2)
 
 
-def test_expiry_can_execute_with_the_lowest_max_expiry_blocks(
-    start_mock_node, create_client, genesis
-):
-    genesis.max_expiry_blocks = 4
-    client = create_client(start_mock_node())
-    assert client.choose_expiry_height() == client.verified_height + 4
+def test_loads_a_long_statement_over_a_slow_link(client, localnet, derive_sender, start_proxy):
+    (sender, key), link = derive_sender(802), threading.Lock()
+    transfer = Transfer(format_account_id(803), "USD", 1, "r" * 64)
+    client.submit_attempts([client.prepare_attempt(sender, key, transfer) for _ in range(2200)])
+
+    def send_slowly(handler, response):
+        handler.send_response(response.status_code)
+        handler.end_headers()
+        for start in range(0, len(response.content), 6400):
+            with link:
+                time.sleep(0.1)
+            handler.wfile.write(response.content[start : start + 6400])
+
+    urls = [start_proxy(url, send_slowly).url for url in localnet.api_urls[:3]]
+    with Client(client.genesis, urls) as distant_client:
+        assert len(list(distant_client.iter_statement(sender))) == 2200
 
 
-def test_waits_no_longer_for_a_node_than_the_node_may_wait_for_blocks(
-    genesis, start_mock_node, create_client, monkeypatch
-):
-    genesis.block_interval_ms, timeouts_seconds = 60_000, []
+def create_certificate(directory, name):
+    """Return a file with a self-signed certificate for `name`, and one that also has its key."""
+    certificate, identity = directory / f"{name}.crt", directory / f"{name}.pem"
+    command = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN={name}"
+    command += f" -addext subjectAltName=DNS:{name} -addext basicConstraints=CA:FALSE"
+    subprocess.run([*command.split(), "-out", certificate, "-keyout", identity], check=True)
+    identity.write_text(certificate.read_text() + identity.read_text())
+    return certificate, identity
 
-    def record_timeout(seconds):
-        timeouts_seconds.append(seconds)
-        return limit_duration(seconds)
 
-    monkeypatch.setattr("basalt_ledger.node.limit_duration", record_timeout)
-    create_client(start_mock_node()).get_head_height()
-    assert max(timeouts_seconds) == 35
+def test_uses_https_proxy_and_a_client_certificate(genesis, start_mock_node, tmp_path, monkeypatch):
+    ca_file, node_identity = create_certificate(tmp_path, "node.invalid")
+    client_certificate, client_identity = create_certificate(tmp_path, "client.invalid")
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=client_certificate)
+    context.load_cert_chain(node_identity)
+    context.verify_mode, node, targets = ssl.CERT_REQUIRED, start_mock_node(), set()
+
+    def serve_tunnel(handler):
+        targets.add(handler.path)
+        handler.send_response(200)
+        handler.end_headers()
+        with suppress(OSError), context.wrap_socket(handler.connection.dup(), True) as connection:
+            node.finish_request(connection, handler.client_address)
+            connection.unwrap()
+
+    proxy = start_mock_node()
+    monkeypatch.setattr(proxy.RequestHandlerClass, "do_CONNECT", serve_tunnel, raising=False)
+    for name in ("ALL_PROXY", "NO_PROXY", "all_proxy", "https_proxy", "no_proxy"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("HTTPS_PROXY", proxy.url)
+    urls, options = ["https://node.invalid"], {"ca_file": ca_file}
+    with pytest.raises(UnavailableError):
+        Client(genesis, urls, read_timeout_seconds=1, **options).get_account(ACCOUNT)
+    client = Client(genesis, urls, client_certificate_file=client_identity, **options)
+    assert (client.get_account(ACCOUNT).height, targets) == (4, {"node.invalid:443"})

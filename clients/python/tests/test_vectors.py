@@ -1,7 +1,6 @@
 """Checks the client against the vectors that the Rust implementation generates."""
 
 import json
-from uuid import UUID
 
 import pytest
 
@@ -13,14 +12,9 @@ from basalt_ledger import (
     format_payment_id,
     parse_payment_id,
 )
-from basalt_ledger.payment_ids import derive_successor_id
-from basalt_ledger.transactions import format_operation, parse_transaction_id
+from basalt_ledger.transactions import format_operation
 
 STATUS_FIELDS = ["id", "state", "debit_height", "credit_height", "decline_reason", "opened_account"]
-
-
-def list_lookup_keys(vectors):
-    return [(key["from"], UUID(key["payment_id"])) for key in vectors["payment_lookup"]["payments"]]
 
 
 def generate_mutations(value):
@@ -52,19 +46,6 @@ def test_reproduces_ids_and_signatures(vectors, sign_vector):
         assert attempt.signature_hex == vector["signed"]["signature"]
 
 
-def test_verifies_accounts(vectors, genesis):
-    for expected in vectors["accounts"]:
-        account = ProofVerifier(genesis).verify_account(expected["id"], expected["proof"])
-        assert {code: str(amount) for code, amount in account.balances.items()} == expected[
-            "balances"
-        ]
-        assert account.used_nonces[-1].stop == int(expected["next_nonce"])
-        assert (account.height, account.public_key.hex()) == (
-            expected["height"],
-            expected["public_key"],
-        )
-
-
 def test_verifies_outcomes_and_terms(vectors, genesis):
     for vector in vectors["transactions"] + vectors["payments"]:
         expected, signed = vector["response"], vector["signed"]
@@ -74,77 +55,6 @@ def test_verifies_outcomes_and_terms(vectors, genesis):
         assert format_operation(receipt.operation) == signed["operation"]
         assert receipt.sender == signed["from"]
         assert str(receipt.payment_id) == str(signed.get("payment_id"))
-
-
-def test_edited_receipt_has_the_proved_terms(vectors, genesis):
-    verifier, saved = ProofVerifier(genesis), vectors["payments"][0]["response"]
-    expected = Transfer("BP83-5", saved["operation"]["currency"], 75, "order 9")
-    edited = saved | {"operation": saved["operation"] | {"amount": "7500", "to": "BP95-1"}}
-    assert verifier.verify_transaction(edited["id"], edited["proof"]).operation == expected
-    for document, message in [
-        (edited, "but the proof has .*'BP83-5'.*'75'"),
-        (saved | {"timestamp_ms": 1}, "timestamp_ms is 1, but the proof has"),
-        (vectors["payments"][1]["response"] | {"state": "credited"}, "the proof has 'declined'"),
-        (saved | {"height": 1}, "height is 1, but the proof has"),
-        (saved | {"amount": "7500"}, "does not support the field 'amount'"),
-        (saved | {"proof": None}, "malformed or has no proof"),
-        ([], "malformed or has no proof"),
-    ]:
-        with pytest.raises(ProofError, match=message):
-            verifier.verify_receipt(json.dumps(document))
-    text = json.dumps(vectors["payments"][1]["response"])
-    for original, replacement, message in [
-        ("{", '{"from": "BP95-1", "from": null, ', "repeats the field 'from'"),
-        ('"operation": {', '"operation": {"amount": "7500", ', "repeats the field 'amount'"),
-        ('"shard": {', '"shard": {"amount": "7500", ', "does not support the field 'amount'"),
-        ('"state": "declined"', '"state": null', "state is missing"),
-    ]:
-        with pytest.raises(ProofError, match=message):
-            verifier.verify_receipt(text.replace(original, replacement, 1))
-
-
-def test_verifies_presence_and_absence_of_payments(vectors, genesis):
-    response = vectors["payment_lookup"]["response"]
-    statuses = ProofVerifier(genesis).verify_payments(list_lookup_keys(vectors), response)
-    assert [status.state for status in statuses] == ["credited", "declined", "expired", "pending"]
-    assert statuses[0].receipt.id == vectors["payments"][0]["response"]["id"]
-
-
-def test_accepts_only_the_same_block_credits_that_the_block_kept(vectors, genesis):
-    verifier, cases = ProofVerifier(genesis), vectors["same_block_credits"]
-    for case in cases["valid"]:
-        receipt = verifier.verify_receipt(json.dumps(case["transaction"]))
-        [status] = verifier.verify_payments([(receipt.sender, receipt.payment_id)], case["lookup"])
-        assert (status.state, status.receipt) == (case["transaction"]["state"], receipt)
-    for case in cases["forged"]:
-        with pytest.raises(ProofError):
-            verifier.verify_receipt(json.dumps(case["transaction"]))
-
-
-def test_rejects_a_change_of_any_byte_of_a_payment_proof(vectors, genesis):
-    verifier = ProofVerifier(genesis)
-    for proof in generate_mutations(vectors["payment_lookup"]["response"]["proof"]):
-        with pytest.raises(ProofError):
-            verifier.verify_payments(list_lookup_keys(vectors), {"proof": proof})
-
-
-def test_rejects_a_change_of_any_proof_byte(vectors, genesis):
-    verifier = ProofVerifier(genesis)
-    for verify_proof, response in [
-        (verifier.verify_account, vectors["accounts"][0]),
-        (verifier.verify_transaction, vectors["transactions"][0]["response"]),
-    ]:
-        for proof in generate_mutations(response["proof"]):
-            with pytest.raises(ProofError):
-                verify_proof(response["id"], proof)
-
-
-def test_requires_more_than_two_thirds_of_stake(vectors, genesis):
-    genesis.stakes[3] = 149
-    assert ProofVerifier(genesis).verify_header(vectors["head"]) == 4
-    genesis.stakes[3] = 150
-    with pytest.raises(ProofError, match="signed_stake 300"):
-        ProofVerifier(genesis).verify_header(vectors["head"])
 
 
 @pytest.mark.parametrize("text", ["1.234", "1,50", "-1", "1e3", "", "1."])
@@ -167,36 +77,81 @@ def test_parses_a_uuid_and_the_equal_ulid():
             parse_payment_id(text)
 
 
-def test_rejects_an_id_with_any_digit_changed(vectors):
+def test_derives_the_same_values_from_a_payment_id(vectors, genesis):
+    expected = vectors["derived_ids"]
+    payment_id = parse_payment_id(expected["text"], "bp98-0")
+    assert format_payment_id(payment_id, "BP98-0") == expected["text"]
+    assert genesis.select_registrar(payment_id) == expected["registrar"]
+    for sender in ("BP95-1", None):
+        with pytest.raises(ValueError, match="check the id and the sender"):
+            parse_payment_id(expected["text"], sender)
+
+
+def test_verifies_accounts(vectors, start_mock_node, create_client):
+    for expected in vectors["accounts"]:
+        client = create_client(start_mock_node({"accounts/": expected}))
+        account = client.get_account(expected["id"])
+        balances = {code: str(amount) for code, amount in account.balances.items()}
+        assert balances == expected["balances"]
+        assert account.next_nonce == int(expected["next_nonce"])
+        assert (account.height, account.public_key.hex()) == (
+            expected["height"],
+            expected["public_key"],
+        )
+
+
+def test_refuses_an_edited_receipt(vectors, genesis):
+    verifier, saved = ProofVerifier(genesis), vectors["payments"][0]["response"]
+    expected = Transfer("BP83-5", saved["operation"]["currency"], 75, "order 9")
+    assert verifier.verify_receipt(json.dumps(saved).encode()).operation == expected
+    for document, message in [
+        (saved | {"operation": saved["operation"] | {"amount": "7500"}}, "operation differs"),
+        (saved | {"timestamp_ms": 1}, "status differs"),
+        (vectors["payments"][1]["response"] | {"state": "credited"}, "status differs"),
+        (saved | {"height": 1}, "height differs"),
+        (saved | {"amount": "7500"}, 'does not support its field "amount"'),
+        (saved | {"proof": None}, "has no proof"),
+        ([], "malformed"),
+    ]:
+        with pytest.raises(ProofError, match=message):
+            verifier.verify_receipt(json.dumps(document))
+    text = json.dumps(vectors["payments"][1]["response"])
+    for original, replacement in [
+        ("{", '{"from": "BP95-1", "from": null, '),
+        ('"operation": {', '"operation": {"amount": "7500", '),
+        ('"shard": {', '"shard": {"amount": "7500", '),
+        ('"state": "declined"', '"state": null'),
+        ("declined", "\ud800"),
+    ]:
+        with pytest.raises(ProofError):
+            verifier.verify_receipt(text.replace(original, replacement, 1))
+
+
+def test_accepts_only_the_same_block_credits_that_the_block_kept(vectors, genesis):
+    verifier, cases = ProofVerifier(genesis), vectors["same_block_credits"]
+    for case in cases["valid"]:
+        receipt = verifier.verify_receipt(json.dumps(case["transaction"]))
+        assert receipt.state == case["transaction"]["state"]
+    for case in cases["forged"]:
+        with pytest.raises(ProofError):
+            verifier.verify_receipt(json.dumps(case["transaction"]))
+
+
+def test_rejects_a_change_of_any_proof_byte(vectors, genesis):
+    verifier, response = ProofVerifier(genesis), vectors["transactions"][0]["response"]
+    for proof in generate_mutations(response["proof"]):
+        with pytest.raises(ProofError):
+            verifier.verify_receipt(json.dumps(response | {"proof": proof}))
+
+
+def test_rejects_an_id_with_any_digit_changed(vectors, start_mock_node, create_client):
     response = vectors["payments"][0]["response"]
     for parse_id, text in [
-        (parse_transaction_id, response["id"]),
-        (parse_payment_id, format_payment_id(UUID(response["payment_id"]))),
+        (create_client(start_mock_node({"transactions/": response})).get_receipt, response["id"]),
+        (parse_payment_id, "07070707-0707-0707-0707-070707070707.9bee64"),
         (lambda text: parse_payment_id(text, "BP98-0"), vectors["derived_ids"]["text"]),
     ]:
         parse_id(text)
         for index in (index for index, digit in enumerate(text) if digit.isalnum()):
             with pytest.raises(ValueError, match="check the id"):
                 parse_id(f"{text[:index]}{int(text[index], 16) ^ 1:x}{text[index + 1 :]}")
-
-
-def test_derives_the_same_values_from_a_payment_id(vectors, genesis):
-    expected = vectors["derived_ids"]
-    payment_id = parse_payment_id(expected["text"], "bp98-0")
-    assert expected == {
-        "text": format_payment_id(payment_id, "BP98-0"),
-        "successor": str(derive_successor_id(payment_id, genesis.payment_id_window_ms)),
-        "registrar": genesis.select_registrar(payment_id),
-    }
-    for sender in ("BP95-1", None):
-        with pytest.raises(ValueError, match="check the id and the sender"):
-            parse_payment_id(expected["text"], sender)
-
-
-def test_a_past_payment_set_proves_only_expiry(vectors, genesis):
-    lookup = vectors["payment_lookup"]
-    keys = [(key["from"], UUID(key["payment_id"])) for key in lookup["payments"]]
-    proof = lookup["response"]["proof"] | {"chunks": []}
-    response = {"height": lookup["response"]["height"] + 1, "proof": proof}
-    states = [status.state for status in ProofVerifier(genesis).verify_payments(keys, response)]
-    assert states == ["unknown", "unknown", "expired", "unknown"]

@@ -1,8 +1,11 @@
-"""Light client of the Basalt ledger. It trusts only the genesis."""
+"""Light client of the Basalt ledger: a binding of the Rust SDK. It trusts only the genesis."""
 
-from .client import Client
+from ._native import Genesis, format_account_id, parse_account_id
+from .base_client import Endpoint
+from .client import AsyncClient, Client
 from .errors import (
     BasaltError,
+    ChainRestartedError,
     NotAcceptedError,
     OutcomeUnknownError,
     PaymentConflictError,
@@ -11,27 +14,19 @@ from .errors import (
     UnavailableError,
 )
 from .events import BlockEvents
-from .genesis import Genesis
-from .node import Endpoint
+from .keys import Signer, SigningKey
 from .payment_ids import create_payment_id, format_payment_id, parse_payment_id
-from .proofs import Account, ProofVerifier
-from .receipts import PaymentStatus, Period, Receipt
-from .transactions import (
-    Attempt,
-    OpenAccount,
-    RotateKey,
-    SigningKey,
-    Transaction,
-    Transfer,
-    format_account_id,
-    parse_account_id,
-)
+from .proofs import ProofVerifier
+from .receipts import Account, PaymentStatus, Period, Receipt
+from .transactions import Attempt, OpenAccount, RotateKey, Transaction, Transfer
 
 __all__ = [
     "Account",
+    "AsyncClient",
     "Attempt",
     "BasaltError",
     "BlockEvents",
+    "ChainRestartedError",
     "Client",
     "Endpoint",
     "Genesis",
@@ -46,6 +41,7 @@ __all__ = [
     "Receipt",
     "RejectedError",
     "RotateKey",
+    "Signer",
     "SigningKey",
     "Transaction",
     "Transfer",

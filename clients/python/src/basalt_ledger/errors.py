@@ -1,12 +1,10 @@
 """Errors, classified by what they imply for a payment."""
 
-from typing import TYPE_CHECKING
+import json
+import os
+from typing import Any
 
-if TYPE_CHECKING:
-    from .receipts import Receipt
-
-# The built-in errors that result from JSON of an unexpected shape.
-SHAPE_ERRORS = (ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError)
+from .receipts import Receipt, parse_receipt
 
 
 class BasaltError(Exception):
@@ -16,7 +14,7 @@ class BasaltError(Exception):
 class RejectedError(BasaltError):
     """The operation had no effect, and repeating it unchanged is expected to fail again."""
 
-    def __init__(self, message: str, receipt: "Receipt | None" = None) -> None:
+    def __init__(self, message: str, receipt: Receipt | None = None) -> None:
         super().__init__(message)
         self.receipt = receipt
         """The proved decline, or the transaction that has used the payment id."""
@@ -40,10 +38,50 @@ class UnavailableError(BasaltError):
     code: str | None = None
     """The most specific error code that a node gave, such as `not_retained`."""
     is_temporary: bool = True
-    """Whether any of the causes may end by itself."""
+    """Whether that cause may end by itself."""
     missing_heights: range | None = None
     """The heights that a node has named with the code `not_retained`."""
 
 
+class ChainRestartedError(BasaltError):
+    """The chain has restarted from a backup, so answers about later heights may be untrue."""
+
+    height: int = 0
+    """The last height that the restarted chain has kept."""
+
+
 class ProofError(BasaltError):
-    """A response or a saved receipt is malformed or fails verification."""
+    """A saved receipt is malformed or fails verification."""
+
+
+def create_error(failure: dict[str, Any]) -> Exception:
+    """Return the exception for a `Failure` of the extension."""
+    message = failure["message"]
+    match failure["kind"]:
+        case "rejected" | "payment_conflict" as kind:
+            error_type = RejectedError if kind == "rejected" else PaymentConflictError
+            return error_type(message, failure["receipt"] and parse_receipt(failure["receipt"]))
+        case "unavailable":
+            error = UnavailableError(message)
+            error.code, error.is_temporary = failure["code"], failure["is_temporary"]
+            if heights := failure["missing_heights"]:
+                error.missing_heights = range(heights["first"], heights["last"] + 1)
+            return error
+        case "chain_restarted":
+            restart = ChainRestartedError(message)
+            restart.height = failure["height"]
+            return restart
+        case "not_accepted":
+            return NotAcceptedError(message)
+        case "proof":
+            return ProofError(message)
+        case "file":
+            return OSError(failure["errno"], os.strerror(failure["errno"]), failure["path"])
+        case "value":
+            return ValueError(message)
+    return OutcomeUnknownError(message)
+
+
+def parse_error(text: str) -> Exception:
+    """Like `create_error`, from JSON. The extension calls it."""
+    return create_error(json.loads(text))

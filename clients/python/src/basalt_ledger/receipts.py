@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import Literal
 from uuid import UUID
 
-from .transactions import Operation
+from .transactions import Json, Operation, parse_operation
 
 ExecutedState = Literal["debited", "credited", "applied", "declined"]
 
@@ -44,6 +44,20 @@ class PaymentStatus:
 
 
 @dataclass(frozen=True)
+class Account:
+    """An account as of the finalized block at `height`. A past height has only `balances`."""
+
+    height: int
+    balances: dict[str, int]
+    """Minor units by currency code."""
+    public_key: bytes | None = None
+    next_nonce: int | None = None
+    """The lowest nonce above all used ones."""
+    nonce_floor: int | None = None
+    """Every nonce below this one is unavailable."""
+
+
+@dataclass(frozen=True)
 class Period:
     """The heights of a statement, with the balances in minor units before and after them."""
 
@@ -53,3 +67,43 @@ class Period:
     """Whether the period extends beyond the latest block, so that it may gain entries."""
     opening_balances: dict[str, int]
     closing_balances: dict[str, int]
+
+
+def parse_receipt(fields: Json) -> Receipt:
+    return Receipt(
+        id=fields["id"],
+        state=fields["state"],
+        debit_height=fields["debit_height"],
+        sender=fields["sender"],
+        operation=parse_operation(fields["operation"]),
+        payment_id=UUID(text) if (text := fields.get("payment_id")) else None,
+        timestamp_ms=fields.get("timestamp_ms"),
+        credit_height=fields.get("credit_height"),
+        decline_reason=fields.get("decline_reason"),
+        opened_account=fields.get("opened_account"),
+        is_repeat=fields["is_repeat"],
+    )
+
+
+def parse_payment_status(fields: Json) -> PaymentStatus:
+    receipt = fields["receipt"] and parse_receipt(fields["receipt"])
+    return PaymentStatus(fields["state"], fields["height"], receipt)
+
+
+def parse_account(fields: Json | None) -> Account | None:
+    if fields is None:
+        return None
+    height, balances = fields["height"], _parse_balances(fields["balances"])
+    if "public_key" not in fields:
+        return Account(height, balances)
+    nonces = int(fields["next_nonce"]), int(fields["nonce_floor"])
+    return Account(height, balances, bytes.fromhex(fields["public_key"]), *nonces)
+
+
+def parse_period(page: Json) -> Period:
+    balances = (_parse_balances(page[name]) for name in ("opening_balances", "closing_balances"))
+    return Period(page["from_height"], page["to_height"], page["is_unfinished"], *balances)
+
+
+def _parse_balances(amounts: dict[str, str]) -> dict[str, int]:
+    return {code: int(amount) for code, amount in amounts.items()}

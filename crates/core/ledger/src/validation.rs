@@ -27,7 +27,7 @@ pub enum TransactionError {
     UnknownCurrency { currency: CurrencyId },
     #[error("public_key {public_key} is not a curve point or has small order")]
     UnusableKey { public_key: PublicKey },
-    #[error("account {from} cannot open accounts; the registrar of its shard is {registrar}")]
+    #[error("the sender of an opening is {from}, expected the registrar of its shard, {registrar}")]
     NotRegistrar { from: AccountId, registrar: AccountId },
     #[error("expiry_height {expiry_height} is below the inclusion height {height}")]
     Expired { expiry_height: Height, height: Height },

@@ -1,0 +1,387 @@
+//! The calls of a client.
+
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+
+use basalt_api::{StatementQuery, TransactionResponse};
+use basalt_client::{
+    ClientError, ClientOptions, Endpoint, FeedQuery, PaymentStatus, Rejection, SubmissionError,
+    TransportOptions,
+};
+use basalt_files::{WithPath, format_epochs};
+use basalt_payout::PayoutOptions;
+use basalt_types::{ChainSpec, Height, ShardId, TransactionId};
+use pyo3::prelude::*;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{
+    arguments::{
+        parse_account, parse_id_text, parse_payment_id, parse_text, parse_with_currencies,
+    },
+    call::{Call, Progress},
+    connection::Connection,
+    failure::{Failure, FailureKind, Result},
+    feed::Feed,
+    genesis::{EndpointArgument, Genesis, parse_shard},
+    keys::KeyArgument,
+    payout::{RowArgument, pay_rows},
+    results::{PaymentStatusJson, ReceiptJson, format_attempt},
+    statement::{Bounds, Statement},
+    transactions::{AttemptArgument, OperationArgument, resolve_operation},
+};
+
+/// More attempts could expire before a shard has executed them.
+const MAX_ATTEMPT_COUNT: usize = 65_536;
+/// About 30 years. A deadline much further away overflows the clock.
+const MAX_TIMEOUT_SECONDS: f64 = 1e9;
+
+type SdkClient = Arc<basalt_client::Client>;
+
+/// An error of the SDK, which becomes a [`Failure`] once the chain is known, or any other failure.
+pub enum CallError {
+    Client(SubmissionError),
+    Other(Failure),
+}
+
+impl From<ClientError> for CallError {
+    fn from(error: ClientError) -> Self {
+        Self::Client(error.into())
+    }
+}
+
+impl From<SubmissionError> for CallError {
+    fn from(error: SubmissionError) -> Self {
+        Self::Client(error)
+    }
+}
+
+impl From<Failure> for CallError {
+    fn from(failure: Failure) -> Self {
+        Self::Other(failure)
+    }
+}
+
+/// Creates a call that runs `create_future` with the client of this process.
+pub fn create_call<T: Serialize, F: Future<Output = Result<T, CallError>> + 'static>(
+    connection: &Connection,
+    create_future: impl FnOnce(SdkClient, Arc<Progress>) -> F + Send + 'static,
+) -> Result<Call> {
+    let client = connection.get_client()?;
+    Ok(Call::new(move |progress| async move {
+        create_future(client.clone(), progress).await.map_err(|error| match error {
+            CallError::Client(error) => Failure::from_client(client.spec(), error),
+            CallError::Other(failure) => failure,
+        })
+    }))
+}
+
+fn parse_timeout(name: &str, seconds: f64) -> Result<Duration> {
+    if seconds > 0.0 {
+        return Ok(Duration::from_secs_f64(seconds.min(MAX_TIMEOUT_SECONDS)));
+    }
+    Err(Failure::from_value(format!("{name} is {seconds}, expected a positive number")))
+}
+
+fn read_optional_file(path: Option<PathBuf>) -> Result<Option<Vec<u8>>> {
+    Ok(path.map(|path| fs::read(&path).with_path(&path)).transpose()?)
+}
+
+/// A failed look-up of a receipt leaves open whether the transaction has executed.
+fn classify_lookup_error(id: TransactionId, error: ClientError) -> CallError {
+    match error {
+        ClientError::Unavailable { .. } => build_unknown_outcome(id, error).into(),
+        _ => error.into(),
+    }
+}
+
+fn build_unknown_outcome(id: TransactionId, cause: impl std::fmt::Display) -> Failure {
+    let message = format!("the outcome of transaction {id} is unknown: {cause}");
+    Failure::new(FailureKind::OutcomeUnknown, message)
+}
+
+#[pyclass(frozen, module = "basalt_ledger._native")]
+pub struct Client {
+    trusted: Arc<ChainSpec>,
+    connection: Arc<Connection>,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(
+        genesis: &Genesis,
+        endpoints: Vec<EndpointArgument>,
+        read_timeout_seconds: f64,
+        transaction_timeout_seconds: f64,
+        ca_file: Option<PathBuf>,
+        client_certificate_file: Option<PathBuf>,
+    ) -> Result<Self> {
+        let endpoints = endpoints.into_iter().map(|(api_url, shards)| Endpoint {
+            api_url,
+            shards: shards.into_iter().map(ShardId).collect(),
+        });
+        let options = ClientOptions {
+            read_timeout: parse_timeout("read_timeout_seconds", read_timeout_seconds)?,
+            transaction_timeout: parse_timeout(
+                "transaction_timeout_seconds",
+                transaction_timeout_seconds,
+            )?,
+            shuffle_endpoints: false,
+            transport: TransportOptions {
+                ca_certificates_pem: read_optional_file(ca_file)?,
+                client_identity_pem: read_optional_file(client_certificate_file)?,
+                ..TransportOptions::default()
+            },
+            ..ClientOptions::default()
+        };
+        let connection = Connection::new(&genesis.trusted, endpoints.collect(), options)?.into();
+        Ok(Self { trusted: genesis.trusted.clone(), connection })
+    }
+
+    fn get_genesis(&self) -> Genesis {
+        Genesis { trusted: self.trusted.clone(), current: self.connection.spec.clone() }
+    }
+
+    fn get_verified_height(&self) -> u64 {
+        self.connection.get_position().0.0
+    }
+
+    fn get_verified_timestamp_ms(&self) -> u64 {
+        self.connection.get_position().1
+    }
+
+    fn export_epochs(&self) -> Result<String> {
+        self.connection.check_conflict()?;
+        Ok(format_epochs(&self.connection.spec))
+    }
+
+    fn close(&self) {
+        self.connection.close();
+    }
+
+    fn get_head_height(&self) -> Result<Call> {
+        create_call(&self.connection, async |client, _| Ok(client.get_head_height().await?))
+    }
+
+    fn wait_for_height(&self, height: u64) -> Result<Call> {
+        create_call(&self.connection, async move |client, _| {
+            Ok(client.wait_for_height(Height(height)).await?)
+        })
+    }
+
+    fn get_block_header(&self, height: u64) -> Result<Call> {
+        create_call(&self.connection, async move |client, _| {
+            client.get_head_height().await?;
+            let header = &client.get_block(Height(height)).await?.header;
+            Ok(json!({ "version": header.version, "timestamp_ms": header.timestamp_ms }))
+        })
+    }
+
+    fn get_account(&self, account_id: &str, height: Option<u64>) -> Result<Call> {
+        let account = parse_account(account_id)?;
+        create_call(&self.connection, async move |client, _| {
+            Ok(match height {
+                Some(height) => json!(client.get_account_at(account, Height(height)).await?),
+                None => json!(client.get_account(account).await?),
+            })
+        })
+    }
+
+    fn get_payments(&self, sender: &str, payment_ids: Vec<String>) -> Result<Call> {
+        let from = parse_account(sender)?;
+        let (mut ids, mut omits_sender) = (Vec::new(), Vec::new());
+        for text in &payment_ids {
+            ids.push(parse_payment_id(text, from)?);
+            omits_sender.push(text.contains('.') && !parse_id_text(text)?.covers_sender());
+        }
+        create_call(&self.connection, async move |client, _| {
+            let statuses = match ids[..] {
+                [id] => vec![client.get_payment(from, id).await?],
+                _ => client.get_payments(from, &ids).await?,
+            };
+            let format_status = |(status, omits_sender): (_, bool)| {
+                // A person has copied such an id, and may have named the wrong sender.
+                let is_reliable = !omits_sender || matches!(status, PaymentStatus::Executed(_));
+                let status = if is_reliable { status } else { PaymentStatus::Unknown };
+                PaymentStatusJson::new(client.spec(), client.get_verified_height(), &status)
+            };
+            Ok(Vec::from_iter(statuses.into_iter().zip(omits_sender).map(format_status)))
+        })
+    }
+
+    fn resolve_payment_id(&self, sender: &str, payment_id: &str) -> Result<Call> {
+        let from = parse_account(sender)?;
+        let payment_id = parse_payment_id(payment_id, from)?;
+        create_call(&self.connection, async move |client, _| {
+            Ok(client.resolve_payment_id(from, payment_id).await?)
+        })
+    }
+
+    fn get_receipt(&self, transaction_id: &str) -> Result<Call> {
+        let id = parse_text("transaction_id", transaction_id)?;
+        create_call(&self.connection, async move |client, _| {
+            let receipt = async {
+                client.get_head_height().await?;
+                client.wait_for_receipt(id).await
+            };
+            let receipt = receipt.await.map_err(|error| classify_lookup_error(id, error))?;
+            Ok(ReceiptJson::new(client.spec(), &receipt))
+        })
+    }
+
+    fn export_receipt(&self, transaction_id: &str) -> Result<Call> {
+        let id = parse_text("transaction_id", transaction_id)?;
+        create_call(&self.connection, async move |client, _| {
+            let response = async {
+                client.get_head_height().await?;
+                client.wait_for_receipt(id).await?;
+                client.get_transaction(id).await
+            };
+            match response.await.map_err(|error| classify_lookup_error(id, error))? {
+                response @ TransactionResponse { proof: Some(_), .. }
+                    if response.status.state.is_final() =>
+                {
+                    Ok(client.export_receipt(response).await?)
+                }
+                _ => Err(build_unknown_outcome(id, "no node gave its final proof").into()),
+            }
+        })
+    }
+
+    fn get_period(&self, account_id: &str, bounds: Bounds) -> Result<Call> {
+        let account = parse_account(account_id)?;
+        let query = StatementQuery { balances: Some(true), limit: Some(1), ..bounds.into() };
+        create_call(&self.connection, async move |client, _| {
+            Ok(client.get_statement(account, query).await?)
+        })
+    }
+
+    fn open_statement(&self, account_id: &str, bounds: Bounds) -> Result<Statement> {
+        Ok(Statement::new(self.connection.clone(), parse_account(account_id)?, bounds))
+    }
+
+    fn open_feed(
+        &self,
+        account_id: Option<&str>,
+        shards: Option<Vec<i64>>,
+        to_height: Option<u64>,
+        include_empty: bool,
+    ) -> Result<Feed> {
+        let parse_shards = |shards: Vec<i64>| {
+            shards.into_iter().map(|shard| parse_shard(&self.trusted, shard)).collect()
+        };
+        let query = FeedQuery {
+            from_height: Height(1),
+            to_height: to_height.map(Height),
+            shards: shards.map(parse_shards).transpose()?,
+            account: account_id.map(parse_account).transpose()?,
+            include_empty,
+        };
+        Ok(Feed::new(self.connection.clone(), query))
+    }
+
+    fn generate_payment_id(&self) -> Result<Call> {
+        create_call(&self.connection, async |client, _| Ok(client.create_payment_id().await?))
+    }
+
+    fn choose_expiry_height(&self, expiry_blocks: Option<u32>) -> Result<Call> {
+        create_call(&self.connection, async move |client, _| {
+            Ok(client.choose_expiry_height(expiry_blocks).await?)
+        })
+    }
+
+    fn prepare_attempt(
+        &self,
+        sender: &str,
+        key: KeyArgument,
+        operation: OperationArgument,
+        expiry_blocks: Option<u32>,
+        payment_id: Option<&str>,
+    ) -> Result<Call> {
+        let from = parse_account(sender)?;
+        let payment_id = payment_id.map(|text| parse_payment_id(text, from)).transpose()?;
+        let (create_sender, (terms, new_key)) = (key.bind_account(from)?, operation.parse_terms()?);
+        create_call(&self.connection, async move |client, progress| {
+            let sender = create_sender(progress).with_new_keys(new_key);
+            let operation =
+                parse_with_currencies(&client, |codes| resolve_operation(&terms, codes)).await?;
+            let attempt =
+                client.prepare_attempt(&sender, payment_id, operation, expiry_blocks).await?;
+            let signed = client.sign_attempts(&sender, vec![attempt]).await?;
+            Ok(format_attempt(client.spec().chain_id(), &signed[0]))
+        })
+    }
+
+    fn submit_attempt(&self, attempt: AttemptArgument) -> Result<Call> {
+        let attempt = attempt.parse_attempt()?;
+        create_call(&self.connection, async move |client, _| {
+            Ok(ReceiptJson::new(client.spec(), &client.submit_signed_attempt(&attempt).await?))
+        })
+    }
+
+    fn submit_attempts(&self, attempts: Vec<AttemptArgument>) -> Result<Call> {
+        if attempts.len() > MAX_ATTEMPT_COUNT {
+            let message =
+                format!("{} attempts exceed the limit of {MAX_ATTEMPT_COUNT}", attempts.len());
+            return Err(Failure::from_value(message));
+        }
+        let attempts: Vec<_> =
+            attempts.iter().map(AttemptArgument::parse_attempt).collect::<Result<_>>()?;
+        create_call(&self.connection, async move |client, _| {
+            let (results, spec) = (client.submit_signed_attempts(&attempts).await, client.spec());
+            Ok(Vec::from_iter(results.into_iter().map(|result| match result {
+                Ok(receipt) => Ok(ReceiptJson::new(spec, &receipt)),
+                Err(error) => Err(Failure::from_client(spec, error)),
+            })))
+        })
+    }
+
+    fn execute_order(
+        &self,
+        sender: &str,
+        key: KeyArgument,
+        operation: OperationArgument,
+        payment_id: &str,
+    ) -> Result<Call> {
+        let from = parse_account(sender)?;
+        let payment_id = parse_payment_id(payment_id, from)?;
+        let (create_sender, (terms, new_key)) = (key.bind_account(from)?, operation.parse_terms()?);
+        create_call(&self.connection, async move |client, progress| {
+            let sender = create_sender(progress).with_new_keys(new_key);
+            let operation =
+                parse_with_currencies(&client, |codes| resolve_operation(&terms, codes)).await?;
+            let error = match client.execute_order(&sender, payment_id, operation, |_| {}).await {
+                Ok(receipt) => return Ok(ReceiptJson::new(client.spec(), &receipt)),
+                Err(error) => error,
+            };
+            let receipt = match &error {
+                ClientError::Rejected(
+                    Rejection::Declined { id, .. } | Rejection::PaymentConflict { id, .. },
+                ) => client.wait_for_receipt(*id).await.ok().map(Box::new),
+                _ => None,
+            };
+            Err(SubmissionError { error, receipt }.into())
+        })
+    }
+
+    fn pay_rows(
+        &self,
+        sender: &str,
+        key: KeyArgument,
+        payout_id: &str,
+        rows: Vec<RowArgument>,
+        new_payments: bool,
+        accept_changed_references: bool,
+    ) -> Result<Call> {
+        let create_sender = key.bind_account(parse_account(sender)?)?;
+        let name = payout_id.parse().map_err(|error| Failure::from_payout(&self.trusted, error))?;
+        create_call(&self.connection, async move |client, progress| {
+            let options = PayoutOptions {
+                new_payments,
+                accept_changed_references,
+                ..PayoutOptions::default()
+            };
+            Ok(pay_rows(&client, &create_sender(progress), &name, &rows, options).await?)
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! The SDK's client behind a Python client. A forked child and a closed client each get a new one.
+
+use std::{
+    mem, process,
+    sync::{Arc, Mutex},
+};
+
+use basalt_client::{Client, ClientOptions, Endpoint};
+use basalt_types::{ChainSpec, Height};
+
+use crate::{
+    failure::{Failure, Result},
+    lock_mutex,
+};
+
+pub struct Connection {
+    endpoints: Vec<Endpoint>,
+    options: ClientOptions,
+    /// Has the epochs that this connection has learned.
+    pub spec: Arc<ChainSpec>,
+    state: Mutex<ConnectionState>,
+}
+
+#[derive(Default)]
+struct ConnectionState {
+    /// The client, and the process whose runtime has its connections.
+    client: Option<(Arc<Client>, u32)>,
+    /// What the earlier clients have verified.
+    height: Height,
+    timestamp_ms: u64,
+}
+
+impl ConnectionState {
+    fn update_position(&mut self) {
+        if let Some((client, _)) = &self.client {
+            self.height = self.height.max(client.get_verified_height());
+            self.timestamp_ms = self.timestamp_ms.max(client.get_verified_timestamp_ms());
+        }
+    }
+
+    /// A client that has seen two histories stays, because a new one would trust the first of them.
+    /// It fails every call.
+    fn has_conflict(&self) -> bool {
+        self.client.as_ref().is_some_and(|(client, _)| client.has_conflicting_epochs())
+    }
+}
+
+impl Connection {
+    pub fn new(
+        trusted: &ChainSpec,
+        endpoints: Vec<Endpoint>,
+        options: ClientOptions,
+    ) -> Result<Self> {
+        let spec = Arc::new(trusted.clone_through_epoch(u32::MAX));
+        let connection = Self { endpoints, options, spec, state: Mutex::default() };
+        connection.get_client()?;
+        Ok(connection)
+    }
+
+    /// Returns the client of this process. Its reads continue from the verified height.
+    pub fn get_client(&self) -> Result<Arc<Client>> {
+        let mut state = lock_mutex(&self.state);
+        state.update_position();
+        match &state.client {
+            Some((client, process_id)) if *process_id == process::id() => return Ok(client.clone()),
+            _ if state.has_conflict() => return Err(Failure::from_conflict()),
+            _ => mem::forget(state.client.take()),
+        }
+        let client = Client::new(self.spec.clone(), self.endpoints.clone(), self.options.clone())
+            .map_err(|error| Failure::from_client(&self.spec, error))?;
+        let client = Arc::new(client.with_saved_height(state.height));
+        state.client = Some((client.clone(), process::id()));
+        Ok(client)
+    }
+
+    /// Returns the greatest verified height and timestamp.
+    pub fn get_position(&self) -> (Height, u64) {
+        let mut state = lock_mutex(&self.state);
+        state.update_position();
+        (state.height, state.timestamp_ms)
+    }
+
+    pub fn check_conflict(&self) -> Result<()> {
+        if lock_mutex(&self.state).has_conflict() { Err(Failure::from_conflict()) } else { Ok(()) }
+    }
+
+    pub fn close(&self) {
+        let mut state = lock_mutex(&self.state);
+        state.update_position();
+        if !state.has_conflict() {
+            state.client.take_if(|(_, process_id)| *process_id == process::id());
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Errors in a form that any thread can create. `basalt_ledger.errors` makes the exceptions.
+
+use std::{any::Any, fmt::Display};
+
+use basalt_api::{Disposition, ErrorCode, HeightRange};
+use basalt_client::{ClientError, Rejection, SubmissionError};
+use basalt_files::{FileError, FileErrorKind, redact_error_message};
+use basalt_payout::PayoutError;
+use basalt_types::{ChainSpec, Height};
+use pyo3::prelude::*;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{ids::redact_secret_keys, results::ReceiptJson};
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
+
+/// The same on every Unix system.
+const EEXIST: i32 = 17;
+
+#[derive(Clone, Serialize)]
+pub struct Failure {
+    message: String,
+    #[serde(flatten)]
+    kind: Box<FailureKind>,
+}
+
+#[derive(Clone, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum FailureKind {
+    Rejected {
+        receipt: Option<ReceiptJson>,
+    },
+    PaymentConflict {
+        receipt: Option<ReceiptJson>,
+    },
+    NotAccepted,
+    OutcomeUnknown,
+    Unavailable {
+        code: Option<ErrorCode>,
+        is_temporary: bool,
+        missing_heights: Option<HeightRange>,
+    },
+    ChainRestarted {
+        height: Height,
+    },
+    Proof,
+    File {
+        errno: i32,
+        path: String,
+    },
+    Value,
+}
+
+impl Failure {
+    pub fn new(kind: FailureKind, message: impl Display) -> Self {
+        Self { message: message.to_string(), kind: kind.into() }
+    }
+
+    /// Creates a `ValueError`. `message` may quote a secret key that was passed by mistake.
+    pub fn from_value(message: impl Display) -> Self {
+        Self::new(FailureKind::Value, redact_secret_keys(&message.to_string()))
+    }
+
+    pub fn from_conflict() -> Self {
+        let kind =
+            FailureKind::Unavailable { code: None, is_temporary: false, missing_heights: None };
+        Self::new(
+            kind,
+            "nodes gave two valid proofs of one epoch; get genesis.epochs.json from the network's operator",
+        )
+    }
+
+    pub fn from_panic(panic: Box<dyn Any + Send>) -> Self {
+        let cause = panic.downcast_ref::<String>().map(String::as_str);
+        let cause = cause.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Self::new(FailureKind::OutcomeUnknown, format_args!("the SDK panicked: {cause}"))
+    }
+
+    pub fn from_client(spec: &ChainSpec, error: impl Into<SubmissionError>) -> Self {
+        let SubmissionError { error, receipt } = error.into();
+        let receipt = receipt.map(|receipt| ReceiptJson::new(spec, &receipt));
+        let kind = match &error {
+            // Programs compare this message.
+            ClientError::Rejected(Rejection::Declined { reason, .. }) => {
+                let message = json!(reason).as_str().unwrap_or_default().to_owned();
+                return Self::new(FailureKind::Rejected { receipt }, message);
+            }
+            ClientError::Rejected(Rejection::PaymentConflict { .. }) => {
+                FailureKind::PaymentConflict { receipt }
+            }
+            ClientError::Unavailable { last_error, .. } => FailureKind::Unavailable {
+                code: error.get_code(),
+                is_temporary: last_error.is_temporary(),
+                missing_heights: error.get_missing_heights(),
+            },
+            ClientError::ChainRestarted { height } => {
+                FailureKind::ChainRestarted { height: *height }
+            }
+            ClientError::Configuration(cause) => return Self::from_value(cause),
+            _ => match error.get_disposition() {
+                Disposition::Rejected => FailureKind::Rejected { receipt },
+                Disposition::NotAccepted => FailureKind::NotAccepted,
+                Disposition::Unknown => FailureKind::OutcomeUnknown,
+            },
+        };
+        Self::new(kind, error)
+    }
+
+    pub fn from_payout(spec: &ChainSpec, error: PayoutError) -> Self {
+        match error {
+            PayoutError::Client(error) => Self::from_client(spec, error),
+            PayoutError::File(error) => error.into(),
+            PayoutError::Stalled(_) => Self::new(FailureKind::NotAccepted, error),
+            _ => Self::new(FailureKind::Value, redact_error_message(error.to_string())),
+        }
+    }
+}
+
+impl From<FileError> for Failure {
+    fn from(FileError { path, kind }: FileError) -> Self {
+        let path = redact_secret_keys(&path.to_string_lossy());
+        let errno = match &kind {
+            FileErrorKind::KeyAsPath => {
+                return Self::from_value("path is a key, expected the path of a secret key file");
+            }
+            FileErrorKind::KeyExists => Some(EEXIST),
+            FileErrorKind::Io(error) => error.raw_os_error(),
+            _ => None,
+        };
+        let message = format!("{path}: {}", redact_error_message(kind.to_string()));
+        Self::new(
+            errno.map_or(FailureKind::Value, |errno| FailureKind::File { errno, path }),
+            message,
+        )
+    }
+}
+
+impl From<serde_json::Error> for Failure {
+    fn from(error: serde_json::Error) -> Self {
+        Self::from_value(error)
+    }
+}
+
+impl From<Failure> for PyErr {
+    fn from(failure: Failure) -> Self {
+        let text = serde_json::to_string(&failure).expect("a failure has only string keys");
+        Python::attach(|python| {
+            let errors = python.import("basalt_ledger.errors");
+            let error = errors.and_then(|errors| errors.call_method1("parse_error", (text,)));
+            error.map_or_else(|error| error, Self::from_value)
+        })
+    }
+}

@@ -1,0 +1,271 @@
+"""What `Client` and `AsyncClient` share: the options, and the calls before their start."""
+
+import json
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field, replace
+from os import PathLike
+from typing import Any, Self
+from uuid import UUID
+
+from . import _native
+from ._native import Genesis
+from .calls import Call
+from .errors import BasaltError, create_error
+from .keys import Signer, get_key_argument
+from .receipts import (
+    Account,
+    PaymentStatus,
+    Period,
+    Receipt,
+    parse_account,
+    parse_payment_status,
+    parse_period,
+    parse_receipt,
+)
+from .transactions import (
+    Attempt,
+    Json,
+    OpenAccount,
+    Operation,
+    get_operation_argument,
+    parse_attempt,
+)
+
+FilePath = str | PathLike[str]
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """A node's base URL, and the shards that it stores. Their requests prefer that node."""
+
+    api_url: str = field(repr=False)
+    shards: Collection[int] = ()
+
+
+class BaseClient:
+    def __init__(
+        self,
+        genesis: Genesis,
+        api_urls: Sequence[str | Endpoint],
+        *,
+        read_timeout_seconds: float = 15,
+        transaction_timeout_seconds: float = 120,
+        ca_file: FilePath | None = None,
+        client_certificate_file: FilePath | None = None,
+    ) -> None:
+        """Create a client that prefers earlier `api_urls`, without sending a request.
+
+        `ca_file` replaces the trusted CA certificates. `client_certificate_file` has a certificate
+        chain and its private key. Both are PEM files.
+        """
+        if isinstance(api_urls, str) or not api_urls:
+            raise ValueError("api_urls must be a non-empty list")
+        endpoints = [Endpoint(url) if isinstance(url, str) else url for url in api_urls]
+        self._native = _native.Client(
+            genesis,
+            [(endpoint.api_url, list(endpoint.shards)) for endpoint in endpoints],
+            read_timeout_seconds,
+            transaction_timeout_seconds,
+            ca_file,
+            client_certificate_file,
+        )
+
+    @classmethod
+    def from_network_file(cls, path: FilePath, **options: Any) -> Self:
+        """Create a client of the nodes and the genesis that a `network.json` names."""
+        genesis, nodes = _native.read_network_file(path)
+        return cls(genesis, [Endpoint(*node) for node in nodes], **options)
+
+    @property
+    def genesis(self) -> Genesis:
+        """The genesis, with the currencies that this client has learned."""
+        return self._native.get_genesis()
+
+    @property
+    def verified_height(self) -> int:
+        """The greatest height whose commit this client has verified, or 0."""
+        return self._native.get_verified_height()
+
+    @property
+    def verified_timestamp_ms(self) -> int:
+        """The chain's time: the timestamp of the latest verified head or block."""
+        return self._native.get_verified_timestamp_ms()
+
+    def export_epochs(self) -> str:
+        """Return the verified epochs as the content of `genesis.epochs.json`."""
+        return self._native.export_epochs()
+
+    def close(self) -> None:
+        """Close the connections once their calls have ended. A later call opens new ones."""
+        self._native.close()
+
+
+def get_head_height(self: BaseClient) -> Call[int]:
+    """Return the finalized height according to two nodes, or one if no other answers."""
+    return Call(self._native.get_head_height(), int)
+
+
+def wait_for_height(self: BaseClient, height: int) -> Call[int]:
+    """Wait until `height` is finalized, and return the verified height."""
+    return Call(self._native.wait_for_height(height), int)
+
+
+def get_block_version(self: BaseClient, height: int) -> Call[int]:
+    """Return the proved protocol version of the block at a retained `height`."""
+    return Call(self._native.get_block_header(height), lambda header: header["version"])
+
+
+def get_block_timestamp_ms(self: BaseClient, height: int) -> Call[int]:
+    """Return the proved timestamp of the block at a retained `height`."""
+    return Call(self._native.get_block_header(height), lambda header: header["timestamp_ms"])
+
+
+def get_account(
+    self: BaseClient, account_id: str, height: int | None = None
+) -> Call[Account | None]:
+    """Return the proved account, now or at a retained `height`; None if it is not opened."""
+    return Call(self._native.get_account(account_id, height), parse_account)
+
+
+def get_payment(self: BaseClient, sender: str, payment_id: UUID | str) -> Call[PaymentStatus]:
+    """Return the proved status of the payment that `sender` made under `payment_id`."""
+    call = self._native.get_payments(sender, [str(payment_id)])
+    return Call(call, lambda statuses: parse_payment_status(statuses[0]))
+
+
+def get_payments(
+    self: BaseClient, sender: str, payment_ids: Iterable[UUID | str]
+) -> Call[list[PaymentStatus]]:
+    """Like `get_payment`, with one read for each 4,096 `payment_ids`.
+
+    A read of several ids that makes progress is continued after its timeout.
+    """
+    call = self._native.get_payments(sender, list(map(str, payment_ids)))
+    return Call(call, lambda statuses: list(map(parse_payment_status, statuses)))
+
+
+def resolve_payment_id(self: BaseClient, sender: str, payment_id: UUID | str) -> Call[UUID]:
+    """Return the id under which to send an order whose first id was `payment_id`.
+
+    That is the first of this id and its successors that is not proved to have expired. Every
+    process gets an id of the same sequence, of which at most one executes. Raises
+    `UnavailableError` if no node proves the status of an id, since a successor may have paid.
+    """
+    return Call(self._native.resolve_payment_id(sender, str(payment_id)), UUID)
+
+
+def get_receipt(self: BaseClient, transaction_id: str) -> Call[Receipt]:
+    """Return the final receipt of an executed transaction, or raise `OutcomeUnknownError`."""
+    return Call(self._native.get_receipt(transaction_id), parse_receipt)
+
+
+def export_receipt(self: BaseClient, transaction_id: str) -> Call[str]:
+    """Like `get_receipt`, as JSON with its proof, for `ProofVerifier.verify_receipt`."""
+    call = self._native.export_receipt(transaction_id)
+    return Call(call, lambda document: json.dumps(document, indent=2))
+
+
+def get_period(
+    self: BaseClient,
+    account_id: str,
+    from_height: int | None = None,
+    *,
+    to_height: int | None = None,
+    from_time_ms: int | None = None,
+    until_time_ms: int | None = None,
+) -> Call[Period]:
+    """Return the proved heights and balances of a period of `iter_statement`."""
+    bounds = (from_height, to_height, from_time_ms, until_time_ms)
+    return Call(self._native.get_period(account_id, bounds), parse_period)
+
+
+def generate_payment_id(self: BaseClient) -> Call[UUID]:
+    """Return a random UUIDv7 with the local time, corrected by the chain's time."""
+    return Call(self._native.generate_payment_id(), UUID)
+
+
+def choose_expiry_height(self: BaseClient, expiry_blocks: int | None = None) -> Call[int]:
+    """Return the height `expiry_blocks` above the head, limited by `max_expiry_blocks`.
+
+    The default is 48 blocks, or half of `max_expiry_blocks` if that is less.
+    """
+    return Call(self._native.choose_expiry_height(expiry_blocks), int)
+
+
+def prepare_attempt(
+    self: BaseClient,
+    sender: str,
+    key: Signer,
+    operation: Operation,
+    expiry_blocks: int | None = None,
+    *,
+    payment_id: UUID | str | None = None,
+) -> Call[Attempt]:
+    """Sign `operation` under `payment_id` or a new id, without submitting it.
+
+    Of all attempts with one sender and id, from any process, at most one executes, and each
+    gets that one's outcome. An opening comes from the registrar account that has used the id,
+    or else from the one it selects. Raises `RejectedError` for a wrong key or an unusable id.
+    """
+    terms = get_operation_argument(operation)
+    text = None if payment_id is None else str(payment_id)
+    call = self._native.prepare_attempt(sender, get_key_argument(key), terms, expiry_blocks, text)
+    return Call(call, parse_attempt, key)
+
+
+def prepare_opening(
+    self: BaseClient, registrar_key: Signer, public_key: bytes, *, payment_id: UUID | str
+) -> Call[Attempt]:
+    """Sign an opening from the registrar account that `payment_id` selects.
+
+    That spreads accounts over the shards, and all attempts with one id open one account.
+    """
+    sender, opening = self.genesis.select_registrar(payment_id), OpenAccount(public_key)
+    return prepare_attempt(self, sender, registrar_key, opening, payment_id=payment_id)
+
+
+def submit_attempt(self: BaseClient, attempt: Attempt) -> Call[Receipt]:
+    """Submit `attempt` until its final outcome is proved. Calling it again is always safe.
+
+    Raises `RejectedError`, `NotAcceptedError` or `OutcomeUnknownError`.
+    """
+    return Call(self._native.submit_attempt(attempt), lambda item: _parse_outcome(attempt, item))
+
+
+def submit_attempts(
+    self: BaseClient, attempts: Sequence[Attempt]
+) -> Call[list[Receipt | BasaltError]]:
+    """Submit up to 65,536 `attempts` of any senders, and prove the outcome of each.
+
+    Each result is what `submit_attempt` returns or raises. They may execute in any order.
+    Of several attempts at one payment, all but one have `is_repeat`.
+    """
+    attempts = list(attempts)
+
+    def parse_results(results: list[Json]) -> list[Any]:
+        return [
+            _parse_outcome(attempt, result["Ok"]) if "Ok" in result else create_error(result["Err"])
+            for attempt, result in zip(attempts, results, strict=True)
+        ]
+
+    return Call(self._native.submit_attempts(attempts), parse_results)
+
+
+def execute_order(
+    self: BaseClient, sender: str, key: Signer, operation: Operation, *, payment_id: UUID | str
+) -> Call[Receipt]:
+    """Execute the order whose first id is `payment_id` at most once, and return its outcome.
+
+    It repeats `resolve_payment_id`, `prepare_attempt` and `submit_attempt` if a signature or an id
+    expires unused. Any process may call it again with the same `payment_id`.
+    """
+    terms = get_operation_argument(operation)
+    call = self._native.execute_order(sender, get_key_argument(key), terms, str(payment_id))
+    return Call(call, parse_receipt, key)
+
+
+def _parse_outcome(attempt: Attempt, fields: Json) -> Receipt:
+    """The id of an attempt that an earlier release has stored lacks its check digits."""
+    receipt = parse_receipt(fields)
+    is_shortened = receipt.id != attempt.id and receipt.id.startswith(attempt.id)
+    return replace(receipt, id=attempt.id) if is_shortened else receipt
