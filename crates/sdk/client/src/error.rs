@@ -20,8 +20,16 @@ pub enum ClientError {
     NotAccepted { id: TransactionId, last_error: Box<NodeError> },
     /// The transaction may have executed. Do not repeat the operation: pass `attempt` to
     /// [`crate::Client::submit_attempt`] until it returns a receipt.
-    #[error("the outcome of transaction {id} is unknown; last node response: {last_error}")]
-    Unknown { id: TransactionId, attempt: Box<Attempt>, last_error: Box<NodeError> },
+    #[error(
+        "the outcome of transaction {id} is unknown; last node response: {}{last_error}",
+        api_url.as_ref().map_or(String::new(), |url| format!("{url}: "))
+    )]
+    Unknown {
+        id: TransactionId,
+        attempt: Box<Attempt>,
+        api_url: Option<Box<str>>,
+        last_error: Box<NodeError>,
+    },
     /// No node gave a valid answer to a read. The call submitted nothing that may still execute.
     #[error("no node gave a valid answer; {api_url}: {last_error}")]
     Unavailable { api_url: String, last_error: Box<NodeError> },

@@ -157,7 +157,9 @@ impl NodeFailures {
         self.causes.insert(0, (node.api_url().to_owned(), error));
         self.causes.sort_by_key(|(_, cause)| {
             let is_timeout = matches!(cause, NodeError::Transport(_));
-            (is_timeout, matches!(cause, NodeError::Connect(_)), cause.is_temporary())
+            let (is_refused, is_bare) =
+                (matches!(cause, NodeError::Connect(_)), matches!(cause, NodeError::Http(_)));
+            (is_timeout, is_refused, cause.is_temporary(), is_bare)
         });
         self.causes.truncate(MAX_REPORTED_CAUSES);
     }

@@ -88,7 +88,11 @@ impl NodePool {
         let (mut nodes, mut locations) = (Vec::new(), Vec::new());
         for (index, Endpoint { api_url, shards }) in endpoints.into_iter().enumerate() {
             let url = reqwest::Url::parse(&api_url);
-            if !url.is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
+            // An unescaped separator in a password moves the rest of it behind the host.
+            let has_suffix = |url: &reqwest::Url| {
+                url.path().contains('@') || url.query().is_some() || url.fragment().is_some()
+            };
+            if !url.is_ok_and(|url| matches!(url.scheme(), "http" | "https") && !has_suffix(&url)) {
                 // The password of a malformed URL cannot be located, so the URL is not quoted.
                 let cause = format!("the node at index {index} has no valid http or https URL");
                 return Err(NodeError::Configuration(cause));

@@ -82,17 +82,26 @@ impl<'a> ShardBatch<'a> {
     async fn submit_until_final(mut self) -> BTreeMap<usize, SubmissionResult> {
         let (client, indexes) = (self.client, self.unsent.clone());
         while self.results.len() < indexes.len() {
-            let cause = match self.advance_one_block().await {
-                Ok(()) => NodeError::Transport("the timeout has passed".to_owned()),
-                Err(ClientError::Unavailable { last_error, .. }) => *last_error,
-                Err(error) => NodeError::Configuration(error.to_string()),
+            let (api_url, cause) = match self.advance_one_block().await {
+                Ok(()) => {
+                    let last_error = self.outbox.last_error.as_deref().unwrap_or("none");
+                    (None, NodeError::Transport(format!("timeout; last error: {last_error}")))
+                }
+                Err(ClientError::Unavailable { api_url, last_error }) => {
+                    (Some(api_url), *last_error)
+                }
+                Err(error) => (None, NodeError::Configuration(error.to_string())),
             };
             let is_permanent = cause.get_code().is_none() && !cause.is_temporary();
             if is_permanent || compute_deadline(client.get_block_interval()) <= Instant::now() {
                 for &index in &indexes {
-                    let cause = self.refusals.get(&index).unwrap_or(&cause);
+                    let (api_url, cause) = self
+                        .refusals
+                        .get(&index)
+                        .map_or((api_url.as_deref(), &cause), |refusal| (None, refusal));
                     let attempt = &self.attempts[index].attempt;
-                    let build_result = || Err(client.build_unknown(attempt, cause.clone()).into());
+                    let build_result =
+                        || Err(client.build_unknown(attempt, api_url, cause.clone()).into());
                     self.results.entry(index).or_insert_with(build_result);
                 }
             }

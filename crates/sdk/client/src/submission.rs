@@ -122,7 +122,7 @@ impl Client {
     ) -> ClientError {
         match supplied_id {
             Some(id) if !self.is_proved_unused(attempt.transaction.from, id).await => {
-                self.build_unknown(attempt, NodeError::Configuration(error.to_string()))
+                self.build_unknown(attempt, None, NodeError::Configuration(error.to_string()))
             }
             _ => error,
         }
@@ -143,7 +143,7 @@ impl Client {
                 ClientError::Rejected(
                     Rejection::OpeningsSuspended { .. } | Rejection::OpeningPrecedesRestart { .. },
                 ) => error,
-                _ => self.build_unknown(attempt, NodeError::Configuration(error.to_string())),
+                _ => self.build_unknown(attempt, None, NodeError::Configuration(error.to_string())),
             };
             loop {
                 let lowered = self.lower_attempt(attempt).await.map_err(classify_error)?;
@@ -190,10 +190,16 @@ impl Client {
         apply_deadline(self.options.transaction_timeout, submission.submit_until_final()).await
     }
 
-    pub(crate) fn build_unknown(&self, attempt: &Attempt, last_error: NodeError) -> ClientError {
+    pub(crate) fn build_unknown(
+        &self,
+        attempt: &Attempt,
+        api_url: Option<&str>,
+        last_error: NodeError,
+    ) -> ClientError {
         self.check_incarnation().err().unwrap_or_else(|| ClientError::Unknown {
             id: attempt.transaction.compute_id(self.spec.chain_id()),
             attempt: attempt.clone().into(),
+            api_url: api_url.map(Into::into),
             last_error: last_error.into(),
         })
     }
@@ -214,7 +220,9 @@ impl Client {
         let rejection = match (status.state, receipt.payment_id) {
             (TransactionState::Unknown, _) => {
                 let cause = build_cause(ErrorCode::NotRetained, "no node retains its history");
-                return Err(self.build_unknown(&signed.attempt, refusal.unwrap_or(cause)).into());
+                return Err(self
+                    .build_unknown(&signed.attempt, None, refusal.unwrap_or(cause))
+                    .into());
             }
             (TransactionState::Expired, _) => {
                 let cause = refusal.unwrap_or(build_cause(ErrorCode::Expired, "it has expired"));
@@ -311,14 +319,16 @@ impl Submission<'_> {
             }
         };
         loop {
-            let (_, error) = match client.pool.call_any(options, request).await {
+            let (api_url, error) = match client.pool.call_any(options, request).await {
                 Ok(result) => return result,
                 Err(failures) => failures.into_first_cause(),
             };
             // A refusal is no proof, so the outcome remains open until the expiry.
             let retry_time = Instant::now() + interval;
             if retry_time >= options.deadline || error.get_code().is_none() {
-                return Err(client.build_unknown(&self.signed.attempt, error).into());
+                return Err(client
+                    .build_unknown(&self.signed.attempt, Some(&api_url), error)
+                    .into());
             }
             tokio::time::sleep_until(retry_time).await;
         }

@@ -89,7 +89,8 @@ pub fn redact_url(url: &str) -> String {
 }
 
 pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
-    serde_json::from_slice(body).map_err(NodeError::from_invalid_response)
+    let result = serde_json::from_slice(body);
+    result.map_err(|cause| NodeError::InvalidResponse(format!("the body is malformed: {cause}")))
 }
 
 /// Applies a request's timeout to each wait for its response instead of the whole transfer.
@@ -128,13 +129,20 @@ impl IdleTimeout {
 }
 
 async fn start_request(builder: RequestBuilder) -> Result<(Response, IdleTimeout), NodeError> {
-    let (http_client, request) = builder.build_split();
+    // Nothing is decompressed, so the size limits hold.
+    let (http_client, request) = builder.header(header::ACCEPT_ENCODING, "identity").build_split();
     let mut request = request?;
     let timeout = request.timeout_mut().take().unwrap_or(READ_TIMEOUT);
     let idle_timeout = IdleTimeout { timeout, deadline: Instant::now() + timeout };
     let response = idle_timeout.wait_for(http_client.execute(request)).await?;
     let status = response.status();
     if status.is_success() {
+        let encoding = response.headers().get(header::CONTENT_ENCODING);
+        if let Some(encoding) = encoding.filter(|&encoding| encoding != "identity") {
+            let encoding = String::from_utf8_lossy(encoding.as_bytes());
+            let cause = format!("Content-Encoding is {encoding:.32}, expected identity");
+            return Err(NodeError::InvalidResponse(cause));
+        }
         return Ok((response, idle_timeout));
     }
     let body = idle_timeout.read_body(response, MAX_JSON_BYTES).await;

@@ -112,7 +112,14 @@ async fn errors_name_the_cause_and_no_password() {
 
 #[test]
 fn malformed_urls_reveal_no_password() {
-    for url in ["alice:secret@host", "http://alice:secret", "http://alice:secret/x@host"] {
+    for url in [
+        "alice:secret@host",
+        "http://alice:secret",
+        "http://alice:secret/x@host",
+        "http://alice:1/secret@host",
+        "http://alice:1?secret@host",
+        "http://alice:1#secret@host",
+    ] {
         let error = NodePool::new(vec![url.into()], TIMEOUT).err().unwrap();
         assert_eq!(error.to_string(), "the node at index 0 has no valid http or https URL");
     }
@@ -125,5 +132,20 @@ async fn one_healthy_node_among_paused_ones_leaves_half_of_the_time() {
         let mut names = ["paused"; 16];
         names[healthy_index] = "healthy";
         assert_eq!(measure_call(&create_pool(&names), 2).await, (1, TIMEOUT / 2));
+    }
+}
+
+#[tokio::test]
+async fn names_a_compressed_or_malformed_body_before_a_bare_status() {
+    for (encoding, expected) in
+        [("gzip", "Content-Encoding is gzip"), ("identity", "the body is malformed")]
+    {
+        let invalid = Router::new().fallback(async move || ([("content-encoding", encoding)], "{"));
+        let urls = [start_server(invalid).await, start_server(Router::new()).await];
+        let pool = NodePool::new(urls.iter().map(|url| url[..].into()).collect(), TIMEOUT).unwrap();
+        let options = CallOptions { hedge_delay: TIMEOUT, ..create_options() };
+        let failures = pool.call_any(options, NodeClient::get_node_status).await.unwrap_err();
+        let message = ClientError::from(failures).to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }
