@@ -1,12 +1,11 @@
 //! `basalt payout` reports only what the chain proves, and refuses whatever it cannot check.
 
-use basalt_types::Height;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::{
-    harness::{Network, NetworkOptions, Workspace, wait_until},
+    harness::{Network, NetworkOptions, Process, Workspace, wait_until},
     network_restore::{FAST_BLOCKS, restore_validators},
     payouts::{Fault, read_checked_height, run_payout, start_faulty_node},
     wallet::{NETWORK, assert_failure, run_json},
@@ -167,36 +166,6 @@ async fn refused_run_advances_its_journal() {
     assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), [1, 1]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn replicas_that_omit_debits_or_fail_cause_no_second_payment() {
-    let init_arguments = "--payment-id-window-ms 10000";
-    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
-    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
-    let honest = network.ledger.nodes[0].api_url();
-    let lying = start_faulty_node(honest, Fault::OmitsEntries).await;
-    let pruned = start_faulty_node(honest, Fault::Pruned(Height(2))).await;
-    let stopped = format!("http://127.0.0.1:{}", network.get_spare_port());
-    workspace.write_file("rows.csv", "to,amount\n1,1\n");
-    assert_eq!(run_payout(workspace, payout), [1, 0]);
-    network.ledger.wait_for_blocks(10).await;
-    let build_copy = |journal, nodes: &[&str]| {
-        format!("{payout} --journal {journal} --node {}", nodes.join(","))
-    };
-    // A minority lists the debit. Without that node, the first run's lock reveals it.
-    for (journal, nodes) in [
-        ("outvoted", &[&*lying, &lying, honest][..]),
-        ("half", &[&lying, &stopped]),
-        ("majority", &[&lying, &lying, &stopped]),
-        ("pruned", &[&lying, &pruned, &pruned]),
-    ] {
-        assert_eq!(run_payout(workspace, &build_copy(journal, nodes)), [0, 1], "{journal}");
-    }
-    // The lock of another file does not reveal that file's ids, but the next chunks do.
-    workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
-    assert_eq!(run_payout(workspace, &build_copy("added", &[&lying, &lying, &stopped])), [1, 1]);
-    assert_eq!(network.ledger.get_balance_changes([1, 2]).await, [100, 100]);
-}
-
 /// Waits until the id windows of 10 s that are open now have ended.
 async fn wait_for_next_window(network: &Network) {
     let fetch_time_ms = async || {
@@ -207,16 +176,23 @@ async fn wait_for_next_window(network: &Network) {
     while fetch_time_ms().await <= end_ms {}
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn rerun_pays_nothing_although_every_node_omits_the_debit() {
-    let init_arguments = "--payment-id-window-ms 10000";
+async fn check_rerun_through_lying_nodes(init_arguments: &'static str, faults: &[Fault]) {
     let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
-    let lying = start_faulty_node(network.ledger.nodes[0].api_url(), Fault::OmitsEntries).await;
+    let honest = network.ledger.nodes[0].api_url();
     workspace.write_file("rows.csv", "to,amount,id\n1,1.00,first\n");
     assert_eq!(run_payout(workspace, payout), [1, 0]);
+    // The sender's balance does not reveal an omitted debit that this credit cancels.
+    network.ledger.send_transfer(3, 0, 100).await;
     wait_for_next_window(&network).await;
-    let build_copy = |journal| format!("{payout} --journal {journal} --node {lying}");
+    let mut lying_urls = Vec::new();
+    for &fault in faults {
+        lying_urls.push(start_faulty_node(honest, fault).await);
+        let rerun = format!("{payout} --journal lost --node {}", lying_urls.last().unwrap());
+        assert_failure(workspace, &rerun, "cannot show what payout \"a\" has paid");
+    }
+    let build_copy =
+        |journal| format!("{payout} --journal {journal} --node {},{honest}", lying_urls.join(","));
     assert_eq!(run_payout(workspace, &build_copy("equal")), [0, 1]);
     workspace.write_file("rows.csv", "to,amount,id\n1,2.00,edited\n");
     assert_failure(workspace, &build_copy("edited"), "the file has no such row");
@@ -226,30 +202,31 @@ async fn rerun_pays_nothing_although_every_node_omits_the_debit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rerun_pays_nothing_although_every_node_omits_a_debit_and_an_equal_credit() {
-    let init_arguments = "--payment-id-window-ms 10000";
-    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
-    let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
-    let lying = start_faulty_node(network.ledger.nodes[0].api_url(), Fault::OmitsEntries).await;
-    workspace.write_file("rows.csv", "to,amount\n1,1\n");
-    assert_eq!(run_payout(workspace, payout), [1, 0]);
-    // The proved balances reveal an omitted debit, unless an omitted credit cancels it.
-    network.ledger.send_transfer(2, 0, 100).await;
-    wait_for_next_window(&network).await;
-    let arguments = format!("{payout} {NETWORK} --journal lost --node {lying}");
-    workspace.spawn_command("lost", &arguments).wait_for_exit().await;
-    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
+async fn rerun_pays_nothing_although_every_node_omits_the_debit_or_the_lock() {
+    let faults = [Fault::OmitsEntries, Fault::OmitsLocks];
+    check_rerun_through_lying_nodes("--payment-id-window-ms 10000 --protocol-version 5", &faults)
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn journal_needs_no_lock_from_before_its_last_run() {
-    let init_arguments = "--payment-id-window-ms 10000";
+async fn rerun_before_version_5_pays_nothing_although_every_node_omits_the_debit() {
+    let init_arguments = "--payment-id-window-ms 10000 --protocol-version 4";
+    check_rerun_through_lying_nodes(init_arguments, &[Fault::OmitsEntries]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn run_needs_only_the_locks_and_payments_after_its_journal() {
+    let init_arguments = "--payment-id-window-ms 10000 --protocol-version 5";
     let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let (workspace, payout) = (&network.workspace, &format!("{PAYOUT} --payout-id a"));
+    let node_url = network.ledger.nodes[0].api_url();
+    // No lock of this old sender is pruned, so a new payout needs none of these heights.
+    network.ledger.send_transfer(0, 3, 100).await;
+    let pruned =
+        start_faulty_node(node_url, Fault::Pruned(network.ledger.wait_for_blocks(1).await)).await;
+    network.ledger.wait_for_blocks(1).await;
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
-    assert_eq!(run_payout(workspace, payout), [1, 0]);
-    let paid_height = network.ledger.wait_for_blocks(1).await;
-    let paid_ms = network.ledger.get_block(paid_height).await.header.timestamp_ms;
+    assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), [1, 0]);
     wait_for_next_window(&network).await;
     // These are the journals of runs that were killed before the lock, and between it and the
     // payment. The checked height of the second is always in the payment's id window.
@@ -258,15 +235,13 @@ async fn journal_needs_no_lock_from_before_its_last_run() {
     let lines = Vec::from_iter(lines);
     for (path, lines) in [("unlocked", &lines[..1]), ("locked", &lines[..])] {
         workspace.write_file(path, lines.concat());
-        let checked_height = read_checked_height(workspace, path);
-        let time_ms = network.ledger.get_block(checked_height).await.header.timestamp_ms;
-        let (node_url, payout) =
-            (network.ledger.nodes[0].api_url(), format!("{payout} --journal {path}"));
-        // Without the later look-ups and chunks, the block of `checked_height` is not enough.
-        let pruned = start_faulty_node(node_url, Fault::PrunedProofs(paid_ms)).await;
+        let (checked_height, payout) =
+            (read_checked_height(workspace, path), format!("{payout} --journal {path}"));
+        let lying = start_faulty_node(node_url, Fault::OmitsEntries).await;
         let expected = format!("history from height {checked_height}.");
-        assert_failure(workspace, &format!("{payout} --node {pruned}"), &expected);
-        let pruned = start_faulty_node(node_url, Fault::PrunedLocks(time_ms)).await;
+        assert_failure(workspace, &format!("{payout} --node {lying}"), &expected);
+        let pruned =
+            start_faulty_node(node_url, Fault::Pruned(checked_height.saturating_sub(1))).await;
         assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), [0, 1]);
     }
     assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
@@ -302,6 +277,50 @@ async fn interrupted_run_does_not_call_rows_unsent() {
     let mut process = workspace.spawn_command("interrupted", &arguments);
     assert_eq!(process.wait_for_exit().await.code(), Some(3), "{}", process.read_output());
     assert_eq!(list_result_states(workspace), ["unknown"]);
+}
+
+/// Starts a run that adds a row to a paid one, through proxies with `faults`. Returns once it has
+/// proved the paid row.
+async fn start_second_run(network: &Network, faults: &[Fault], options: &str) -> Process {
+    let (workspace, payout) = (&network.workspace, format!("{PAYOUT} --payout-id a"));
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    assert_eq!(run_payout(workspace, &payout), [1, 0]);
+    let (journal, mut urls) = (workspace.read_file("rows.payout-journal"), Vec::new());
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
+    for &fault in faults {
+        urls.push(start_faulty_node(network.ledger.nodes[0].api_url(), fault).await);
+    }
+    let process = workspace.spawn_command(
+        "second",
+        &format!("{payout} {NETWORK} {options} --node {}", urls.join(",")),
+    );
+    let has_checked = async || workspace.read_file("rows.payout-journal").len() > journal.len();
+    wait_until("the run has checked the first row", has_checked).await;
+    process
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn run_that_no_node_answers_reports_no_row_as_paid() {
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(0);
+    let mut network = Network::start(NetworkOptions::default()).await;
+    let faults = [Fault::DelaysBatches(&SUBMISSION_GATE)];
+    let mut process = start_second_run(&network, &faults, "--timeout 10").await;
+    // The run cannot tell this from a restart that has undone the first row.
+    network.stop_all_nodes().await;
+    assert_eq!(process.wait_for_exit().await.code(), Some(3), "{}", process.read_output());
+    assert_eq!(list_result_states(&network.workspace), ["unknown"; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn run_continues_after_all_nodes_but_one_have_fallen_silent() {
+    static SWITCH: Semaphore = Semaphore::const_new(0);
+    let network = Network::start(NetworkOptions::default()).await;
+    let mut faults = [Fault::FallsSilent(&SWITCH); 7];
+    faults[0] = Fault::DelaysBatches(&SWITCH);
+    let mut process = start_second_run(&network, &faults, "").await;
+    SWITCH.close();
+    assert!(process.wait_for_exit().await.success(), "{}", process.read_output());
+    assert_eq!(network.ledger.get_balance_changes([1, 2]).await, [100, 100]);
 }
 
 /// Returns a name for a payout of account 0, whose id window is in its first half.

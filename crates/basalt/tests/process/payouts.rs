@@ -8,8 +8,11 @@ use axum::{
     http::{StatusCode, request::Parts},
     response::IntoResponse,
 };
-use basalt_api::{ErrorCode, HeightRange, Problem, routes};
-use basalt_types::{Height, PaymentId};
+use basalt_api::{AccountHistoryProof, ErrorCode, HeightRange, LockHistoryProof, Problem, routes};
+use basalt_types::{
+    Chunk, Height,
+    encoding::{decode, encode},
+};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -270,15 +273,14 @@ async fn simultaneous_copies_pay_each_row_once() {
 pub enum Fault {
     /// The node has pruned the blocks, chunks and statements through this height, and all past transactions.
     Pruned(Height),
-    /// The node decides no look-up whose last payment id is that of a payout's lock, and was created
-    /// before this Unix time in ms.
-    PrunedLocks(u64),
-    /// Like `PrunedLocks`, but for every payment id, and the node serves no chunk. It serves every block.
-    PrunedProofs(u64),
     /// The replicas that have the history through this height do not answer.
     Outage(Height),
-    /// The node claims that every statement is empty.
+    /// The node omits every entry, record and transaction of statements, histories and chunks.
     OmitsEntries,
+    /// The node omits the records of locks.
+    OmitsLocks,
+    /// The node answers nothing once the semaphore is closed.
+    FallsSilent(&'static Semaphore),
     /// The node forwards one batch for each permit of the semaphore, and all once that is closed.
     DelaysBatches(&'static Semaphore),
     /// The node answers every single submission with a temporary error.
@@ -293,10 +295,11 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
     let router = Router::new().fallback(move |parts: Parts, body: Bytes| async move {
         let path = parts.uri.path();
         let is_statement = path.ends_with("/statement");
+        let is_history = path.ends_with("/history");
         let query = parts.uri.query().unwrap_or_default();
         let from_height = query.split('&').find_map(|text| text.strip_prefix("from_height="));
         let first_height = match path.strip_prefix("/v1/blocks/") {
-            None if is_statement => from_height.or(Some("1")),
+            None if is_statement || is_history => from_height.or(Some("1")),
             None if path.contains("/chunks/") => path.split('/').nth(5),
             None if path.starts_with("/v1/transactions/0") => Some("1"),
             block_height => block_height,
@@ -307,32 +310,20 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
             _ => Height(0),
         };
         let is_pruned = first_height.is_some_and(|height| (Height(1)..=last).contains(&height));
-        let is_newest_page = query.contains("order=descending") && !query.contains("cursor=");
-        if is_pruned && !is_newest_page {
+        let build_gap = || {
             let (status, code) = match fault {
                 Fault::Outage(_) => (StatusCode::SERVICE_UNAVAILABLE, ErrorCode::ShardUnavailable),
                 _ => (StatusCode::GONE, ErrorCode::NotRetained),
             };
             let mut problem = Problem::new(code, "mock");
             problem.missing_heights = Some(Box::new(HeightRange { first: Height(1), last }));
-            return (status, Json(problem)).into_response();
-        }
-        let is_proof_pruned = match (fault, path) {
-            (
-                Fault::PrunedLocks(time_ms) | Fault::PrunedProofs(time_ms),
-                routes::PAYMENT_STATUS,
-            ) => {
-                let id = PaymentId(*body.last_chunk().unwrap());
-                let is_lock = id.0[11..14] == [u8::MAX; 3];
-                id.get_created_ms() < time_ms
-                    && (is_lock || matches!(fault, Fault::PrunedProofs(_)))
-            }
-            (Fault::PrunedProofs(_), _) => path.contains("/chunks/"),
-            _ => false,
+            (status, Json(problem)).into_response()
         };
-        if is_proof_pruned {
-            let problem = Problem::new(ErrorCode::NotRetained, "mock");
-            return (StatusCode::GONE, Json(problem)).into_response();
+        if is_pruned {
+            return build_gap();
+        }
+        if matches!(fault, Fault::FallsSilent(switch) if switch.is_closed()) {
+            std::future::pending::<()>().await;
         }
         if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
             _ = gate.acquire().await.map(SemaphorePermit::forget);
@@ -344,17 +335,36 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
             return (StatusCode::INTERNAL_SERVER_ERROR, Json(problem)).into_response();
         }
         let request = client.request(parts.method, format!("{node_url}{}", parts.uri));
-        let response = request.headers(parts.headers).body(body).send().await.unwrap();
-        if is_pruned || (matches!(fault, Fault::OmitsEntries) && is_statement) {
-            let mut page: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
-            if is_pruned {
-                page["next_cursor"] = json!("2-0");
-            } else {
+        let Ok(response) = request.headers(parts.headers).body(body).send().await else {
+            return StatusCode::BAD_GATEWAY.into_response();
+        };
+        let (status, mut body) = (response.status(), response.bytes().await.unwrap().to_vec());
+        match fault {
+            _ if !status.is_success() => {}
+            Fault::OmitsEntries if is_statement => {
+                let mut page: Value = serde_json::from_slice(&body).unwrap();
                 page["entries"] = json!([]);
+                return Json(page).into_response();
             }
-            return Json(page).into_response();
+            Fault::OmitsEntries if is_history => {
+                body =
+                    encode(&AccountHistoryProof { records: Vec::new(), ..decode(&body).unwrap() });
+            }
+            Fault::OmitsEntries if path.contains("/chunks/") && !path.ends_with("/credits") => {
+                body = encode(&Chunk { body: Default::default(), ..decode(&body).unwrap() });
+            }
+            Fault::OmitsLocks if path.ends_with("/locks") => {
+                body = encode(&LockHistoryProof { records: Vec::new(), ..decode(&body).unwrap() });
+            }
+            Fault::Pruned(_) | Fault::Outage(_) if path.ends_with("/locks") => {
+                let proof: LockHistoryProof = decode(&body).unwrap();
+                if proof.records.iter().any(|record| record.entry.height <= last) {
+                    return build_gap();
+                }
+            }
+            _ => {}
         }
-        (response.status(), response.bytes().await.unwrap()).into_response()
+        (status, body).into_response()
     });
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -407,10 +417,13 @@ async fn refuses_a_file_that_the_retained_history_cannot_check() {
     let network = Network::start(NetworkOptions::default()).await;
     let (workspace, payout) = (&network.workspace, "payout rows.csv --from 0 --payout-id a");
     let archive_url = network.ledger.nodes[0].api_url();
-    let pruned =
-        format!("--node {}", start_faulty_node(archive_url, Fault::Pruned(Height(1))).await);
     workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
     let report = run_json(workspace, payout);
+    // The lock precedes the row's debit.
+    let fault = Fault::Pruned(Height(report["rows"][0]["credit_height"].as_u64().unwrap() - 1));
+    network.ledger.wait_for_blocks(2).await;
+    assert_eq!(run_payout(workspace, payout), [0, 1]);
+    let pruned = format!("--node {}", start_faulty_node(archive_url, fault).await);
     let status = format!("status {} {pruned}", report["rows"][0]["id"].as_str().unwrap());
     assert_unknown(workspace, &status, "no node retains");
     assert_eq!(run_payout(workspace, &format!("{payout} {pruned}")), [0, 1]);

@@ -12,7 +12,7 @@ use std::{
 use basalt_api::TransactionState;
 use basalt_client::{Attempt, ClientError, PaymentStatus};
 use basalt_types::{Feature, Height, Outcome::Applied, PaymentId, Transaction};
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
 
 use crate::{Outcome, Payout, PayoutError, ids::Lock};
 
@@ -38,32 +38,32 @@ impl FoundPayments {
 }
 
 impl Payout<'_> {
-    /// Returns a height through which the payout has no payment: the sender was not opened, or the
-    /// chain had a version before 3, under which no payout with a name sends anything.
-    pub(crate) async fn find_first_heights(&self) -> Result<[Height; 2], PayoutError> {
-        let (client, spec, sender) = (self.client, self.client.spec(), self.sender);
-        let height = client.get_verified_height();
-        let [mut min_height, mut upgrade_height] = [Height(0); 2];
-        if !spec.genesis().version.has(Feature::NamedPayouts) {
-            let has_version = |height| async move {
-                Ok(client.get_block(height).await?.header.version.has(Feature::NamedPayouts))
-            };
-            refuse_unless!(
-                has_version(height).await?,
-                "block {height} precedes protocol version 3, which a payout needs; nothing was \
-                 sent. Upgrade the nodes first"
-            );
-            [min_height, upgrade_height] = bisect_heights(height, has_version).await;
+    /// Returns a height whose block has a version before 3, under which no payout with a name sends
+    /// anything, and one from which no block has. Both are 0 if the genesis has a later version.
+    pub(crate) async fn find_upgrade_heights(&self) -> Result<[Height; 2], PayoutError> {
+        let (client, mut high) = (self.client, self.client.get_verified_height());
+        if client.spec().genesis().version.has(Feature::NamedPayouts) {
+            return Ok([Height(0); 2]);
         }
-        let genesis_count = spec.genesis().shards[spec.get_shard(sender).as_index()].account_count;
-        if self.state.checked_height == Height(0)
-            && !spec.genesis().version.has(Feature::AccountRecords)
-            && sender.get_leaf_index(spec.shard_count()) >= genesis_count.into()
-        {
-            let is_open = |height| client.is_account_open(sender, height);
-            min_height = min_height.max(bisect_heights(height, is_open).await[0]);
+        let has_version = |height| {
+            client.get_block(height).map_ok(|block| block.header.version.has(Feature::NamedPayouts))
+        };
+        refuse_unless!(
+            has_version(high).await?,
+            "block {high} precedes protocol version 3, which a payout needs; nothing was sent. \
+             Upgrade the nodes first"
+        );
+        let (mut earlier_height, mut low) = (Height(0), Height(1));
+        while low < high {
+            let middle = Height(low.0.midpoint(high.0));
+            match has_version(middle).await {
+                Ok(true) => high = middle,
+                Ok(false) => (earlier_height, low) = (middle, middle.next()),
+                // An unavailable height tightens neither bound, but a later one may.
+                Err(_) => low = middle.next(),
+            }
         }
-        Ok([min_height, upgrade_height])
+        Ok([earlier_height, high])
     }
 
     /// Returns the payments that the run lacks, from `from_height` through `to_height`. Fails unless
@@ -207,23 +207,4 @@ impl Payout<'_> {
         };
         receipts.iter().map(convert_receipt).collect()
     }
-}
-
-/// Returns a height at which `predicate` is false, or 0, and one from which it is true. It must be
-/// true at `high`, and stay true once it is.
-async fn bisect_heights<F: Future<Output = Result<bool, ClientError>>>(
-    mut high: Height,
-    predicate: impl Fn(Height) -> F,
-) -> [Height; 2] {
-    let (mut false_height, mut low) = (Height(0), Height(1));
-    while low < high {
-        let middle = Height(low.0.midpoint(high.0));
-        match predicate(middle).await {
-            Ok(true) => high = middle,
-            Ok(false) => (false_height, low) = (middle, middle.next()),
-            // An unavailable height tightens neither bound, but a later one may.
-            Err(_) => low = middle.next(),
-        }
-    }
-    [false_height, high]
 }

@@ -260,7 +260,7 @@ impl Lock {
     pub fn to_operation(self, sender: AccountId, shard_count: u16) -> Operation {
         let reference = format!("payout lock {} {:032x}", self.row_count, self.digest);
         let reference = reference.parse().expect("the reference has at most 53 bytes");
-        let to = AccountId::from_leaf_index(sender.get_shard(shard_count), u32::MAX, shard_count);
+        let to = get_lock_account(sender, shard_count);
         let amount = Amount(rand::random_range(1 << 62..1 << 63));
         Operation::Transfer { to, currency: CurrencyId(0), amount, reference }
     }
@@ -272,6 +272,11 @@ impl Lock {
         let digest = u128::from_str_radix(digest, 16).ok()?;
         Some(Self { row_count: usize::from_str(row_count).ok()?, digest })
     }
+}
+
+/// Returns the recipient of the locks of `sender`. The ledger's lock pointers name only transfers to it.
+pub fn get_lock_account(sender: AccountId, shard_count: u16) -> AccountId {
+    AccountId::from_leaf_index(sender.get_shard(shard_count), u32::MAX, shard_count)
 }
 
 #[cfg(test)]

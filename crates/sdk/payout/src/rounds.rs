@@ -4,8 +4,8 @@ use basalt_client::{Client, PaymentStatus, Receipt};
 use basalt_types::{AccountId, Height};
 
 use crate::{
-    PayoutError,
-    ids::{Lock, PayoutIds, Round},
+    Payment, PayoutError,
+    ids::{Lock, PayoutIds, Round, get_lock_account},
 };
 
 /// A lock that the ledger has executed.
@@ -25,7 +25,8 @@ pub async fn fetch_last_lock(
 ) -> Result<Option<UsedLock>, PayoutError> {
     let rounds = (0..=u8::MAX).map(|index| Round { window_start_ms, index });
     let lock_ids = Vec::from_iter(rounds.clone().map(|round| ids.get_lock_id(round)));
-    let mut locks = Vec::new();
+    let (lock_account, mut locks) =
+        (get_lock_account(sender, client.spec().shard_count()), Vec::new());
     for (round, status) in rounds.zip(client.fetch_payments(sender, &lock_ids).await?) {
         refuse_unless!(
             status != PaymentStatus::Unknown,
@@ -33,9 +34,16 @@ pub async fn fetch_last_lock(
             ids.get_lock_id(round)
         );
         if let PaymentStatus::Executed(Receipt { id, status, operation, .. }) = status {
-            let message = || format!("transaction {id} has used the payout's lock id");
-            let lock =
-                Lock::from_operation(&operation).ok_or_else(|| PayoutError::Refused(message()))?;
+            let message = || {
+                format!(
+                    "transaction {id} has used the payout's lock id; run it again in the next id window"
+                )
+            };
+            // Rows that follow a lock without a pointer could not be found again.
+            let has_pointer =
+                Payment::from_operation(&operation).is_some_and(|lock| lock.to == lock_account);
+            let lock = Lock::from_operation(&operation).filter(|_| has_pointer);
+            let lock = lock.ok_or_else(|| PayoutError::Refused(message()))?;
             locks.push(UsedLock { round, lock, height: status.debit_height.unwrap_or_default() });
         }
     }

@@ -245,7 +245,7 @@ impl<'a> Payout<'a> {
         let height = self.client.get_head_height().await?;
         if self.start_height.is_none() {
             self.client.track_branch();
-            [self.min_height, self.upgrade_height] = self.find_first_heights().await?;
+            [self.min_height, self.upgrade_height] = self.find_upgrade_heights().await?;
             self.start_height = Some(height);
         }
         let step = self.select_step().await?;
