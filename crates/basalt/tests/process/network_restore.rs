@@ -46,18 +46,12 @@ fn accept_restart(network: &mut Network, name: &str) {
     network.ledger = Ledger::open(&network.workspace.resolve_path("net/network.json"));
 }
 
-/// Restarts the stopped validators from `backup`. The commands accept that, but not `network.ledger`.
-pub fn restore_validators(network: &Network, backup: &str) {
+/// Restarts the stopped validators from `backup`. The commands and `network.ledger` accept that.
+pub fn restart_validators(network: &mut Network, backup: &str) {
     let name = format!("{backup}-restart.json");
     approve_restart(network, &name, &format!("--dir {backup}"));
     join_validators(network, &name, backup);
-    network.workspace.run_command(&format!("recovery accept {name} {NETWORK}"));
-}
-
-/// Like [`restore_validators`], and `network.ledger` accepts the restart too.
-pub fn restart_validators(network: &mut Network, backup: &str) {
-    restore_validators(network, backup);
-    accept_restart(network, &format!("{backup}-restart.json"));
+    accept_restart(network, &name);
 }
 
 /// Pays from account 0 to account 1 with the wallet, and saves the receipt as `name`.

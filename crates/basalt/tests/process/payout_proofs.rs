@@ -1,12 +1,13 @@
 //! `basalt payout` reports only what the chain proves, and refuses whatever it cannot check.
 
+use basalt_types::Height;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::{
     harness::{Network, NetworkOptions, Process, Workspace, wait_until},
-    network_restore::{FAST_BLOCKS, restore_validators},
+    network_restore::{FAST_BLOCKS, restart_validators},
     payouts::{Fault, read_checked_height, run_payout, start_faulty_node},
     wallet::{NETWORK, assert_failure, run_json},
 };
@@ -82,37 +83,48 @@ async fn complete_journal_does_not_replace_the_chain() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn run_that_is_paused_across_a_restore_reports_no_undone_payment() {
-    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(0);
+async fn restart_undoes_a_paid_row_and_one_in_flight_and_the_rerun_pays_each_once() {
+    // The gate passes the lock, and holds the row until the chain has restarted.
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(1);
     let options =
         NetworkOptions { validator_count: 4, init_arguments: FAST_BLOCKS, ..Default::default() };
     let (mut network, payout) = (Network::start(options).await, &format!("{PAYOUT} --payout-id a"));
-    let workspace = &network.workspace;
-    workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
+    let (workspace, node_url) = (&network.workspace, network.ledger.nodes[0].api_url().to_owned());
     workspace.write_file("rows.csv", "to,amount\n1,1\n");
-    assert_eq!(run_payout(workspace, payout), [1, 0]);
-    let journal = workspace.read_file("rows.payout-journal");
+    let first_height = run_json(workspace, payout)["rows"][0]["credit_height"].as_u64().unwrap();
+    network.ledger.wait_for_blocks(2).await;
+    assert_eq!(run_payout(workspace, payout), [0, 1]);
+    network.ledger.wait_for_blocks(12).await;
+    workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
     workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
-    let fault = Fault::DelaysBatches(&SUBMISSION_GATE);
-    let url = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    assert_eq!(run_payout(workspace, payout), [1, 1]);
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n3,1\n");
+    let url = start_faulty_node(&node_url, Fault::DelaysBatches(&SUBMISSION_GATE)).await;
     let mut paused = workspace.spawn_command("paused", &format!("{payout} {NETWORK} --node {url}"));
-    let has_checked = async || workspace.read_file("rows.payout-journal").len() > journal.len();
-    wait_until("the run has checked the first row", has_checked).await;
+    wait_until("the lock is sent", async || SUBMISSION_GATE.available_permits() == 0).await;
+    let replaced_height = network.ledger.wait_for_blocks(8).await;
     paused.send_signal(Signal::STOP);
 
-    let replaced_height = network.ledger.wait_for_blocks(2).await;
     network.stop_all_nodes().await;
-    restore_validators(&network, "backup");
+    restart_validators(&mut network, "backup");
     network.start_nodes(network.list_node_indexes()).await;
     network.ledger.wait_for_height(replaced_height).await;
     SUBMISSION_GATE.close();
     paused.send_signal(Signal::CONT);
     assert_eq!(paused.wait_for_exit().await.code(), Some(3), "{}", paused.read_output());
+    assert!(paused.read_output().contains("the chain has restarted"), "{}", paused.read_output());
     let workspace = &network.workspace;
-    assert_eq!(list_result_states(workspace), ["unknown"; 2]);
-    assert_failure(workspace, payout, "the chain lacks its block");
-    assert_eq!(run_json(workspace, &format!("{payout} --journal new"))["credited"], 2);
-    assert_eq!(network.ledger.get_balance_changes([1, 2]).await, [100, 100]);
+    assert_eq!(list_result_states(workspace), ["unknown"; 3]);
+    assert_eq!(network.ledger.get_balance_changes([1, 2, 3]).await, [100, 0, 0]);
+
+    network.ledger.wait_for_height(network.ledger.spec.restarts()[0].restart.resume_height).await;
+    // The journal keeps the first row, so its history is not needed.
+    let pruned = start_faulty_node(&node_url, Fault::Pruned(Height(first_height))).await;
+    for expected in [[2, 1], [0, 3]] {
+        assert_eq!(run_payout(workspace, &format!("{payout} --node {pruned}")), expected);
+    }
+    assert_eq!(run_payout(workspace, &format!("{payout} --journal lost")), [0, 3]);
+    assert_eq!(network.ledger.get_balance_changes([1, 2, 3]).await, [100; 3]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -229,7 +229,6 @@ impl<J: BatchJournal> BatchRun<'_, J> {
     async fn collect_receipts(&mut self) -> Result<(), Interruption> {
         let mut final_receipts = Vec::new();
         let receipts = self.open.poll_receipts(self.client).await?;
-        self.client.check_branch_within(self.client.options.transaction_timeout).await?;
         for (index, receipt) in receipts {
             let receipt = receipt.mark_conflict(self.entries[index].get_operation());
             let (state, was_pending) =

@@ -94,8 +94,6 @@ impl<'a> Outbox<'a> {
         let mut has_outcome = false;
         for (indexes, transactions) in indexes.chunks(count).zip(transactions.chunks(count)) {
             let request = |node: &'a NodeClient| async move {
-                // A restore can precede any retry.
-                client.check_branch().await.map_err(NodeError::from_invalid_response)?;
                 Ok((node, submit_batch(&client.spec, node, transactions, query).await?))
             };
             let options = build_call_options(Some(self.shard), timeout, hedge_delay);

@@ -65,7 +65,6 @@ impl Payout<'_> {
         let (client, height) = (self.client, record.height);
         let is_current = record.get_incarnation_id() == *client.spec().incarnation_id();
         let head_height = client.get_head_height().await?;
-        client.track_branch();
         let has_block = head_height >= height
             && match client.get_block(height).await {
                 Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => {

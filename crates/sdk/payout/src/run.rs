@@ -151,11 +151,8 @@ impl<'a> Payout<'a> {
 
     /// Records what a refused run has proved, which may be pruned before the next one. It does
     /// nothing unless the journal already has this payout.
-    pub async fn save_progress(&mut self) -> Result<(), PayoutError> {
-        if self.state.is_recorded
-            && self.start_height.is_some()
-            && self.confirm_chain().await.is_ok()
-        {
+    pub fn save_progress(&mut self) -> Result<(), PayoutError> {
+        if self.state.is_recorded && self.start_height.is_some() {
             self.save_state()?;
         }
         Ok(())
@@ -244,12 +241,10 @@ impl<'a> Payout<'a> {
     pub async fn reconcile_rows(&mut self) -> Result<(), PayoutError> {
         let height = self.client.get_head_height().await?;
         if self.start_height.is_none() {
-            self.client.track_branch();
             [self.min_height, self.upgrade_height] = self.find_upgrade_heights().await?;
             self.start_height = Some(height);
         }
         let step = self.select_step().await?;
-        self.client.check_branch().await?;
         (self.next_step, self.is_reconciled) = (Some(step), true);
         Ok(())
     }
@@ -257,7 +252,9 @@ impl<'a> Payout<'a> {
     /// Fails unless a node confirms that the chain of the run's proofs still runs.
     async fn confirm_chain(&self) -> Result<(), ClientError> {
         self.client.get_head_height().await?;
-        self.client.check_branch().await
+        // This asks more nodes, of which one may know of a restart.
+        self.client.update_epochs().await?;
+        self.client.check_incarnation()
     }
 
     async fn select_step(&mut self) -> Result<Step, PayoutError> {

@@ -140,7 +140,7 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     wallet.client.get_sender_account(&sender).await?;
     let totals = payout.check_funds().await;
     if totals.is_err() && !arguments.dry_run {
-        payout.save_progress().await.map_err(convert_error)?;
+        payout.save_progress().map_err(convert_error)?;
     }
     let totals = totals.map_err(convert_error)?;
     if arguments.dry_run {
