@@ -1,5 +1,7 @@
 # Credits in the block of their debit
 
+The [credit overlay](credit-overlay.md) has replaced this design.
+
 A cross-shard transfer waited a whole block for the destination's next chunk: the credit p99 was 2.97 s at peak,
 and the debit p99 2.0 s. Producers execute in milliseconds, so they can exchange batches within the height.
 

@@ -27,6 +27,8 @@ struct AppliedCredits {
     /// The batch's unapplied credits before the block.
     previous_count: u16,
     remaining_count: u16,
+    /// The block that counted the batch, or 0 unless an earlier one did.
+    credit_height: Height,
 }
 
 #[derive(Default)]
@@ -51,7 +53,12 @@ impl CreditChecker {
                 let (receipts_root, previous_count) = (entry.receipts_root, entry.credit_count);
                 (remaining_count < entry.credit_count).then_some((
                     id,
-                    AppliedCredits { receipts_root, previous_count, remaining_count },
+                    AppliedCredits {
+                        receipts_root,
+                        previous_count,
+                        remaining_count,
+                        credit_height: entry.credit_height.unwrap_or_default(),
+                    },
                 ))
             });
             self.applied_batches.insert(height, inbox_batches.collect());
@@ -108,6 +115,16 @@ impl CreditChecker {
         {
             let reason = "the incoming batches differ from those that left the inbox".to_owned();
             return Err(FalseCredit { height, reason });
+        }
+        for (batch, &actual) in incoming.iter().zip(&chunk.body.credit_heights) {
+            let applied = self.find_applied_credits(height, batch.id);
+            if let Some(expected) =
+                applied.map(|applied| applied.credit_height).filter(|&expected| expected != actual)
+            {
+                let reason =
+                    format!("batch {:?} has credit_height {actual}, expected {expected}", batch.id);
+                return Err(FalseCredit { height, reason });
+            }
         }
         for batch in incoming {
             match find_verified(batch.id) {
@@ -197,6 +214,14 @@ mod tests {
         }
         let error = checker.check_delivery(ledger.spec(), sent.delivery()).unwrap_err();
         assert_eq!(error.height, Height(3));
+    }
+
+    #[test]
+    fn reports_a_false_credit_height() {
+        let (mut checker, mut chunk, sent) = finalize_credit(&mut TestLedger::default());
+        chunk.body.credit_heights[0] = Height(0);
+        let error = checker.check_chunk(&chunk, |_| Some(&sent)).unwrap_err();
+        assert!(error.reason.ends_with("has credit_height 0, expected 1"), "{error:?}");
     }
 
     #[test]

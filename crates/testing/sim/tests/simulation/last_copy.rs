@@ -184,7 +184,9 @@ fn block_of_a_chunk_with_pending_credits_outlasts_the_retention() -> TestResult 
         finalize_blocks(&mut simulation, 1)?;
     }
     let store = simulation.copy_store(node);
-    let pending_chunks = Vec::from_iter(simulation.head().ledger().iter_pending_chunks());
+    let mut pending_chunks = Vec::from_iter(simulation.head().ledger().iter_pending_chunks());
+    // The head's own batches are always pending, and its block is not on any disk yet.
+    pending_chunks.retain(|&(height, _)| height < simulation.head().height());
     assert!(pending_chunks.iter().any(|&(height, _)| height < Height(80)));
     assert!(pending_chunks.iter().all(|(height, _)| store.blocks().contains(height)));
     Ok(())
