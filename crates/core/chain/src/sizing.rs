@@ -4,8 +4,8 @@
 //! which those sizes together are captured at most once in a million years.
 
 use basalt_types::{
-    CommitteeSize, Genesis, GenesisValidator, MAX_INDEPENDENT_SEATS, ProtocolVersion, SeatDraw,
-    TOTAL_STAKE_SEATS,
+    CommitteeSize, Feature, Genesis, GenesisValidator, MAX_INDEPENDENT_SEATS, ProtocolVersion,
+    SeatDraw, TOTAL_STAKE_SEATS,
 };
 
 use crate::committee::excludes_replicas;
@@ -92,9 +92,9 @@ impl FaultThreshold {
         let eligible_stake = total_stake.strict_sub(replica_stakes.into_iter().max().unwrap_or(0));
         let faulty_seat_share =
             (u128::from(self.0) * u128::from(total_stake)).div_ceil(eligible_stake.max(1).into());
-        let weighted_year_ms = match version {
-            ProtocolVersion::V1 => VERSION_1_WEIGHTED_YEAR_MS,
-            _ => u128::from(SEED_TREE_WEIGHT) * MILLISECONDS_PER_YEAR,
+        let weighted_year_ms = match version.has(Feature::SeedBias) {
+            false => VERSION_1_WEIGHTED_YEAR_MS,
+            true => u128::from(SEED_TREE_WEIGHT) * MILLISECONDS_PER_YEAR,
         };
         let draws_per_capture =
             (YEARS_PER_CAPTURE * weighted_year_ms * genesis.shards.len() as u128)

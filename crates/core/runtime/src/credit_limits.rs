@@ -11,7 +11,7 @@
 //! from its switch block on, and any other keeps its own. Version-1 heights have `W = M`, and
 //! neither the rule for age 7 nor the upper limits on mandatory credits and batches.
 
-use basalt_types::{Genesis, Parameters, ProtocolVersion};
+use basalt_types::{Feature, Genesis, Parameters, ProtocolVersion};
 
 use crate::MAX_CREDIT_DELAY_BLOCKS;
 use crate::witness_size::count_max_mandatory_witness_bytes;
@@ -41,8 +41,8 @@ impl CreditLimits {
     /// chain with the defaults of version 1 gets those of version 2 by rule.
     pub fn new(genesis: &Genesis, version: ProtocolVersion) -> Self {
         let Parameters { min_applied_credits, max_batch_credits, .. } = genesis.parameters;
-        let is_raised = genesis.version == ProtocolVersion::V1
-            && version > genesis.version
+        let is_raised = !genesis.version.has(Feature::CreditWindows)
+            && version.has(Feature::CreditWindows)
             && (min_applied_credits, max_batch_credits) == VERSION_1_DEFAULTS;
         let raised = is_raised.then(|| Self::fit_defaults(genesis)).flatten();
         Self {
@@ -56,7 +56,7 @@ impl CreditLimits {
     pub fn fit_defaults(genesis: &Genesis) -> Option<Self> {
         let credit_counts = (DEFAULT_CREDIT_WINDOW..=basalt_types::DEFAULT_CREDIT_LIMIT).rev();
         let mut candidates = credit_counts.step_by(FITTING_STEP).map(|credit_count| Self {
-            version: ProtocolVersion::V2,
+            version: Feature::CreditWindows.get_first_version(),
             min_applied_credits: credit_count.into(),
             max_batch_credits: credit_count,
         });
@@ -67,49 +67,44 @@ impl CreditLimits {
     /// Returns the credits per block that a shard accepts if its latest chunk declared
     /// `declared_window`, where 0 stands for the default. Version 1 has no declarations.
     pub fn clamp_window(self, declared_window: u16) -> u32 {
-        match self.version {
-            ProtocolVersion::V1 => self.min_applied_credits,
-            _ => {
-                let window =
-                    if declared_window == 0 { DEFAULT_CREDIT_WINDOW } else { declared_window };
-                self.min_applied_credits.min(window.max(MIN_CREDIT_WINDOW).into())
-            }
+        if !self.has_windows() {
+            return self.min_applied_credits;
         }
+        let window = if declared_window == 0 { DEFAULT_CREDIT_WINDOW } else { declared_window };
+        self.min_applied_credits.min(window.max(MIN_CREDIT_WINDOW).into())
+    }
+
+    pub(crate) fn has_windows(self) -> bool {
+        self.version.has(Feature::CreditWindows)
     }
 
     /// Returns the highest credit window that a header may declare.
     pub(crate) fn get_max_declared_window(self) -> u16 {
-        match self.version {
-            ProtocolVersion::V1 => 0,
-            _ => self.min_applied_credits as u16,
-        }
+        if self.has_windows() { self.min_applied_credits as u16 } else { 0 }
     }
 
     /// Returns the most credits that a chunk can be required to apply. In version 2 that is the
     /// lowest number with which two chunks drain a full inbox of indivisible batches.
     pub(crate) fn get_max_mandatory_credits(self) -> u32 {
         let batch_credits = u32::from(self.max_batch_credits);
-        match self.version {
-            ProtocolVersion::V1 => (self.min_applied_credits + batch_credits).saturating_sub(1),
-            _ => self.min_applied_credits + batch_credits / 2,
+        if !self.has_windows() {
+            return (self.min_applied_credits + batch_credits).saturating_sub(1);
         }
+        self.min_applied_credits + batch_credits / 2
     }
 
     /// Returns the most batches with which an inbox still grants credits. Only a shard that has
     /// stalled can have more.
     pub(crate) fn get_max_granting_batches(self, shard_count: usize) -> usize {
-        match self.version {
-            ProtocolVersion::V1 => usize::MAX,
-            _ => MAX_CREDIT_DELAY_BLOCKS as usize * shard_count,
-        }
+        if self.has_windows() { MAX_CREDIT_DELAY_BLOCKS as usize * shard_count } else { usize::MAX }
     }
 
     /// Returns the most batches that a chunk can be required to apply.
     pub(crate) fn get_max_mandatory_batches(self, shard_count: usize) -> usize {
-        match self.version {
-            ProtocolVersion::V1 => self.min_applied_credits as usize,
-            _ => (self.get_max_mandatory_credits() as usize)
-                .min(self.get_max_granting_batches(shard_count) + shard_count),
+        if !self.has_windows() {
+            return self.min_applied_credits as usize;
         }
+        (self.get_max_mandatory_credits() as usize)
+            .min(self.get_max_granting_batches(shard_count) + shard_count)
     }
 }

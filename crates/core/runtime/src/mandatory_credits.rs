@@ -18,7 +18,7 @@
 //! batches of age 3 or more until they have `M` credits, and every batch of age 7 or more, or only
 //! the oldest while its shard is stalled.
 
-use basalt_types::{ChainSpec, Feature, Height, ProtocolVersion, ShardId, iter_inclusion_heights};
+use basalt_types::{ChainSpec, Feature, Height, ShardId, iter_inclusion_heights};
 
 use crate::{
     CreditLimits, InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS, OVERDUE_AGE_BLOCKS,
@@ -38,10 +38,11 @@ fn count_needed_in_version_2(
 ) -> u32 {
     let mut credit_count = 0;
     for (entry, age) in entries {
-        let is_needed = match limits.version {
-            _ if is_stalled => credit_count == 0,
-            ProtocolVersion::V2 if is_last_chance(age) => true,
-            _ => credit_count < limits.min_applied_credits,
+        let is_needed = if is_stalled {
+            credit_count == 0
+        } else {
+            credit_count < limits.min_applied_credits
+                || (limits.has_windows() && is_last_chance(age))
         };
         if !is_needed {
             break;

@@ -16,7 +16,7 @@ use basalt_types::{
 use smallvec::SmallVec;
 
 use crate::hashing::hash_transactions;
-use crate::segments::{compute_batch_hash, find_divisible_hash, hash_batches, is_divisible};
+use crate::segments::{find_divisible_hash, hash_batch, hash_batches, is_divisible};
 use crate::{InboxEntry, TransactionRules, append_encoded};
 
 /// A batch with up to this many transfers lists them without an allocation.
@@ -93,15 +93,15 @@ impl VerifiedBatch {
             details_hash: compute_details_hash(spec, &delivery.transfers),
         };
         let id = batch.id;
-        let validate_proof = |version| {
-            let leaf = (id.destination.0.into(), compute_batch_hash(version, &batch));
+        let validate_proof = |is_divisible| {
+            let leaf = (id.destination.0.into(), hash_batch(&batch, is_divisible));
             let actual = compute_root(spec.shard_count().into(), &[leaf], &delivery.proof)
                 .map_err(|error| BatchError::Proof { id, error })?;
             validate_receipts_root(id, actual, *receipts_root)
         };
         let mut is_divisible = is_divisible(ProtocolVersion::LATEST, batch.credits.len());
-        if let Err(error) = validate_proof(ProtocolVersion::LATEST) {
-            if !is_divisible || validate_proof(ProtocolVersion::V2).is_err() {
+        if let Err(error) = validate_proof(is_divisible) {
+            if !is_divisible || validate_proof(false).is_err() {
                 return Err(error);
             }
             is_divisible = false;

@@ -10,6 +10,8 @@ pub enum Feature {
     PaymentIds,
     /// Blocks record their seed, and committee quorums rise with its bias level.
     SeedBias,
+    /// Shards declare credit windows, and a credit has a deadline that a bounded witness can keep.
+    CreditWindows,
     /// Changes of the configuration start new epochs.
     Epochs,
     /// Block headers link to a distant ancestor.
@@ -56,7 +58,7 @@ impl Feature {
     /// Returns the first version that has this rule.
     pub const fn get_first_version(self) -> ProtocolVersion {
         match self {
-            Self::PaymentIds | Self::SeedBias => ProtocolVersion::V2,
+            Self::PaymentIds | Self::SeedBias | Self::CreditWindows => ProtocolVersion::V2,
             Self::Epochs
             | Self::SkipLinks
             | Self::LateInclusion

@@ -24,6 +24,7 @@
 //! - Changes: in 25% of seeds, a replacement of a validator, or a new region and a higher stake,
 //!   often after a key rotation; the other faults are spread over them. `--only-changes` selects
 //!   these seeds.
+//! - Activation: in 14% of seeds, the chain starts at version 4, and a change activates the latest.
 //! - Restarts: in 20% of seeds, up to three from backups that lack up to 60 blocks, with missed nodes,
 //!   wrong clocks, delayed transactions and replayed blocks. `--only-restarts` selects these seeds.
 //! - Fault scope: one node, several, a shard's replicas, a region or all, for 0.1 s to longer than
@@ -34,7 +35,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use basalt_types::{PeerId, ProtocolVersion, ShardId, ValidatorId};
+use basalt_types::{Edit, GENESIS_VERSION, PeerId, ProtocolVersion, ShardId, ValidatorId};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -140,6 +141,10 @@ impl Scenario {
         }
         if !is_large && rng.random_bool(0.2) {
             scenario.draw_restarts(rng);
+        } else if !is_large && scenario.genesis_version == GENESIS_VERSION && rng.random_bool(0.2) {
+            scenario.genesis_version = ProtocolVersion::V4;
+            let version = GENESIS_VERSION.into();
+            scenario.plan_change(vec![Edit::ActivateVersion { version, is_forced: true }]);
         }
         scenario
     }

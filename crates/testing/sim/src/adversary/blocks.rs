@@ -121,7 +121,7 @@ impl Adversary {
         mut body: BlockBody,
     ) -> Block {
         let reveal = SigningPayload::SeedReveal { height: head.height().next() };
-        body.version = body.version.max(head.rules().version);
+        body.version = head.duties().get_block_version();
         let is_base_proposer = head.duties().get_base_proposer() == proposer;
         body.seed_reveal =
             is_base_proposer.then(|| self.sign_jointly([proposer].into_iter(), reveal));

@@ -206,8 +206,7 @@ impl Checker {
     fn append_block(&mut self, record: BlockRecord) -> Result<(), Violation> {
         let BlockRecord { finalized, chunks, head, .. } = &record;
         let result = self.model.apply_block(chunks, finalized.block.header.timestamp_ms);
-        let result =
-            result.and_then(|()| self.records.check_block(head.spec(), &self.model, chunks));
+        let result = result.and(self.records.check_block(head.spec(), &self.model, chunks));
         let result =
             result.and(self.counting.check_block(&self.model, head, &finalized.block, chunks));
         self.model.currency_count = head.validators().config().currencies.len() as u8;
