@@ -3,7 +3,9 @@
 use std::{collections::HashSet, fmt};
 
 use basalt_api::{Encoded, TransactionResponse};
-use basalt_types::{ChainSpec, EpochError, EpochProof, FinalizedHeader};
+use basalt_types::{
+    BlockHeader, ChainSpec, Commit, EpochError, EpochProof, FinalizedHeader, Height,
+};
 use serde::{
     Deserialize, Deserializer, Serialize,
     de::{MapAccess, Visitor},
@@ -26,6 +28,11 @@ pub enum ReceiptError {
         "{0}; export the receipt again from the network, or trust those keys and verify with a genesis that has no epochs file"
     )]
     RetiredKeys(ProofError),
+    #[error(
+        "a restart after block {restart_height} has undone the receipt's block {height}; look up the \
+         payment again, and repeat it under its id if it is missing"
+    )]
+    Undone { height: Height, restart_height: Height },
     #[error("the receipt has no proof; save a response to a request with proof=true")]
     MissingProof,
     #[error("the receipt is altered: the proof does not support its field {name:?}")]
@@ -113,11 +120,26 @@ pub fn verify_saved_receipt(
 ) -> Result<TransactionResponse, ReceiptError> {
     let receipt: SavedReceipt = serde_json::from_str(text).map_err(ReceiptError::Malformed)?;
     check_added_fields(&receipt, text)?;
-    let SavedReceipt { response: saved, epoch_proofs, descendants } = receipt;
+    let SavedReceipt { response: saved, epoch_proofs, mut descendants } = receipt;
     let proof = saved.proof.as_ref().ok_or(ReceiptError::MissingProof)?;
     // A receipt must not teach the caller's verifier an epoch.
     let spec = spec.clone_through_epoch(u32::MAX);
-    epoch_proofs.into_iter().try_for_each(|proof| spec.add_epoch(proof.0).map(drop))?;
+    // A kept block may have been saved with the epochs and the successor of a replaced branch.
+    let find_replacement = |header: &BlockHeader, commit: &Commit| {
+        spec.find_restart(header.height).filter(|_| spec.verify_commit(header, commit).is_err())
+    };
+    for Encoded(proof) in epoch_proofs {
+        if find_replacement(&proof.last_header.header, &proof.last_header.commit).is_none() {
+            spec.add_epoch(proof)?;
+        }
+    }
+    for shard in proof.credit.iter().chain([&proof.debit]).map(|chunk| &chunk.shard) {
+        if let Some(restart) = find_replacement(&shard.header.0, &shard.commit.0) {
+            let height = shard.header.0.height;
+            return Err(ReceiptError::Undone { height, restart_height: restart.height });
+        }
+    }
+    descendants.retain(|one| find_replacement(&one.0.header, &one.0.commit).is_none());
     let proofs = ProofVerifier::new(spec.into());
     if descendants.is_empty() {
         for chunk in proof.credit.iter().chain([&proof.debit]) {

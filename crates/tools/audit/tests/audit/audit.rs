@@ -27,7 +27,7 @@ async fn reports_the_range_credits_and_supply_of_a_valid_chain() {
          chunks        280\n\
          transactions  280\n\
          credits       276 applied once, max delay 1 blocks, 0 beyond 10 because of a stalled shard\n\
-         supply        USD 63999980 in balances + 20 in flight (minor units)\n\
+         supply        USD 64000000 in balances + 0 in flight (minor units)\n\
          supply        EUR 64000000 in balances + 0 in flight (minor units)\n\
          verified heights 0 to 70",
         chain.ledger.spec().chain_id(),
@@ -38,8 +38,7 @@ async fn reports_the_range_credits_and_supply_of_a_valid_chain() {
 
 #[tokio::test]
 async fn counts_only_the_credits_that_a_block_did_not_keep_as_in_flight() {
-    let mut chain = TestChain::with_blocks(0);
-    chain.ledger.has_same_block_credits = true;
+    let mut chain = TestChain::with_same_block_credits();
     // Shard 2 is offered batches of shards 1 and 3, so it falls back if shard 1 is omitted.
     for (nonce, (omitted, expected)) in
         (0..).zip([(None, (0, 0)), (Some(ShardId(1)), (12, 0)), (None, (0, 1))])
@@ -54,8 +53,7 @@ async fn counts_only_the_credits_that_a_block_did_not_keep_as_in_flight() {
 
 #[tokio::test]
 async fn follows_same_block_credits_through_a_stall_of_four_blocks() {
-    let (mut chain, stalled) = (TestChain::with_blocks(0), ShardId(1));
-    chain.ledger.has_same_block_credits = true;
+    let (mut chain, stalled) = (TestChain::with_same_block_credits(), ShardId(1));
     chain.add_blocks(1, &[]);
     chain.add_blocks(4, &[stalled]);
     assert!(chain.ledger.ledger().is_stalled(stalled));
@@ -74,8 +72,7 @@ async fn follows_same_block_credits_through_a_stall_of_four_blocks() {
 
 #[tokio::test]
 async fn detects_a_certified_same_block_credit_that_exceeds_its_debit() {
-    let mut chain = TestChain::with_blocks(0);
-    chain.ledger.has_same_block_credits = true;
+    let mut chain = TestChain::with_same_block_credits();
     let [mut chunks, mut inflated] = [5, 6].map(|amount| {
         chain
             .build_chunks(&[], &[chain.ledger.sign_transfer(AccountId(4), AccountId(5), amount, 0)])

@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 use basalt_api::{ErrorCode, SnapshotListResponse};
 use basalt_audit::{AuditError, ExportOptions, Exporter, NodePool};
 use basalt_runtime::VerifiedTransaction;
-use basalt_runtime::testing::{TestLedger, build_transfer};
+use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer};
 use basalt_store::StoreError;
-use basalt_types::{AccountId, Hash, Height, PaymentId, ShardId, encoding::encode};
+use basalt_types::{
+    AccountId, Hash, Height, PaymentId, ProtocolVersion, ShardId, encoding::encode,
+};
 use borsh::BorshSerialize;
 
 pub use crate::fixture::chain::TestChain;
@@ -21,6 +23,13 @@ impl TestChain {
         let mut chain = Self::new(TestLedger::default());
         chain.add_blocks(block_count, &[]);
         chain
+    }
+
+    /// Returns an empty chain of version 4, whose chunks apply the credits of their own block.
+    pub fn with_same_block_credits() -> Self {
+        let mut ledger = TestLedger::from_version(&TestConfig::default(), ProtocolVersion::V4);
+        ledger.has_same_block_credits = true;
+        Self::new(ledger)
     }
 
     /// Returns a transfer of 5 minor units from each shard to the next one.

@@ -2,7 +2,9 @@
 
 use std::fs;
 
-use basalt_audit::{AuditError, export_trial_balance};
+use basalt_audit::{
+    AuditError, Backup, ExportOptions, audit_network, export_trial_balance, verify_backup,
+};
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_types::{Amount, Height, ShardId};
 use tempfile::TempDir;
@@ -11,7 +13,9 @@ use crate::support::*;
 
 #[tokio::test]
 async fn lists_balances_and_credits_in_flight_that_add_up_to_the_supply() {
-    let mut chain = TestChain::with_blocks(1);
+    let mut chain = TestChain::with_same_block_credits();
+    chain.ledger.has_same_block_credits = false;
+    chain.add_blocks(1, &[]);
     chain.ledger.has_same_block_credits = true;
     chain.add_blocks(1, &[]);
     chain.add_blocks(1, &[ShardId(1)]);
@@ -36,6 +40,40 @@ async fn lists_balances_and_credits_in_flight_that_add_up_to_the_supply() {
         let amounts = rows.map(|row| row[3].replace('.', "").parse::<u64>().unwrap());
         assert_eq!(amounts.sum::<u64>(), 64_000_000);
     }
+}
+
+#[tokio::test]
+async fn agrees_with_the_audit_and_a_backup_on_counted_credits_at_every_height() {
+    let (mut chain, mut debit_count, mut has_credit_in_flight) =
+        (TestChain::with_blocks(0), 0, false);
+    for omitted in [&[][..], &[], &[ShardId(1)], &[ShardId(1)], &[], &[ShardId(0)], &[]] {
+        chain.add_blocks(1, omitted);
+        debit_count += u64::from(omitted != [ShardId(0)]);
+        let (spec, directory) = (chain.ledger.spec().clone(), TempDir::new().unwrap());
+        let pool = start_nodes(&[MockNode::new(&chain.clone().into_shared())]).await;
+        let [path, backup_path] = ["trial.csv", "backup"].map(|name| directory.path().join(name));
+        let totals = export_trial_balance(&pool, None, &path).await.unwrap();
+        assert_eq!(audit_network(&pool, None).await.unwrap().supply, totals.supply);
+        let options = ExportOptions { skip_history: true, ..ExportOptions::default() };
+        run_export(&pool, &backup_path, &options, None).await.unwrap();
+        let report = verify_backup(Backup::open(&backup_path, spec).unwrap()).await.unwrap();
+        assert_eq!(report.supply, totals.supply);
+
+        // Account 5 is on shard 1. Account 4 pays it 5 minor units in each chunk of shard 0.
+        let csv = fs::read_to_string(&path).unwrap();
+        let list_amounts = |prefix| {
+            let rows = csv.lines().filter_map(|row| row.strip_prefix(prefix)?.split(',').next());
+            Vec::from_iter(rows.map(|amount| amount.replace('.', "").parse::<u64>().unwrap()))
+        };
+        let in_flight: u64 = list_amounts("in_flight,BP83-5,USD,").iter().sum();
+        let sent_count =
+            chain.encoded_chunks.keys().filter(|key| key.0 == ShardId(1)).count() as u64;
+        let expected = 1_000_000 + 5 * debit_count - 5 * sent_count - in_flight;
+        assert_eq!(list_amounts("balance,BP83-5,USD,"), [expected], "{csv}");
+        assert!(in_flight == 0 || omitted == [ShardId(1)], "{csv}");
+        has_credit_in_flight |= in_flight > 0;
+    }
+    assert!(has_credit_in_flight);
 }
 
 #[tokio::test]
