@@ -40,12 +40,6 @@ pub(crate) struct VerifiedHeaders {
     max_legacy_height: Height,
     /// The highest version of an accepted header.
     max_version: Option<ProtocolVersion>,
-    /// See [`ProofVerifier::track_branch`]. The heights ascend.
-    branch_blocks: Option<Vec<(Height, Hash)>>,
-}
-
-fn find_highest_block(final_headers: &BTreeSet<(u32, Height, Hash)>) -> Option<(Height, Hash)> {
-    final_headers.iter().map(|&(_, height, hash)| (height, hash)).max()
 }
 
 impl ProofVerifier {
@@ -60,15 +54,8 @@ impl ProofVerifier {
         }
         self.spec.verify_commit(header, commit)?;
         self.check_finality(header)?;
-        let VerifiedHeaders { final_headers, branch_blocks, max_version, .. } =
-            &mut *self.headers.lock();
+        let VerifiedHeaders { final_headers, max_version, .. } = &mut *self.headers.lock();
         *max_version = Some(header.version).max(*max_version);
-        if let Some(blocks) = branch_blocks
-            && blocks.last().is_none_or(|&(height, _)| height < header.height)
-        {
-            blocks.pop_if(|(_, hash)| *hash == header.parent_hash);
-            blocks.push((header.height, cache_key.2));
-        }
         if final_headers.len() >= MAX_CACHED_HEADERS {
             *final_headers = final_headers.iter().skip(MAX_CACHED_HEADERS / 2).copied().collect();
         }
@@ -93,28 +80,7 @@ impl ProofVerifier {
 
     /// Returns the height and hash of the highest header that [`Self::verify_header`] has accepted.
     pub fn get_highest_block(&self) -> Option<(Height, Hash)> {
-        find_highest_block(&self.headers.lock().final_headers)
-    }
-
-    /// Records the highest block, and from now on each higher one, which replaces its parent's
-    /// record. A chain that has all recorded blocks has every header that was accepted since.
-    pub fn track_branch(&self) {
-        let VerifiedHeaders { final_headers, branch_blocks, .. } = &mut *self.headers.lock();
-        branch_blocks.get_or_insert_with(|| Vec::from_iter(find_highest_block(final_headers)));
-    }
-
-    /// Returns the blocks that [`Self::track_branch`] has recorded, in ascending order.
-    pub fn list_branch_blocks(&self) -> Vec<(Height, Hash)> {
-        self.headers.lock().branch_blocks.clone().unwrap_or_default()
-    }
-
-    /// Removes the record of the block at `height`, which the chain still has, unless it is the highest.
-    pub fn confirm_branch_block(&self, height: Height) {
-        if let Some(blocks) = &mut self.headers.lock().branch_blocks
-            && blocks.last().is_some_and(|&(highest, _)| highest > height)
-        {
-            blocks.retain(|&(recorded, _)| recorded != height);
-        }
+        self.headers.lock().final_headers.iter().map(|&(_, height, hash)| (height, hash)).max()
     }
 
     /// Checks that the ancestors of `descendant` are final, and links the two that it names.

@@ -7,7 +7,6 @@ use std::{
 
 use basalt_api::HeadQuery;
 use basalt_types::Height;
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout_at},
@@ -29,8 +28,6 @@ pub(crate) const HEAD_WAIT_BLOCKS: u32 = 3;
 const BARRIER_BLOCKS: u32 = 2;
 /// With longer blocks, a node queries a quorum after this time.
 const MAX_BARRIER_DURATION: Duration = Duration::from_secs(3);
-/// Number of blocks of the tracked branch that are downloaded concurrently.
-const MAX_CONCURRENT_CHECKS: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct HeadCache {
@@ -105,49 +102,6 @@ impl Client {
             self.pool.call_any(options, |node| self.fetch_head(node, Some(height))).await?;
         }
         Ok(self.get_verified_height())
-    }
-
-    /// Makes [`Self::check_branch`] cover the highest verified block and every later answer.
-    /// [`Self::execute_batch`] then makes that check before it records or sends anything.
-    pub fn track_branch(&self) {
-        self.verifier.proofs.track_branch();
-    }
-
-    /// Fails unless the chain still has the blocks since [`Self::track_branch`]. A restore of the
-    /// whole network replaces blocks, and valid answers from before and after it contradict each
-    /// other.
-    pub async fn check_branch(&self) -> Result<(), ClientError> {
-        self.check_branch_within(self.options.read_timeout).await
-    }
-
-    /// `timeout` applies to each block.
-    pub(crate) async fn check_branch_within(&self, timeout: Duration) -> Result<(), ClientError> {
-        let proofs = &self.verifier.proofs;
-        let check_block = |(height, hash)| async move {
-            // On a narrow link, hedged copies of a block would make each other time out.
-            let options = build_call_options(None, timeout, self.options.request_timeout);
-            let block = self.pool.call_any(options, |node| self.fetch_block(node, height)).await?;
-            if block.header.compute_hash() != hash {
-                return Err(ClientError::from_several_nodes(NodeError::InvalidResponse(format!(
-                    "the chain has replaced block {height}, as after a restore from a backup, so \
-                     earlier answers may be untrue"
-                ))));
-            }
-            proofs.confirm_branch_block(height);
-            Ok(())
-        };
-        loop {
-            let blocks = proofs.list_branch_blocks();
-            let checks = Vec::from_iter(blocks.iter().copied().map(check_block));
-            stream::iter(checks)
-                .buffer_unordered(MAX_CONCURRENT_CHECKS)
-                .try_collect::<()>()
-                .await?;
-            // The caller may record the highest block, so that one must be among the checked ones.
-            if proofs.list_branch_blocks().last() == blocks.last() {
-                return Ok(());
-            }
-        }
     }
 
     async fn refresh_head(&self, requires_barrier: bool) -> Result<Height, ClientError> {
