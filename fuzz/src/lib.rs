@@ -17,6 +17,7 @@
 mod chain;
 mod gateway;
 mod gateway_fixture;
+mod history_proofs;
 mod ledger;
 mod messages;
 mod payments;
@@ -64,6 +65,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("peer-reply", gateway::build_reply_seeds, gateway::check_peer_reply),
     Target::new("api-request", gateway::build_request_seeds, gateway::check_api_request),
     Target::new("api-response", proofs::build_response_seeds, proofs::check_api_response),
+    Target::new("history-proof", history_proofs::build_proof_seeds, history_proofs::check_proof),
     Target::new("merkle-proof", proofs::build_merkle_seeds, proofs::check_merkle_proof),
     Target::new("genesis", text_files::build_genesis_seeds, text_files::check_genesis),
     Target::new("csv", text_files::build_csv_seeds, text_files::check_csv),

@@ -62,7 +62,8 @@ pub struct AccountProof {
     /// Merkle path from the account to the state root.
     #[schema(value_type = Vec<schema::Hash>)]
     pub path: Vec<Hash>,
-    /// The shard's counted batches, whose credits the balances include. Absent if there are none.
+    /// The shard's counted batches, whose credits the balances include. Absent if there are none,
+    /// or if the request named their root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Encoded>)]
     pub inbox: Option<Encoded<InboxProof>>,

@@ -1,6 +1,6 @@
 //! Query parameters. Unknown parameters are errors, so a misspelled one cannot go unnoticed.
 
-use basalt_types::{AccountId, Height, ShardId};
+use basalt_types::{AccountId, Hash, Height, ShardId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -102,6 +102,10 @@ pub struct AccountQuery {
     /// With `false`, the answer has no balances, and so never waits for a credit batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub balances: Option<bool>,
+    /// The `inbox_root` of an earlier proof. While the shard has the same, the proof omits its `inbox`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<schema::Hash>)]
+    pub known_inbox_root: Option<Hash>,
 }
 
 /// Parameters for reading the head.

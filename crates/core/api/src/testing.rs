@@ -35,14 +35,16 @@ pub fn finalize_chunks<'a>(
         inbox: ledger.ledger().find_inbox_summary(chunk.header.shard),
     });
     let seed = Some(Seed { hash: parent_hash, bias_level: 0 });
-    let (height, version) = (ledger.ledger().height(), ledger.ledger().rules().version);
-    let mut body = BlockBody { chunks: chunks.collect(), seed, ..BlockBody::default() };
+    // An older genesis stands for a chain that has been upgraded since.
+    let version = ledger.ledger().rules().version.max(basalt_types::ProtocolVersion::V4);
+    let height = ledger.ledger().height();
+    let mut body = BlockBody { version, chunks: chunks.collect(), seed, ..BlockBody::default() };
     let mut history_root = Hash::default();
     if version.has(Feature::AccountRecords) {
         let (shard_count, timestamp_ms) =
             (ledger.spec().shard_count(), ledger.context.parent_timestamp_ms);
         let history = ledger.history.get_or_insert(HistoryFrontier::new(height));
-        (body.version, body.history_peaks) = (version, history.peaks().to_vec());
+        body.history_peaks = history.peaks().to_vec();
         let chunks_root = build_chunks_trie(shard_count, &body).root();
         history.push_leaf(BlockHistory { height, timestamp_ms, chunks_root }.compute_hash());
         history_root = history.compute_root();

@@ -23,9 +23,18 @@ pub fn check_credit_details(
     chunk: &Chunk,
     details: &CreditDetails,
 ) -> Result<(), ProofError> {
-    let expected = chunk.body.incoming.iter().map(|batch| batch.details_hash);
-    let actual = details.batches.iter().map(|transfers| compute_details_hash(spec, transfers));
-    check_field("details_hash", actual.eq(expected))
+    check_field("details_hash", details.batches.len() == chunk.body.incoming.len())?;
+    let mut batches = chunk.body.incoming.iter().zip(&details.batches);
+    batches.try_for_each(|(batch, transfers)| check_transfers(spec, batch, transfers))
+}
+
+/// Checks that `transfers` are all those of the verified `batch`.
+pub fn check_transfers(
+    spec: &ChainSpec,
+    batch: &ReceiptBatch,
+    transfers: &[Transaction],
+) -> Result<(), ProofError> {
+    check_field("details_hash", compute_details_hash(spec, transfers) == batch.details_hash)
 }
 
 /// Returns the events of the verified `chunk`, or those of one `account`, without times and balances.

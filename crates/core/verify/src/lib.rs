@@ -21,7 +21,7 @@ mod verifier;
 
 pub use account::{check_leaf, sum_balances};
 pub use account_history::{AccountHistory, LockHistory, read_account_history};
-pub use chunk_events::{check_credit_details, list_chunk_events};
+pub use chunk_events::{check_credit_details, check_transfers, list_chunk_events};
 pub use error::ProofError;
 pub use event::AccountEvent;
 #[cfg(feature = "testing")]
@@ -31,4 +31,6 @@ pub use payments::{is_absence_decisive, list_unused_payments};
 pub use record::{build_batch_details, build_record_evidence, check_record_evidence};
 pub use saved_receipt::{ReceiptError, SavedReceipt, verify_saved_receipt};
 pub use shard_history::{ShardHistory, read_shard_history};
-pub use verifier::{ProofVerifier, check_ancestors, check_chunk, proves_credit};
+pub use verifier::{
+    ProofVerifier, check_ancestors, check_block, check_chunk, check_outcomes, proves_credit,
+};

@@ -7,10 +7,11 @@ use basalt_api::{
     PaymentStatusResponse, PaymentsProof, TransactionState, has_window_ended,
 };
 use basalt_runtime::verify_payment_records;
-use basalt_trie::compute_root;
 use basalt_types::{ChainSpec, Height, PaymentId};
 
-use crate::{ProofError, ProofVerifier, error::check_field, verifier::check_status};
+use crate::{
+    ProofError, ProofVerifier, check_outcomes, error::check_field, verifier::check_status,
+};
 
 /// Returns whether the set of `proof` has the record of `payment_id` if any block ever executes it.
 pub fn is_absence_decisive(proof: &AbsenceProof, spec: &ChainSpec, payment_id: PaymentId) -> bool {
@@ -93,9 +94,7 @@ impl ProofVerifier {
                 executions
                     .insert(PaymentKey::from_transaction(&leaf.transaction.0), (id, leaf, chunk));
             }
-            if compute_root(header.transaction_count, &hashes, path) != Ok(header.outcomes_root) {
-                return Err(ProofError::Path { root_name: "outcomes_root" });
-            }
+            check_outcomes(header, &hashes, path)?;
         }
         let mut unused = HashMap::new();
         for absence in &proof.absences {

@@ -6,9 +6,11 @@ use basalt_api::{
     ChunkProof, HeadResponse, OperationJson, ShardProof, TransactionResponse, TransactionStatus,
 };
 use basalt_ledger::TransactionRules;
+use basalt_trie::compute_root;
 use basalt_types::{
     Block, BlockHeader, ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditKey, Feature,
-    FinalizedBlock, Height, Outcome, ShardId, ShardLeaf, ShardSummary, Transaction, TransactionId,
+    FinalizedBlock, Hash, Height, Outcome, ShardId, ShardLeaf, ShardSummary, Transaction,
+    TransactionId,
 };
 use parking_lot::Mutex;
 
@@ -35,6 +37,25 @@ pub fn check_chunk(
         "chunk",
         header.compute_pointer() == pointer && body.compute_hash() == header.body_hash,
     )
+}
+
+/// Checks that `block` is at `height`, and has the body that its header names.
+pub fn check_block(height: Height, Block { header, body }: &Block) -> Result<(), ProofError> {
+    check_field("block", header.height == height && body.compute_hash() == header.body_hash)
+}
+
+/// Checks that the chunk of the verified `header` has the outcomes whose hashes are `sorted_leaves`.
+pub fn check_outcomes(
+    header: &ChunkHeader,
+    sorted_leaves: &[(u32, Hash)],
+    path: &[Hash],
+) -> Result<(), ProofError> {
+    let root = compute_root(header.transaction_count, sorted_leaves, path);
+    if root == Ok(header.outcomes_root) {
+        Ok(())
+    } else {
+        Err(ProofError::Path { root_name: "outcomes_root" })
+    }
 }
 
 /// Checks that `ancestors` are the consecutive headers before the verified `header`, newest first.
@@ -90,9 +111,8 @@ impl ProofVerifier {
         finalized: &FinalizedBlock,
     ) -> Result<(), ProofError> {
         let FinalizedBlock { block, commit } = finalized;
-        let Block { header, body } = &**block;
-        check_field("block", header.height == height && body.compute_hash() == header.body_hash)?;
-        self.verify_header(header, commit)
+        check_block(height, block)?;
+        self.verify_header(&block.header, commit)
     }
 
     /// Checks that the transaction `id` executed as `response` states. For a debit from before the
@@ -110,13 +130,7 @@ impl ProofVerifier {
         )?;
         let debit = self.verify_chunk(self.spec.get_shard(id.from), &proof.debit)?;
         let leaf = (proof.index, outcome.compute_leaf_hash(&id.hash));
-        check_path(
-            "outcomes_root",
-            debit.outcomes_root,
-            debit.transaction_count,
-            leaf,
-            &proof.path,
-        )?;
+        check_outcomes(debit, &[leaf], &proof.path)?;
 
         let payment_id = transaction.replay_key.get_payment_id();
         check_field("payment_id", response.payment_id == payment_id)?;

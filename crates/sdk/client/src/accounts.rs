@@ -1,10 +1,18 @@
 //! Verified reads of an account's current state.
 
-use basalt_api::{AccountQuery, AccountResponse, ErrorCode};
-use basalt_types::{AccountId, Feature, Height, ShardId};
+use std::{collections::HashMap, sync::Arc};
+
+use basalt_api::{AccountProof, AccountQuery, AccountResponse, Encoded, ErrorCode};
+use basalt_runtime::InboxProof;
+use basalt_types::{AccountId, Feature, Hash, Height, ShardId};
 use basalt_verify::ProofError;
+use parking_lot::Mutex;
 
 use crate::{Client, ClientError, NodeClient, NodeError, verification::check_min_height};
+
+/// The last verified inbox of each shard, with its root. All balances of a shard and height share one.
+#[derive(Default)]
+pub(crate) struct KnownInboxes(Mutex<HashMap<ShardId, (Hash, Arc<InboxProof>)>>);
 
 impl Client {
     /// Returns the proved state of `account`, or `None` if it is proved not to exist. The balances
@@ -66,17 +74,35 @@ impl Client {
         // Release 0.4.0 refuses the parameter, and only the credit overlay needs it.
         let omits_balances = !includes_balances && proofs.has_feature(Feature::CreditOverlay);
         let balances = omits_balances.then_some(false);
-        let query = AccountQuery { min_height, height, proof: Some(true), balances };
+        let shard = self.spec.get_shard(account);
+        let known_inbox = self.inboxes.0.lock().get(&shard).filter(|_| includes_balances).cloned();
+        let known_inbox_root = known_inbox.as_ref().map(|known| known.0);
+        let query =
+            AccountQuery { min_height, height, proof: Some(true), balances, known_inbox_root };
         let (proved_height, response) = match node.get_account(account, query).await {
             Ok(mut response) => {
                 if !includes_balances {
                     response.balances.clear();
+                }
+                if let (Some(proof), Some((root, inbox))) = (&mut response.proof, known_inbox)
+                    && proof.shard.inbox_root == Some(root)
+                {
+                    proof.inbox = Some(Encoded(InboxProof::clone(&inbox)));
                 }
                 let verify = || match includes_balances {
                     true => proofs.verify_account(account, &response),
                     false => proofs.verify_authority(account, &response),
                 };
                 self.verify_response(node, verify).await?;
+                if let Some(AccountProof {
+                    shard: proof, inbox: Some(inbox), history: None, ..
+                }) = &response.proof
+                    && let Some(root) = proof.inbox_root
+                    && includes_balances
+                    && known_inbox_root != Some(root)
+                {
+                    self.inboxes.0.lock().insert(shard, (root, Arc::new(inbox.0.clone())));
+                }
                 (response.height, Some(response))
             }
             Err(NodeError::Problem(problem)) if problem.code == ErrorCode::AccountNotFound => {

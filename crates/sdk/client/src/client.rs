@@ -14,6 +14,7 @@ use rand::seq::SliceRandom;
 use crate::{
     CallOptions, ClientError, Endpoint, EpochTracker, NodeClient, NodeError, NodePool,
     ScanProgress, TransportOptions,
+    accounts::KnownInboxes,
     deadline::{apply_deadline, compute_deadline},
     head::HeadCache,
     past_accounts::ScannedBalances,
@@ -77,6 +78,7 @@ pub struct Client {
     pub(crate) head_cache: HeadCache,
     pub(crate) key_checks: KeyChecks,
     pub(crate) first_record_height: tokio::sync::OnceCell<Height>,
+    pub(crate) inboxes: KnownInboxes,
     pub(crate) scanned_balances: ScannedBalances,
 }
 
@@ -106,6 +108,7 @@ impl Client {
             head_cache: HeadCache::default(),
             key_checks: KeyChecks::default(),
             first_record_height: Default::default(),
+            inboxes: Default::default(),
             scanned_balances: Default::default(),
         })
     }

@@ -10,7 +10,7 @@ use basalt_types::{AccountId, Height, ShardId};
 use basalt_verify::{AccountEvent, ShardHistory};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Client, ClientError, NodeClient, history::PageRequest, scan::Scanner};
 
@@ -175,7 +175,7 @@ impl<'a> Feed<'a> {
             let complete_height = self.buffers.values().map(|buffer| buffer.to_height).min();
             let Some(complete_height) = complete_height.filter(|&height| height > self.height)
             else {
-                self.fill_buffers().await?;
+                self.fill_buffers_with_retries().await?;
                 continue;
             };
             let first_events = self.buffers.values().filter_map(|buffer| buffer.events.front());
@@ -191,6 +191,18 @@ impl<'a> Feed<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Waits through an outage of a shard's replicas, for up to `transaction_timeout`.
+    async fn fill_buffers_with_retries(&mut self) -> Result<(), ClientError> {
+        let deadline = Instant::now() + self.client.options.transaction_timeout;
+        loop {
+            match self.fill_buffers().await {
+                Err(ClientError::Unavailable { last_error, .. })
+                    if last_error.is_temporary() && Instant::now() < deadline => {}
+                result => return result,
+            }
+        }
     }
 
     /// Fetches the next page of each shard that has none left.
@@ -213,8 +225,10 @@ impl<'a> Feed<'a> {
             let buffer = Buffer { to_height: page.to_height, events: page.events.into() };
             Ok::<_, ClientError>((shard, buffer))
         }));
-        let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REQUESTS);
-        self.buffers.extend(reads.try_collect::<Vec<_>>().await?);
+        let mut reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        while let Some((shard, buffer)) = reads.try_next().await? {
+            self.buffers.insert(shard, buffer);
+        }
         let event_count: usize = self.buffers.values().map(|buffer| buffer.events.len()).sum();
         let height_count = to_height.count_blocks_since(self.height);
         self.round_heights = match event_count {

@@ -7,16 +7,16 @@ mod workload;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_api::testing::{finalize_chunks, sign_commit};
+use basalt_api::testing::finalize_chunks;
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_runtime::{BuiltChunk, build_block_history};
-use basalt_trie::Trie;
 use basalt_types::{
-    Block, BlockHistory, ChainSpec, Chunk, CreditDetails, Feature, FinalizedBlock, Height,
-    ProtocolVersion, ShardId, compute_history_root,
+    BlockHistory, ChainSpec, Chunk, CreditDetails, Feature, FinalizedBlock, Height,
+    ProtocolVersion, ShardId,
 };
 
 pub use model::ModelEvent;
+pub use prover::prove_inbox;
 
 /// One block with the chunks and the state that it finalized.
 pub struct TestBlock {
@@ -85,21 +85,10 @@ impl TestChain {
         let (parent_hash, batches) = (self.ledger.context.parent_hash, self.ledger.batches.clone());
         let chunks = self.ledger.include_chunks(built_chunks);
         Arc::make_mut(&mut self.ledger.context.ledger).activate_version(version);
-        let finalized = finalize_chunks(&mut self.ledger, parent_hash, &chunks, 1);
-        let mut block = Block::clone(&finalized.block);
-        (block.header.version, block.body.version) = (version, version);
-        block.header.body_hash = block.body.compute_hash();
+        let signer_count = self.spec().genesis().validators.len();
+        let finalized = finalize_chunks(&mut self.ledger, parent_hash, &chunks, signer_count);
         let history = (version.has(Feature::AccountRecords))
-            .then(|| build_block_history(self.spec().shard_count(), &block));
-        if let Some(history) = history {
-            let first_height = self.find_first_height().unwrap_or(history.height);
-            let leaves = self.blocks.iter().filter_map(|block| block.history).chain([history]);
-            let trie = Trie::from_leaves(leaves.map(|leaf| leaf.compute_hash()).collect());
-            block.header.history_root = compute_history_root(first_height, trie.root());
-        }
-        self.ledger.context.parent_hash = block.header.compute_hash();
-        let commit =
-            sign_commit(self.spec(), &block.header, self.spec().genesis().validators.len());
+            .then(|| build_block_history(self.spec().shard_count(), &finalized.block));
         let add_details = |chunk: Chunk| {
             let incoming = chunk.body.incoming.iter();
             let batches = incoming.map(|batch| batches[&batch.id].delivery().transfers.clone());
@@ -107,7 +96,7 @@ impl TestChain {
             (chunk.header.shard, (chunk, details))
         };
         self.blocks.push(Arc::new(TestBlock {
-            finalized: FinalizedBlock { block: Arc::new(block), commit },
+            finalized,
             chunks: chunks.into_iter().map(add_details).collect(),
             ledger: self.ledger.clone(),
             history,

@@ -8,6 +8,7 @@ use basalt_api::{
     ProvedRecord, ShardHistoryProof, ShardHistoryQuery, ShardProof, StatementOrder, TimeProof,
 };
 use basalt_ledger::{Record, derive_records};
+use basalt_runtime::testing::TestLedger;
 use basalt_runtime::{BatchProof, InboxProof, build_chunks_trie, build_shards_trie};
 use basalt_trie::Trie;
 use basalt_types::{
@@ -16,6 +17,17 @@ use basalt_types::{
 
 use super::TestChain;
 use crate::{build_batch_details, build_record_evidence, sum_balances};
+
+/// Proves the counted batches of `shard` after the last height of `ledger`.
+pub fn prove_inbox(ledger: &TestLedger, shard: ShardId) -> InboxEvidence {
+    let counted = ledger.ledger().list_counted_batches(shard);
+    let (batches, transfers) = counted
+        .iter()
+        .map(|counted| (counted, &ledger.batches[&counted.id]))
+        .map(|(one, batch)| (BatchProof::new(one, batch), batch.delivery().transfers.clone()))
+        .unzip();
+    InboxEvidence { proof: InboxProof { batches }, transfers }
+}
 
 impl TestChain {
     /// Returns the last block.
@@ -52,21 +64,11 @@ impl TestChain {
         state.prove_account(self.spec(), account)
     }
 
-    fn prove_inbox(&self, shard: ShardId) -> InboxEvidence {
-        let counted = self.ledger.ledger().list_counted_batches(shard);
-        let (batches, transfers) = counted
-            .iter()
-            .map(|counted| (counted, &self.ledger.batches[&counted.id]))
-            .map(|(one, batch)| (BatchProof::new(one, batch), batch.delivery().transfers.clone()))
-            .unzip();
-        InboxEvidence { proof: InboxProof { batches }, transfers }
-    }
-
     /// Proves `id` as of the last block, unless it is unopened.
     pub fn prove_account(&self, id: AccountId) -> Option<AccountResponse> {
         let (spec, leaf) = (self.spec(), self.prove_leaf(id)?);
         let (shard, mut account) = (spec.get_shard(id), leaf.account.clone());
-        let inbox = self.prove_inbox(shard).proof;
+        let inbox = prove_inbox(&self.ledger, shard).proof;
         account.balances = sum_balances(spec, id, &account, &inbox);
         let proof = Some(AccountProof {
             shard: self.prove_shard(shard),
@@ -147,7 +149,7 @@ impl TestChain {
         let top = records.iter().rposition(|record| record.entry.chunk.inbox.watermark > to_height);
         records.drain(..top.unwrap_or(0));
         let leaf = leaf.filter(|_| top.is_none()).map(|proof| {
-            let InboxEvidence { proof: inbox, transfers } = self.prove_inbox(shard);
+            let InboxEvidence { proof: inbox, transfers } = prove_inbox(&self.ledger, shard);
             let details = transfers.iter().map(|one| build_batch_details(spec, one, account));
             LeafEvidence { proof, inbox, details: details.collect() }
         });
@@ -211,7 +213,8 @@ impl TestChain {
             anchor: anchor.prove_shard(shard),
             history: anchor.prove_history(entries.iter().map(|entry| entry.height)),
             chunks: chunks.collect(),
-            inbox: (end.is_none() && query.inbox == Some(true)).then(|| self.prove_inbox(shard)),
+            inbox: (end.is_none() && query.inbox == Some(true))
+                .then(|| prove_inbox(&self.ledger, shard)),
             last_entry: entries.pop(),
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, HeightRange, Problem};
 use basalt_types::{FinalizedBlock, Height, ShardId};
-use basalt_verify::ProofError;
+use basalt_verify::{ProofError, check_block};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -186,9 +186,7 @@ impl Gateway {
     ) -> Result<FinalizedBlock, Option<Range<Height>>> {
         let is_valid = |reply: &BlockReply| match reply {
             BlockReply::Found(finalized @ FinalizedBlock { block, .. }) => {
-                block.header.height == height
-                    && block.header.body_hash == block.body.compute_hash()
-                    && is_final(finalized)
+                check_block(height, block).is_ok() && is_final(finalized)
             }
             BlockReply::Missing(heights) => heights.contains(&height),
         };

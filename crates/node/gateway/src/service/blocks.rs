@@ -8,7 +8,7 @@ use basalt_types::{
     BatchId, Block, ChainSpec, Chunk, ChunkHeader, CreditKey, FinalizedBlock, Height,
     IncludedChunk, MAX_CREDIT_KEY, ShardId,
 };
-use basalt_verify::{ProofVerifier, ShardHistory};
+use basalt_verify::{ProofVerifier, ShardHistory, check_chunk};
 use lru::LruCache;
 use parking_lot::Mutex;
 
@@ -159,9 +159,7 @@ impl Gateway {
     ) -> Result<Arc<Chunk>, Problem> {
         let block = self.load_block(height).await?.block;
         let header = find_chunk_header(&block, route.shard)?;
-        let is_valid = |chunk: &Arc<Chunk>| {
-            chunk.header == *header && chunk.body.compute_hash() == header.body_hash
-        };
+        let is_valid = |chunk: &Arc<Chunk>| check_chunk(header.compute_pointer(), chunk).is_ok();
         route.fetch_valid_reply(&ChunkQuery(height), is_valid).await
     }
 

@@ -8,8 +8,8 @@ use std::{hash::Hash, sync::Arc};
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_history::{Execution, Lookup};
-use basalt_trie::compute_root;
 use basalt_types::{Height, ShardId, Transaction, TransactionId};
+use basalt_verify::check_outcomes;
 
 use crate::replica::{OutcomesQuery, ProvedChunk};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
@@ -219,10 +219,11 @@ impl Gateway {
                         continue;
                     }
                 };
-                is_valid = finalized.block.body.find_chunk(route.shard).is_some_and(|chunk| {
-                    compute_root(chunk.header.transaction_count, &leaves, proof)
-                        == Ok(chunk.header.outcomes_root)
-                });
+                is_valid = finalized
+                    .block
+                    .body
+                    .find_chunk(route.shard)
+                    .is_some_and(|chunk| check_outcomes(&chunk.header, &leaves, proof).is_ok());
             }
             if !is_valid {
                 route.reject_reply();

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::{num::NonZeroUsize, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
-use basalt_runtime::compute_details_hash;
 use basalt_types::{AccountId, CreditDetails, Hash, Height, ShardId, TransactionId};
+use basalt_verify::check_transfers;
 use futures::{StreamExt, stream};
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -192,9 +192,8 @@ impl Gateway {
         let missing_batches = &cached.chunk.body.incoming[first_batch..];
         let is_valid = |page: &CreditDetails| {
             (1..=missing_batches.len()).contains(&page.batches.len())
-                && (page.batches.iter().zip(missing_batches)).all(|(transfers, batch)| {
-                    compute_details_hash(&self.spec, transfers) == batch.details_hash
-                })
+                && (page.batches.iter().zip(missing_batches))
+                    .all(|(transfers, batch)| check_transfers(&self.spec, batch, transfers).is_ok())
         };
         let query = CreditDetailsPageQuery { height, first_batch: first_batch as u32 };
         let page = route.fetch_valid_reply(&query, is_valid).await?;

@@ -16,6 +16,7 @@ use crate::mock_node::{
     Behavior::{HangsOnLargeLookups, Honest, LacksBlock, ListsEpochsSlowly},
     MockNetwork, RECIPIENT, SENDER, create_sender,
 };
+use crate::same_block::create_version_4_chain;
 
 /// Finalizes a block that ends an epoch, and the first block of the next one.
 fn start_epoch(chain: &mut MockChain, edits: Vec<Edit>) {
@@ -141,6 +142,7 @@ fn convert_to_version_2(chain: &mut MockChain) {
 fn build_upgraded_network(block_count: u64, timestamp_ms: u64) -> Arc<MockNetwork> {
     let network = MockNetwork::new();
     let mut chain = network.chain.lock();
+    *chain = create_version_4_chain();
     for _ in 0..block_count {
         convert_to_version_2(&mut chain);
         chain.edit_latest_header(|header| {
@@ -283,6 +285,7 @@ async fn stops_at_two_histories_unless_it_trusts_one() {
 #[tokio::main(flavor = "current_thread")]
 async fn build_changed_chain() -> (MockChain, Vec<SavedReceipt>) {
     let network = MockNetwork::new();
+    *network.chain.lock() = create_version_4_chain();
     let client = network.create_client(&[Honest]).await;
     let export_receipt =
         async |id| client.export_receipt(client.get_transaction(id).await.unwrap()).await.unwrap();
@@ -336,7 +339,7 @@ fn list_receipt_cases(receipts: &[SavedReceipt]) -> Vec<(SavedReceipt, Option<&'
     // Signers 0 and 2 of epoch 1 still have their keys, but only signer 2 of epoch 0 does.
     let mut cases = Vec::from_iter(receipts.iter().cloned().zip([retired, None, None, None]));
     cases.push((SavedReceipt { descendants: Vec::new(), ..receipts[1].clone() }, retired));
-    let mut forged = MockChain::new();
+    let mut forged = create_version_4_chain();
     let id = execute_transfer(&mut forged, 500);
     let response = forged.get_transaction(id);
     cases.push((SavedReceipt { response, ..receipts[3].clone() }, Some("block hash differs")));
@@ -381,7 +384,7 @@ pub fn build_epoch_vectors() -> Value {
     let cases = list_header_cases(&chain).into_iter().map(|(finalized, error)| {
         json!({"header": Encoded(finalized.header), "commit": Encoded(finalized.commit), "error": error})
     });
-    let mut fork = MockChain::new();
+    let mut fork = create_version_4_chain();
     start_epoch(&mut fork, move_validator());
     let list_proofs = |chain: &MockChain| {
         Vec::from_iter(chain.ledger.spec().list_epoch_proofs(0, 2).into_iter().map(Encoded))

@@ -9,15 +9,22 @@ use basalt_api::{
 };
 use basalt_runtime::TransactionRules;
 use basalt_runtime::{
-    BuiltChunk, VerifiedTransaction, build_shards_trie,
+    Account, BuiltChunk, VerifiedTransaction, build_shards_trie,
     testing::{TestConfig, TestLedger},
 };
 use basalt_trie::Trie;
 use basalt_types::*;
+use basalt_verify::{sum_balances, testing::prove_inbox};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// The mock's blocks are one second apart.
 const PAYMENT_WINDOW_BLOCKS: u64 = 100;
+const MAX_EXPIRY_BLOCKS: u32 = 16;
+
+fn build_parameters(max_expiry_blocks: u32) -> Parameters {
+    let payment_id_window_ms = Some(1000 * PAYMENT_WINDOW_BLOCKS);
+    Parameters { max_expiry_blocks, payment_id_window_ms, ..Parameters::default() }
+}
 
 #[derive(Clone)]
 pub struct MockChain {
@@ -35,18 +42,18 @@ pub struct FinalizedHeight {
     pub block: FinalizedBlock,
     /// The latest chunk of each shard.
     pub chunks: Vec<Chunk>,
+    leaves: Vec<ShardLeaf>,
 }
 
 impl FinalizedHeight {
     pub fn prove_chunk(&self, shard: ShardId) -> ChunkProof {
-        let summaries: Vec<_> =
-            self.chunks.iter().map(|chunk| chunk.header.compute_summary()).collect();
+        let ShardLeaf { summary, inbox_root } = self.leaves[shard.as_index()];
         let proof = ShardProof {
             header: Encoded(self.block.block.header.clone()),
             commit: Encoded(self.block.commit.clone()),
-            summary: Encoded(summaries[shard.as_index()]),
-            path: build_shards_trie(&summaries).prove(&[shard.0.into()]),
-            inbox_root: None,
+            summary: Encoded(summary),
+            path: build_shards_trie(&self.leaves).prove(&[shard.0.into()]),
+            inbox_root,
         };
         ChunkProof {
             shard: proof,
@@ -63,22 +70,30 @@ impl MockChain {
 
     /// Creates a chain of 2 shards at height 1.
     pub fn with_accounts(accounts_per_shard: u32) -> Self {
-        Self::with_expiry(accounts_per_shard, 16)
+        Self::with_expiry(accounts_per_shard, MAX_EXPIRY_BLOCKS)
     }
 
     pub fn with_expiry(accounts_per_shard: u32, max_expiry_blocks: u32) -> Self {
-        let parameters = Parameters {
-            max_expiry_blocks,
-            payment_id_window_ms: Some(1000 * PAYMENT_WINDOW_BLOCKS),
-            ..Parameters::default()
-        };
-        Self::with_parameters(accounts_per_shard, parameters)
+        Self::with_parameters(accounts_per_shard, build_parameters(max_expiry_blocks))
     }
 
     pub fn with_parameters(accounts_per_shard: u32, parameters: Parameters) -> Self {
+        Self::create_chain(accounts_per_shard, parameters, GENESIS_VERSION)
+    }
+
+    /// Like [`Self::with_accounts`], for a genesis of `version`.
+    pub fn with_version(accounts_per_shard: u32, version: ProtocolVersion) -> Self {
+        Self::create_chain(accounts_per_shard, build_parameters(MAX_EXPIRY_BLOCKS), version)
+    }
+
+    fn create_chain(
+        accounts_per_shard: u32,
+        parameters: Parameters,
+        version: ProtocolVersion,
+    ) -> Self {
         let config =
             TestConfig { shard_count: 2, accounts_per_shard, parameters, ..TestConfig::default() };
-        let ledger = TestLedger::new(&config);
+        let ledger = TestLedger::from_version(&config, version);
         let mut chain = Self {
             ledger,
             heights: Vec::new(),
@@ -144,7 +159,11 @@ impl MockChain {
             0 => *self.ledger.spec().chain_id(),
             height => self.heights[height - 1].block.block.header.compute_hash(),
         };
-        self.heights.push(FinalizedHeight { block, chunks });
+        self.heights.push(FinalizedHeight {
+            block,
+            chunks,
+            leaves: self.ledger.ledger().list_shard_leaves(),
+        });
         self.edit_latest_header(|header| header.skip_hash = skip_hash);
     }
 
@@ -193,12 +212,15 @@ impl MockChain {
         let spec = self.ledger.spec();
         let shard = spec.get_shard(id);
         let proof = self.ledger.states[shard.as_index()].prove_account(spec, id)?;
-        let response = AccountResponse::from_account(spec, id, self.height(), &proof.account);
+        let inbox = prove_inbox(&self.ledger, shard).proof;
+        let balances = sum_balances(spec, id, &proof.account, &inbox);
+        let account = Account { balances, ..proof.account.clone() };
+        let response = AccountResponse::from_account(spec, id, self.height(), &account);
         let proof = AccountProof {
             shard: self.prove_shard_of(id),
             account: Encoded(proof.account),
             path: proof.path,
-            inbox: None,
+            inbox: (!inbox.batches.is_empty()).then_some(Encoded(inbox)),
             history: None,
         };
         Some(AccountResponse { proof: Some(proof), ..response })
@@ -311,7 +333,9 @@ impl MockChain {
                 (header.get_batch_id(destination), transaction.list_credits().next()?.get_key());
             let later_heights = self.heights.iter().skip(header.height.0 as usize - 1);
             let mut proofs = later_heights.map(|at| at.prove_chunk(destination));
-            proofs.find(|proof| proof.chunk_header.0.covers_credit(batch, key))
+            proofs.find(|ChunkProof { chunk_header: Encoded(chunk), .. }| {
+                chunk.counts_batch(destination, header.height) || chunk.covers_credit(batch, key)
+            })
         });
         Some(TransactionProof {
             debit: at.prove_chunk(source),

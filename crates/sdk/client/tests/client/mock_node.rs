@@ -95,6 +95,8 @@ pub struct MockNetwork {
     pub submissions: Mutex<Vec<(Instant, SignedTransaction)>>,
     /// The `min_height` of every account read.
     pub min_heights: Mutex<Vec<Option<Height>>>,
+    /// The number of counted batches in every account proof.
+    pub inbox_counts: Mutex<Vec<usize>>,
     /// The height of every block read.
     pub block_heights: Mutex<Vec<usize>>,
     /// The number of payments of every look-up.
@@ -112,6 +114,7 @@ impl MockNetwork {
             chain: Mutex::new(MockChain::new()),
             submissions,
             min_heights,
+            inbox_counts: Mutex::default(),
             block_heights,
             lookup_sizes,
             approved_change_count: Mutex::default(),
@@ -270,6 +273,10 @@ async fn get_account(
     };
     if behavior == Behavior::ForgesBalance {
         response.balances.insert("USD".to_owned(), Amount(1));
+    }
+    if let Some(proof) = &mut response.proof {
+        proof.inbox.take_if(|_| query.known_inbox_root == proof.shard.inbox_root);
+        network.inbox_counts.lock().push(proof.inbox.as_ref().map_or(0, |one| one.0.batches.len()));
     }
     Ok(Json(response))
 }

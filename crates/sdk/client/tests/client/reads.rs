@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use basalt_api::TransactionState;
-use basalt_client::{Client, ClientError, ClientOptions};
+use basalt_client::{Client, ClientError, ClientOptions, PaymentStatus};
 use basalt_runtime::testing::OPENING_BALANCE;
-use basalt_types::{AccountId, Height, Parameters, TransactionId};
+use basalt_types::{AccountId, Height, Operation, Parameters, TransactionId};
 
 use crate::mock_chain::MockChain;
 use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, SENDER, start_server};
@@ -118,4 +118,41 @@ async fn reads_beside_a_silent_node_with_the_longest_block_interval() {
     let options = ClientOptions { read_timeout: Duration::from_secs(30), ..Default::default() };
     let client = Client::new(spec.into(), api_urls.iter().map(String::as_str), options).unwrap();
     assert!(client.get_account(RECIPIENT).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn downloads_the_counted_batches_of_a_shard_once_for_each_height() {
+    let network = MockNetwork::new();
+    let client = network.create_client(&[Honest]).await;
+    for (nonce, received) in [(0, 5), (1, 10)] {
+        network.queue_attempt(&network.build_nonce_attempt(5, nonce));
+        network.chain.lock().finalize_blocks(1);
+        for (account, received) in [(AccountId(RECIPIENT.0 + 2), 0), (RECIPIENT, received)] {
+            let balance = client.get_account(account).await.unwrap().unwrap().balances["USD"];
+            assert_eq!(balance.0, OPENING_BALANCE.0 + received);
+        }
+    }
+    assert_eq!(*network.inbox_counts.lock(), [1, 0, 1, 0]);
+}
+
+#[tokio::test]
+async fn reports_an_opening_only_once_no_late_chunk_can_miss_it() {
+    let network = MockNetwork::new();
+    let (registrar, payment_id) = (AccountId(0), network.create_payment_id(2));
+    {
+        let mut chain = network.chain.lock();
+        let opening =
+            Operation::OpenAccount { public_key: chain.ledger.get_account(SENDER).public_key() };
+        let signed = chain.ledger.sign_payment(registrar, payment_id, opening);
+        chain.mempool.push(signed);
+        chain.finalize_blocks(1);
+    }
+    // The mock finalizes a block only when a client waits for it.
+    let client = network.create_client(&[Honest]).await;
+    let statuses = client.fetch_payments(registrar, &[payment_id]).await.unwrap();
+    let [PaymentStatus::Executed(receipt)] = &statuses[..] else { panic!("{statuses:?}") };
+    assert_eq!(
+        (receipt.status.debit_height, client.get_verified_height()),
+        (Some(Height(2)), Height(4))
+    );
 }

@@ -1,10 +1,10 @@
-//! Proofs of credits in their debit's block, of credits that fell back, of late chunks and of divided batches.
+//! Proofs of counted credits, and of version 4's credited forms, late chunks and divided batches.
 
 use basalt_api::{
     ChunkProof, Encoded, PaymentKey, PaymentStatusResponse, TransactionResponse, TransactionState,
 };
 use basalt_runtime::testing::build_transfer;
-use basalt_types::{AccountId, Height, PaymentId, ShardId};
+use basalt_types::{AccountId, Height, PaymentId, ProtocolVersion, ShardId};
 use basalt_verify::{ProofError, ProofVerifier};
 use serde::Serialize;
 
@@ -25,6 +25,11 @@ pub struct CreditVectors {
     /// Claims that the credit that fell back is in its debit's block: with the finalized header,
     /// with the endorsed header, and with the summary of the endorsed header too.
     forged: [Answers; 3],
+}
+
+/// Receipts of that version stay valid. Its credits became final when a chunk applied them.
+pub fn create_version_4_chain() -> MockChain {
+    MockChain::with_version(11, ProtocolVersion::V4)
 }
 
 fn add_payment(chain: &mut MockChain, byte: u8) -> PaymentKey {
@@ -55,7 +60,7 @@ fn claim_credit(debited: &Answers, credit: ChunkProof) -> Answers {
 }
 
 pub fn build_credit_vectors() -> CreditVectors {
-    let mut chain = MockChain::new();
+    let mut chain = create_version_4_chain();
     chain.ledger.has_same_block_credits = true;
     let kept_key = add_payment(&mut chain, 1);
     chain.finalize_blocks(1);
@@ -76,7 +81,7 @@ pub fn build_credit_vectors() -> CreditVectors {
 
 /// Returns the proved heights of the debit and the credit.
 fn verify_answers(answers: Answers) -> Result<(Option<Height>, Option<Height>), ProofError> {
-    verify_answers_of_chain(&MockChain::new(), answers)
+    verify_answers_of_chain(&create_version_4_chain(), answers)
 }
 
 fn verify_answers_of_chain(
@@ -92,7 +97,7 @@ fn verify_answers_of_chain(
 /// The answers about a payment that executed at height 2 and became final at height 3: before and
 /// after its credit.
 pub fn build_late_vectors() -> [Answers; 2] {
-    let mut chain = MockChain::new();
+    let mut chain = create_version_4_chain();
     let key = add_payment(&mut chain, 1);
     chain.finalize_late_chunk();
     let debited = get_answers(&chain, key);
@@ -109,7 +114,7 @@ fn reports_the_block_of_a_late_chunk_and_its_credit() {
 /// A chain that has applied 64 of a batch's 65 credits at height 3, with the answers about the 64th
 /// and the 65th, and a claim that the proof of the former credits the latter.
 pub fn build_divided_vectors() -> (MockChain, [Answers; 3]) {
-    let (mut chain, from) = (MockChain::with_accounts(65), AccountId(2));
+    let (mut chain, from) = (MockChain::with_version(65, ProtocolVersion::V4), AccountId(2));
     let keys = Vec::from_iter((0..65).map(|index| {
         let payment_id = PaymentId::new(1000, [index; 10]);
         let transfer = build_transfer(AccountId(2 * u64::from(index) + 1), 9);
@@ -149,4 +154,27 @@ fn accepts_a_kept_credit_and_refuses_one_that_fell_back() {
         ProofError::Path { root_name: "shards_root" },
     ];
     assert_eq!(forged.map(verify_answers), expected.map(Err));
+}
+
+/// The answers about a payment whose late chunk became final at height 3, where it is counted, and claims
+/// that the destination's chunks of the heights 2 and 4 count it.
+pub fn build_counted_vectors() -> [Answers; 3] {
+    let mut chain = MockChain::with_version(11, ProtocolVersion::V5);
+    let key = add_payment(&mut chain, 1);
+    chain.finalize_late_chunk();
+    chain.finalize_blocks(1);
+    let credited = get_answers(&chain, key);
+    let [early, late] =
+        [1, 3].map(|index| claim_credit(&credited, chain.heights[index].prove_chunk(ShardId(1))));
+    [credited, early, late]
+}
+
+#[test]
+fn accepts_only_the_first_chunk_that_counts_a_credit() {
+    let chain = MockChain::with_version(11, ProtocolVersion::V5);
+    let mismatch = Err(ProofError::Mismatch { field: "status" });
+    assert_eq!(
+        build_counted_vectors().map(|answers| verify_answers_of_chain(&chain, answers)),
+        [Ok((Some(Height(3)), Some(Height(3)))), mismatch.clone(), mismatch]
+    );
 }

@@ -3,7 +3,7 @@ use std::time::Duration;
 use basalt_api::{Disposition, ErrorCode, TransactionState, derive_successor_id};
 use basalt_client::{ClientError, ClientOptions, PaymentStatus, Rejection, Sender};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer, derive_account_key};
-use basalt_types::{DeclineReason, Height, Operation, PaymentId};
+use basalt_types::{DeclineReason, Height, Operation, PaymentId, ProtocolVersion};
 
 use crate::mock_chain::MockChain;
 use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, RETRY_AFTER, SENDER, create_sender};
@@ -94,14 +94,18 @@ async fn stored_attempt_with_a_nonce_executes_once_or_is_proved_to_have_lost_it(
 
 #[tokio::test]
 async fn follows_an_attempt_with_a_nonce_through_a_late_chunk() {
-    let network = MockNetwork::new();
-    let attempt = network.build_nonce_attempt(7, 5);
-    network.queue_attempt(&attempt);
-    network.chain.lock().finalize_late_chunk();
-    network.chain.lock().finalize_blocks(1);
-    let client = network.create_client(&[Honest]).await;
-    let status = client.wait_for_outcomes(&[attempt]).await.unwrap()[0].status;
-    assert_eq!((status.debit_height, status.credit_height), (Some(Height(3)), Some(Height(4))));
+    for (version, credit_height) in [(ProtocolVersion::V4, 4), (ProtocolVersion::V5, 3)] {
+        let network = MockNetwork::new();
+        *network.chain.lock() = crate::mock_chain::MockChain::with_version(11, version);
+        let attempt = network.build_nonce_attempt(7, 5);
+        network.queue_attempt(&attempt);
+        network.chain.lock().finalize_late_chunk();
+        network.chain.lock().finalize_blocks(1);
+        let client = network.create_client(&[Honest]).await;
+        let status = client.wait_for_outcomes(&[attempt]).await.unwrap()[0].status;
+        let expected = (Some(Height(3)), Some(Height(credit_height)));
+        assert_eq!((status.debit_height, status.credit_height), expected);
+    }
 }
 
 #[tokio::test]
@@ -262,20 +266,23 @@ async fn rejects_wrong_key_and_zero_amount_before_submitting() {
 
 #[tokio::test]
 async fn follows_each_attempt_with_a_nonce_to_its_part_of_a_divided_batch() {
-    let network = MockNetwork::new();
-    *network.chain.lock() = crate::mock_chain::MockChain::with_accounts(65);
-    let attempts = Vec::from_iter((0..65).map(|index| {
-        let mut attempt = network.build_nonce_attempt(1, index);
-        attempt.transaction.operation = build_transfer(basalt_types::AccountId(2 * index + 1), 1);
-        network.queue_attempt(&attempt);
-        attempt
-    }));
-    network.chain.lock().finalize_blocks(1);
-    (0..2).for_each(|_| network.chain.lock().finalize_smallest_chunks());
-    let client = network.create_client(&[Honest]).await;
-    let outcomes = client.wait_for_outcomes(&attempts[63..]).await.unwrap();
-    let heights = Vec::from_iter(outcomes.iter().map(|outcome| outcome.status.credit_height));
-    assert_eq!(heights, [Some(Height(3)), Some(Height(4))]);
+    for (version, expected) in [(ProtocolVersion::V4, [3, 4]), (ProtocolVersion::V5, [2, 2])] {
+        let network = MockNetwork::new();
+        *network.chain.lock() = crate::mock_chain::MockChain::with_version(65, version);
+        let attempts = Vec::from_iter((0..65).map(|index| {
+            let mut attempt = network.build_nonce_attempt(1, index);
+            attempt.transaction.operation =
+                build_transfer(basalt_types::AccountId(2 * index + 1), 1);
+            network.queue_attempt(&attempt);
+            attempt
+        }));
+        network.chain.lock().finalize_blocks(1);
+        (0..2).for_each(|_| network.chain.lock().finalize_smallest_chunks());
+        let client = network.create_client(&[Honest]).await;
+        let outcomes = client.wait_for_outcomes(&attempts[63..]).await.unwrap();
+        let heights = Vec::from_iter(outcomes.iter().map(|outcome| outcome.status.credit_height));
+        assert_eq!(heights, expected.map(Height).map(Some));
+    }
 }
 
 #[tokio::test]

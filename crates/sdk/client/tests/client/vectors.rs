@@ -3,17 +3,21 @@
 use std::{env, fs};
 
 use basalt_api::{
-    Encoded, PaymentIdText, PaymentKey, TransactionJson, derive_successor_id, select_registrar,
+    AccountHistoryQuery, Encoded, LockQuery, PaymentIdText, PaymentKey, ShardHistoryQuery,
+    TransactionJson, derive_successor_id, describe_balances, select_registrar,
 };
 use basalt_client::verify_receipt;
 use basalt_ledger::{LOCK_LEAF_INDEX, derive_records};
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_types::*;
+use basalt_verify::{AccountEvent, ProofVerifier, testing::TestChain};
 use serde_json::{Value, json};
 
 use crate::{
     mock_chain::MockChain,
-    same_block::{build_credit_vectors, build_divided_vectors, build_late_vectors},
+    same_block::{
+        build_counted_vectors, build_credit_vectors, build_divided_vectors, build_late_vectors,
+    },
 };
 
 const VECTORS_FILE: &str =
@@ -61,9 +65,9 @@ fn build_record_vectors() -> Value {
     json!({ "chain_id": spec.chain_id(), "chunks": chunks, "accounts": Vec::from_iter(accounts) })
 }
 
-fn build_vectors() -> Value {
-    let (divided_chain, divided_answers) = build_divided_vectors();
-    let mut chain = MockChain::new();
+/// Returns the answers of a chain of `version` about each kind of transaction.
+fn build_chain_vectors(version: ProtocolVersion) -> Value {
+    let mut chain = MockChain::with_version(11, version);
     let (spec, registrar, key_seed) = (chain.ledger.spec().clone(), AccountId(0), [7; 32]);
     let secret_key = SecretKey::from_seed(&key_seed);
     let public_key = secret_key.get_public_key();
@@ -131,12 +135,65 @@ fn build_vectors() -> Value {
             "successor": derive_successor_id(&spec, keys[0].payment_id),
             "registrar": select_registrar(&spec, keys[0].payment_id),
         },
-        "divided_batch": { "genesis": divided_chain.ledger.spec().genesis(), "answers": divided_answers },
-        "epochs": crate::epochs::build_epoch_vectors(),
-        "records": build_record_vectors(),
-        "late_chunk": build_late_vectors(),
-        "same_block_credits": build_credit_vectors(),
     })
+}
+
+/// Returns one proof of each kind of history, with what it yields. The records start at height 4.
+fn build_history_vectors() -> Value {
+    let chain = TestChain::generate(1, Height(4), 12);
+    let (spec, account, shard) = (chain.spec(), AccountId(4), ShardId(2));
+    let verifier = ProofVerifier::new(spec.clone());
+    let describe_events = |events: &[AccountEvent]| {
+        Vec::from_iter(events.iter().map(|one| one.to_ledger_event(spec)))
+    };
+    // The first page starts at a record, and the second at the leaf.
+    let account_pages = [(5, 7), (11, 12)].map(|(from, to)| {
+        let (from_height, to_height) = (Some(Height(from)), Some(Height(to)));
+        let query = AccountHistoryQuery { from_height, to_height, ..Default::default() };
+        let proof = chain.prove_account_history(account, &query);
+        assert_eq!(proof.leaf.is_some(), to == 12);
+        let page = verifier.verify_account_history(account, &query, &proof).unwrap();
+        let closing_balances =
+            describe_balances(spec, account, page.to_height, &page.closing_balances);
+        json!({
+            "query": query,
+            "proof": Encoded(proof),
+            "events": describe_events(&page.events),
+            "closing_balances": closing_balances,
+        })
+    });
+    let query =
+        ShardHistoryQuery { from_height: Height(11), inbox: Some(true), ..Default::default() };
+    let shard_proof = chain.prove_shard_history(shard, &query);
+    let events = verifier.verify_shard_history(shard, &query, &shard_proof).unwrap().events;
+    let lock_proof = chain.prove_locks(account, &LockQuery::default(), usize::MAX);
+    let locks =
+        verifier.verify_lock_history(account, &LockQuery::default(), &lock_proof).unwrap().locks;
+    json!({
+        "genesis": spec.genesis(),
+        "account": chain.prove_account(account),
+        "account_pages": account_pages,
+        "shard_page":
+            {"shard": shard, "query": query, "proof": Encoded(shard_proof), "events": describe_events(&events)},
+        "locks": {"proof": Encoded(lock_proof), "events": describe_events(&locks)},
+        "time": {"time_ms": 7500, "proof": Encoded(chain.prove_time(7500)), "height_before": 7},
+    })
+}
+
+/// The top level has version 4, whose receipts and stored history stay valid.
+fn build_vectors() -> Value {
+    let (divided_chain, divided_answers) = build_divided_vectors();
+    let mut vectors = build_chain_vectors(ProtocolVersion::V4);
+    vectors["divided_batch"] =
+        json!({ "genesis": divided_chain.ledger.spec().genesis(), "answers": divided_answers });
+    vectors["epochs"] = json!(crate::epochs::build_epoch_vectors());
+    vectors["records"] = build_record_vectors();
+    vectors["late_chunk"] = json!(build_late_vectors());
+    vectors["same_block_credits"] = json!(build_credit_vectors());
+    vectors["version_5"] = build_chain_vectors(ProtocolVersion::V5);
+    vectors["version_5"]["counted_credits"] = json!(build_counted_vectors());
+    vectors["version_5"]["history"] = build_history_vectors();
+    vectors
 }
 
 #[test]
@@ -153,7 +210,12 @@ fn vectors_file_matches_the_implementation() {
 
 #[test]
 fn verifies_a_saved_receipt_and_refuses_each_edit() {
-    let (spec, vectors) = (MockChain::new().ledger.spec().clone(), build_vectors());
+    [ProtocolVersion::V4, ProtocolVersion::V5].into_iter().for_each(check_saved_receipt);
+}
+
+fn check_saved_receipt(version: ProtocolVersion) {
+    let spec = MockChain::with_version(11, version).ledger.spec().clone();
+    let vectors = build_chain_vectors(version);
     let saved = &vectors["payments"][0]["response"];
     let receipt = verify_receipt(spec.clone(), &saved.to_string()).unwrap();
     let basalt_types::Operation::Transfer { to, amount, .. } = receipt.operation else {
@@ -168,7 +230,7 @@ fn verifies_a_saved_receipt_and_refuses_each_edit() {
             vectors["payments"][1]["response"]["payment_id"].clone(),
             "payment_id differs",
         ),
-        ("/credit_height", saved["debit_height"].clone(), "status differs"),
+        ("/credit_height", json!(saved["credit_height"].as_u64().unwrap() - 1), "status differs"),
         ("/proof", Value::Null, "has no proof"),
         ("", json!([]), "is malformed"),
     ] {
