@@ -36,3 +36,9 @@ have pruned them could never skip ahead. The check lets it, and the docs state t
 A fifth of the seeds restart the chain up to three times. The first 107 such seeds had one failure, in the simulator's own
 assumptions: until block H+1 the chain state still names a certified snapshot whose slices the restart has discarded, so
 it erased all replicas of a shard. The docs now say that a shard is unprotected after a restart.
+
+On version 5, the 606 seeds with restarts among seeds 1,000 to 3,999 then passed. They had 1,062 restarts, 294 of them from a
+backup older than an earlier restart, 27,510 delayed transactions and 49 refused old disks.
+
+Five planted bugs are in `scripts/planted-bugs`. The first test of a fork passed without hash links, because honest
+peers answered before the forger. It now withholds their blocks at first.

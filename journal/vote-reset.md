@@ -1,5 +1,7 @@
 # Resuming after a third of stake loses its disks
 
+Superseded by [restarts](restarts.md). The command and the code that this entry describes are gone.
+
 Validators without a vote record wait for a voting quorum, so the network halts when a third of stake
 has none. `validator unsafe-reset-votes` is the operator's way to resume it.
 
