@@ -79,7 +79,7 @@ async fn start_small_network(init_arguments: &'static str) -> Network {
         .await
 }
 
-async fn activate_change(network: &Network, name: &str, edits: &str) {
+pub async fn activate_change(network: &Network, name: &str, edits: &str) {
     let workspace = &network.workspace;
     workspace.run_command(&format!("change propose {NETWORK} --output {name} {edits}"));
     let homes = list_homes(network);

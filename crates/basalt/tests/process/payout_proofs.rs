@@ -1,13 +1,13 @@
 //! `basalt payout` reports only what the chain proves, and refuses whatever it cannot check.
 
-use basalt_types::Height;
+use basalt_types::{Height, PaymentId};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use crate::{
     harness::{Network, NetworkOptions, Process, Workspace, wait_until},
-    network_restore::{FAST_BLOCKS, restart_validators},
+    network_restore::{FAST_BLOCKS, activate_change, restart_validators},
     payouts::{Fault, read_checked_height, run_payout, start_faulty_node},
     wallet::{NETWORK, assert_failure, run_json},
 };
@@ -366,6 +366,47 @@ async fn only_the_run_that_has_locked_a_round_calls_its_rows_paid_now() {
     let report = run_json(workspace, &payout);
     let counts: [&Value; 2] = [&report["paid_now"], &report["paid_concurrently"]];
     assert_eq!(counts, [&json!(0), &json!(1)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn finds_rows_of_version_5_whose_lock_precedes_the_activation() {
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(1);
+    let init_arguments = "--block-interval-ms 250 --protocol-version 4";
+    let network =
+        Network::start(NetworkOptions { validator_count: 4, init_arguments, ..Default::default() })
+            .await;
+    let (workspace, ledger) = (&network.workspace, &network.ledger);
+    let payout = format!("{PAYOUT} --payout-id {}", find_name_with_open_window(&network).await);
+    let url = start_faulty_node(ledger.nodes[0].api_url(), Fault::DelaysBatches(&SUBMISSION_GATE));
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    let mut process =
+        workspace.spawn_command("first", &format!("{payout} {NETWORK} --node {}", url.await));
+    wait_until("the lock is sent", async || SUBMISSION_GATE.available_permits() == 0).await;
+    ledger.wait_for_blocks(4).await;
+    activate_change(&network, "upgrade.json", "--activate-version 5").await;
+    ledger.wait_for_blocks(4).await;
+    SUBMISSION_GATE.close();
+    assert!(process.wait_for_exit().await.success(), "{}", process.read_output());
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
+    assert_eq!(run_payout(workspace, &format!("{payout} --journal lost")), [1, 1]);
+    assert_eq!(ledger.get_balance_changes([1, 2]).await, [100, 100]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sends_no_row_under_a_lock_without_a_pointer() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let name = find_name_with_open_window(&network).await;
+    let (workspace, payout) = (&network.workspace, format!("{PAYOUT} --payout-id {name}"));
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    let row_id = run_json(workspace, &payout)["rows"][0]["payment_id"].take();
+    let mut lock_id: PaymentId = serde_json::from_value(row_id).unwrap();
+    lock_id.0[10..].copy_from_slice(&[1, 0xff, 0xff, 0xff, 0, 0]);
+    let transfer = format!("transfer --from 0 --to 3 --amount 1 --payment-id {lock_id} {NETWORK}");
+    let output =
+        workspace.create_command(&transfer).args(["--reference", "payout lock 0 0"]).output();
+    assert!(output.unwrap().status.success());
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,1\n");
+    assert_failure(workspace, &payout, "has used the payout's lock id");
 }
 
 #[test]

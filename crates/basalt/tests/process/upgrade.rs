@@ -262,7 +262,8 @@ impl RecordedNetwork {
             assert_earlier_payment(&write_payout(row, "--new-payments"));
         }
         let lying = start_faulty_node(self.ledger.nodes[0].api_url(), Fault::OmitsEntries).await;
-        assert_earlier_payment(&write_payout("BP95-1,10,año-10", &format!("--node {lying}")));
+        let payout = write_payout("BP95-1,10,año-10", &format!("--node {lying}"));
+        self.workspace.assert_failure(&payout, "the ledger cannot show what");
         for row in ["BP95-1,1,May-27", "BP95-1,10,converted"] {
             assert_earlier_payment(&write_payout(row, ""));
         }

@@ -197,7 +197,7 @@ impl<'a> Payout<'a> {
         let mut credits = Vec::from_iter(self.state.paid.iter().map(Some));
         let mut previous_outcomes = std::mem::take(&mut self.outcomes).into_iter();
         let (matches, mut changed_row) = (self.matcher.match_payments(&self.state.paid), None);
-        for (row, index) in self.matcher.rows.iter().zip(matches) {
+        for (row, index) in self.matcher.rows.iter().zip(&matches) {
             let decline = previous_outcomes.next().flatten().filter(|one| self.is_new_decline(one));
             let outcome = match index.and_then(|index| credits[index].take()) {
                 None => decline,
@@ -221,8 +221,11 @@ impl<'a> Payout<'a> {
                 ),
             ),
             (Some(Outcome { payment, .. }), _) => {
-                let has_terms = |row: &Payment| row.get_terms() == payment.get_terms();
-                let cause = if self.iter_unsent_rows().any(has_terms) {
+                let mut rows = self.matcher.rows.iter().zip(&matches);
+                let has_equal_row = rows.any(|(row, index)| {
+                    index.is_none() && row.payment.get_terms() == payment.get_terms()
+                });
+                let cause = if has_equal_row {
                     "that run's name was spelled differently, or the row had another id. \
                      Restore that name or id"
                 } else {
