@@ -31,6 +31,13 @@ from a bundle, run, and lose its disk. The trust file covers that case: only a h
 The proof replaces the check digits, because it catches every typing error too. It is required only once version 5 is active: SDKs are upgraded first,
 and nodes of 0.4.0 refuse the unknown field. A binary body has no place for it, so the SDK sends batches with new keys as JSON.
 
+## A look-up after a repair
+
+With a retention, a new replica answered `expired` where the other nodes could not. On 0.4.0, with 12 validators, a retention of 200 blocks and a repair at
+height 500, that appeared at height 1,404 for transactions that had expired 350 and 450 blocks earlier. The new replica's chunk segments start at another height than
+the block segments, so it still had chunks whose blocks every node had deleted, and other nodes need those blocks to verify the chunks. Pruning now keeps
+the block of every stored chunk. A first test in the simulator passed without the fix, because its segments are too short to differ.
+
 ## What stays
 
 `restore`, `import` and `export` still compare the highest block that both sides have. It reads no clock, and both sides of an unresolved fork have

@@ -5,8 +5,11 @@ use std::{io::Write, sync::Arc};
 use basalt_api::Cursor;
 use basalt_chain::ChainHead;
 use basalt_config::{ConfigOverride, NodeConfig};
-use basalt_files::{CsvReader, KeySeed, NetworkFile, format_amount, parse_amount};
-use basalt_runtime::validate_witness_limit;
+use basalt_files::{
+    CsvReader, KeySeed, NetworkFile, RestartFile, format_amount, format_epochs, parse_amount,
+    parse_epochs,
+};
+use basalt_runtime::{testing::derive_consensus_key, validate_witness_limit};
 use basalt_types::encoding::encode;
 use basalt_types::{
     AccountId, ChainSpec, Currency, Genesis, Hash, Height, Reference, TransactionId,
@@ -89,6 +92,28 @@ pub fn check_config(input: &[u8]) -> Option<()> {
         KeySeed::read_file(file.path()).is_ok(),
     ];
     results.contains(&true).then_some(())
+}
+
+pub fn build_trust_seeds() -> Seeds {
+    let first = LEDGER.spec();
+    let spec = basalt_api::testing::restart_spec(first, Height(7), Hash([7; 32]), true);
+    let restart = spec.restarts()[0].restart;
+    let mut file = RestartFile::new(first, restart);
+    for id in first.genesis_validators().iter_validators() {
+        file.approvals.add_signature(&derive_consensus_key(id), &restart.compute_approval_digest());
+    }
+    vec![format_epochs(&spec).into(), encode_json(&file)]
+}
+
+/// Reads `input` as a trust file and as a restart file, and checks that the result can be saved.
+pub fn check_trust_file(input: &[u8]) -> Option<()> {
+    let genesis = || LEDGER.spec().genesis().clone();
+    let spec = parse_epochs(genesis(), str::from_utf8(input).ok()?).ok().or_else(|| {
+        serde_json::from_slice::<RestartFile>(input).ok()?.apply_to_spec(LEDGER.spec(), false).ok()
+    })?;
+    let saved = parse_epochs(genesis(), &format_epochs(&spec)).unwrap();
+    assert_eq!(saved.incarnation_id(), spec.incarnation_id());
+    Some(())
 }
 
 pub fn build_value_seeds() -> Seeds {

@@ -109,9 +109,13 @@ impl RetentionPolicy {
             first_needed.min(retention_start.saturating_sub(MAX_INCLUSION_DELAY_BLOCKS.into()));
         // A chunk with pending credits is served with the proof in its block.
         let pending_heights = BTreeSet::from_iter(pending_chunks.iter().map(|&(height, _)| height));
-        store
-            .blocks()
-            .prune(|height| *height >= first_needed || pending_heights.contains(height))?;
+        // Segments end at different heights, so a chunk can outlast the window. This node then answers from
+        // it, and others need its block to confirm that answer.
+        let has_chunk =
+            |height| store.iter_shards().any(|stored| stored.chunks().contains(&height));
+        store.blocks().prune(|&height| {
+            height >= first_needed || pending_heights.contains(&height) || has_chunk(height)
+        })?;
         Ok(departed)
     }
 }

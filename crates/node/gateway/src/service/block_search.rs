@@ -80,14 +80,17 @@ impl Gateway {
         height: Height,
     ) -> Result<FinalizedBlock, Problem> {
         let proofs = &self.block_cache.proofs;
-        let is_epoch_ended = || height < self.spec.get_latest_validators().first_height();
+        let needs_link = || {
+            height < self.spec.get_latest_validators().first_height()
+                || self.spec.precedes_fork_end(height)
+        };
         let has_commit =
             |one: &FinalizedBlock| self.spec.verify_commit(&one.block.header, &one.commit).is_ok();
         // An epoch can end during a search and invalidate the links, which no peer is to blame for.
         // So the checks of replies do not depend on the latest epoch.
-        if !is_epoch_ended() {
+        if !needs_link() {
             let block = self.search_peers(height, has_commit).await?;
-            if !is_epoch_ended() {
+            if !needs_link() {
                 return Ok(block);
             }
         }

@@ -19,7 +19,7 @@ use crate::mock_node::{
 use crate::same_block::create_version_4_chain;
 
 /// Finalizes a block that ends an epoch, and the first block of the next one.
-fn start_epoch(chain: &mut MockChain, edits: Vec<Edit>) {
+pub fn start_epoch(chain: &mut MockChain, edits: Vec<Edit>) {
     chain.finalize_blocks(1);
     let spec = chain.ledger.spec().clone();
     let epoch = spec.get_latest_validators().epoch() + 1;
@@ -31,7 +31,7 @@ fn start_epoch(chain: &mut MockChain, edits: Vec<Edit>) {
     chain.finalize_blocks(1);
 }
 
-fn rotate_keys(ids: &[u16]) -> Vec<Edit> {
+pub fn rotate_keys(ids: &[u16]) -> Vec<Edit> {
     let rotate = |validator| Edit::RotateKeys { validator, keys: derive_later_keys(validator) };
     ids.iter().copied().map(ValidatorId).map(rotate).collect()
 }

@@ -10,6 +10,7 @@ mod mock_chain;
 mod mock_node;
 mod openings;
 mod reads;
+mod restarts;
 mod same_block;
 mod signed_attempts;
 mod signers;

@@ -1,12 +1,13 @@
 //! Shards that lose replicas.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use basalt_protocol::{HeightMessage, Message};
+use basalt_protocol::{HeightMessage, Message, ProtocolConfig};
 use basalt_sim::{
     AdversaryPlan, Behavior, BlockRecord, FaultKind, Interceptor, Outage, Scenario, Simulation,
     Violation, derive_network_key,
 };
+use basalt_store::{MemoryFileSystem, Store, StoreOptions};
 use basalt_types::{Height, PeerId, Readiness, ShardId, ValidatorId};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
@@ -101,6 +102,41 @@ fn learner_replaces_a_stopped_replica_without_an_omitted_chunk() -> TestResult {
     finalize_blocks(&mut simulation, 17)?;
     let store = simulation.copy_store(stopped);
     assert_eq!(store.get_shard(SHARD).unwrap().snapshots().list_complete(), []);
+    Ok(())
+}
+
+/// A learner's chunk segments start at other heights than the block segments, and outlast them. Other
+/// nodes confirm its `expired` from those chunks, which they verify against their blocks.
+#[test]
+fn pruning_keeps_the_blocks_of_chunks_that_outlast_the_retention_window() -> TestResult {
+    let scenario = build_scenario();
+    let policy =
+        ProtocolConfig { retention_blocks: Some(16), ..scenario.config.clone() }.get_retention();
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 150)?;
+    let (source, head) =
+        (simulation.copy_store(list_replicas(&simulation, SHARD)[0]), simulation.head());
+    let (height, chunks) =
+        (head.height().saturating_sub(4), source.get_shard(SHARD).unwrap().chunks());
+    let (block, chunk) =
+        (source.blocks().get(&height).unwrap().unwrap(), chunks.get(&height).unwrap().unwrap());
+    for has_chunk in [false, true] {
+        let options = StoreOptions { max_segment_records: 4, ..StoreOptions::default() };
+        let files = Arc::new(MemoryFileSystem::new());
+        let store = Store::open(files, head.spec().chain_id(), &[SHARD], options).unwrap();
+        for height in (1..=height.0).map(Height) {
+            store.blocks().put(height, &block).unwrap();
+            store.checkpoints().put(height, &Vec::new()).unwrap();
+        }
+        if has_chunk {
+            store.get_shard(SHARD).unwrap().chunks().put(Height(6), &chunk).unwrap();
+        }
+        policy.prune_store(&store, head, None, &Default::default(), &mut rand::rng()).unwrap();
+        assert_eq!(
+            [2, 6].map(|height| store.blocks().contains(&Height(height))),
+            [false, has_chunk]
+        );
+    }
     Ok(())
 }
 
