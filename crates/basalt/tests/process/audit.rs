@@ -5,6 +5,8 @@ use std::{fs, os::unix::fs::FileExt, process::Stdio};
 use axum::http::Uri;
 use basalt_client::{NodeClient, build_http_client};
 use basalt_files::{NetworkFile, NetworkNode};
+use basalt_types::Chunk;
+use basalt_types::encoding::{decode, encode};
 use basalt_types::{Height, ShardId};
 use serde_json::Value;
 use tokio::net::TcpListener;
@@ -18,9 +20,14 @@ async fn start_tampering_proxy(node: &NetworkNode) -> NetworkNode {
         let request = http_client.get(format!("{upstream_url}{uri}"));
         let response = request.header("accept", "application/octet-stream").send().await.unwrap();
         let (status, mut body) = (response.status(), response.bytes().await.unwrap().to_vec());
-        if status.is_success() && uri.path().contains("/chunks/") {
-            let index = body.len() - 16;
-            body[index] ^= 1;
+        if uri.path().contains("/chunks/")
+            && let Ok(mut chunk) = decode::<Chunk>(&body)
+        {
+            match chunk.body.transactions.last_mut() {
+                Some(signed) => signed.signature.0[0] ^= 1,
+                None => chunk.header.state_root.0[0] ^= 1,
+            }
+            body = encode(&chunk);
         }
         (status, body)
     });
