@@ -4,6 +4,7 @@
     scripts/record_upgrade_fixture.py BINARY_0_1_0 version-1.tar.xz --stop lock
     scripts/record_upgrade_fixture.py BINARY_0_2_0 version-2.tar.xz --stop load
     scripts/record_upgrade_fixture.py BINARY_0_3_0 version-3.tar.xz --stop load
+    scripts/record_upgrade_fixture.py BINARY_0_4_0 version-4.tar.xz --stop load
 
 Four validators and an archive run until they have written snapshots and index segments, which takes
 five minutes. The keys are generated and protect nothing. The network stops in one of two ways:
@@ -31,7 +32,7 @@ from typing import Any
 VALIDATORS = ["v0", "v1", "v2", "v3"]
 HOMES = [*VALIDATORS, "archive"]
 ACCOUNTS = ["BP98-0", "BP95-1", "BP92-2", "BP89-3"]
-BASE_PORT = 22370
+BASE_PORT = 10370
 # Above the snapshot interval and the number of chunks in an index segment.
 MIN_HEIGHT = 270
 TIMEOUT_SECONDS = 600

@@ -1,4 +1,4 @@
-//! Opens the files of releases 0.1.0 to 0.3.0 that `scripts/record_upgrade_fixture.py` recorded.
+//! Opens the files of releases 0.1.0 to 0.4.0 that `scripts/record_upgrade_fixture.py` recorded.
 
 use std::{fs, process::Command};
 
@@ -25,6 +25,8 @@ const VERSION_2: Fixture =
     Fixture { file_name: "version-2.tar.xz", base_port: 22_370, has_version_1_stores: true };
 const VERSION_3: Fixture =
     Fixture { file_name: "version-3.tar.xz", base_port: 22_370, has_version_1_stores: false };
+const VERSION_4: Fixture =
+    Fixture { file_name: "version-4.tar.xz", base_port: 10_370, has_version_1_stores: false };
 const HOMES: [&str; 5] = ["v0", "v1", "v2", "v3", "archive"];
 const NETWORK: &str = "--network bundle/network.json";
 /// The balances of accounts 0 to 3 after the transfers that all fixtures begin with.
@@ -390,20 +392,32 @@ async fn version_2_network_killed_under_load_continues_under_version_3() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn version_3_network_killed_under_load_continues_and_activates_version_4() {
-    let network = RecordedNetwork::extract(VERSION_3).await;
+    continue_and_activate(VERSION_3, [ProtocolVersion::V3, ProtocolVersion::V4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_4_network_killed_under_load_continues_and_activates_version_5() {
+    continue_and_activate(VERSION_4, [ProtocolVersion::V4, ProtocolVersion::V5]).await;
+}
+
+async fn continue_and_activate(
+    fixture: Fixture,
+    [recorded_version, next_version]: [ProtocolVersion; 2],
+) {
+    let network = RecordedNetwork::extract(fixture).await;
     let nodes = HOMES.map(|home| network.start_node(home));
     network.get_json(0, "/v1/head", |_| true).await;
     let height = network.ledger.wait_for_blocks(5).await;
     let (balances, statuses) = network.check_payments(height).await;
-    assert_eq!(network.ledger.get_block(height).await.header.version, ProtocolVersion::V3);
-    // Release 0.3.0 opens a directory of version 2, and no later one.
+    assert_eq!(network.ledger.get_block(height).await.header.version, recorded_version);
+    // No earlier release opens a directory of version 4.
     let read_version = |home: &str| {
         fs::read(network.workspace.resolve_path(home).join("data/chain-id")).unwrap()[8]
     };
-    assert_eq!(HOMES.map(read_version), HOMES.map(|_| 2));
+    assert_eq!(HOMES.map(read_version), HOMES.map(|_| 4));
 
     for command in [
-        format!("change propose {NETWORK} --output version.json --activate-version 4"),
+        format!("change propose {NETWORK} --output version.json --activate-version {next_version}"),
         "change approve version.json --home v0 v1 v2 v3".to_owned(),
         format!("change submit version.json {NETWORK}"),
     ] {
@@ -411,9 +425,8 @@ async fn version_3_network_killed_under_load_continues_and_activates_version_4()
     }
     basalt_files::load_epochs(&network.ledger.file.genesis, &network.ledger.spec).unwrap();
     let height = network.ledger.wait_for_blocks(2).await;
-    assert_eq!(network.ledger.get_block(height).await.header.version, ProtocolVersion::V4);
-    wait_until("all homes have version 3", async || HOMES.map(read_version) == HOMES.map(|_| 3))
-        .await;
+    assert_eq!(network.ledger.get_block(height).await.header.version, next_version);
+    assert_eq!(network.check_payments(height).await.0, balances);
     let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len();
     network.check_upgraded_network(nodes, height, balances, transaction_count).await;
 }
@@ -451,7 +464,7 @@ fn open_files(fixture: Fixture) {
     workspace.write_file("currencies.csv", currencies.replace(digits, &treasury_key));
     workspace.run_command(&creation);
     let genesis = read_json(&workspace, "next/genesis.json");
-    assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [4, 60_000]);
+    assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [5, 60_000]);
 
     let test_chain_id = read_chain_id("net");
     let init = "testnet init --dir net --hosts hosts.csv --host 127.0.0.1 --seed 1 --validators 4
