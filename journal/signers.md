@@ -1,7 +1,7 @@
 # One interface for keys outside the process
 
-**Problem.** The Rust SDK and the wallet took only a secret key in memory. Python accepted any object with `sign`, but a bad
-signature was reported after 32 s, as a wrong key, because only its expiry proves that a sent signature has no effect.
+**Problem.** The Rust SDK and the wallet took only a secret key in memory. With a key object of their own, Python's users had a bad
+signature reported after 32 s, as a wrong key, because only its expiry proves that a sent signature has no effect.
 
 | Choice | Options | Reason |
 |---|---|---|
@@ -29,3 +29,14 @@ Socket buffers hide the progress of an upload, so a batch makes its requests fou
 The audit already used the SDK's pool. The load generator cannot use its calls: it is open-loop and records each request. Both
 ranked nodes by the same key (recent failure, replica or not, health), so that ranking is now `NodeSelector`, and the generator
 keeps only its probes. One behavior changed: if all replicas and other nodes have failed, it tries the other nodes in turn too.
+
+## Measurements
+
+A development build, on a machine with a load average of 50 on 32 cores, and 4 validators with 2 shards:
+
+| Case | Result |
+|---|---|
+| Payout of 100,000 rows on nodes of 0.4.0, alternating | 10.2, 10.1 and 10.2 s; the release build of 0.4.0 took 10.2, 8.7 and 9.9 s |
+| Its rerun without the journal, by a scan | 2.9 s |
+| Statement of 2,200 entries through a proxy of 64 kB/s | 4.1 s from one node, 5.1 s with four URLs |
+| Payout of 5,000 rows through that proxy | 59 s |
