@@ -51,6 +51,14 @@ was written and dropped: the oldest batch nearly always has a due segment, so it
 | Witness | 777.5 | 786.3 (+1.14%) |
 | Stored body | 112.0 | 136.1 |
 
+The times below are three runs of the development profile (`opt-level = 1`) on 32 shared cores at a load average of about 50, so they overstate a release build.
+
+| Added time for one chunk, µs | Runs | Version 4 in the same runs |
+|---|---|---|
+| Build | 287, 282, 371 | 1,993, 1,612, 2,895 |
+| Validate the witness | 226, 280, 357 | 4,015, 3,414, 4,908 |
+| Execute on a replica | 253, 242, 334 | 1,041, 916, 1,413 |
+
 ## Checks
 
 The simulator's model derives every record without postings, and `scripts/planted-bugs` has three mutations for it. A script that followed only
