@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use basalt_types::{BatchId, Block, Feature, PeerId, ShardId, ValidatorId};
+use basalt_types::{BatchId, Block, Feature, IncludedChunk, PeerId, ShardId, ValidatorId};
 
 use crate::context::{Context, height_context::HeightContext};
 use crate::sync::server::MAX_REQUEST_ITEMS;
@@ -17,11 +17,12 @@ use crate::{Message, Request, peer::retry::Retry};
 /// first asks this long after either.
 const PROPOSAL_DELAY_MS: u32 = 60;
 const COMMIT_DELAY_MS: u32 = 10;
-/// The timeout doubles in each of the first attempts, because a large batch needs longer.
-const FIRST_TIMEOUT_MS: u32 = 100;
-const MAX_TIMEOUT_DOUBLINGS: u32 = 2;
-/// Number of signers that one attempt asks for a batch.
-const SIGNERS_PER_ATTEMPT: usize = 2;
+/// The timeout of each attempt before its backoff, and the number of signers that it asks. The last
+/// repeats. A replica needs every batch, so the second must nearly never fail with a third of them faulty.
+const ATTEMPTS: [(u32, usize); 3] = [(50, 2), (150, 6), (400, 2)];
+/// A chunk with more transactions can have a batch that is too large for early or many requests.
+const MAX_HEDGED_TRANSACTIONS: u32 = 4096;
+const LARGE_CHUNK_ATTEMPT: (u32, usize) = (200, 2);
 
 pub(super) struct BatchRequests {
     shard: ShardId,
@@ -84,9 +85,9 @@ impl BatchRequests {
         self.missing.remove(&id);
     }
 
-    /// Returns whether the batch `id` is missing, and its first request has not timed out.
+    /// Returns whether the batch `id` is missing, and its first two requests have not both timed out.
     pub fn is_new(&self, id: BatchId) -> bool {
-        self.missing.get(&id).is_some_and(|retry| retry.attempt_count <= 1)
+        self.missing.get(&id).is_some_and(|retry| retry.attempt_count <= 2)
     }
 
     pub fn poll(&mut self, context: &mut Context) {
@@ -101,7 +102,8 @@ impl BatchRequests {
         };
         let mut ids_by_attempt: BTreeMap<u32, Vec<BatchId>> = BTreeMap::new();
         for (&id, retry) in &mut self.missing {
-            let timeout_ms = FIRST_TIMEOUT_MS << retry.attempt_count.min(MAX_TIMEOUT_DOUBLINGS);
+            let chunk = find_source_chunk(&context.chain, self.proposal.as_deref(), id);
+            let (timeout_ms, _) = get_attempt(chunk, retry.attempt_count);
             if let Some(attempt_index) = retry.poll(&mut context.timers, first_delay_ms, timeout_ms)
             {
                 ids_by_attempt.entry(attempt_index).or_default().push(id);
@@ -123,25 +125,27 @@ impl BatchRequests {
         }
     }
 
-    /// Chooses signers of the chunk that emits `id`. Endorsers may have deleted or lost an older
-    /// chunk, so later attempts also ask its other holders.
+    /// Chooses signers of the chunk that emits `id`. Endorsers may have lost an older chunk, so
+    /// later attempts also ask its other holders.
     fn choose_holders(
         &self,
         context: &mut Context,
         id: BatchId,
         attempt_index: u32,
     ) -> Vec<PeerId> {
-        let mut signers = self
-            .find_proposed_signers(&context.chain, id)
+        let chunk = find_source_chunk(&context.chain, self.proposal.as_deref(), id);
+        let (_, signer_count) = get_attempt(chunk, attempt_index);
+        let mut signers = chunk
+            .and_then(|chunk| list_includable_signers(&context.chain, chunk))
             .or_else(|| context.find_endorsers(id.source, id.height))
             .unwrap_or_default();
-        let mut holders = Vec::new();
-        if let Some(own_id) = context.chain.validator_id().filter(|own_id| signers.contains(own_id))
-        {
-            holders.push(own_id.into());
-        }
-        while holders.len() < SIGNERS_PER_ATTEMPT
-            && let Some(signer) = context.choose_peer(signers.iter().copied(), attempt_index)
+        let own_id = context.chain.validator_id().filter(|own_id| signers.contains(own_id));
+        let mut holders = Vec::from_iter(own_id.map(PeerId::from));
+        // Half of a wide attempt goes to nearby signers, like all of the first.
+        let get_preference = |index: usize| attempt_index * u32::from(index.is_multiple_of(2));
+        while holders.len() < signer_count
+            && let Some(signer) =
+                context.choose_peer(signers.iter().copied(), get_preference(holders.len()))
         {
             signers.retain(|&other| other != signer);
             holders.push(signer.into());
@@ -153,17 +157,37 @@ impl BatchRequests {
         }
         holders
     }
+}
 
-    fn find_proposed_signers(
-        &self,
-        chain: &HeightContext,
-        id: BatchId,
-    ) -> Option<Vec<ValidatorId>> {
-        let chunk = self.proposal.as_ref()?.body.find_chunk(id.source)?;
-        let duties = chain.head.find_duties(id.height);
-        let duties = duties.filter(|_| chunk.header.get_execution_height() == id.height)?;
-        let committee = duties.find_committee(id.source, chunk.seat_count)?;
-        let signers = committee.iter_signers(&chunk.endorsements.signers);
-        Some(signers.map(|member| member.validator).collect())
+/// Returns the chunk that emits the batch `id`, if `proposal` or a recent block has it.
+fn find_source_chunk<'a>(
+    chain: &'a HeightContext,
+    proposal: Option<&'a Block>,
+    id: BatchId,
+) -> Option<&'a IncludedChunk> {
+    let recent = chain.recent_blocks.iter().rev().map(|recent| &*recent.finalized.block);
+    let blocks = proposal.into_iter().chain(recent);
+    blocks
+        .take_while(|block| block.header.height >= id.height)
+        .filter_map(|block| block.body.find_chunk(id.source))
+        .find(|chunk| chunk.header.get_execution_height() == id.height)
+}
+
+/// Returns the timeout and the number of signers of a request for a batch of `chunk`.
+fn get_attempt(chunk: Option<&IncludedChunk>, attempt_index: u32) -> (u32, usize) {
+    if chunk.is_none_or(|chunk| chunk.header.transaction_count > MAX_HEDGED_TRANSACTIONS) {
+        return LARGE_CHUNK_ATTEMPT;
     }
+    ATTEMPTS[(ATTEMPTS.len() - 1).min(attempt_index as usize)]
+}
+
+/// Returns the signers of `chunk`, if the next block may include chunks of its execution height.
+fn list_includable_signers(
+    chain: &HeightContext,
+    chunk: &IncludedChunk,
+) -> Option<Vec<ValidatorId>> {
+    let duties = chain.head.find_duties(chunk.header.get_execution_height())?;
+    let committee = duties.find_committee(chunk.header.shard, chunk.seat_count)?;
+    let signers = committee.iter_signers(&chunk.endorsements.signers);
+    Some(signers.map(|member| member.validator).collect())
 }

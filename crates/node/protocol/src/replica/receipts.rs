@@ -67,7 +67,7 @@ impl ReceiptPool {
         self.inbox.keys().filter_map(|id| self.verified.get(id).cloned()).collect()
     }
 
-    /// Returns whether the first request for a counted batch has yet to be answered or to time out.
+    /// Returns whether a counted batch is missing, and one of its first requests is outstanding.
     pub(super) fn is_awaiting_batch(&self) -> bool {
         self.counted.iter().flatten().any(|batch| self.requests.is_new(batch.id))
     }

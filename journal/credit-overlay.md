@@ -1,0 +1,58 @@
+# The credit overlay
+
+With the [batch exchange](same-block-credits.md), each producer waited for every other one and proved a second witness. One late
+source made every destination fall back, so credits followed their debits by a second in every case with a fault or high load. The two
+forms of a chunk would also have doubled every kind of history record. Version 5 instead lets balances include the batches of the inbox.
+
+## Rules
+
+| Choice | Alternative |
+|---|---|
+| A batch counts at its destination's next chunk | At its debit: a late chunk of the destination could then decline a transfer that was sent after `credited`. Not built |
+| The ledger keeps each shard's distinct credit heights | One height for each batch would add about 4,000 values to the chain state of 64 shards (calculated) |
+| `inbox_root` is one hash of the whole list | A trie saves nothing, because a balance needs every entry |
+| A block's history leaf has 32 zero bytes for an omitted shard | Repeating the shard's last entry would let a node move a record to a later block, and the leaf would need the chain state |
+| Past credits are proved from records, and replicas store no paths | Paths and entries would add about 15 kB to each chunk of 64 shards (calculated), and change backups and the backfill |
+
+The first encoding of a version-5 block still had `dropped_credits`, while its chunk header no longer encoded the roots that those
+replace. A proposer could have put any state root under a valid certificate. Reading the fuzz target of blocks showed that, and no test did.
+
+## Delivery
+
+All numbers are from `basalt-sim --load`, with 160 validators and 13 shards, scaled to 64 shards, for 15 s on seeds 1 to 3. They compare
+designs and are not measurements of machines. The exchange ran on version 4, so its witnesses lack the pointers of records.
+
+One message from each source to each replica would be 50,000 a height on the reference network (calculated). Each source instead sends a batch to one
+replica, which multicasts after at most 20 ms.
+
+| Requests for missing batches | Result |
+|---|---|
+| 15 ms after the proposal | 53 requests in 20 healthy blocks of 32 validators: the proposal overtakes the last source's two wide-area hops |
+| 60 ms after the proposal, or 10 ms after the commit | 0 to 4 requests on 8 seeds. Kept |
+| Two signers in each attempt, the second after 100 ms | Read wait p99 of 116, 114 and 36 ms while 5% of stake withholds, and 533, 528 and 481 ms at 33% |
+| Two signers, and six more after 50 ms | 37, 51 and 30 ms at 5%, and 167, 152 and 172 ms at 33%, with 7% more messages there. Kept |
+
+The *read wait* is the time from a node's commit until it has every counted batch. A replica needs all batches, so the slowest one decides.
+Requests ask for the transfers too. Sums alone would be smaller only for a hot account, and statements need the transfers at the same time.
+
+## Against the exchange
+
+| | Exchange | Overlay |
+|---|---|---|
+| Healthy, 25,000/s: credit p99, s | 1.86, 1.87, 1.83 | 1.80, 1.79, 1.79 |
+| Messages per second, about | 69,200 | 56,500 |
+| Bytes between regions per transfer, about | 3,990 | 3,650 |
+| A tenth of the hosts lose power: credit p99, s | 3.61, 2.53, 3.66 | 2.69, 2.00, 2.80 |
+| Hot shard: credit p99, s | 4.58, 4.84, 4.41 | 2.15, 2.75, 2.73 |
+| Stragglers: credit p99, s | 5.69, 5.41, 5.87 | 5.54, 4.36, 4.67 |
+| Offered 60,000/s: credit p99, s | 5.79, 5.31, 6.05 | 4.46, 4.15, 4.47 |
+| Transfers per second there | 59,600, 58,100, 57,900 | 56,200, 55,100, 57,700 |
+
+The read wait p99 was 0 in each case without withholding, except with stragglers. There the host whose CPU is five times slower runs
+seconds behind, gets its batches after the next block, and cannot answer balance reads for as long as that lasts. Other replicas can.
+The rate at saturation is up to 6% lower. We did not separate the overlay's share of that from the records'.
+
+## A budget below one transaction
+
+The activation test sets `max_chunk_bytes` to 26,000. After a restart of all nodes, the planner's lowest budget fitted no transaction, and
+a shard stayed empty in 9 of 40 seeds. That does not depend on the overlay. The budget now has a floor of 2 KiB.
