@@ -12,12 +12,17 @@ use basalt_api::{ShardListResponse, ValidatorJson, ValidatorListResponse};
 use basalt_client::{Client, ClientOptions};
 use basalt_config::Home;
 use basalt_files::{
-    NetworkFile, format_amount, lock_parent, read_genesis, save_epochs, write_json,
+    NetworkFile, format_amount, lock_parent, read_genesis, read_trust_confirmation, save_epochs,
+    write_json, write_trust_confirmation,
 };
+use basalt_protocol::MAX_TRUST_AGE_MS;
 use basalt_types::ChainSpec;
 use clap::{Args, Subcommand};
 
-use crate::{home_setup::save_address_records, output::print_line};
+use crate::{
+    home_setup::{get_unix_ms, save_address_records},
+    output::print_line,
+};
 use file::{ChangeFile, print_change};
 
 #[derive(Subcommand)]
@@ -86,6 +91,16 @@ impl Session {
             |records| save_address_records(&self.genesis_path, self.client.spec(), records);
         if let Err(error) = records.and_then(save_records) {
             eprintln!("warning: cannot save the addresses of the validators: {error}");
+        }
+    }
+
+    /// Records that the latest epoch is current, so that new nodes can start from the bundle.
+    fn confirm_epoch(&self) {
+        if !self.client.has_conflicting_epochs()
+            && let Err(error) =
+                write_trust_confirmation(&self.genesis_path, self.client.spec(), get_unix_ms())
+        {
+            eprintln!("warning: cannot confirm the validator set: {error}");
         }
     }
 
@@ -211,6 +226,11 @@ fn print_missing_successors(spec: &ChainSpec, listing: &ShardListResponse) {
 async fn show_validators(arguments: &NetworkArguments) -> Result<()> {
     let session = Session::open(arguments).await?;
     session.save_addresses().await;
+    // With an expired file, the answers may have come from retired keys.
+    let confirmed_ms = read_trust_confirmation(&session.genesis_path)?;
+    if confirmed_ms.is_some_and(|unix_ms| get_unix_ms().abs_diff(unix_ms) < MAX_TRUST_AGE_MS) {
+        session.confirm_epoch();
+    }
     let client = session.client;
     let listing = client.list_validators().await?;
     let validators = client.spec().get_latest_validators();

@@ -154,14 +154,18 @@ pub async fn submit_change(arguments: SubmitArguments) -> Result<()> {
             let activation =
                 wait_for_epoch(&session, &file.change, &approvals, arguments.abandon_history);
             let seconds = arguments.timeout;
-            timeout(Duration::from_secs(seconds.into()), activation).await.ok().with_context(
-                || {
+            let first_height = timeout(Duration::from_secs(seconds.into()), activation)
+                .await
+                .ok()
+                .with_context(|| {
                     format!(
                         "the change is not active after {seconds} s, but a block through height \
                      {expiry_height} may include it; repeat the command to keep waiting"
                     )
-                },
-            )??
+                })??;
+            // Only the real validators had these approvals, so no retired key has forged this epoch.
+            session.confirm_epoch();
+            first_height
         }
     };
     session.save_epochs();

@@ -80,10 +80,15 @@ fn read_account_counts(
     account_counts: &mut [u64],
 ) -> Result<()> {
     let store = open_read_only_store(directory, spec)?;
-    ensure!(store.blocks().get_last_key().is_some(), "{} has no blocks", directory.display());
+    let (name, last_height) = (directory.display(), store.blocks().get_last_key());
+    let last_height = last_height.with_context(|| format!("{name} has no blocks"))?;
+    ensure!(
+        store.read_restarts()?.find_divergence_height(spec.restarts()).is_some(),
+        "{name} belongs to the running chain, expected a data.before-ID that `basalt recovery join` has left"
+    );
+    print_line!("{name} shows the numbers that were issued through height {last_height}");
     let mut unseen = Vec::from_iter(spec.iter_shards());
-    for height in store.blocks().iter_keys_descending(spec.get_restart_height()..=Height(u64::MAX))
-    {
+    for height in store.blocks().iter_keys_descending(Height(0)..=last_height) {
         let block = store.blocks().get(&height)?;
         let block = block
             .with_context(|| format!("{}: block {height} is corrupt", directory.display()))?

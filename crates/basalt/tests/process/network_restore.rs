@@ -263,6 +263,8 @@ async fn gives_no_issued_account_number_to_another_key() {
     // Only the old data shows that the second number was issued.
     workspace.write_file("accounts.csv", format!("account,public_key\n{alice_account},{alice}\n"));
     let home = network.get_home(0);
+    let wrong_data = format!("recovery reopen {NETWORK} --replaced-data {home}/data");
+    workspace.assert_failure(&wrong_data, "belongs to the running chain");
     let names = describe_home(&network, &home).0;
     let old_data = names
         .iter()
