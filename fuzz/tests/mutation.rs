@@ -12,7 +12,8 @@ use rand_chacha::ChaCha8Rng;
 const DEFAULT_MUTATION_COUNT: u64 = 2000;
 const BOUNDARY_VALUES: [u64; 8] = [0, 1, 127, 255, 65_535, u32::MAX as u64, 1 << 63, u64::MAX];
 /// The targets whose inputs a peer or an API client chooses, and that have lists with a `u32` length.
-const REMOTE_TARGETS: [&str; 8] = [
+const REMOTE_TARGETS: [&str; 9] = [
+    "history-proof",
     "message",
     "block",
     "checkpoint",

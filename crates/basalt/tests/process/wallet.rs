@@ -100,6 +100,7 @@ async fn opens_funds_and_rotates_an_account() {
     assert!(lines[2].contains(",debit,BP92-2,2.00,USD,10.50,,"), "{statement}");
     assert_eq!(run_json(workspace, "status")["validator_count"], 8);
     check_periods(workspace, account, &funding);
+    check_events(workspace, account, &funding);
     check_trial_balance(workspace, account, &funding);
     check_saved_receipt(workspace, account, &funding);
 
@@ -148,6 +149,22 @@ fn check_periods(workspace: &Workspace, account: &str, funding: &Value) {
         let entry_count = statement["entries"].as_array().unwrap().len();
         assert_eq!(json!([opening, entry_count, closing]), expected, "{period}");
     }
+}
+
+/// `funding` paid 12.50 from shard 0 to the new `account` of shard 1.
+fn check_events(workspace: &Workspace, account: &str, funding: &Value) {
+    let heights = format!("--from-height 1 --to-height {}", funding["credit_height"]);
+    let list_events = |shards| {
+        let text = workspace.run_command(&format!("events {shards} {heights} {NETWORK}"));
+        let events = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let transfers = events.filter(|event| event["id"] == funding["id"]);
+        Value::from_iter(transfers.map(|one| json!([one["kind"], one["account"], one["balance"]])))
+    };
+    let (debit, credit) =
+        (json!(["debit", "BP98-0", "999998750"]), json!(["credit", account, "1250"]));
+    assert_eq!(list_events(""), json!([debit, credit]));
+    assert_eq!(list_events("--shards 1"), json!([credit]));
+    assert_failure(workspace, &format!("events --shards 1,99 {heights}"), "shards is [1, 99]");
 }
 
 fn check_trial_balance(workspace: &Workspace, account: &str, funding: &Value) {

@@ -79,6 +79,8 @@ pub struct Client {
     pub(crate) key_checks: KeyChecks,
     pub(crate) first_record_height: tokio::sync::OnceCell<Height>,
     pub(crate) inboxes: KnownInboxes,
+    /// The time that the last page of history took to arrive.
+    pub(crate) page_duration: parking_lot::Mutex<Duration>,
     pub(crate) scanned_balances: ScannedBalances,
 }
 
@@ -109,6 +111,7 @@ impl Client {
             key_checks: KeyChecks::default(),
             first_record_height: Default::default(),
             inboxes: Default::default(),
+            page_duration: Default::default(),
             scanned_balances: Default::default(),
         })
     }

@@ -111,9 +111,9 @@ impl Client {
             let request = |node| async move {
                 let proof = NodeClient::get_shard_history(node, shard, query).await?;
                 let verify = || self.verifier.proofs.verify_shard_history(shard, &query, &proof);
-                Ok((node, self.verify_response(node, verify).await?))
+                self.verify_response(node, verify).await
             };
-            let (node, mut page) = self.call_any(Some(shard), request).await?;
+            let (node, mut page) = self.fetch_page(shard, request).await?;
             if page.to_height >= from_height {
                 self.add_missing_balances(&mut page.events).await?;
                 return Ok(page);

@@ -3,11 +3,13 @@
 
 use basalt_api::{AccountHistoryQuery, LockQuery, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
 use basalt_runtime::TransactionRules;
-use basalt_types::{AccountId, Height};
+use basalt_types::{AccountId, Height, ShardId};
 use basalt_verify::{AccountEvent, AccountHistory};
-use futures::{Stream, stream};
+use futures::{Stream, TryFutureExt, stream};
+use tokio::time::Instant;
 
-use crate::{Client, ClientError, scan::Scanner};
+use crate::client::{HEDGE_DELAY, build_call_options};
+use crate::{Client, ClientError, NodeClient, NodeError, scan::Scanner};
 
 /// A node that ends a page of fewer heights without an event is asked last from then on.
 const MIN_EMPTY_PAGE_HEIGHTS: u64 = 1024;
@@ -87,7 +89,7 @@ impl Client {
             let mut has_page = first_height <= to_height;
             while has_page {
                 let request = |node| async move {
-                    let proof = crate::NodeClient::get_locks(node, account, query).await?;
+                    let proof = NodeClient::get_locks(node, account, query).await?;
                     let proofs = &self.verifier.proofs;
                     let verify = || proofs.verify_lock_history(account, &query, &proof);
                     self.verify_response(node, verify).await
@@ -147,17 +149,44 @@ impl Client {
         Ok(page)
     }
 
+    /// Returns the first success of `request` with its node. It asks a further node only after the time
+    /// that the last page took, because on a slow link the copies of a page delay each other.
+    pub(crate) async fn fetch_page<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        shard: ShardId,
+        request: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<(&'a NodeClient, T), ClientError> {
+        let read_timeout = self.options.read_timeout;
+        let hedge_delay = (*self.page_duration.lock()).min(read_timeout / 2).max(HEDGE_DELAY);
+        let timed_request = |node| {
+            let (started_at, response) = (Instant::now(), request(node));
+            response.map_ok(move |page| (node, page, started_at.elapsed()))
+        };
+        let options = build_call_options(Some(shard), read_timeout, hedge_delay);
+        let (node, page, duration) = self.pool.call_any(options, timed_request).await?;
+        *self.page_duration.lock() = duration;
+        Ok((node, page))
+    }
+
     pub(crate) async fn fetch_account_history(
         &self,
         account: AccountId,
         query: AccountHistoryQuery,
     ) -> Result<AccountHistory, ClientError> {
         let request = |node| async move {
-            let proof = crate::NodeClient::get_account_history(node, account, query).await?;
+            let proof = NodeClient::get_account_history(node, account, query).await?;
             let verify = || self.verifier.proofs.verify_account_history(account, &query, &proof);
-            Ok((node, self.verify_response(node, verify).await?))
+            self.verify_response(node, verify).await
         };
-        let (node, history) = self.call_any(Some(self.spec.get_shard(account)), request).await?;
+        let shard = self.spec.get_shard(account);
+        // A past balance is short, and says nothing about the time of a page.
+        let (node, history) = match query.from_height > query.to_height {
+            true => {
+                self.call_any(Some(shard), |node| request(node).map_ok(move |one| (node, one)))
+                    .await?
+            }
+            false => self.fetch_page(shard, request).await?,
+        };
         self.verifier.raise_height(Some(history.anchor_height));
         let heights = (history.from_height, history.to_height);
         if history.events.is_empty()

@@ -174,6 +174,7 @@ fn draw_shard_query(node: &TestChain, random: &mut ChaCha8Rng) -> ShardHistoryQu
 }
 
 fn alter_shard_proof(
+    node: &TestChain,
     mut proof: ShardHistoryProof,
     other: &ShardHistoryProof,
     random: &mut ChaCha8Rng,
@@ -186,7 +187,12 @@ fn alter_shard_proof(
         5 => alter_list(&mut proof.chunks.get_mut(chunk_index)?.0.body.transactions, &[], random),
         6 => alter_list(&mut proof.chunks.get_mut(chunk_index)?.1.batches, &[], random),
         7 => alter_list(proof.chunks.get_mut(chunk_index)?.1.batches.first_mut()?, &[], random),
-        8 => proof.last_entry.clone_from(&other.last_entry),
+        8 if random.random() => proof.last_entry.clone_from(&other.last_entry),
+        8 => {
+            // An earlier chunk may have left no batch unapplied.
+            let header = &proof.chunks.get(chunk_index)?.0.header;
+            (proof.last_entry, proof.inbox) = (node.prove_entry(header.shard, header.height), None);
+        }
         9 => proof.inbox = other.inbox.clone().filter(|_| random.random()),
         10 => alter_list(&mut proof.inbox.as_mut()?.proof.batches, &[], random),
         _ => alter_list(proof.inbox.as_mut()?.transfers.first_mut()?, &[], random),
@@ -206,7 +212,7 @@ fn altered_shard_history_yields_the_truth_or_an_error() {
         let truth =
             verifier.verify_shard_history(shard, &whole_query, &whole_proof).unwrap().events;
         let is_refused = |_: &usize| {
-            let Some(altered) = alter_shard_proof(proof.clone(), &other, random) else {
+            let Some(altered) = alter_shard_proof(node, proof.clone(), &other, random) else {
                 return false;
             };
             let Ok(page) = verifier.verify_shard_history(shard, &query, &altered) else {

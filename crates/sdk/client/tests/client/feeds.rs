@@ -1,9 +1,13 @@
 //! The feed of events.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    time::{Duration, Instant},
+};
 
 use basalt_api::{EventKind, LedgerEvent, OperationJson};
-use basalt_client::{BlockEvents, Client, ClientError, FeedQuery};
+use basalt_client::{BlockEvents, Client, ClientError, ClientOptions, FeedQuery};
 use basalt_runtime::testing::TestConfig;
 use basalt_types::{AccountId, Amount, Height, Parameters, ProtocolVersion, ShardId};
 use basalt_verify::testing::TestChain;
@@ -127,4 +131,15 @@ async fn yields_a_credit_with_its_balance_although_no_chunk_applies_it() {
         (height, balances),
         (Height(4), [1_000_005, 1_000_012].map(Amount).map(Some).to_vec())
     );
+}
+
+#[tokio::test]
+async fn waits_through_an_outage_that_outlasts_a_read() {
+    let network = HistoryNetwork::new(TestChain::generate(2, Height(1), HEIGHT_COUNT));
+    let read_timeout = Duration::from_secs(1);
+    let fault = Fault::LacksReplicasUntil(Instant::now() + 2 * read_timeout);
+    let options = ClientOptions { read_timeout, ..ClientOptions::default() };
+    let client = network.create_client_with(&[fault], options).await;
+    let events = list_events(&client, FeedQuery::default()).await.unwrap();
+    check_events(&network.get_chain(), &events, Height(1));
 }

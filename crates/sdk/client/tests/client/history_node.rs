@@ -1,7 +1,7 @@
 //! HTTP servers with scripted faults in front of a [`TestChain`].
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query, State};
 use axum::{Json, Router, http::StatusCode, routing::get};
@@ -28,6 +28,8 @@ pub enum Fault {
     LacksPastStates,
     /// Has no block, chunk or state below this height.
     PrunedBelow(Height),
+    /// Cannot reach a shard's replicas before this time.
+    LacksReplicasUntil(Instant),
     /// Lacks the route for credit details, like release 0.4.0.
     RunsPreviousRelease,
 }
@@ -200,10 +202,12 @@ async fn get_shard_history(
     State((network, fault)): Node,
     Path(shard): Path<ShardId>,
     Query(query): Query<ShardHistoryQuery>,
-) -> Vec<u8> {
+) -> Reply<Vec<u8>> {
+    let is_outage = matches!(fault, Fault::LacksReplicasUntil(time) if Instant::now() < time);
+    require(!is_outage, ErrorCode::ShardUnavailable)?;
     let mut proof = network.get_chain().prove_shard_history(shard, &query);
     if fault == Fault::OmitsEntries && !proof.chunks.is_empty() {
         proof.chunks.remove(0);
     }
-    encode(&proof)
+    Ok(encode(&proof))
 }

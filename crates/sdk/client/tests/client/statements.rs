@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use basalt_api::{Direction, ErrorCode, StatementEntry, StatementOrder, StatementQuery};
 use basalt_client::{Client, ClientError, ClientOptions, ScanProgress};
-use basalt_runtime::TransactionRules;
-use basalt_types::{AccountId, Height};
+use basalt_runtime::{TransactionRules, testing::TestConfig};
+use basalt_types::{AccountId, Height, ProtocolVersion};
 use basalt_verify::testing::{ModelEvent, TestChain};
 use futures::TryStreamExt;
 
@@ -274,4 +274,18 @@ async fn a_later_scan_reads_the_cached_windows_instead_of_their_chunks() {
         results[0].1,
         results[1].1
     );
+}
+
+#[tokio::test]
+async fn a_page_ends_with_the_whole_of_a_height_above_the_maximum_limit() {
+    for (transfer_count, expected) in [(1000, 10), (1001, 1001)] {
+        let mut chain = TestChain::new(&TestConfig::default(), ProtocolVersion::V5);
+        let transfers = (0..transfer_count)
+            .map(|nonce| chain.ledger.sign_transfer(ACCOUNT, AccountId(8), 1, nonce));
+        chain.include_chunks(&chain.ledger.build_all_chunks(&Vec::from_iter(transfers)));
+        let client = HistoryNetwork::new(chain).create_client(&[Fault::None]).await;
+        let query = StatementQuery { limit: Some(10), ..StatementQuery::default() };
+        let page = client.get_statement(ACCOUNT, query).await.unwrap();
+        assert_eq!((page.entries.len(), page.next_cursor.is_some()), (expected, expected == 10));
+    }
 }
