@@ -9,12 +9,12 @@ use std::{
     pin::pin,
 };
 
-use basalt_api::TransactionState;
+use basalt_api::{ErrorCode, TransactionState};
 use basalt_client::{Attempt, ClientError, PaymentStatus};
 use basalt_types::{Feature, Height, Outcome::Applied, PaymentId, Transaction};
 use futures::{TryFutureExt, TryStreamExt};
 
-use crate::{Outcome, Payout, PayoutError, ids::Lock};
+use crate::{Outcome, Payout, PayoutError, ids::Lock, legacy::MISSING_HISTORY_ADVICE};
 
 /// The heights of one id window in which the payout may have paid.
 struct LockedWindow {
@@ -59,8 +59,16 @@ impl Payout<'_> {
             match has_version(middle).await {
                 Ok(true) => high = middle,
                 Ok(false) => (earlier_height, low) = (middle, middle.next()),
-                // An unavailable height tightens neither bound, but a later one may.
-                Err(_) => low = middle.next(),
+                // A pruned height tightens neither bound, but a later one may.
+                Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => {
+                    low = middle.next()
+                }
+                // Each further step could take a whole timeout, and unpaid rows need this height anyway.
+                Err(error) => {
+                    return Err(
+                        PayoutError::from(error).explain_missing_history(MISSING_HISTORY_ADVICE)
+                    );
+                }
             }
         }
         Ok([earlier_height, high])

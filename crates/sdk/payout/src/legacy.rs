@@ -13,6 +13,9 @@ use futures::TryStreamExt;
 
 use crate::{Payment, Payout, PayoutError, ids::has_legacy_phase};
 
+pub const MISSING_HISTORY_ADVICE: &str = "the ledger cannot show what earlier releases have paid; \
+    nothing was sent. It needs a node or an archive with the sender's whole history";
+
 /// Compares the sender's debits with the unpaid rows.
 struct DebitSearch<'a> {
     payout: &'a Payout<'a>,
@@ -130,10 +133,8 @@ impl Payout<'_> {
             }
         };
         result.map_err(|error| {
-            PayoutError::from(error).explain_missing_history(format_args!(
-                "the ledger cannot show what earlier releases have paid; nothing was sent. It \
-                 needs a node or an archive with the sender's whole history{advice}"
-            ))
+            PayoutError::from(error)
+                .explain_missing_history(format_args!("{MISSING_HISTORY_ADVICE}{advice}"))
         })
     }
 }
