@@ -127,8 +127,9 @@ fn add_chunk<'a>(
 }
 
 impl ProofVerifier {
-    /// Returns the events of `shard` that `proof` shows. With `query.inbox`, they cover at least
-    /// `query.from_height`, which must be final.
+    /// Returns the events of `shard` that `proof` shows. They cover at least `query.from_height`, which
+    /// must be final, unless `query` has no `inbox` and a credit of that height is proved unapplied at
+    /// `query.min_height`.
     pub fn verify_shard_history(
         &self,
         shard: ShardId,
@@ -146,7 +147,11 @@ impl ProofVerifier {
         let heights = (query.from_height, query.to_height.unwrap_or(Height(u64::MAX)));
         let history = read_heights(&self.spec, shard, heights, proof)?;
         let has_advanced = history.to_height >= heights.0.min(heights.1);
-        check_field("the heights of a page", has_advanced || query.inbox != Some(true))?;
+        let is_current = Some(proof.anchor.header.0.height) >= query.min_height;
+        check_field(
+            "the heights of a page",
+            has_advanced || (is_current && query.inbox != Some(true)),
+        )?;
         Ok(history)
     }
 }

@@ -113,12 +113,11 @@ impl Client {
                 let verify = || self.verifier.proofs.verify_shard_history(shard, &query, &proof);
                 self.verify_response(node, verify).await
             };
-            let (node, mut page) = self.fetch_page(shard, request).await?;
+            let (_, mut page) = self.fetch_page(shard, request).await?;
             if page.to_height >= from_height {
                 self.add_missing_balances(&mut page.events).await?;
                 return Ok(page);
             }
-            self.pool.demote_node(node);
         }
         unreachable!("a verified page with the inbox has from_height")
     }

@@ -5,10 +5,10 @@ use basalt_api::{
     AccountHistoryProof, AccountHistoryQuery, AccountResponse, BatchTransfer, Encoded, LockQuery,
     ShardHistoryProof, ShardHistoryQuery, StatementOrder,
 };
-use basalt_runtime::InboxProof;
+use basalt_runtime::{InboxProof, testing::TestConfig};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{AccountId, Height, ShardId};
-use basalt_verify::{ProofVerifier, sum_balances, testing::TestChain};
+use basalt_types::{AccountId, Height, ProtocolVersion, ShardId};
+use basalt_verify::{ProofError, ProofVerifier, sum_balances, testing::TestChain};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -295,4 +295,21 @@ fn altered_balance_proof_yields_the_truth_or_an_error() {
         };
         (0..ALTERATIONS_PER_REQUEST).filter(is_refused).count()
     });
+}
+
+#[test]
+fn an_older_anchor_cannot_delay_a_height_that_is_complete() {
+    let config = TestConfig { shard_count: 2, ..TestConfig::default() };
+    let (mut chain, shard) = (TestChain::new(&config, ProtocolVersion::V5), ShardId(1));
+    let transfer = chain.ledger.sign_transfer(AccountId(2), AccountId(3), 5, 0);
+    chain.include_chunks(&chain.ledger.build_all_chunks(&[transfer]));
+    let verifier = ProofVerifier::new(chain.spec().clone());
+    let read_page = |min_height| {
+        let (min_height, from_height) = (Some(Height(min_height)), Height(1));
+        let query = ShardHistoryQuery { min_height, from_height, ..Default::default() };
+        let proof = chain.prove_shard_history(shard, &query);
+        verifier.verify_shard_history(shard, &query, &proof).map(|page| page.to_height)
+    };
+    let expected = [Ok(Height(0)), Err(ProofError::Mismatch { field: "the heights of a page" })];
+    assert_eq!([1, 2].map(read_page), expected);
 }
