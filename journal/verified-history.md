@@ -33,6 +33,8 @@ Single runs with the dev profile, on 32 shared cores with a load average of 50 t
 | Case | Result |
 |---|---|
 | Decode and verify 1,000 credits at 1,000 heights, median and worst of 9 | 8.4 and 15.4 ms; 690 bytes each |
+| Fetch 1,000 credits at 992 heights from a replica, and through a node without the shard | 17 to 45 ms, and 28 to 123 ms; the first request is the slowest. 291 kB |
+| `basalt statement --last 1000` for them, with its start and read barrier | 111 and 108 ms |
 | Decode, verify and convert a shard's events | 620,000 a second |
 | From a block's timestamp to its events in `basalt events` | 1.0 to 1.2 s |
 | 2,232 entries through a link of 64 kB/s, from one node | 7.3 s, 444 kB |
