@@ -1,6 +1,6 @@
 """Runs random monthly payouts under faults, and checks every verdict against the chain.
 
-test_payout_model.py draws concurrent and killed runs. This model draws upgrades, a restore,
+test_payout_model.py draws concurrent and killed runs. This model draws upgrades, a restart,
 pruning, paused and lying replicas, and edits after a refusal. Every month has the same recipients
 and amounts. A reference names its month and row, which the programs never interpret.
 On an upgraded chain, the earlier release has paid the first two rows of month 0.
@@ -12,7 +12,6 @@ import json
 import os
 import random
 import re
-import shutil
 import socket
 import subprocess
 import sys
@@ -28,14 +27,19 @@ from typing import NamedTuple
 from urllib.parse import parse_qs, urlsplit
 
 import httpx
+import pytest
 
 from basalt_ledger import (
+    ChainRestartedError,
     Client,
     RotateKey,
     SigningKey,
+    Transaction,
+    Transfer,
     UnavailableError,
     format_account_id,
 )
+from basalt_ledger.payouts import Payout, Row
 
 PACKAGE_DIRECTORY = Path(__file__).parents[1]
 SEEDS = range(*map(int, os.environ.get("PAYOUT_MODEL_SEEDS", "0:4").split(":")))
@@ -61,7 +65,7 @@ GUARD_PORTS = range(28_000, 32_600, 100)
 
 
 class Cluster:
-    """The validators of a test network, which can all return to a copy of their disks."""
+    """The validators of a test network, which can restart the chain from a backup."""
 
     def __init__(self, binary, release, directory, stack, window_ms=8000):
         self.binary, self.release, self.directory = binary, release, directory
@@ -118,11 +122,26 @@ class Cluster:
         while self.processes:
             self.processes.pop().wait(TIMEOUT_SECONDS)
 
-    def copy_disks(self, source, destination):
+    def run_command(self, command, *arguments):
+        subprocess.run([self.binary, *command.split(), *arguments], cwd=self.directory, check=True)
+
+    def activate_version(self, version):
+        network, change = "--network=net/network.json", f"version-{version}.json"
+        self.run_command(f"change propose {network} --output={change} --activate-version={version}")
+        self.run_command(f"change approve {change} --home", *self.homes)
+        self.run_command(f"change submit {change} {network}")
+
+    def export_backup(self):
+        self.run_command("snapshot export --network=net/network.json --dir=backup")
+
+    def restart_chain(self):
+        """Undo the blocks after the backup."""
         self.stop_nodes()
+        self.run_command("recovery propose --dir=backup --output=restart.json")
+        self.run_command("recovery approve restart.json --home", *self.homes)
         for home in self.homes:
-            shutil.rmtree(home / destination, ignore_errors=True)
-            shutil.copytree(home / source, home / destination)
+            self.run_command("recovery join restart.json --dir=backup --home", home)
+        self.run_command("recovery accept restart.json --network=net/network.json")
         self.start_nodes()
 
 
@@ -171,8 +190,8 @@ class ReplicaHandler(BaseHTTPRequestHandler):
         self.do_GET()
 
     def forward_request(self, path, body):
-        names = [name for name in ("Accept", "Content-Type") if name in self.headers]
-        headers = {name: self.headers[name] for name in names}
+        names = ("Accept", "Basalt-Incarnation", "Content-Type")
+        headers = {name: self.headers[name] for name in names if name in self.headers}
         url = self.server.node_url + path
         return self.server.http_client.request(self.command, url, content=body, headers=headers)
 
@@ -359,9 +378,11 @@ def run_chain(binary, release, directory):
 
         cluster.start_nodes()
         run_scenarios(Scenario.create_key)
-        cluster.copy_disks("data", "backup")
+        for version in (4, 5) if release else ():
+            cluster.activate_version(version)
+        cluster.export_backup()
         run_scenarios(Scenario.run_phase)
-        cluster.copy_disks("backup", "data")
+        cluster.restart_chain()
         run_scenarios(Scenario.run_phase)
         run_scenarios(Scenario.finish_payouts)
     return sum((scenario.outcomes for scenario in scenarios), Counter())
@@ -373,3 +394,41 @@ def test_pays_each_row_once_or_refuses_under_faults(basalt_binary, tmp_path):
 
     with ThreadPoolExecutor(len(RELEASES)) as executor:
         print(dict(zip(RELEASES, executor.map(run_release, RELEASES), strict=True)))
+
+
+def test_restart_stops_earlier_clients_and_a_new_one_pays_the_undone_rows(basalt_binary, tmp_path):
+    sender = format_account_id(100)
+    key = SigningKey.from_test_seed(1, sender)
+    rows = [Row(Transfer(format_account_id(to), "USD", 2, f"row {to}")) for to in (1, 2)]
+    with ExitStack() as stack:
+        cluster = Cluster(basalt_binary, None, tmp_path / "cluster", stack, window_ms=3_600_000)
+        cluster.start_nodes()
+        client = Client.from_network_file(cluster.network_file)
+        [kept] = Payout(client, sender, "restarted", rows[:1]).pay_rows(key)
+        cluster.export_backup()
+        payout, blocks = Payout(client, sender, "restarted", rows), client.iter_events()
+        undone = payout.pay_rows(key)[1]
+        assert next(blocks).height > kept.credit_height
+        cluster.restart_chain()
+
+        for call in (lambda: payout.pay_rows(key), lambda: list(blocks), client.get_head_height):
+            with pytest.raises(ChainRestartedError) as caught:
+                call()
+            assert kept.credit_height <= caught.value.height < undone.debit_height
+        client.close()
+        with pytest.raises(ChainRestartedError):
+            client.get_payment(sender, undone.payment_id)
+
+        client = Client.from_network_file(cluster.network_file)
+        assert Payout(client, sender, "restarted", rows).pay_rows(key)[0] == kept
+        genesis, transfer = client.genesis, Transfer(format_account_id(3), "USD", 2, "offline")
+        attempt = Transaction(sender, 0, client.choose_expiry_height(), transfer).sign(
+            genesis.chain_id,
+            genesis.currency_codes,
+            key,
+            client.verified_height,
+            incarnation_id=genesis.incarnation_id,
+        )
+        client.submit_attempt(attempt)
+        references = [entry["reference"] for entry in client.iter_statement(sender)]
+        assert references == ["offline", "row 2", "row 1"]

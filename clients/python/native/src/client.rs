@@ -151,7 +151,7 @@ impl Client {
     }
 
     fn export_epochs(&self) -> Result<String> {
-        self.connection.check_conflict()?;
+        self.connection.check_history()?;
         Ok(format_epochs(&self.connection.spec))
     }
 

@@ -38,10 +38,11 @@ impl ConnectionState {
         }
     }
 
-    /// A client that has seen two histories stays, because a new one would trust the first of them.
-    /// It fails every call.
-    fn has_conflict(&self) -> bool {
-        self.client.as_ref().is_some_and(|(client, _)| client.has_conflicting_epochs())
+    /// Fails if the client has seen a restart or two histories. A new one must not forget that.
+    fn check_history(&self) -> Result<()> {
+        let Some((client, _)) = &self.client else { return Ok(()) };
+        client.check_incarnation().map_err(|error| Failure::from_client(client.spec(), error))?;
+        if client.has_conflicting_epochs() { Err(Failure::from_conflict()) } else { Ok(()) }
     }
 }
 
@@ -63,9 +64,9 @@ impl Connection {
         state.update_position();
         match &state.client {
             Some((client, process_id)) if *process_id == process::id() => return Ok(client.clone()),
-            _ if state.has_conflict() => return Err(Failure::from_conflict()),
-            _ => mem::forget(state.client.take()),
+            _ => state.check_history()?,
         }
+        mem::forget(state.client.take());
         let client = Client::new(self.spec.clone(), self.endpoints.clone(), self.options.clone())
             .map_err(|error| Failure::from_client(&self.spec, error))?;
         let client = Arc::new(client.with_saved_height(state.height));
@@ -80,14 +81,14 @@ impl Connection {
         (state.height, state.timestamp_ms)
     }
 
-    pub fn check_conflict(&self) -> Result<()> {
-        if lock_mutex(&self.state).has_conflict() { Err(Failure::from_conflict()) } else { Ok(()) }
+    pub fn check_history(&self) -> Result<()> {
+        lock_mutex(&self.state).check_history()
     }
 
     pub fn close(&self) {
         let mut state = lock_mutex(&self.state);
         state.update_position();
-        if !state.has_conflict() {
+        if state.check_history().is_ok() {
             state.client.take_if(|(_, process_id)| *process_id == process::id());
         }
     }

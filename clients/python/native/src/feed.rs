@@ -71,6 +71,8 @@ impl Feed {
                 None => *reader.start_height.insert(client.get_head_height().await?.next()),
             };
             loop {
+                // A restart may have undone the blocks that were read ahead.
+                client.check_incarnation()?;
                 if let Some((_, block)) =
                     reader.last_block.as_ref().filter(|(height, _)| *height >= from_height)
                 {
