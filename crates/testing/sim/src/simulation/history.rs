@@ -66,7 +66,8 @@ impl Simulation {
     }
 
     /// Checks that each honest node has every record and the first state of its retention window
-    /// that any honest validator has, and that those records are the finalized ones.
+    /// that any honest validator has, that those records are the finalized ones, and that its indexes
+    /// locate their transactions.
     pub fn check_history(&self) -> Result<(), String> {
         let nodes = self.iter_checked_nodes();
         let stores: Vec<_> = nodes.map(|node| (node, self.copy_store(node))).collect();
@@ -90,6 +91,11 @@ impl Simulation {
         let first_height = self.scenario.config.get_retention_start(self.head().height());
         // Nodes may still be writing the newest heights.
         let last_height = self.head().height().saturating_sub(4);
+        for (node, store) in &stores {
+            let indexes = &self.machines[node.as_index()].indexes;
+            let result = indexes.check_against_store(&self.chain.spec, store, last_height);
+            result.map_err(|reason| format!("node {node} {reason}"))?;
+        }
         for expected in self.blocks().iter().map(|record| &record.finalized.block) {
             let height = expected.header.height;
             if !(first_height..=last_height).contains(&height) {

@@ -15,6 +15,7 @@ use basalt_types::{ChainSpec, ChunkPointer, Height, PeerId, ShardId};
 use rand::RngExt;
 
 use super::host::CpuWork;
+use super::indexes::Indexes;
 use super::network::NetworkThread;
 use super::{Simulation, Task};
 use crate::adversary::Envelope;
@@ -76,6 +77,7 @@ pub(super) struct Machine {
     pub last_endorsement: Option<(ShardId, ChunkPointer)>,
     pub step_times: StepTimes,
     pub attacker: Option<Attacker>,
+    pub indexes: Indexes,
 }
 
 impl Machine {
@@ -98,6 +100,7 @@ impl Machine {
             last_endorsement: None,
             step_times: StepTimes::new(),
             attacker: None,
+            indexes: Indexes::default(),
         }
     }
 
@@ -148,6 +151,10 @@ impl Simulation {
             views,
             timer_deadline: deadline,
         });
+        if machine.start_count > 0 {
+            let copy = self.chain.open_store(&machine.disk.deep_copy(), &machine.role)?;
+            machine.indexes.restart(&self.chain.spec, &copy, machine.start_count.into());
+        }
         machine.start_count += 1;
         self.checker.record_restart(id);
         self.schedule_event(deadline, id, ProcessEvent::Timer { deadline });
@@ -388,6 +395,11 @@ impl Simulation {
                 self.get_process(node).history_gaps.insert(key, status);
             }
             _ if !self.is_honest(node) => {}
+            Event::ChunkApplied { chunk, transaction_hashes } => {
+                let Machine { indexes, process, .. } = &mut self.machines[node.as_index()];
+                let store = &process.as_ref().expect("the node handled an input").store;
+                indexes.append_chunk(&self.chain.spec, store, &chunk, &transaction_hashes);
+            }
             Event::BatchVerified(verified) => {
                 let process = self.machines[node.as_index()].process.as_mut();
                 let readability = &mut process.expect("the node handled an input").readability;

@@ -7,6 +7,7 @@ mod duplicates;
 mod faults;
 mod history;
 mod host;
+mod indexes;
 mod machine;
 mod network;
 mod progress;
