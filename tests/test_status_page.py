@@ -315,7 +315,8 @@ def test_resuming_chain_is_not_halted_despite_its_old_timestamps(node):
     node.time_seconds, node.status["phase"] = 4000, "resuming"
     condition, problems = node.load_page()
     wait_for_text(problems, "The chain time is behind the validators' clocks")
-    expect(condition).to_have_text("Degraded")
+    expect(condition).to_have_text("Payments paused")
+    expect(condition).to_have_class(re.compile("error"))
 
 
 @pytest.mark.parametrize("phase", ["observing", "voting"])
@@ -442,6 +443,12 @@ def test_statement_has_older_pages_and_names_a_gap(page, localnet, basalt_binary
         expect(rows).to_have_count(row_count)
     expect(result).to_contain_text("No older transfers")
     assert len(set(rows.all_inner_texts())) == 23
+
+    date_input = result.get_by_label("Through (UTC)")
+    date_input.fill("2001-02-03")
+    expect(result).to_contain_text("No transfers.")
+    date_input.fill("2999-01-01")
+    expect(rows).to_have_count(10)
 
     problem = {"code": "not_retained", "missing_heights": {"first": 1, "last": 40}}
     page.route("**/statement?*", lambda route: route.fulfill(status=410, json=problem))

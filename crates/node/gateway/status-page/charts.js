@@ -68,7 +68,8 @@ export function drawDistribution(svg, labels, samplesByColumn, threshold) {
   for (const [className, quantile] of [["secondary", 1], ["primary", 0.5]]) {
     const segments = [[]];
     columns.forEach((samples, column) => {
-      const value = samples[Math.floor((samples.length - 1) * quantile)];
+      // An omitted chunk has its own mark, and must not hide the slowest of the others.
+      const value = quantile === 1 ? samples.findLast(Number.isFinite) : samples[Math.floor((samples.length - 1) * quantile)];
       if (Number.isFinite(value)) segments.at(-1).push(`${getX(column + 0.5)},${getY(value)}`);
       else segments.push([]);
     });

@@ -181,6 +181,7 @@ export function assessHealth(view) {
     [isRemoved, "Node removed", "secondary"],
     [isHeadOld && !view.isCatchingUp && !isBehind, "No recent block", "error"],
     [isStale, "Node behind", "error"],
+    [node.phase === "resuming", "Payments paused", "error"],
     [stalledShards.length, "Shard stalled", "error"],
     [problems.length, "Degraded", "secondary"],
     [true, "Live", "primary"],

@@ -5,6 +5,7 @@ import { formatPaymentId } from "./check_digits.js";
 import { createElement, createUserText, formatAmount, formatTime, getElement } from "./format.js";
 
 const STATEMENT_PAGE_SIZE = 10;
+const DAY_MS = 86_400_000;
 const REFRESH_INTERVAL_MS = 2000;
 // A result is marked as stale once its refresh has taken this long.
 const MAX_REFRESH_MS = 5000;
@@ -115,7 +116,7 @@ function appendEntry(table, entry) {
   for (const [title, content] of cells) row.appendChild(createElement("td", [content])).dataset.title = title;
 }
 
-function createStatement(id, height) {
+function createTransferList(id, height, untilTimeMs) {
   const table = createElement("table", [createElement("caption", [`Transfers, newest first, loaded at height ${height}`]), createElement("tbody", [])]);
   const footer = createElement("div", []);
   const button = createElement("button", ["Show older transfers"], { onclick: appendPage });
@@ -126,7 +127,7 @@ function createStatement(id, height) {
       // A page of the API may be short or empty.
       let limit = STATEMENT_PAGE_SIZE;
       do {
-        const parameters = { min_height: chain.height, to_height: height, order: "descending", limit, cursor };
+        const parameters = { min_height: chain.height, to_height: height, until_time_ms: untilTimeMs, order: "descending", limit, cursor };
         const page = await fetchJson(`accounts/${id}/statement`, parameters);
         for (const entry of page.entries) appendEntry(table, entry);
         [cursor, limit] = [page.next_cursor, limit - page.entries.length];
@@ -139,6 +140,17 @@ function createStatement(id, height) {
   }
   appendPage();
   return createElement("div", [table, footer]);
+}
+
+function createStatement(id, height) {
+  let list = createTransferList(id, height);
+  const showPeriod = ({ target: { valueAsNumber } }) => {
+    const next = createTransferList(id, height, Number.isNaN(valueAsNumber) ? undefined : Math.max(0, valueAsNumber + DAY_MS));
+    list.replaceWith(next);
+    list = next;
+  };
+  const dateInput = createElement("input", [], { type: "date", onchange: showPeriod });
+  return createElement("div", [createElement("label", ["Through (UTC) ", dateInput]), list]);
 }
 
 async function describeAccount(id) {
