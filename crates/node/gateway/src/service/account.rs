@@ -48,9 +48,10 @@ impl Gateway {
         height: Height,
         query: basalt_api::AccountQuery,
     ) -> Result<AccountResponse, Problem> {
+        let head = self.select_head(Some(height)).await?.view;
         if query.proof != Some(true)
             && self.find_first_record_height().is_some_and(|first_height| first_height <= height)
-            && let Some(account) = self.revert_account(id, height).await
+            && let Some(account) = self.revert_account(id, height, head).await
         {
             let mut response = AccountResponse::from_account(&self.spec, id, height, &account);
             response.balances.retain(|_, _| query.balances != Some(false));
@@ -61,8 +62,12 @@ impl Gateway {
 
     /// Derives the account after `height` from its current leaf and its later records, if those are
     /// few and leave its key and nonces unchanged.
-    async fn revert_account(self: &Arc<Self>, id: AccountId, height: Height) -> Option<Account> {
-        let view = self.select_head(Some(height)).await.ok()?.view;
+    async fn revert_account(
+        self: &Arc<Self>,
+        id: AccountId,
+        height: Height,
+        view: Arc<BlockView>,
+    ) -> Option<Account> {
         let shard = self.spec.get_shard(id);
         let genesis_count = self.spec.genesis().shards[shard.as_index()].account_count;
         if id.get_leaf_index(self.spec.shard_count()) >= genesis_count.into() {

@@ -69,7 +69,8 @@ impl PageBuilder<'_> {
     /// Returns the execution height of the first record that can be the top, through `last_height`.
     /// It ends an ascending page once that is full.
     async fn find_top_record(&mut self, last_height: Height) -> Result<Option<Height>, Problem> {
-        let mut next_height = if self.is_ascending { self.from_height } else { self.to_height };
+        let mut next_height =
+            if self.is_ascending { self.from_height } else { self.to_height.max(Height(1)) };
         let mut is_listing = self.is_ascending;
         while next_height <= last_height {
             let max_item_count = if is_listing { self.budget.item_count + 1 } else { 1 };

@@ -104,7 +104,14 @@ impl EventSource {
             let events =
                 reply.events.into_iter().map(|event| event.into_account_event(&gateway.spec));
             return gateway
-                .add_timestamps(EventPage { events: events.collect(), end: reply.through }, order)
+                .add_timestamps(
+                    EventPage {
+                        events: events.collect(),
+                        end: reply.through,
+                        balances: Vec::new(),
+                    },
+                    order,
+                )
                 .await;
         }
         if let Some(account) = account {

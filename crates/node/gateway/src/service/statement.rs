@@ -22,6 +22,8 @@ const TIMESTAMP_FETCH_DURATION: Duration = Duration::from_secs(2);
 pub(super) struct EventPage {
     pub events: Vec<AccountEvent>,
     pub end: Cursor,
+    /// The account's balances after some heights, as far as the source of the page has shown them.
+    pub balances: Vec<(Height, Balances)>,
 }
 
 /// Returns the position that follows every event of `heights` in `order`.
@@ -42,7 +44,7 @@ impl EventPage {
         if order == StatementOrder::Descending {
             events.reverse();
         }
-        Self { events, end: get_end_cursor(&heights, order) }
+        Self { events, end: get_end_cursor(&heights, order), balances: Vec::new() }
     }
 
     /// Ends the page after `max_count` events.
@@ -91,6 +93,7 @@ impl Gateway {
                 from_height..=to_height.min(height.saturating_sub((index == 0).into()))
             }
         };
+        let mut known_balances = Vec::new();
         if !heights.is_empty() {
             let end = get_end_cursor(&heights, order);
             let mut page =
@@ -100,6 +103,7 @@ impl Gateway {
                     && query.cursor.is_none_or(|cursor| query.precedes(cursor, event.cursor))
             });
             page.truncate(query.get_limit() as usize);
+            known_balances = page.balances;
             response.next_cursor = Some(page.end).filter(|&cursor| query.precedes(cursor, end));
             response.entries.extend(
                 page.events.iter().filter_map(|event| event.to_statement_entry(&self.spec)),
@@ -110,7 +114,10 @@ impl Gateway {
                 (&mut response.opening_balances, from_height.saturating_sub(1).min(to_height)),
                 (&mut response.closing_balances, to_height),
             ] {
-                let amounts = Box::pin(self.read_past_balances(account, height, &view)).await?;
+                let amounts = match known_balances.iter().find(|known| known.0 == height) {
+                    Some((_, amounts)) => amounts.clone(),
+                    None => Box::pin(self.read_past_balances(account, height, &view)).await?,
+                };
                 *balances = Some(describe_balances(&self.spec, account, to_height, &amounts));
             }
         }
@@ -178,7 +185,12 @@ impl Gateway {
         view: &Arc<BlockView>,
     ) -> Result<EventPage, Problem> {
         let history = self.read_history_page(account, heights, order, limit, view.clone()).await?;
-        Ok(EventPage::new(history.from_height..=history.to_height, history.events, order))
+        let balances = vec![
+            (history.from_height.saturating_sub(1), history.opening_balances),
+            (history.to_height, history.closing_balances),
+        ];
+        let page = EventPage::new(history.from_height..=history.to_height, history.events, order);
+        Ok(EventPage { balances, ..page })
     }
 
     /// Returns the page of `heights`, which have no records, if this node's own replica has it.
@@ -216,7 +228,12 @@ impl Gateway {
             ..event.into_account_event(&self.spec)
         });
         let end = reply.next_cursor.filter(|&cursor| query.precedes(cursor, end)).unwrap_or(end);
-        self.add_timestamps(EventPage { events: events.collect(), end }, order).await.map(Some)
+        self.add_timestamps(
+            EventPage { events: events.collect(), end, balances: Vec::new() },
+            order,
+        )
+        .await
+        .map(Some)
     }
 
     /// Returns the balances of `account` after `height`, which is not above `view`.

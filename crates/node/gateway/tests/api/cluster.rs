@@ -220,7 +220,11 @@ impl Cluster {
             .for_each(|validator| validator.region = "remote".into());
         genesis.version = ProtocolVersion::LATEST;
         edit_genesis(&mut genesis);
-        let ledger = TestLedger::from_genesis(genesis, states);
+        Self::from_ledger(TestLedger::from_genesis(genesis, states), get_window_heights)
+    }
+
+    /// Starts the validators of `ledger`, which must be at height 0.
+    pub fn from_ledger(ledger: TestLedger, get_window_heights: fn(usize) -> u64) -> Self {
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let mut cluster = Self {
             ledger,
