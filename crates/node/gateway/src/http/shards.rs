@@ -9,7 +9,6 @@ use basalt_api::{
 };
 use basalt_runtime::count_snapshot_parts;
 use basalt_types::{ChainSpec, Chunk, Height, ShardId, ShardSummary};
-use futures::future::OptionFuture;
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Format, Path, Query};
@@ -137,14 +136,10 @@ pub(super) async fn list_snapshots(
     Query(query): Query<ArchiveListQuery>,
 ) -> ApiResult<Json<SnapshotListResponse>> {
     check_shard(&gateway.spec, shard)?;
-    let create_route = || Route::new(&gateway, shard);
-    let page = query.to_height.map(async |to_height| {
-        create_route().fetch_valid_reply(&SnapshotPageQuery(to_height), |_| true).await
-    });
-    let summaries = match OptionFuture::from(page).await {
-        Some(Ok(summaries)) => summaries,
-        // A replica of release 0.3.0 has no pages.
-        _ => create_route().fetch_valid_reply(&SnapshotListQuery, |_| true).await?,
+    let route = Route::new(&gateway, shard);
+    let summaries = match query.to_height {
+        Some(to_height) => route.fetch_valid_reply(&SnapshotPageQuery(to_height), |_| true).await?,
+        None => route.fetch_valid_reply(&SnapshotListQuery, |_| true).await?,
     };
     Ok(Json(describe_snapshots(shard, &summaries, query)))
 }

@@ -98,7 +98,7 @@ impl Query for ChunkQuery {
     }
 }
 
-/// The first [`CreditDetailsPageQuery`] for this height, in the form that release 0.3.0 knows.
+/// The first [`CreditDetailsPageQuery`] for this height, which release 0.4.0 sends.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CreditDetailsQuery(pub Height);
 
@@ -198,7 +198,7 @@ impl Query for SnapshotPageQuery {
     }
 }
 
-/// The first [`SnapshotRangeQuery`] for a part, in the form that release 0.3.0 knows.
+/// The first [`SnapshotRangeQuery`] for a part.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotPartQuery {
     pub height: Height,

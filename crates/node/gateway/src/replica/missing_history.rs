@@ -159,13 +159,7 @@ impl Gateway {
         };
         let (staying_replies, replies) =
             tokio::join!(fetch_replies(&staying), fetch_replies(&rekeyed));
-        let known = Vec::from_iter(staying_replies.into_iter().filter_map(|reply| match reply {
-            // Release 0.3.0 lacks the query, and must not block rotations during an upgrade.
-            Err(Some(problem)) if problem.code == ErrorCode::MalformedRequest => {
-                Some(MissingHistory::default())
-            }
-            reply => reply.ok(),
-        }));
+        let known = Vec::from_iter(staying_replies.into_iter().flatten());
         let subject = shard.map_or("the chain".to_owned(), |shard| format!("shard {shard}"));
         for (validator, reply) in rekeyed.into_iter().zip(replies) {
             let Some((kind, heights)) =

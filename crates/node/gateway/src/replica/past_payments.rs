@@ -24,7 +24,7 @@ const REPLAY_WAIT: Duration = Duration::from_millis(1500);
 /// A replayed set holds its new records in memory, at about 65 bytes each.
 const CACHED_SET_COUNT: usize = 2;
 
-/// The [`AnyPastPaymentSetQuery`] for one id, in the form that release 0.3.0 knows.
+/// The [`AnyPastPaymentSetQuery`] for one id, which release 0.4.0 sends.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PastPaymentSetQuery {
     pub keys: Vec<PaymentKey>,

@@ -122,7 +122,8 @@ impl Gateway {
         } else if needs_credits {
             let loaded = self.load_inbox(shard, &view).await?;
             account.balances = sum_balances(&self.spec, id, &leaf, &loaded.proof);
-            inbox = includes_proof.then(|| Encoded(loaded.proof.clone()));
+            let is_requested = includes_proof && query.known_inbox_root != inbox_root;
+            inbox = is_requested.then(|| Encoded(loaded.proof.clone()));
         }
         let mut response = AccountResponse::from_account(&self.spec, id, view.height(), &account);
         response.balances.retain(|_, _| query.balances != Some(false));

@@ -6,7 +6,7 @@ use basalt_api::{AbsenceProof, PaymentKey, Problem, TransactionState, has_window
 use basalt_types::{Height, PaymentId, ShardId};
 use basalt_verify::{is_absence_decisive, list_unused_payments};
 
-use crate::replica::{AnyPastPaymentSetQuery, PastPaymentSetQuery, PaymentSetQuery};
+use crate::replica::{AnyPastPaymentSetQuery, PaymentSetQuery};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
 /// What one replica's current payment set proves.
@@ -63,17 +63,9 @@ impl Gateway {
         payment_ids: &[PaymentId],
     ) -> Result<(AbsenceProof, Vec<(PaymentKey, TransactionState)>), Problem> {
         let mut route = Route::new(self, shard);
-        while let Some(reply) = match *payment_ids {
-            [payment_id] => {
-                route
-                    .fetch_next_reply(&PastPaymentSetQuery { keys: keys.to_vec(), payment_id })
-                    .await
-            }
-            _ => {
-                let (keys, payment_ids) = (keys.to_vec(), payment_ids.to_vec());
-                route.fetch_next_reply(&AnyPastPaymentSetQuery { keys, payment_ids }).await
-            }
-        } {
+        let query =
+            AnyPastPaymentSetQuery { keys: keys.to_vec(), payment_ids: payment_ids.to_vec() };
+        while let Some(reply) = route.fetch_next_reply(&query).await {
             let shard_proof = match self.load_view(reply.chunk_height).await {
                 Ok(view) => view.prove_shard(shard),
                 Err(problem) => {

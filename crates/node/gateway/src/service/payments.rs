@@ -250,15 +250,10 @@ impl Gateway {
         for _ in 0..MAX_PAST_SETS_PER_SHARD {
             let ids =
                 Vec::from_iter(BTreeSet::from_iter(open_keys.iter().map(|key| key.payment_id)));
-            let Some(&newest_id) = ids.last() else { break };
-            // Release 0.3.0 knows only the query for one id.
-            let mut result = self.fetch_past_absence(shard, keys, &[newest_id]).await;
-            if ids.len() > 1
-                && result.as_ref().is_err_and(|cause| cause.code != ErrorCode::Overloaded)
-            {
-                result = self.fetch_past_absence(shard, keys, &ids).await;
+            if ids.is_empty() {
+                break;
             }
-            match result {
+            match self.fetch_past_absence(shard, keys, &ids).await {
                 Ok((proof, expired)) => {
                     let expired = expired.into_iter().filter(|(key, _)| open_keys.contains(key));
                     findings.statuses.extend(expired.map(|(key, state)| (key, Ok(state.into()))));

@@ -342,6 +342,13 @@ async fn only_balances_and_listings_wait_for_a_counted_batch() {
             ProofVerifier::new(cluster.spec().clone()).verify_account(ACCOUNT, &response),
             Ok(())
         );
+        let mut proof = response.proof.unwrap();
+        let path = format!("{path}&known_inbox_root={}", proof.shard.inbox_root.unwrap());
+        assert!(proof.inbox.take().is_some());
+        assert_eq!(
+            cluster.get_json::<AccountResponse>(node, &path).await.unwrap().proof,
+            Some(proof)
+        );
         assert_eq!(get_statement(&cluster, node, "").await.unwrap().entries[0].height, Height(2));
     }
 }

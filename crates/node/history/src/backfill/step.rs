@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 
 use basalt_chain::ChainHead;
-use basalt_runtime::{LedgerState, compute_details_hash};
+use basalt_runtime::LedgerState;
 use basalt_store::{RecordLog, Result, ShardStore, Store};
 use basalt_types::{
     Chunk, ChunkPointer, CreditDetails, Feature, FinalizedBlock, Height, PeerId, ShardSummary,
 };
+use basalt_verify::check_credit_details;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::scan::{Scan, Scope};
@@ -181,11 +182,9 @@ impl Verifier<'_> {
             }
             (HistoryRecords::CreditDetails(records), Some(stored)) => {
                 self.store_records(stored.credit_details(), records, |height, details| {
-                    let hashes =
-                        details.batches.iter().map(|batch| compute_details_hash(spec, batch));
-                    Ok(stored.chunks().get(&height)?.is_some_and(|chunk| {
-                        hashes.eq(chunk.body.incoming.iter().map(|batch| batch.details_hash))
-                    }))
+                    let chunk = stored.chunks().get(&height)?;
+                    Ok(chunk
+                        .is_some_and(|chunk| check_credit_details(spec, &chunk, details).is_ok()))
                 })
             }
             _ => Ok(0),
