@@ -11,7 +11,7 @@ mod cluster;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use basalt_api::{AccountHistoryQuery, AccountResponse, StatementResponse, routes};
+use basalt_api::{AccountHistoryQuery, AccountResponse, StatementOrder, StatementResponse, routes};
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig, TestLedger, build_transfer};
 use basalt_runtime::{Account, ShardState};
 use basalt_types::{AccountId, CurrencyId, Height, PaymentId, ShardId, encoding::decode};
@@ -31,6 +31,8 @@ const SYNC_HEIGHT: u64 = 40;
 const TRANSFERS_PER_CHUNK: u64 = 1560;
 /// Receives five transfers of each chunk, from its own shard.
 const PAYEE: AccountId = AccountId(2 * (ACCOUNT_COUNT - 1));
+/// Receives 250 transfers of each chunk, from the other shard.
+const MERCHANT: AccountId = AccountId(2 * (ACCOUNT_COUNT - 2));
 const CLIENT_COUNT: u64 = 8;
 const CASE_DURATION: Duration = Duration::from_secs(3);
 
@@ -66,10 +68,10 @@ fn build_chain() -> Chain {
     for height in 1..=CHUNK_COUNT {
         let transfers = Vec::from_iter((0..2 * TRANSFERS_PER_CHUNK).map(|index| {
             let from = AccountId(2 * rng.random_range(0..SENDER_COUNT) + index % 2);
-            let to = if index < 10 && index % 2 == 0 {
-                PAYEE
-            } else {
-                AccountId(2 * rng.random_range(0..ACCOUNT_COUNT - 1))
+            let to = match (index, index % 2) {
+                (..10, 0) => PAYEE,
+                (..500, 1) => MERCHANT,
+                _ => AccountId(2 * rng.random_range(0..ACCOUNT_COUNT - 2)),
             };
             changes.entry(from).or_default().push((height, -1));
             changes.entry(to).or_default().push((height, 1));
@@ -184,17 +186,24 @@ async fn main() {
             println!();
         }
     }
-    let started_at = Instant::now();
-    let path = format!("{}?limit=1000", routes::format_account_history_path(PAYEE));
-    let body = chain.fetch_body(0, &path).await;
-    let fetch_duration = started_at.elapsed();
-    let query = AccountHistoryQuery { limit: Some(1000), ..Default::default() };
-    let verifier = ProofVerifier::new(chain.cluster.spec().clone());
-    let history = verifier.verify_account_history(PAYEE, &query, &decode(&body).unwrap()).unwrap();
     println!(
-        "A page of {} entries in {CHUNK_COUNT} chunks has {} bytes, and takes {fetch_duration:.1?} to serve and {:.1?} to verify.",
-        history.events.len(),
-        body.len(),
-        started_at.elapsed() - fetch_duration
+        "\n| Page of 1,000 entries | Records | kB | Serve, ms | Verify, ms |\n|---|---|---|---|---|"
     );
+    for (name, account) in [("merchant", MERCHANT), ("payee", PAYEE)] {
+        let (path, started_at) = (routes::format_account_history_path(account), Instant::now());
+        let body = chain.fetch_body(0, &format!("{path}?limit=1000&order=descending")).await;
+        let fetch_duration = started_at.elapsed();
+        let query =
+            AccountHistoryQuery { order: Some(StatementOrder::Descending), ..Default::default() };
+        let (verifier, proof) =
+            (ProofVerifier::new(chain.cluster.spec().clone()), decode(&body).unwrap());
+        let history = verifier.verify_account_history(account, &query, &proof).unwrap();
+        let [serve_ms, verify_ms] = [fetch_duration, started_at.elapsed() - fetch_duration]
+            .map(|time| time.as_secs_f64() * 1000.0);
+        let (record_count, size_kb) = (proof.records.len(), body.len() / 1000);
+        println!(
+            "| {name}, {} entries | {record_count} | {size_kb} | {serve_ms:.1} | {verify_ms:.1} |",
+            history.events.len()
+        );
+    }
 }
