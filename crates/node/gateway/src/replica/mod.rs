@@ -49,7 +49,7 @@ pub(crate) use events::{ChunkEvent, EventsQuery, MAX_PAGE_EVENTS, get_resume_hei
 pub(crate) use outcomes::{OutcomesQuery, OutcomesReply, PaymentOutcomesQuery, ProvedChunk};
 pub(crate) use past_payments::{AnyPastPaymentSetQuery, PastPaymentSetQuery};
 pub(crate) use payment_set::PaymentSetQuery;
-pub(crate) use records::{RecordsQuery, Traversal, iter_credits};
+pub(crate) use records::{RecordsQuery, Traversal, count_items, iter_credits};
 pub(crate) use relay::{ObserverEntry, ObserverListQuery};
 pub(crate) use statement::StatementQuery;
 pub(crate) use submit::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};

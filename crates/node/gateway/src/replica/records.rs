@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use basalt_api::{ErrorCode, Problem, RecordEvidence};
+use basalt_api::{BatchTransfer, ErrorCode, Problem, RecordEvidence};
 use basalt_ledger::{Record, RecordItem, derive_records};
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{AccountId, ChainSpec, Hash, Height};
@@ -45,7 +45,7 @@ pub(crate) struct RecordsQuery {
     pub heights: RangeInclusive<Height>,
     /// The credits that are counted at these heights need their transfers.
     pub listed_heights: RangeInclusive<Height>,
-    /// The reply ends with the record that reaches this number of items.
+    /// The reply ends with the record that reaches this result of [`count_items`].
     pub max_item_count: u32,
 }
 
@@ -72,6 +72,15 @@ pub(crate) fn iter_credits(
         }
         RecordItem::Transaction { .. } => None,
     })
+}
+
+/// Returns the number of items of a record, in which a credit counts as all its listed transfers.
+pub(crate) fn count_items(
+    RecordEvidence { proof, transactions, details }: &RecordEvidence,
+) -> usize {
+    let transfers = details.iter().flat_map(|batch| &batch.transfers);
+    let listed = transfers.filter(|transfer| matches!(transfer, BatchTransfer::Listed(_)));
+    proof.record.items.len().max(transactions.len() + listed.count())
 }
 
 impl Query for RecordsQuery {
@@ -129,7 +138,7 @@ impl Replica {
                 }
                 evidence.details.clear();
             }
-            item_count += evidence.proof.record.items.len();
+            item_count += count_items(&evidence);
             byte_count += count_encoded_bytes(&evidence);
             reply.records.push((height, evidence));
             reply.last_height = height;

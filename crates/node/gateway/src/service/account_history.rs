@@ -18,7 +18,7 @@ use basalt_verify::{AccountHistory, build_batch_details, read_account_history};
 use tokio::time::Instant;
 
 use super::records::{Link, RecordReader, get_last_inclusion_height};
-use crate::replica::{Traversal, iter_credits};
+use crate::replica::{Traversal, count_items, iter_credits};
 use crate::routing::{Route, build_unavailable_problem};
 use crate::{Gateway, chain_view::BlockView, concurrency::report_internal_error, sources::Source};
 
@@ -48,7 +48,7 @@ struct Budget {
 impl Budget {
     /// Subtracts `record`, and returns whether the page is full.
     fn add_record(&mut self, record: &ProvedRecord) -> bool {
-        self.item_count = self.item_count.saturating_sub(record.evidence.proof.record.items.len());
+        self.item_count = self.item_count.saturating_sub(count_items(&record.evidence));
         self.byte_count = self.byte_count.saturating_sub(count_encoded_bytes(record));
         self.item_count == 0 || self.byte_count == 0
     }

@@ -496,3 +496,22 @@ async fn proves_the_locks_of_a_sender_without_its_other_records() {
         );
     }
 }
+
+#[tokio::test]
+async fn page_counts_each_transfer_of_a_credit_toward_its_limit() {
+    let mut cluster = start_gateways();
+    for first_nonce in (0..100).step_by(10) {
+        let nonces = first_nonce..first_nonce + 10;
+        let transfers =
+            nonces.map(|nonce| cluster.ledger.sign_transfer(AccountId(3), ACCOUNT, 1, nonce));
+        cluster.finalize_block(&Vec::from_iter(transfers), &[]);
+    }
+    // A page ends with the height of a record, whose credits count one height earlier.
+    for (order, expected_count) in [("ascending", 30), ("descending", 20)] {
+        let path =
+            format!("{}?limit=20&order={order}", routes::format_account_history_path(ACCOUNT));
+        let proof: AccountHistoryProof = get_binary(&cluster, OBSERVER, &path).await.unwrap();
+        let history = basalt_verify::read_account_history(cluster.spec(), ACCOUNT, &proof).unwrap();
+        assert_eq!(history.events.len(), expected_count, "order={order}");
+    }
+}
