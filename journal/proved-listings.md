@@ -39,18 +39,18 @@ has left the inbox. The same cache supplies the credit details of the latest chu
 ## Measurements
 
 `cargo bench -p basalt-gateway --bench past_balances`, with 6.25 million accounts and 3,120 transfers to the shard in each block. The node and 8 clients shared 4 threads
-on a machine of 32 cores whose load average was 39 to 105, so the ranges of five runs are wide. Each covers a replica, one after a snapshot sync, and a routing node.
+on a machine of 32 cores whose load average was 39 to 105, so the ranges of six runs are wide. Each covers a replica, one after a snapshot sync, and a routing node.
 
 | Past balances a second | Any account | An account with later records |
 |---|---|---|
 | Proof, verified by the client | 6,700 to 15,900 | 1,020 to 3,690 |
-| Statement with balances | 7,200 to 18,400 | 700 to 1,910 |
-| `?height=`, senders with payment ids | 7,000 to 16,500 | 610 to 1,780 |
+| Statement with balances | 7,200 to 18,400 | 700 to 2,080 |
+| `?height=`, senders with payment ids | 7,000 to 24,700 | 610 to 2,220 |
 
 | Page of 1,000 entries | Size | Serve | Verify |
 |---|---|---|---|
 | In 4 chunks, one run | 267 kB | 8.7 ms | 2.2 ms |
-| In 200 chunks | 148 kB | 345 to 1,400 ms | 2.9 to 6.5 ms |
+| In 200 chunks | 148 kB | 287 to 1,400 ms | 2.6 to 6.5 ms |
 
 The second misses the target of 100 ms. A replica decodes each chunk and derives all its records for one path, about 2 ms at this size. Storing
 each chunk's records with their trie would avoid that, for about 60 more bytes for each transfer. It is not built.
