@@ -213,7 +213,7 @@ impl DataCopy<'_> {
             }
             Member::Validator(_) => print_line!(
                 "This home knew the restart before, and may have voted. The node votes after it catches up \
-                 with a running quorum"
+                 with a running quorum. If a third of stake is in this state, propose a new restart"
             ),
             Member::Observer(_) => {}
             Member::Outsider => print_line!(

@@ -5,10 +5,11 @@ mod join;
 mod propose;
 mod reopen;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use basalt_files::{NetworkFile, accept_restart, read_genesis};
+use anyhow::{Result, ensure};
+use basalt_config::Home;
+use basalt_files::{NetworkFile, RestartFile, accept_restart, read_genesis, read_spec};
 use basalt_types::Restart;
 use clap::{Args, Subcommand};
 
@@ -76,6 +77,7 @@ impl RecoveryCommand {
             Self::Reopen(arguments) => reopen::reopen_accounts(&arguments).await,
             Self::Accept { restart, trust } => {
                 let path = trust.find_genesis_path()?;
+                check_client_directory(&path, &restart.path)?;
                 let spec = accept_restart(&path, &restart.path, restart.discard_later_validators)?;
                 spec.restarts().last().iter().for_each(|last| print_restart(&last.restart));
                 print_line!("Accepted. Restart the programs that read {}", path.display());
@@ -92,6 +94,20 @@ impl RecoveryCommand {
             }
         }
     }
+}
+
+/// Fails if `genesis_path` is that of a validator that has not joined the restart. `join` would take its
+/// trust file as a sign that it may have voted, and a network of such validators never starts.
+fn check_client_directory(genesis_path: &Path, restart_path: &Path) -> Result<()> {
+    let home = Home::new(genesis_path.parent().unwrap_or(genesis_path));
+    let incarnation_id = RestartFile::read(restart_path)?.restart.compute_id();
+    ensure!(
+        !home.read_config().is_ok_and(|config| config.observer.is_none())
+            || *read_spec(genesis_path)?.incarnation_id() == incarnation_id,
+        "{} is in a validator's home, expected a client's or a bundle's; run `basalt recovery join`",
+        genesis_path.display()
+    );
+    Ok(())
 }
 
 /// Prints what an approval of `restart` agrees to.

@@ -73,19 +73,19 @@ fn read_owners(path: &Path, allows_numbers: bool) -> Result<Owners> {
     Ok(owners)
 }
 
-/// Raises each shard's entry of `account_counts` to its count in the last blocks in `directory`.
+/// Raises each shard's entry of `account_counts` to its count in the last blocks in `directory`. Returns
+/// whether they reach the replaced branch, without which they show nothing about its numbers.
 fn read_account_counts(
     directory: &Path,
     spec: &ChainSpec,
     account_counts: &mut [u64],
-) -> Result<()> {
+) -> Result<bool> {
     let store = open_read_only_store(directory, spec)?;
-    let (name, last_height) = (directory.display(), store.blocks().get_last_key());
-    let last_height = last_height.with_context(|| format!("{name} has no blocks"))?;
-    ensure!(
-        store.read_restarts()?.find_divergence_height(spec.restarts()).is_some(),
-        "{name} belongs to the running chain, expected a data.before-ID that `basalt recovery join` has left"
-    );
+    let (name, last_height) =
+        (directory.display(), store.blocks().get_last_key().unwrap_or_default());
+    let kept_height = store.read_restarts()?.find_divergence_height(spec.restarts()).with_context(|| {
+        format!("{name} belongs to the running chain, expected a data.before-ID that `basalt recovery join` has left")
+    })?;
     print_line!("{name} shows the numbers that were issued through height {last_height}");
     let mut unseen = Vec::from_iter(spec.iter_shards());
     for height in store.blocks().iter_keys_descending(Height(0)..=last_height) {
@@ -102,7 +102,9 @@ fn read_account_counts(
             break;
         }
     }
-    Ok(())
+    // The losing branch of a fork may be the shorter one.
+    Ok(last_height >= kept_height
+        || (last_height > Height(0) && spec.precedes_fork_end(last_height)))
 }
 
 pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
@@ -126,9 +128,16 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
         let count = &mut account_counts[spec.get_shard(*account).as_index()];
         *count = account.get_leaf_index(spec.shard_count()).saturating_add(1).max(*count);
     }
+    let mut has_evidence = issued.accounts.is_some() || issued.reserve.is_some();
     for directory in &issued.replaced_data {
-        read_account_counts(directory, &spec, &mut account_counts)?;
+        has_evidence |= read_account_counts(directory, &spec, &mut account_counts)?;
     }
+    ensure!(
+        has_evidence,
+        "--replaced-data ends below block {}, so it shows no undone opening; name the data of a node \
+         that ran until the restart, or pass --accounts or --reserve",
+        restart.height
+    );
 
     let urls = network.nodes.iter().map(|node| node.api_url.as_str());
     let client = Client::new(spec.clone(), urls, ClientOptions::default())?;

@@ -11,7 +11,8 @@ use std::{
 use anyhow::Result;
 use basalt_config::{GENESIS_FILE_NAME, Home, NodeConfig, ObserverConfig, ThreadConfig};
 use basalt_files::{
-    DerivedKeys, NETWORK_FILE_VERSION, NetworkFile, NetworkNode, WithPath, write_atomically,
+    DerivedKeys, NETWORK_FILE_VERSION, NetworkFile, NetworkNode, WithPath, read_spec, save_epochs,
+    write_atomically,
 };
 use basalt_genesis::{Host, TestNetwork};
 use basalt_runtime::FrozenState;
@@ -173,6 +174,12 @@ impl HomeWriter<'_> {
         let consensus_key = node.validator.map(|id| self.keys.derive_consensus_seed(id));
         create_key_files(&home, &network_key, consensus_key.as_ref())?;
         install_genesis(&home.genesis_path(), self.spec)?;
+        // Without the accepted restarts, the node would halt. `write` has reported a damaged file.
+        if let Ok(spec) = read_spec(&self.layout.directory.join(GENESIS_FILE_NAME))
+            && !spec.restarts().is_empty()
+        {
+            save_epochs(&home.genesis_path(), &spec)?;
+        }
         confirm_test_trust(&home.genesis_path());
         home.write_config(&self.create_config(node_index))?;
 

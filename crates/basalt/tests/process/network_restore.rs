@@ -74,6 +74,12 @@ fn describe_home(network: &Network, path: &str) -> (Vec<std::ffi::OsString>, Str
     (names, network.workspace.read_file(&format!("{path}/genesis.epochs.json")))
 }
 
+/// Copies `from` with all that it contains.
+fn copy_directory(network: &Network, from: &str, to: &str) {
+    let paths = [from, to].map(|path| network.workspace.resolve_path(path));
+    assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+}
+
 async fn start_small_network(init_arguments: &'static str) -> Network {
     Network::start(NetworkOptions { validator_count: 4, init_arguments, ..Default::default() })
         .await
@@ -193,6 +199,15 @@ async fn nothing_of_a_replaced_branch_verifies_executes_or_is_served() {
         status.is_ok_and(|status| status.phase == "halted")
     })
     .await;
+    // A client may know no other node.
+    let url = &network.ledger.file.nodes[gateway_index].api_url;
+    let balance = format!("balance 0 {NETWORK} --node {url}");
+    let output = network.workspace.create_command(&balance).output().unwrap();
+    let expected = format!("the chain has restarted after block {height}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(&expected), "{output:?}");
+    let query = ReadQuery { min_height: Some(Height(1)) };
+    let error = network.ledger.nodes[gateway_index].list_validators(query).await.unwrap_err();
+    assert!(error.to_string().contains("missed a restart"), "{error}");
     network.stop_node(gateway_index).await;
 
     accept_restart(&mut network, "restart.json");
@@ -242,7 +257,10 @@ async fn nothing_of_a_replaced_branch_verifies_executes_or_is_served() {
 
 #[tokio::test]
 async fn gives_no_issued_account_number_to_another_key() {
-    let mut network = start_small_network(FAST_BLOCKS).await;
+    let mut network = start_small_network("--block-interval-ms 250 --observer 127.0.0.1").await;
+    let stale_data = format!("{}/data", network.get_home(4));
+    network.stop_node(4).await;
+    network.ledger.wait_for_blocks(4).await;
     export_backup(&network, "backup");
     let [alice, bob, mallory] = ["alice", "bob", "mallory"].map(|name| {
         network.workspace.run_command(&format!("key generate {name}.key")).trim().to_owned()
@@ -251,6 +269,16 @@ async fn gives_no_issued_account_number_to_another_key() {
     let [alice_account, bob_account] = [&alice, &bob]
         .map(|key| network.workspace.run_command(&format_opening(key)).trim().to_owned());
     let old_id = network.ledger.create_client().create_opening_id(ShardId(0)).await.unwrap();
+    let replaced_height = network.ledger.wait_for_blocks(1).await;
+    network.stop_all_nodes().await;
+    restart_validators(&mut network, "backup");
+    let home = network.get_home(0);
+    let names = describe_home(&network, &home).0;
+
+    // A second restart, above all blocks that the first has undone, precedes `reopen`.
+    network.start_nodes(list_validators(&network)).await;
+    network.ledger.wait_for_height(replaced_height.saturating_add(8)).await;
+    export_backup(&network, "backup");
     network.stop_all_nodes().await;
     approve_restart(&network, "restart.json", "--dir backup --pause-blocks 20");
     join_validators(&network, "restart.json", "backup");
@@ -262,10 +290,10 @@ async fn gives_no_issued_account_number_to_another_key() {
     workspace.assert_failure(&format!("recovery reopen {NETWORK}"), "--replaced-data");
     // Only the old data shows that the second number was issued.
     workspace.write_file("accounts.csv", format!("account,public_key\n{alice_account},{alice}\n"));
-    let home = network.get_home(0);
+    let stale_reopen = format!("recovery reopen {NETWORK} --replaced-data {stale_data}");
+    workspace.assert_failure(&stale_reopen, "shows no undone opening");
     let wrong_data = format!("recovery reopen {NETWORK} --replaced-data {home}/data");
     workspace.assert_failure(&wrong_data, "belongs to the running chain");
-    let names = describe_home(&network, &home).0;
     let old_data = names
         .iter()
         .find_map(|name| name.to_str().filter(|name| name.starts_with("data.before-")))
@@ -325,6 +353,10 @@ async fn each_step_refuses_wrong_input_without_a_change_and_is_safe_to_repeat() 
         "recovery propose --dir older --output first.json --height 9999",
         "outside",
     );
+    copy_directory(&network, "shard-0", "damaged");
+    fs::remove_dir_all(workspace.resolve_path("damaged/store/shards/0/chunks")).unwrap();
+    let damaged = "--dir damaged --dir shard-1";
+    workspace.assert_failure(&format!("recovery propose {damaged} --output first.json"), "chunk");
     assert!(!workspace.resolve_path("first.json").exists());
     let (propose, approve) = (
         format!("recovery propose {both} --output first.json"),
@@ -361,6 +393,11 @@ async fn each_step_refuses_wrong_input_without_a_change_and_is_safe_to_repeat() 
     let other_shard = 1 - network.ledger.file.nodes[0].shards[0].0;
     workspace
         .assert_failure(&format!("{join} --dir shard-{other_shard}"), "no backup has the shards");
+    // After `accept`, `join` could not know that the validator has not voted.
+    workspace.assert_failure(
+        &format!("recovery accept first.json --genesis {home}/genesis.json"),
+        "run `basalt recovery join`",
+    );
     assert_eq!(describe_home(&network, &home), before);
 
     join_validators(&network, "first.json", "shard-0 --dir shard-1");
@@ -397,15 +434,18 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     };
     // All validators return to old disks, which no peer can reveal.
     network.stop_all_nodes().await;
-    for home in list_homes(&network).iter().map(|home| network.workspace.resolve_path(home)) {
-        let copy = std::process::Command::new("cp")
-            .arg("-a")
-            .args([home.join("data"), home.join("old")])
-            .status();
-        assert!(copy.unwrap().success());
+    for home in list_homes(&network) {
+        copy_directory(&network, &format!("{home}/data"), &format!("{home}/old"));
     }
     network.start_nodes(list_validators(&network)).await;
     pay_with_receipt(&network, "1.00", "losing-receipt.json");
+    let open_account = |network: &Network, name: &str| {
+        let key = network.workspace.run_command(&format!("key generate {name}.key"));
+        network
+            .workspace
+            .run_command(&format!("account open {NETWORK} --shard 0 --public-key {key}"))
+    };
+    let losing_account = open_account(&network, "alice");
     export_backup(&network, "losing");
     let losing_height = network.ledger.wait_for_blocks(1).await;
     network.stop_all_nodes().await;
@@ -413,7 +453,7 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     rename_data(&network, "old", "data");
     network.start_nodes(list_validators(&network)).await;
     network.ledger.send_transfer(2, 3, 5).await;
-    network.ledger.wait_for_height(losing_height.next()).await;
+    network.ledger.wait_for_height(losing_height.saturating_add(8)).await;
     export_backup(&network, "winning");
     network.stop_all_nodes().await;
 
@@ -431,8 +471,12 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     let verify = format!("receipt verify losing-receipt.json {NETWORK}");
     network.workspace.run_command(&verify);
     accept_restart(&mut network, "restart.json");
-    network.workspace.assert_failure(&verify, "export the receipt again");
+    network.workspace.assert_failure(&verify, "may be of the losing branch");
     network.start_nodes(list_validators(&network)).await;
+    network
+        .workspace
+        .run_command(&format!("recovery reopen {NETWORK} --replaced-data {home}/losing"));
+    assert_ne!(open_account(&network, "mallory"), losing_account);
     pay_with_receipt(&network, "0.07", "receipt.json");
     assert_eq!(network.ledger.get_balance_changes(0..4).await, [-7, 7, -5, 5]);
     export_backup(&network, "winning");
@@ -483,8 +527,9 @@ async fn restores_a_validator_whose_keys_a_lost_change_has_revoked() {
 }
 
 #[tokio::test]
-async fn exports_the_disk_of_an_observer_that_reaches_no_validator() {
-    let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1 --observer-shards all";
+async fn restarts_a_version_4_chain_from_an_observer_that_reaches_no_validator() {
+    let init_arguments =
+        "--block-interval-ms 250 --observer 127.0.0.1 --observer-shards all --protocol-version 4";
     let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
     let (mut network, observer_index) = (Network::start(options).await, 4);
     network.workspace.run_command(&format!("snapshot export {NETWORK} --dir backup"));
@@ -499,9 +544,32 @@ async fn exports_the_disk_of_an_observer_that_reaches_no_validator() {
     network.spawn_node(observer_index);
     let observer = &network.ledger.nodes[observer_index];
     wait_until("the observer runs", async || observer.get_node_status().await.is_ok()).await;
+    // Before version 5, its blocks may be those of a replaced branch.
+    let query = ReadQuery { min_height: Some(Height(1)) };
+    let error = observer.list_validators(query).await.unwrap_err();
+    assert!(error.to_string().contains("not yet confirmed"), "{error}");
     network.workspace.run_command(&format!("{export} backup"));
     let report = network.workspace.run_command("snapshot verify --dir backup --json");
     assert_eq!(report.parse::<Value>().unwrap()["to_height"], height.0);
+
+    network.spawn_node(0);
+    get_first_shard(&network, observer_index).await;
+    network.stop_all_nodes().await;
+    list_homes(&network).iter().for_each(|home| delete_data(&network, home));
+    restart_validators(&mut network, "backup");
+    network.start_nodes(list_validators(&network)).await;
+    network.ledger.send_transfer(0, 1, 7).await;
+    assert_eq!(network.ledger.get_balance_changes([0, 1]).await, [-32, 32]);
+    network.workspace.run_command(&format!("audit {NETWORK}"));
+
+    // A home that `testnet init` creates now must know the restart.
+    fs::remove_dir_all(network.workspace.resolve_path(&network.get_home(observer_index))).unwrap();
+    network.workspace.run_command(&format!(
+        "testnet init --dir net --hosts hosts.csv --host 127.0.0.1 --listen-ip 127.0.0.1 --seed 1
+         --validators 4 --shards 2 --accounts 1000 --base-port {} {init_arguments}",
+        network.get_spare_port() - 2 * network.ledger.nodes.len() as u16
+    ));
+    network.start_nodes([observer_index]).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Receipts that are saved as JSON and verified without a network.
 
-use std::{collections::HashSet, fmt};
+use std::{collections::HashSet, fmt, sync::Arc};
 
 use basalt_api::{Encoded, TransactionResponse};
 use basalt_types::{
@@ -28,6 +28,11 @@ pub enum ReceiptError {
         "{0}; export the receipt again from the network, or trust those keys and verify with a genesis that has no epochs file"
     )]
     RetiredKeys(ProofError),
+    #[error(
+        "block {height} precedes a restart that ended a fork, so it may be of the losing branch; export \
+         the receipt again from the network, and repeat the payment under its id if it is missing"
+    )]
+    PrecedesForkEnd { height: Height },
     #[error(
         "a restart after block {restart_height} has undone the receipt's block {height}; look up the \
          payment again, and repeat it under its id if it is missing"
@@ -140,7 +145,8 @@ pub fn verify_saved_receipt(
         }
     }
     descendants.retain(|one| find_replacement(&one.0.header, &one.0.commit).is_none());
-    let proofs = ProofVerifier::new(spec.into());
+    let spec = Arc::new(spec);
+    let proofs = ProofVerifier::new(spec.clone());
     if descendants.is_empty() {
         for chunk in proof.credit.iter().chain([&proof.debit]) {
             proofs.link_legacy_header(&chunk.shard.header.0, &chunk.shard.commit.0);
@@ -149,6 +155,9 @@ pub fn verify_saved_receipt(
     let result = (descendants.iter().try_for_each(|one| proofs.verify_descendant(&one.0)))
         .and_then(|()| proofs.verify_transaction(&saved.id, &saved));
     result.map_err(|error| match error {
+        ProofError::RetiredKeys { height } if spec.precedes_fork_end(height) => {
+            ReceiptError::PrecedesForkEnd { height }
+        }
         ProofError::RetiredKeys { .. } => ReceiptError::RetiredKeys(error),
         _ => ReceiptError::Unproved(error),
     })?;

@@ -84,3 +84,16 @@ fn build_problem(gateway: &Gateway) -> Problem {
         ..Problem::new(ErrorCode::WrongIncarnation, detail)
     }
 }
+
+/// Adds to `problem` the notice on which the node has halted, if any. A client that knows only this node
+/// would otherwise never learn that its earlier answers are undone.
+pub(super) async fn attach_stored_notice(gateway: &Gateway, problem: Problem) -> Problem {
+    let store = gateway.store.clone();
+    let read_notice = move || Ok(store.restart_notice().read_value().ok().flatten());
+    let Ok(Some(notice)) = gateway.limits.disk_reads.run_blocking(read_notice).await else {
+        return problem;
+    };
+    let detail = "the node has halted, because it has missed a restart of the chain; reconcile \
+        its last answers, and use another node";
+    Problem { restart_notice: Some(Encoded(notice).into()), ..Problem::new(problem.code, detail) }
+}

@@ -152,7 +152,9 @@ async fn require_confirmed_branch(
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    gateway.check_branch(ErrorCode::NodeBehind)?;
+    if let Err(problem) = gateway.check_branch(ErrorCode::NodeBehind) {
+        return Err(incarnation::attach_stored_notice(&gateway, problem).await.into());
+    }
     let response = next.run(request).await;
     // The node may have halted meanwhile. `NodeBehind` would deny that a submission had an effect.
     gateway.check_branch(ErrorCode::ShardUnavailable)?;
