@@ -68,7 +68,10 @@ pub async fn pay_rows(
         Payout::new(client, sender.account(), name, &rows, options).map_err(convert_error)?;
     payout.pay_rows(sender).await.map_err(convert_error)?;
     let receipts = payout.iter_results().map(|result| {
-        result.outcome.map(|outcome| ReceiptJson::new(client.spec(), &outcome.to_receipt()))
+        result.outcome.map(|outcome| match outcome.payment == result.row.payment {
+            true => ReceiptJson::without_operation(outcome.to_receipt()),
+            false => ReceiptJson::new(client.spec(), &outcome.to_receipt()),
+        })
     });
     Ok(PayoutResult { receipts: receipts.collect(), start_height: payout.get_start_height() })
 }

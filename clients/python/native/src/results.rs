@@ -11,13 +11,19 @@ pub struct ReceiptJson {
     #[serde(flatten)]
     receipt: Receipt,
     sender: AccountId,
-    operation: OperationJson,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    operation: Option<OperationJson>,
 }
 
 impl ReceiptJson {
     pub fn new(spec: &ChainSpec, receipt: &Receipt) -> Self {
-        let operation = OperationJson::from_operation(spec, &receipt.operation);
+        let operation = Some(OperationJson::from_operation(spec, &receipt.operation));
         Self { receipt: receipt.clone(), sender: receipt.id.from, operation }
+    }
+
+    /// For a caller that has the operation already. Creating it again takes a third of Python's time.
+    pub fn without_operation(receipt: Receipt) -> Self {
+        Self { sender: receipt.id.from, receipt, operation: None }
     }
 }
 

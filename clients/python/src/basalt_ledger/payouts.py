@@ -62,7 +62,8 @@ class Payout:
     def _create_call(self, key: Signer) -> Call[list[Receipt | None]]:
         def parse_result(result: Json) -> list[Receipt | None]:
             self.start_height = result["start_height"]
-            return [fields and parse_receipt(fields) for fields in result["receipts"]]
+            pairs = zip(result["receipts"], self._rows, strict=True)
+            return [fields and parse_receipt(fields, row.transfer) for fields, row in pairs]
 
         call = self._client._native.pay_rows(
             self._sender, get_key_argument(key), self._payout_id, self._rows, *self._options

@@ -69,13 +69,15 @@ class Period:
     closing_balances: dict[str, int]
 
 
-def parse_receipt(fields: Json) -> Receipt:
+def parse_receipt(fields: Json, expected: Operation | None = None) -> Receipt:
+    """`fields` may omit the operation if it equals `expected`."""
+    is_expected = "operation" not in fields
     return Receipt(
         id=fields["id"],
         state=fields["state"],
         debit_height=fields["debit_height"],
         sender=fields["sender"],
-        operation=parse_operation(fields["operation"]),
+        operation=expected if expected and is_expected else parse_operation(fields["operation"]),
         payment_id=UUID(text) if (text := fields.get("payment_id")) else None,
         timestamp_ms=fields.get("timestamp_ms"),
         credit_height=fields.get("credit_height"),
