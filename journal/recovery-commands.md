@@ -38,6 +38,12 @@ height 500, that appeared at height 1,404 for transactions that had expired 350 
 the block segments, so it still had chunks whose blocks every node had deleted, and other nodes need those blocks to verify the chunks. Pruning now keeps
 the block of every stored chunk. A first test in the simulator passed without the fix, because its segments are too short to differ.
 
+## A home without its trust file
+
+With neither `data/` nor a trust file, a home that was seconds old exited with expired trust. The modification time of `genesis.json` was rejected as
+evidence, because a download renews it. A new home's configuration records when the genesis validators were current, which stays true whatever is deleted
+later, and expires after the same 14 days.
+
 ## What stays
 
 `restore`, `import` and `export` still compare the highest block that both sides have. It reads no clock, and both sides of an unresolved fork have

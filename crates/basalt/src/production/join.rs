@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use basalt_config::{Home, NodeConfig};
-use basalt_files::{read_trust_confirmation, save_epochs, write_trust_confirmation};
+use basalt_files::{read_spec, read_trust_confirmation, save_epochs, write_trust_confirmation};
 use basalt_runtime::LedgerState;
 use basalt_store::Store;
 use basalt_types::{ChainSpec, Hash, ShardId, ValidatorId};
@@ -96,6 +96,10 @@ impl JoinOptions {
         // A restored configuration is newer than the bundle's list, which dates from the genesis.
         if config.network.validator_addresses.is_empty() {
             config.network.validator_addresses = self.get_bundle().read_validator_addresses()?;
+        }
+        let genesis_path = home.genesis_path();
+        if read_spec(&genesis_path)?.get_latest_validators().epoch() == 0 {
+            config.network.genesis_confirmed_at_ms = read_trust_confirmation(&genesis_path)?;
         }
         config.network.listen_address = self.peer_listen.unwrap_or(config.network.listen_address);
         config.api.listen_address = self.api_listen.unwrap_or(config.api.listen_address);

@@ -22,7 +22,8 @@ use rayon::prelude::*;
 use super::{derivation::Derivation, ports::PortRange};
 use crate::{
     home_setup::{
-        confirm_test_trust, create_key_files, install_genesis, open_store, write_empty_vote_record,
+        confirm_test_trust, create_key_files, get_unix_ms, install_genesis, open_store,
+        write_empty_vote_record,
     },
     opening_copy::install_opening_state,
     options::{ChainOptions, ShardSelection},
@@ -212,7 +213,8 @@ impl HomeWriter<'_> {
         let node = &self.nodes[node_index];
         let observer =
             node.validator.is_none().then(|| ObserverConfig { shards: node.shards.clone() });
-        let config = NodeConfig { threads: self.threads, observer, ..NodeConfig::default() };
+        let mut config = NodeConfig { threads: self.threads, observer, ..NodeConfig::default() };
+        config.network.genesis_confirmed_at_ms = Some(get_unix_ms());
         self.set_addresses(config, node_index)
     }
 

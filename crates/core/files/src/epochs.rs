@@ -72,10 +72,18 @@ impl TrustFile {
         Self::parse_text(&fs::read_to_string(path).with_path(path)?).map(Some).with_path(path)
     }
 
-    fn write(&self, path: &Path) -> Result<(), FileError> {
-        write_json(path, self)?;
-        // The proofs are public, and other users who read the genesis fail without them.
-        fs::set_permissions(path, Permissions::from_mode(0o644)).with_path(path)
+    fn write(&self, genesis_path: &Path) -> Result<(), FileError> {
+        let path = get_epochs_path(genesis_path);
+        write_json(&path, self)?;
+        // Other users who read the genesis fail without this file. Its proofs are public.
+        let is_empty =
+            self.proofs.is_empty() && self.block_hashes.is_empty() && self.restarts.is_empty();
+        let permissions = match fs::metadata(genesis_path) {
+            _ if !is_empty => Permissions::from_mode(0o644),
+            Ok(metadata) => metadata.permissions(),
+            Err(_) => return Ok(()),
+        };
+        fs::set_permissions(&path, permissions).with_path(&path)
     }
 
     fn decode_restarts(&self) -> Result<RestartList, FileErrorKind> {
@@ -195,7 +203,7 @@ fn update_file(
     let summarize =
         |file: &TrustFile| (file.proofs.len(), file.block_hashes.len(), file.confirmed_at_ms);
     if has_new_restart || summarize(&file) != summarize(&saved) {
-        file.write(&path)
+        file.write(genesis_path)
     } else {
         Ok(())
     }

@@ -85,6 +85,9 @@ pub struct NetworkConfig {
     /// Network keys of the observers that may connect. At the start, distinct entry `i` has peer id
     /// `32768 + i`.
     pub allowed_observers: Vec<PublicKey>,
+    /// A time at which the genesis validators were current. It counts only if the trust file has no
+    /// confirmation, as after its loss.
+    pub genesis_confirmed_at_ms: Option<u64>,
     /// `host:port` of every genesis validator, and optionally of later ones, indexed by id.
     pub validator_addresses: Vec<String>,
 }
@@ -98,6 +101,7 @@ impl Default for NetworkConfig {
             repair_packets: true,
             congestion_control: "bbr".into(),
             allowed_observers: Vec::new(),
+            genesis_confirmed_at_ms: None,
             validator_addresses: Vec::new(),
         }
     }

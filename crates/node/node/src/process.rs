@@ -335,6 +335,7 @@ fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {
             .map(basalt_types::PeerId::from_observer_index)
             .collect(),
         trust_confirmed_ms: basalt_files::read_trust_confirmation(&home.home.genesis_path())?
+            .or(home.config.network.genesis_confirmed_at_ms)
             .unwrap_or_default(),
         random_seed: rand::random(),
     })

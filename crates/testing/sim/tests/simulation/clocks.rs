@@ -346,7 +346,8 @@ fn restarts_with_wrong_clocks_do_not_move_the_chain_time() -> TestResult {
 fn chain_time_follows_a_halt_that_is_measured_short_or_confirmed() -> TestResult {
     let (weeks, power_loss) = (21 * 86_400 * SECOND, FaultKind::Outage(Outage::PowerLoss));
     let cases = [
-        (FaultKind::Pause, 7, weeks, Duration::MAX),
+        // A longer pause outlasts the validators' trust in each other.
+        (FaultKind::Pause, 7, 13 * 86_400 * SECOND, Duration::MAX),
         (power_loss, 3, 2400 * SECOND, Duration::MAX),
         (power_loss, 7, 1800 * SECOND, Duration::MAX),
         (power_loss, 7, weeks, Duration::ZERO),
@@ -363,6 +364,20 @@ fn chain_time_follows_a_halt_that_is_measured_short_or_confirmed() -> TestResult
         println!("{kind:?}: 5 blocks in {:?}", simulation.now() - restarted_at);
         Ok(())
     })
+}
+
+/// The keys of the paused nodes' peers may have retired meanwhile.
+#[test]
+fn pause_of_three_weeks_expires_the_trust_of_running_nodes() -> TestResult {
+    let (mut simulation, pause) = (start_idle_network(Duration::MAX)?, 21 * 86_400 * SECOND);
+    inject_everywhere(&mut simulation, FaultKind::Pause, pause);
+    let result = simulation.run_for(pause + 10 * SECOND);
+    let expected = basalt_protocol::HaltCause::TrustExpired;
+    assert!(
+        matches!(&result, Err(basalt_sim::Violation::Halted { cause, .. }) if *cause == expected),
+        "{result:?}"
+    );
+    Ok(())
 }
 
 #[test]
