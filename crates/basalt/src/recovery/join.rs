@@ -11,7 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use basalt_audit::RestartBackups;
 use basalt_chain::ChainHead;
 use basalt_config::{ConfigError, Home, NodeConfig, NodeRole, ProcessLock};
@@ -21,7 +21,7 @@ use basalt_files::{
 };
 use basalt_protocol::{ProtocolConfig, reset_vote_record};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{ChainSpec, ShardId, ValidatorId};
+use basalt_types::{ChainSpec, Height, ShardId, ValidatorId};
 use clap::Args;
 
 use super::ApprovedRestart;
@@ -121,6 +121,7 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
 
     let old_store = open_read_only_store(&directories.data, &spec).ok();
     let old_restarts = old_store.as_ref().and_then(|store| store.read_restarts().ok());
+    let old_first_height = old_store.as_ref().and_then(|store| store.blocks().get_first_key());
     let is_archive = old_store.is_some_and(|store| store.is_archive().unwrap_or(true));
     let has_joined = old_restarts
         .as_ref()
@@ -140,7 +141,14 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         let protocol = config.protocol.try_into::<ProtocolConfig>();
         let protocol = protocol.context("the [protocol] table of config.toml is invalid")?;
         let protocol = ProtocolConfig { archive: protocol.archive || is_archive, ..protocol };
-        let copy = DataCopy { spec: &spec, member: &member, protocol, has_never_voted: !is_known };
+        let archived_height = old_first_height.filter(|_| protocol.archive);
+        let copy = DataCopy {
+            spec: &spec,
+            member: &member,
+            protocol,
+            archived_height,
+            has_never_voted: !is_known,
+        };
         remove_directory(&directories.partial)?;
         if let Err(error) = copy.write_directory(&directories.partial, &arguments.directories).await
         {
@@ -178,6 +186,8 @@ struct DataCopy<'a> {
     spec: &'a Arc<ChainSpec>,
     member: &'a Member,
     protocol: ProtocolConfig,
+    /// The first height in the old data of an archive, which may be the only copy of it.
+    archived_height: Option<Height>,
     /// Whether the node cannot have run in the new incarnation.
     has_never_voted: bool,
 }
@@ -196,6 +206,15 @@ impl DataCopy<'_> {
             RestartBackups::verify(backup_directories, spec, Some(height), is_needed).await;
         let backups =
             backups.with_context(|| format!("cannot restore block {height} of the restart"))?;
+        let first_height = backups.get_first_height();
+        if let Some(archived_height) = self.archived_height.filter(|&one| one < first_height) {
+            bail!(
+                "the archive has the heights from {archived_height}, but the backup only those from \
+                 {first_height}; start the node, run `basalt snapshot export --node URL --height {height}` \
+                 with a client that has not accepted the restart, and join with that backup. To give \
+                 those heights up, move data/ aside"
+            );
+        }
         let shards =
             Vec::from_iter(spec.iter_shards().filter(|&shard| is_needed(backups.head(), shard)));
         create_directory(directory)?;

@@ -80,6 +80,14 @@ fn copy_directory(network: &Network, from: &str, to: &str) {
     assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());
 }
 
+async fn wait_until_halted(network: &Network, node_index: usize) {
+    wait_until("the node has halted", async || {
+        let status = network.ledger.nodes[node_index].get_node_status().await;
+        status.is_ok_and(|status| status.phase == "halted")
+    })
+    .await;
+}
+
 async fn start_small_network(init_arguments: &'static str) -> Network {
     Network::start(NetworkOptions { validator_count: 4, init_arguments, ..Default::default() })
         .await
@@ -194,11 +202,7 @@ async fn nothing_of_a_replaced_branch_verifies_executes_or_is_served() {
         "{output:?}"
     );
     network.spawn_node(gateway_index);
-    wait_until("the gateway has halted", async || {
-        let status = network.ledger.nodes[gateway_index].get_node_status().await;
-        status.is_ok_and(|status| status.phase == "halted")
-    })
-    .await;
+    wait_until_halted(&network, gateway_index).await;
     // A client may know no other node.
     let url = &network.ledger.file.nodes[gateway_index].api_url;
     let balance = format!("balance 0 {NETWORK} --node {url}");
@@ -481,6 +485,46 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     assert_eq!(network.ledger.get_balance_changes(0..4).await, [-7, 7, -5, 5]);
     export_backup(&network, "winning");
     network.workspace.run_command(&format!("audit {NETWORK}"));
+}
+
+#[tokio::test]
+async fn archive_joins_only_with_a_backup_of_its_whole_history() {
+    let init_arguments = "--block-interval-ms 250 --observer 127.0.0.1 --observer-shards all";
+    let (mut network, archive_index) = (start_small_network(init_arguments).await, 4);
+    let home = network.get_home(archive_index);
+    network.stop_node(archive_index).await;
+    let config_path = format!("{home}/config.toml");
+    let config = network.workspace.read_file(&config_path);
+    let config = config.replace("[protocol]", "[protocol]\narchive = true");
+    network.workspace.write_file(&config_path, config);
+    network.start_nodes([archive_index]).await;
+    network.ledger.send_transfer(0, 1, 25).await;
+    network.ledger.wait_for_blocks(2).await;
+    export_backup(&network, "recent --skip-history");
+    let height = network.ledger.wait_for_blocks(2).await;
+    network.ledger.select_node(archive_index).wait_for_height(height).await;
+    network.stop_all_nodes().await;
+    approve_restart(&network, "restart.json", "--dir recent");
+    join_validators(&network, "restart.json", "recent");
+    let join = format!("recovery join restart.json --home {home} --dir");
+    let before = describe_home(&network, &home);
+    network.workspace.assert_failure(&format!("{join} recent"), "archive has the heights from 1");
+    assert_eq!(describe_home(&network, &home), before);
+
+    // The archive halts beside the restarted validators, and still exports its own disk.
+    network.start_nodes(list_validators(&network)).await;
+    network.spawn_node(archive_index);
+    wait_until_halted(&network, archive_index).await;
+    let restart: Value = network.workspace.read_file("restart.json").parse().unwrap();
+    let (url, height) =
+        (network.ledger.file.nodes[archive_index].api_url.clone(), &restart["restart"]["height"]);
+    export_backup(&network, &format!("whole --node {url} --height {height}"));
+    network.stop_node(archive_index).await;
+    network.workspace.run_command(&format!("{join} whole"));
+    accept_restart(&mut network, "restart.json");
+    network.start_nodes([archive_index]).await;
+    let statement = network.workspace.run_command(&format!("statement 1 {NETWORK} --node {url}"));
+    assert!(statement.contains("+0.25"), "{statement}");
 }
 
 #[tokio::test]

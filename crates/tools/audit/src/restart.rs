@@ -64,6 +64,12 @@ impl RestartBackups {
         &self.head
     }
 
+    /// Returns the height from which all of the backups are complete.
+    pub fn get_first_height(&self) -> Height {
+        let heights = self.backups.iter().map(|backup| backup.manifest.get_first_height());
+        heights.max().unwrap_or_default()
+    }
+
     /// Copies the chain and the shards of `store`, as a node with `config` retains them.
     pub async fn restore_store(&self, store: &Arc<Store>, config: &ProtocolConfig) -> Result<()> {
         let mut missing = Vec::from_iter(store.iter_shards().map(ShardStore::shard));

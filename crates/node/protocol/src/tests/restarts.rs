@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_chain::{BlockError, ChainHead};
-use basalt_store::{Store, StoreError};
+use basalt_store::{MemoryFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{encoding::encode, *};
 
 use super::fixture::*;
@@ -204,6 +204,32 @@ fn opens_the_data_of_an_earlier_incarnation_only_through_the_lowest_diverging_he
             (recovery.voting_state, recovery.is_halted),
             (VotingState::Rejoining, expected.is_err())
         );
+    }
+}
+
+#[test]
+fn never_overwrites_unreadable_restarts_and_repairs_corrupt_ones_only_from_a_signed_block() {
+    let old = build_old_branch();
+    let new = old.restart(2, 1).extend(&[3000]);
+    for (stored, is_read_error, is_repaired) in
+        [(&new, true, false), (&new, false, true), (&old, false, false)]
+    {
+        let disk = Arc::new(MemoryFileSystem::new());
+        let store = Store::open(disk.clone(), new.spec().chain_id(), &[], StoreOptions::default());
+        let store = store.unwrap();
+        store.write_restarts(stored.spec().restarts()).unwrap();
+        store.blocks().put(Height(3), &stored.blocks[2]).unwrap();
+        if is_read_error {
+            disk.fail_reads("restarts", 0..1).unwrap();
+        } else {
+            disk.corrupt_file("restarts", |bytes| *bytes.last_mut().unwrap() ^= 1).unwrap();
+        }
+        let sync_count = disk.get_sync_count();
+        let result = adopt_restarts(new.spec(), &store);
+        assert_eq!(result.is_ok(), is_repaired, "{result:?}");
+        assert_eq!(result.is_err_and(|error| error.is_read_error()), is_read_error);
+        assert_eq!(disk.get_sync_count() > sync_count, is_repaired);
+        assert_eq!(store.read_restarts().ok().as_ref(), is_repaired.then(|| new.spec().restarts()));
     }
 }
 
