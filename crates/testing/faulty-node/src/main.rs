@@ -1,5 +1,7 @@
 //! The production node with an [`Attacker`] between its protocol and its transport.
 
+mod forgery;
+
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, bail};
@@ -7,28 +9,38 @@ use basalt_attacks::{Attack, Attacker, Outgoing};
 use basalt_config::{ConfigOverride, Home, NodeRole, ProcessLock};
 use basalt_node::MessageFilter;
 use basalt_protocol::{Message, Node};
-use basalt_types::PeerId;
+use basalt_types::{PeerId, SecretKey, ValidatorId};
 use clap::Parser;
 
-/// Runs a validator of a test network that attacks its throughput, until SIGINT or SIGTERM.
+use crate::forgery::Forgery;
+
+/// Runs a validator of a test network that attacks its throughput or forges messages, until SIGINT or SIGTERM.
 #[derive(Parser)]
 struct Arguments {
     /// The home of a stopped validator.
     #[arg(long)]
     home: PathBuf,
     /// What the validator does.
-    #[arg(long, required = true, value_delimiter = ',')]
+    #[arg(long, required_unless_present = "forgeries", value_delimiter = ',')]
     attacks: Vec<Attack>,
+    /// What the validator falsifies.
+    #[arg(long, value_delimiter = ',')]
+    forgeries: Vec<Forgery>,
     /// Overrides a config.toml value; repeatable.
     #[arg(long = "set", value_name = "TABLE.KEY=VALUE")]
     overrides: Vec<ConfigOverride>,
 }
 
-struct AttackFilter(Attacker);
+struct AttackFilter {
+    attacker: Attacker,
+    forgeries: Vec<Forgery>,
+    id: ValidatorId,
+    network_key: SecretKey,
+}
 
 impl MessageFilter for AttackFilter {
     fn admit_message(&mut self, node: &Node, message: &Message) -> bool {
-        self.0.admit_message(node, message)
+        self.attacker.admit_message(node, message)
     }
 
     fn rewrite_message(
@@ -38,15 +50,19 @@ impl MessageFilter for AttackFilter {
         recipients: Vec<PeerId>,
         message: Message,
     ) -> Vec<(Duration, Vec<PeerId>, Message)> {
-        let rewritten = self.0.rewrite_message(node, now, recipients, message).into_iter();
-        rewritten
-            .map(|Outgoing { delay, recipients, message }| (delay, recipients, message))
-            .collect()
+        let rewritten = self.attacker.rewrite_message(node, now, recipients, message).into_iter();
+        let forge_message = |Outgoing { delay, recipients, mut message }| {
+            for forgery in &self.forgeries {
+                forgery.forge_message(node, (self.id, &self.network_key), &mut message);
+            }
+            (delay, recipients, message)
+        };
+        rewritten.map(forge_message).collect()
     }
 }
 
 fn main() -> Result<()> {
-    let Arguments { home, attacks, overrides } = Arguments::parse();
+    let Arguments { home, attacks, forgeries, overrides } = Arguments::parse();
     let home = Home::new(home);
     let loaded_home = home.load(&overrides)?;
     let _lock = ProcessLock::acquire(&home.lock_path())?;
@@ -55,9 +71,10 @@ fn main() -> Result<()> {
     };
     tracing_subscriber::fmt().with_ansi(false).with_writer(std::io::stderr).init();
     let attacker = Attacker::new(id, loaded_home.network_key.to_secret_key(), attacks, 1);
+    let network_key = loaded_home.network_key.to_secret_key();
     Ok(basalt_node::run_filtered_node(
         loaded_home,
         |_, _| Ok(()),
-        Some(Box::new(AttackFilter(attacker))),
+        Some(Box::new(AttackFilter { attacker, forgeries, id, network_key })),
     )?)
 }
