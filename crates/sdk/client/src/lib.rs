@@ -5,7 +5,7 @@
 //! [`NodeClient`] is the plain HTTP API of one node.
 //!
 //! Nodes that recently failed are asked last, and a read ends early once every node has given a
-//! permanent error. A response may have 64 MiB if it is binary or a block list, and otherwise 2 MiB.
+//! permanent error. A response may have 64 MiB if it is binary, an account or a block list, and otherwise 2 MiB.
 //!
 //! ```no_run
 //! # use basalt_client::{Client, ClientError, ClientOptions, Sender};

@@ -160,7 +160,9 @@ impl NodeClient {
         account: AccountId,
         query: AccountQuery,
     ) -> Result<AccountResponse, NodeError> {
-        fetch_json(self.build_get(&routes::format_account_path(account)).query(&query)).await
+        // A proof includes the shard's inbox, which grows with the number of shards.
+        let request = self.build_get(&routes::format_account_path(account)).query(&query);
+        parse_json(&fetch_bytes(request).await?)
     }
 
     /// Reads one page of an account's statement.

@@ -14,7 +14,7 @@ use crate::{
     deadline::{compute_transfer_time, record_transfer},
 };
 
-/// Limit of a block, chunk, snapshot part, genesis or list. A longer body is an invalid response.
+/// Limit of an account, block, chunk, snapshot part, genesis or list. A longer body is an invalid response.
 const MAX_BULK_BYTES: usize = 64 << 20;
 /// Limit of every other body, errors included.
 const MAX_JSON_BYTES: usize = 2 << 20;

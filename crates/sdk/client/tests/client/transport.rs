@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use axum::{Router, http::StatusCode, routing::get};
-use basalt_api::{ErrorCode, Problem, routes};
+use basalt_api::{Encoded, ErrorCode, Problem, routes};
 use basalt_client::*;
+use basalt_runtime::{BatchProof, InboxProof};
+use basalt_types::{
+    Amount, BatchId, Credit, CurrencyId, Hash, Height, MAX_SHARD_COUNT, ReceiptBatch, ShardId,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -82,6 +86,28 @@ async fn asks_an_overloaded_node_once_per_requested_delay() {
     };
     assert!(pool.call_any(create_options(), request).await.unwrap_err().is_temporary());
     assert_eq!(*request_count.lock(), TIMEOUT.as_secs());
+}
+
+/// The destination has missed three blocks, so its next chunk counts four batches of each source.
+#[tokio::test]
+async fn reads_a_balance_with_the_inbox_of_the_most_shards() {
+    let credit = Credit { account: RECIPIENT, currency: CurrencyId(0), amount: Amount(1) };
+    let id = BatchId { height: Height(1), source: ShardId(0), destination: ShardId(1) };
+    let batch = BatchProof {
+        credit_height: Height(4),
+        credit_count: 1,
+        is_divisible: false,
+        batch: ReceiptBatch { id, credits: vec![credit], details_hash: Hash::default() },
+        path: vec![Hash::default(); MAX_SHARD_COUNT.ilog2() as usize],
+    };
+    let inbox = InboxProof { batches: vec![batch; 4 * (MAX_SHARD_COUNT - 1)] };
+    let mut expected = MockChain::new().get_account(RECIPIENT).unwrap();
+    expected.proof.as_mut().unwrap().inbox = Some(Encoded(inbox));
+    let body = serde_json::to_string(&expected).unwrap();
+    let url = start_server(Router::new().fallback(async move || body)).await;
+    let pool = NodePool::new(vec![url[..].into()], TIMEOUT).unwrap();
+    let request = |node| NodeClient::get_account(node, RECIPIENT, Default::default());
+    assert!(pool.call_any(create_options(), request).await.unwrap() == expected);
 }
 
 #[tokio::test]
