@@ -6,11 +6,12 @@ use basalt_api::{
     AccountHistoryQuery, AccountResponse, Encoded, ErrorCode, Problem, StatementOrder,
 };
 use basalt_runtime::{Account, AccountProof};
-use basalt_types::{AccountId, Height, Operation, compute_inbox_root};
+use basalt_types::{AccountId, Height, Operation, ShardId, compute_inbox_root};
 use basalt_verify::{AccountEvent, check_leaf, sum_balances};
 
 use super::account_history::{MAX_READ_ATTEMPTS, PageRequest};
-use crate::{Gateway, chain_view::BlockView, replica::AccountQuery, routing::Route};
+use crate::routing::{Route, build_unavailable_problem};
+use crate::{Gateway, chain_view::BlockView, replica::AccountQuery};
 
 /// A past account with up to this many later events needs no replay, unless they change its authority.
 const MAX_REVERTED_EVENTS: u32 = 100;
@@ -172,6 +173,20 @@ impl Gateway {
             }
             route.reject_reply();
         }
-        Err(route.build_problem())
+        let problem = route.build_problem();
+        Err(if accepts_later_state {
+            describe_current_state_error(shard, problem)
+        } else {
+            problem
+        })
+    }
+}
+
+/// Returns the error of a read of the current state of `shard`, which failed with `problem`. No honest
+/// replica prunes that state, so a claim that it is missing must not end the client's retries.
+pub(super) fn describe_current_state_error(shard: ShardId, problem: Problem) -> Problem {
+    match problem.code {
+        ErrorCode::NotRetained | ErrorCode::HistoryUnavailable => build_unavailable_problem(shard),
+        _ => problem,
     }
 }

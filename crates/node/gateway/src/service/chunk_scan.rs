@@ -10,6 +10,7 @@ use basalt_verify::{AccountEvent, check_leaf};
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
+use super::account::describe_current_state_error;
 use super::{events::describe_gap, remote_chunks::MAX_CONCURRENT_CHUNKS_PER_REQUEST};
 use crate::replica::{AccountQuery, Query};
 use crate::routing::{Route, SLOW_PEER_DURATION};
@@ -208,6 +209,9 @@ impl Gateway {
             Ok(balances) => return Ok(balances),
             Err(problem) => problem,
         };
+        if head.get_chunk_height(shard) <= height {
+            return Err(describe_current_state_error(shard, problem));
+        }
         // An account has no balance before its opening, which a later block can show.
         if matches!(problem.code, ErrorCode::NotRetained | ErrorCode::HistoryUnavailable)
             && self.skip_unopened_heights(account, height..=head.height()).await > height

@@ -98,6 +98,7 @@ async fn replicas_cannot_falsify_a_balance_or_omit_an_entry() {
                 let mut cluster = start_gateways_at(version);
                 finalize_debits(&mut cluster, 2..=12);
                 let expected = list_entries(&cluster, 4, query).await;
+                let expected_page = get_statement(&cluster, 4, query).await.unwrap();
                 for faulty_count in [1, 2, 3] {
                     set_faults(&cluster, &fault, faulty_count, false);
                     let result = try_list_heights(&cluster, OBSERVER, query).await;
@@ -108,6 +109,11 @@ async fn replicas_cannot_falsify_a_balance_or_omit_an_entry() {
                     );
                 }
                 set_faults(&cluster, &fault, 2, true);
+                let page = get_statement(&cluster, OBSERVER, query).await.unwrap();
+                // A scan and an index may name the same position by different cursors.
+                let next_cursor = expected_page.next_cursor;
+                assert_eq!(page.next_cursor.is_some(), next_cursor.is_some(), "{version} {query}");
+                assert_eq!(StatementResponse { next_cursor, ..page }, expected_page);
                 assert_eq!(
                     list_entries(&cluster, OBSERVER, query).await,
                     expected,
@@ -129,7 +135,11 @@ async fn replicas_cannot_falsify_the_current_balance_by_withholding_its_proof() 
                 ["from_height=2", "order=descending&limit=1", "from_height=13&balances=true"]
             {
                 let result = get_statement(&cluster, OBSERVER, query).await;
-                assert!(result.is_err(), "{version} {query} {result:?}");
+                assert_eq!(
+                    get_error_code(result),
+                    ErrorCode::ShardUnavailable,
+                    "{version} {query}"
+                );
             }
         }
     }
@@ -158,6 +168,24 @@ async fn two_replicas_cannot_omit_entries_that_cancel() {
             set_faults(&cluster, &omit_heights(2..=3), 2, true);
             let node = if query.is_empty() { 1 } else { 3 };
             assert_eq!(try_list_heights(&cluster, node, query).await.unwrap(), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_replica_among_unavailable_ones_cannot_omit_entries_that_cancel() {
+    for (version, is_suspended) in VERSIONS.into_iter().flat_map(|one| [(one, false), (one, true)])
+    {
+        let mut cluster = start_gateways_at(version);
+        finalize_canceling_transfers(&mut cluster);
+        set_faults(&cluster, &omit_heights(2..=3), 1, is_suspended);
+        cluster.network.lock().suspended_nodes.extend([2, 4].into_iter().filter(|_| is_suspended));
+        for query in ["", "order=descending"] {
+            let result = try_list_heights(&cluster, OBSERVER, query).await;
+            assert!(
+                result.as_ref().is_err_and(|problem| problem.retryable),
+                "{version} {result:?}"
+            );
         }
     }
 }
