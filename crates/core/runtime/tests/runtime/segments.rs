@@ -41,8 +41,9 @@ fn advance(fixture: &mut TestLedger, credit_count: usize, byte_budget: Option<us
 }
 
 /// Returns a ledger whose destination has stalled with one batch of `credit_count` credits.
-fn create_stalled_ledger(credit_count: usize) -> TestLedger {
-    let mut fixture = TestLedger::new(&create_config(credit_count as u32, Parameters::default()));
+fn create_stalled_ledger(version: ProtocolVersion, credit_count: usize) -> TestLedger {
+    let config = create_config(credit_count as u32, Parameters::default());
+    let mut fixture = TestLedger::from_version(&config, version);
     advance(&mut fixture, credit_count, None);
     (1..STALL_BLOCKS).for_each(|_| advance(&mut fixture, 0, None));
     fixture
@@ -51,10 +52,14 @@ fn create_stalled_ledger(credit_count: usize) -> TestLedger {
 #[test]
 fn a_batch_drains_within_any_byte_budget_after_a_stall() {
     const CREDIT_COUNT: usize = 2000;
-    // The second budget fits three segments, also with a record pointer in each leaf.
-    for (byte_budget, max_witness_bytes, expected_chunk_count) in [(0, 3500, 32), (9200, 9200, 11)]
-    {
-        let (mut fixture, mut chunk_count) = (create_stalled_ledger(CREDIT_COUNT), 0);
+    // Each nonzero budget fits three segments. Version 5 adds a pointer byte to each of their 192 leaves.
+    for (version, byte_budget, max_witness_bytes, expected_chunk_count) in [
+        (ProtocolVersion::V4, 0, 3500, 32),
+        (ProtocolVersion::V4, 9000, 9000, 11),
+        (ProtocolVersion::V5, 0, 3500, 32),
+        (ProtocolVersion::V5, 9000 + 192, 9000 + 192, 11),
+    ] {
+        let (mut fixture, mut chunk_count) = (create_stalled_ledger(version, CREDIT_COUNT), 0);
         while !fixture.batches.is_empty() {
             let built = fixture.build_chunk(DESTINATION, &[], byte_budget);
             assert!(built.witness.len() <= max_witness_bytes, "{} bytes", built.witness.len());
@@ -138,7 +143,7 @@ fn a_chunk_applies_what_is_mandatory_in_the_last_block_that_may_include_it() {
 
 #[test]
 fn rejects_every_altered_witness_of_a_first_middle_or_last_part() {
-    let mut fixture = create_stalled_ledger(2 * SEGMENT_CREDITS + 1);
+    let mut fixture = create_stalled_ledger(ProtocolVersion::LATEST, 2 * SEGMENT_CREDITS + 1);
     for _ in 0..3 {
         let built = fixture.build_chunk(DESTINATION, &[], 0);
         assert_witness_is_exact(&fixture, &built, 1);
@@ -149,7 +154,7 @@ fn rejects_every_altered_witness_of_a_first_middle_or_last_part() {
 
 #[test]
 fn rejects_a_repeated_or_skipped_segment() {
-    let mut fixture = create_stalled_ledger(4 * SEGMENT_CREDITS);
+    let mut fixture = create_stalled_ledger(ProtocolVersion::LATEST, 4 * SEGMENT_CREDITS);
     let parts = [(); 3].map(|()| {
         let (context, built) = (fixture.context.clone(), fixture.build_chunk(DESTINATION, &[], 0));
         fixture.include_chunks(std::slice::from_ref(&built));

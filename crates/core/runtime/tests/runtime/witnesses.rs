@@ -208,10 +208,26 @@ fn version_5_adds_the_pointers_of_the_mandatory_credits_to_the_limit() {
         ..Parameters::default()
     };
     let config = TestConfig { parameters, ..TestConfig::default() };
-    let context = TestLedger::from_version(&config, ProtocolVersion::V5).context;
+    let fixture = TestLedger::from_version(&config, ProtocolVersion::V5);
+    let context = fixture.context.clone();
     let expected = ExecutionError::WitnessTooLarge { witness_bytes: 4197, max_witness_bytes: 4196 };
     assert_eq!(validate_witness(&context, &[0; 4197]), Err(expected.into()));
     assert_eq!(validate_witness(&context, &[0; 4196]), Err(WitnessError::Version { version: 0 }));
+
+    // Transactions get none of the added bytes, and hints count toward the limit.
+    let transfers = Vec::from_iter(
+        (0..100).map(|nonce| fixture.sign_transfer(AccountId(0), AccountId(1), 1, nonce)),
+    );
+    let hinted = build_chunk(&context, &fixture.states[0], &[], &transfers, usize::MAX, true);
+    let hinted = hinted.unwrap();
+    assert!((3840..=4096).contains(&hinted.witness.len()));
+    assert_eq!(validate_witness(&context, &hinted.witness), Ok(hinted.chunk));
+    let plain = fixture.build_chunk(ShardId(0), &transfers, usize::MAX).witness;
+    assert!((3900..=4096).contains(&plain.len()));
+    let oversized = [&[0xff, 5][..], &[0; 5 * 64], &plain].concat();
+    let expected =
+        ExecutionError::WitnessTooLarge { witness_bytes: oversized.len(), max_witness_bytes: 4196 };
+    assert_eq!(validate_witness(&context, &oversized), Err(expected.into()));
 }
 
 /// Returns the bytes that segment proofs add to the bound on a mandatory witness.

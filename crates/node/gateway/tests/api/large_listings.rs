@@ -1,10 +1,15 @@
 //! Listings and look-ups whose size or cost grows with the chain.
 
 use basalt_api::limits::{MAX_LISTED_CHECKPOINTS, MAX_LISTED_SNAPSHOTS};
-use basalt_api::{CheckpointListResponse, SnapshotListResponse, TransactionState, routes};
+use basalt_api::{
+    AccountHistoryProof, CheckpointListResponse, SnapshotListResponse, TransactionState, routes,
+};
 use basalt_gateway::MAX_PEER_MESSAGE_BYTES;
-use basalt_runtime::testing::TestConfig;
-use basalt_types::{AccountId, Amount, CurrencyId, Height, Operation, ShardId, encoding::encode};
+use basalt_runtime::testing::{TestConfig, derive_account_key};
+use basalt_types::{
+    AccountId, Amount, CurrencyId, Height, Operation, ShardId,
+    encoding::{decode, encode},
+};
 
 use crate::history::{ACCOUNT, get_statement};
 use crate::payments::{create_key, look_up_payments, sign_payment};
@@ -36,6 +41,38 @@ async fn routes_a_statement_whose_credit_details_exceed_one_message() {
         assert!(expected.entries.len() == 1000 && expected.next_cursor.is_some());
         assert_eq!(get_statement(&cluster, 0, query).await.unwrap(), expected);
     }
+}
+
+/// An opening adds the most to a body beyond its witness: an outcome with an account, and a record.
+#[tokio::test]
+async fn routes_the_largest_chunk_and_its_largest_record() {
+    let config = TestConfig { shard_count: 4, replicas_per_shard: 2, ..TestConfig::default() };
+    let (mut cluster, shard) = (Cluster::start(&config), ShardId(2));
+    let registrar = cluster.spec().get_registrar_account(shard);
+    let opening =
+        Operation::OpenAccount { public_key: derive_account_key(ACCOUNT).get_public_key() };
+    let sign_opening = |nonce| cluster.ledger.sign_operation(registrar, nonce, opening.clone());
+    let openings = Vec::from_iter((0..84_000).map(sign_opening));
+    cluster.finalize_block(&openings, &[]);
+    let chunk = &cluster.history[0].chunks[2].0;
+    let (chunk_bytes, opening_count) = (encode(chunk), chunk.body.transactions.len());
+    let max_witness_bytes = config.parameters.max_witness_bytes as usize;
+    assert!(opening_count < openings.len() && chunk_bytes.len() > max_witness_bytes);
+    // Leaf indexes of a large shard add up to three bytes to each outcome.
+    assert!(
+        chunk_bytes.len() + 3 * opening_count < MAX_PEER_MESSAGE_BYTES,
+        "{}",
+        chunk_bytes.len()
+    );
+    let fetch_bytes = async |path: String| {
+        let request = cluster.client.get(cluster.format_url(0, &path));
+        let response = request.header("accept", routes::BINARY_MEDIA_TYPE).send().await.unwrap();
+        response.error_for_status().unwrap().bytes().await.unwrap()
+    };
+    assert!(fetch_bytes(routes::format_chunk_path(shard, Height(1))).await == chunk_bytes);
+    let path = routes::format_account_history_path(registrar);
+    let proof: AccountHistoryProof = decode(&fetch_bytes(path).await).unwrap();
+    assert_eq!(proof.records[0].evidence.transactions.len(), opening_count);
 }
 
 #[tokio::test]

@@ -134,6 +134,32 @@ fn an_omitted_chunk_delays_only_the_credits_of_its_own_shard() -> TestResult {
 }
 
 #[test]
+fn a_producer_that_withholds_its_chunks_costs_no_other_chunk() -> TestResult {
+    let mut simulation = start_simulation(build_faulty_scenario(&[Behavior::WithholdChunks], 1))?;
+    finalize_blocks(&mut simulation, 80)?;
+    assert!(simulation.counters().get(Behavior::WithholdChunks.into()) > 0);
+    for pair in simulation.blocks()[2..].windows(2) {
+        let (head, body) = (&pair[0].head, &pair[1].finalized.block.body);
+        for shard in head.spec().iter_shards().filter(|&shard| body.find_chunk(shard).is_none()) {
+            assert_eq!(head.duties().get_chunk_producer(shard), ValidatorId(0));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_proposer_that_omits_chunks_delays_no_credit_of_other_blocks() -> TestResult {
+    let mut scenario = build_faulty_scenario(&[Behavior::OmitChunks], 1);
+    scenario.stakes[0] = 5000;
+    let mut simulation = start_simulation(scenario)?;
+    let blocks = finalize_blocks(&mut simulation, 60)?;
+    assert!(blocks.iter().filter(|record| record.chunks.is_empty()).count() >= 8);
+    let pairs = blocks.windows(2).filter(|pair| count_chunks(&pair[..1]) == 4);
+    assert_eq!(compute_same_block_share(&Vec::from_iter(pairs.map(|pair| pair[1].clone()))), 1.0);
+    Ok(())
+}
+
+#[test]
 fn credited_funds_are_spendable_despite_withheld_batches_and_late_chunks() -> TestResult {
     // A premature decline gets its producer banned, so it needs a run of its own.
     for behavior in [Behavior::DelayCertificates, Behavior::DeclinePrematurely] {
@@ -210,7 +236,14 @@ fn an_overdraft_waits_while_a_counted_batch_is_unavailable() -> TestResult {
 /// Shard 1 is omitted at every third height, and no replica gets a multicast.
 #[test]
 fn replicas_get_the_counted_batches_after_a_replay_and_after_a_snapshot() -> TestResult {
-    let mut simulation = start_simulation(build_scenario(16))?;
+    check_catch_up(Recipients::Uniform)?;
+    check_catch_up(Recipients::Shard(ShardId(0)))
+}
+
+fn check_catch_up(recipients: Recipients) -> TestResult {
+    let mut scenario = build_scenario(16);
+    scenario.workload.recipients = recipients;
+    let mut simulation = start_simulation(scenario)?;
     let replicas = list_replicas(&simulation, ShardId(0));
     simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), [replicas[0]], 15 * SECOND);
     simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [replicas[1]], 20 * SECOND);
