@@ -82,6 +82,23 @@ assert next(client.iter_events(receipts[0].credit_height, recipient)).events
 query_database()
 """
 
+FORKING_GREEN_APPLICATION = """
+from gevent import monkey, sleep, spawn
+monkey.patch_all()
+import os, sys
+from basalt_ledger import Client
+
+client = Client.from_network_file(sys.argv[1])
+greenlet = spawn(client.wait_for_height, client.get_head_height() + 3)
+sleep(0)
+if (process_id := monkey.get_original("os", "fork")()) == 0:
+    greenlet.join()
+    os._exit(not isinstance(greenlet.exception, RuntimeError))
+# The child sees the end of the call first.
+assert monkey.get_original("os", "waitpid")(process_id, 0)[1] == 0
+greenlet.get()
+"""
+
 INTERRUPTED_APPLICATION = """
 import sys
 from basalt_ledger import Client, Genesis
@@ -212,6 +229,13 @@ def test_greenlets_pay_while_the_application_continues(
     command = [sys.executable, "-c", GREEN_APPLICATION, *arguments]
     subprocess.run(command, env=sdk_environment, timeout=TIMEOUT_SECONDS, check=True)
     assert get_received_amount(accounts[1]) == 20
+
+
+def test_forked_copy_of_a_waiting_greenlet_leaves_the_result_to_its_parent(
+    localnet, sdk_environment
+):
+    command = [sys.executable, "-c", FORKING_GREEN_APPLICATION, localnet.network_file]
+    subprocess.run(command, env=sdk_environment, timeout=TIMEOUT_SECONDS, check=True)
 
 
 def test_asyncio_client_pays_and_reads(localnet, derive_sender):

@@ -36,7 +36,7 @@ class Call(Generic[T]):
 
     def run_blocking(self) -> T:
         """Return the result. Any exception, such as `KeyboardInterrupt`, cancels the call."""
-        call, notifier = self._call, _native.Notifier()
+        call, notifier, process_id = self._call, _native.Notifier(), os.getpid()
         with _open_socket(notifier) as reader:
             reader.settimeout(None)
             try:
@@ -46,7 +46,10 @@ class Call(Generic[T]):
                         signatures = self._signer.sign_messages(messages)
                         call.send_signatures(check_synchronous(signatures))
                     else:
-                        reader.recv(MAX_NOTIFICATION_BYTES)
+                        # A fork copies a waiting greenlet, which must not take the notification.
+                        reader.recv(1, socket.MSG_PEEK)
+                        if os.getpid() == process_id:
+                            reader.recv(MAX_NOTIFICATION_BYTES)
             finally:
                 call.cancel()
         return self._parse_result(json.loads(text))
