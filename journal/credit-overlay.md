@@ -52,6 +52,25 @@ The read wait p99 was 0 in each case without withholding, except with stragglers
 seconds behind, gets its batches after the next block, and cannot answer balance reads for as long as that lasts. Other replicas can.
 The rate at saturation is up to 6% lower. We did not separate the overlay's share of that from the records'.
 
+### On real processes
+
+64 validators, 16 shards and 1 million accounts over QUIC on one idle machine with 32 cores; fbcc1ba and version 5 (376c1fe8, records
+included) alternately, three runs each, every audit passing. The overlay stays.
+
+| | Exchange | Overlay |
+|---|---|---|
+| 10,000/s: credit p99, ms | 1,274, 1,311, 1,271 | 1,249, 1,244, 1,250 |
+| 30,000/s: credit p99, ms | 2,089, 2,085, 2,098 | 1,497, 1,510, 1,523 |
+| The same: debit p99, ms | 1,542, 1,523, 1,563 | 1,497, 1,510, 1,523 |
+| The same: readable p99, ms | | 1,506, 1,518, 1,534 |
+| The same: witness bytes per transfer | 379 | 370 |
+| 70,000/s offered: finalized per second | 55,339, 60,278, 55,580 | 60,288, 60,236, 64,324 |
+| The same: credit p99, ms | 6,484, 5,204, 6,520 | 5,808, 5,103, 5,136 |
+| The same: chunks included | 82%, 86%, 87% | 80%, 83%, 81% |
+| CPU time of all three cases, s | 1,215, 1,169, 1,247 | 1,219, 1,212, 1,225 |
+
+The witness shrinks although records add pointers, because the second witness is gone. The simulator's loss at saturation did not show here.
+
 ## A budget below one transaction
 
 The activation test sets `max_chunk_bytes` to 26,000. After a restart of all nodes, the planner's lowest budget fitted no transaction, and

@@ -111,3 +111,8 @@ basalt localnet --dir net --validators 64 --shards 16 --accounts 1000000 --block
 # In another terminal:
 basalt load --network net/network.json --workload skewed --rate 10000 --seconds 30
 ```
+
+## Cost of the fixes of 0.4.0
+
+8 validators, 2 shards and 100,000 accounts carried 3,000 transfers/s for 40 s on 32 idle cores, three alternating runs each. The credit p99 was 1,090 to
+1,098 ms with 0.3.0 and 1,095 to 1,098 ms with 3a3230f, and the CPU time 62.2 to 67.7 s against 65.5 to 68.5 s.
