@@ -409,6 +409,34 @@ async fn sends_no_row_under_a_lock_without_a_pointer() {
     assert_failure(workspace, &payout, "has used the payout's lock id");
 }
 
+/// Release 0.3.0 had only sorted positions, as a file without ids still has.
+#[tokio::test(flavor = "multi_thread")]
+async fn sorted_lock_or_payment_matches_no_row_whose_id_has_the_same_short_hash() {
+    static SUBMISSION_GATE: Semaphore = Semaphore::const_new(1);
+    let network = Network::start(NetworkOptions::default()).await;
+    let name = find_name_with_open_window(&network).await;
+    let (workspace, payout) = (&network.workspace, format!("{PAYOUT} --payout-id {name}"));
+    let seed = blake3::derive_key("basalt payout id", &[&[0; 8], name.as_bytes()].concat());
+    let compute_id_hash =
+        |id: &str| blake3::keyed_hash(&seed, id.as_bytes()).as_bytes()[..2].to_vec();
+    let mut ids = (0..).map(|number| format!("order-{number}"));
+    let id = ids.find(|id| compute_id_hash(id) == compute_id_hash("")).unwrap();
+    workspace.write_file("ids.csv", format!("to,amount,id\n1,1,{id}\n"));
+    let colliding = payout.replace("rows.csv", "ids.csv");
+
+    workspace.write_file("rows.csv", "to,amount\n1,1\n");
+    let fault = Fault::DelaysBatches(&SUBMISSION_GATE);
+    let url = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    let mut first = workspace.spawn_command("first", &format!("{payout} {NETWORK} --node {url}"));
+    wait_until("the lock is sent", async || SUBMISSION_GATE.available_permits() == 0).await;
+    network.ledger.wait_for_blocks(4).await;
+    assert_failure(workspace, &colliding, "do not prove the file's ids");
+    SUBMISSION_GATE.close();
+    assert!(first.wait_for_exit().await.success(), "{}", first.read_output());
+    assert_failure(workspace, &colliding, "do not prove the file's ids");
+    assert_eq!(network.ledger.get_balance_changes([1]).await, [100]);
+}
+
 #[test]
 fn new_chain_needs_an_id_window_in_which_a_round_can_finish() {
     let workspace = Workspace::new();

@@ -164,6 +164,24 @@ fn replaces_a_validator_in_two_steps() {
 }
 
 #[test]
+fn exactly_two_thirds_of_stake_are_no_quorum() {
+    let network = Network::new();
+    let (head, payload) =
+        (&network.chain.head, network.sign_change(vec![add_joiner()]).change.to_payload());
+    let aggregate = network.chain.sign_without(payload, &[ValidatorId(0)]);
+    let verify_quorum = |silent_stake| {
+        let mut config = EpochConfig::clone(head.validators().config());
+        config.members.iter_mut().for_each(|member| member.stake = 20);
+        config.members[0].stake = silent_stake;
+        let digest = payload.compute_digest(head.spec().signing_domain());
+        head.validators().with_config(config.into()).verify_quorum(digest, &aggregate)
+    };
+    assert_eq!(verify_quorum(149), Ok(()));
+    let expected = CertificateError::InsufficientStake { signed_stake: 300, total_stake: 450 };
+    assert_eq!(verify_quorum(150), Err(expected));
+}
+
+#[test]
 fn activates_only_after_a_third_of_stake_has_revealed() {
     let mut network = Network::new();
     network.include_change(vec![remove_validator(0)]);

@@ -336,7 +336,7 @@ async fn proves_thousands_of_payments_in_one_response() {
     println!("the proof has {bytes_per_payment} bytes per payment");
     assert!(bytes_per_payment < 150);
 
-    let alterations: [fn(&mut PaymentStatusResponse); 9] = [
+    let alterations: [fn(&mut PaymentStatusResponse); 11] = [
         |response| response.payments.swap(0, 2),
         |response| response.payments[0] = Pending.into(),
         |response| response.payments[0].operation = response.payments[1000].operation.clone(),
@@ -346,6 +346,13 @@ async fn proves_thousands_of_payments_in_one_response() {
         |response| response.height.0 += 1,
         |response| response.proof.as_mut().unwrap().credits.clear(),
         |response| response.proof.as_mut().unwrap().absences.clear(),
+        |response| response.proof.as_mut().unwrap().chunks.clear(),
+        // Withheld outcomes do not make their ids unused.
+        |response| {
+            response.payments.fill(Pending.into());
+            let proof = response.proof.as_mut().unwrap();
+            (proof.chunks, proof.credits) = Default::default();
+        },
     ];
     for (index, alter) in alterations.into_iter().enumerate() {
         let mut response = original.clone();
