@@ -78,8 +78,24 @@ pub(super) enum Direction {
 #[derive(Default)]
 pub(super) struct NetworkThread {
     queues: [VecDeque<Transit>; PRIORITY_COUNT],
+    /// The queue at which the receiving thread continues.
+    next_priority_index: usize,
     is_busy: bool,
     pacer: Pacer,
+}
+
+impl NetworkThread {
+    /// Like the transport, it sends in the order of priority, and receives from the queues in turn.
+    fn pop_transit(&mut self, direction: Direction) -> Option<Transit> {
+        let first_index = match direction {
+            Direction::Outbound => 0,
+            Direction::Inbound => self.next_priority_index,
+        };
+        (first_index..first_index + PRIORITY_COUNT).find_map(|index| {
+            self.next_priority_index = (index + 1) % PRIORITY_COUNT;
+            self.queues[index % PRIORITY_COUNT].pop_front()
+        })
+    }
 }
 
 /// The rate limit that the QUIC transport applies to everything that a node sends.
@@ -194,10 +210,9 @@ impl Simulation {
 
     fn start_processing(&mut self, node: PeerId, direction: Direction) {
         let thread = &mut self.machines[node.as_index()].network_threads[direction as usize];
-        let next = std::iter::from_fn(|| thread.queues.iter_mut().find_map(VecDeque::pop_front))
-            .find(|transit| {
-                matches!(direction, Direction::Inbound) || transit.expires_at >= self.now
-            });
+        let next = std::iter::from_fn(|| thread.pop_transit(direction)).find(|transit| {
+            matches!(direction, Direction::Inbound) || transit.expires_at >= self.now
+        });
         thread.is_busy = next.is_some();
         if let Some(transit) = next {
             let hardware = &self.scenario.hardware;
