@@ -31,6 +31,7 @@ replica, which multicasts after at most 20 ms.
 | 60 ms after the proposal, or 10 ms after the commit | 0 to 4 requests on 8 seeds. Kept |
 | Two signers in each attempt, the second after 100 ms | Read wait p99 of 116, 114 and 36 ms while 5% of stake withholds, and 533, 528 and 481 ms at 33% |
 | Two signers, and six more after 50 ms | 37, 51 and 30 ms at 5%, and 167, 152 and 172 ms at 33%, with 7% more messages there. Kept |
+| The 60 ms start when the proposal arrives, and not after its verification, which takes 117 ms | 119, 136 and 123 ms at 33%. Kept |
 
 The *read wait* is the time from a node's commit until it has every counted batch. A replica needs all batches, so the slowest one decides.
 Requests ask for the transfers too. Sums alone would be smaller only for a hot account, and statements need the transfers at the same time.
@@ -48,9 +49,25 @@ Requests ask for the transfers too. Sums alone would be smaller only for a hot a
 | Offered 60,000/s: credit p99, s | 5.79, 5.31, 6.05 | 4.46, 4.15, 4.47 |
 | Transfers per second there | 59,600, 58,100, 57,900 | 56,200, 55,100, 57,700 |
 
-The read wait p99 was 0 in each case without withholding, except with stragglers. There the host whose CPU is five times slower runs
-seconds behind, gets its batches after the next block, and cannot answer balance reads for as long as that lasts. Other replicas can.
-The rate at saturation is up to 6% lower. We did not separate the overlay's share of that from the records'.
+The read wait p99 was 0 in each case without withholding, except with stragglers (below).
+
+The lower rate at 60,000/s came from the window: in 15 s, one block at its edge is 7%. Over 45 s on seeds 1 and 2, the exchange finalized
+59,400 and 59,200/s, and the overlay 59,300 and 59,200/s. Offered 80,000/s, they finalized 71,200 and 73,800/s against 72,800 and 72,500/s.
+
+### A saturated replica
+
+With stragglers, the host whose CPU is five times slower had a read wait of 8 to 10 s. We assumed that its batches left the inbox before they
+arrived. A trace showed that it had each block on time, and no message of the transactions' priority for 7 s: neither batches nor chunks.
+
+| Change | Read wait p99, seeds 1 to 3 |
+|---|---|
+| A replica keeps forwarded batches for 32 blocks above its head, instead of 2 | 9 and 10 s (two seeds) |
+| Also forward them at the witnesses' priority | 7, 8 and 9 s, because that queue was seconds long too. Dropped |
+| The first change, and a simulated receiver that serves its queues in turn | 0, 0 and 0. Kept |
+
+The transport has always received in turn (`InboundQueue::pop`), and the simulator by strict priority, so most of this wait was an error of
+the model. The rest was real: with the corrected model alone, the test's 12 hosts had a p99 of 707 ms, because a replica that lagged by three
+blocks dropped the batches that it needed next.
 
 ### On real processes
 

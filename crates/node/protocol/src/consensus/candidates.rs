@@ -1,6 +1,6 @@
 //! The blocks that may become the current height's, and their verification.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
@@ -19,6 +19,7 @@ pub(crate) struct Candidate {
     pub head: Arc<ChainHead>,
     /// `None` while the signatures are being verified.
     pub has_valid_signatures: Option<bool>,
+    pub received_at: Duration,
 }
 
 /// Holds at most two blocks per round: its proposal and the block with its prevote certificate.
@@ -59,8 +60,12 @@ impl Candidates {
             self.blocks.insert(block_hash, None);
             return;
         };
-        let candidate =
-            Candidate { block: block.clone(), head: Arc::new(head), has_valid_signatures: None };
+        let candidate = Candidate {
+            block: block.clone(),
+            head: Arc::new(head),
+            has_valid_signatures: None,
+            received_at: context.timers.now(),
+        };
         self.blocks.insert(block_hash, Some(candidate));
         self.unverified.push((block_hash, block));
     }

@@ -59,10 +59,10 @@ impl Node {
             }
             HeightJobResult::BlockVerified { block_hash, is_valid } => {
                 current.consensus.candidates.finish_verification(context, block_hash, is_valid);
-                if let Some(block) = current.consensus.find_block(&block_hash).filter(|_| is_valid)
-                {
+                if is_valid && let Some(candidate) = current.consensus.candidates.get(&block_hash) {
+                    let (block, received_at) = (&candidate.block, candidate.received_at);
                     for replica in self.replicas.values_mut() {
-                        replica.receipts.observe_proposal(&context.chain, &block);
+                        replica.receipts.observe_proposal(&context.chain, block, received_at);
                     }
                 }
             }

@@ -105,7 +105,10 @@ impl Context {
         }
         // A relay does not verify the signature, so an invalid one is no evidence against it.
         let origin_key = &head.validators().get_validator(*origin).network_key;
-        height.0.abs_diff(self.chain.height().0) <= MAX_AGE_BLOCKS
+        // A replica that lags still needs the batches of later heights, and nothing else.
+        let is_needed_later = *height > self.chain.height()
+            && matches!(multicast.content, MulticastContent::Receipts(_));
+        (is_needed_later || height.0.abs_diff(self.chain.height().0) <= MAX_AGE_BLOCKS)
             && signature.is_some_and(|signature| {
                 origin_key.verify(&multicast.compute_digest(self), &signature)
             })

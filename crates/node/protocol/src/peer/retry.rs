@@ -15,6 +15,11 @@ pub(crate) struct Retry {
 }
 
 impl Retry {
+    /// Makes the first attempt due at `due_at`, unless it already has a time.
+    pub fn schedule_first_attempt(&mut self, due_at: Duration) {
+        self.due_at.get_or_insert(due_at);
+    }
+
     /// Returns the index of the attempt to make now, if one is due. The first attempt is due
     /// `first_delay_ms` after the first call.
     pub fn poll(

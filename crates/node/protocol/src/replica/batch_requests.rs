@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use basalt_types::{BatchId, Block, Feature, IncludedChunk, PeerId, ShardId, ValidatorId};
 
@@ -14,7 +15,7 @@ use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{Message, Request, peer::retry::Retry};
 
 /// The proposal can overtake the forwarded batches, and on a fast network so can the commit. A replica
-/// first asks this long after either.
+/// first asks this long after the arrival of either. The proposal's verification counts toward that.
 const PROPOSAL_DELAY_MS: u32 = 60;
 const COMMIT_DELAY_MS: u32 = 10;
 /// The timeout of each attempt before its backoff, and the number of signers that it asks. The last
@@ -28,7 +29,8 @@ pub(super) struct BatchRequests {
     shard: ShardId,
     missing: BTreeMap<BatchId, Retry>,
     /// The latest proposal of the current height, for the signers of its chunks.
-    pub proposal: Option<Arc<Block>>,
+    proposal: Option<Arc<Block>>,
+    proposal_received_at: Duration,
 }
 
 /// Returns `ids` by source shard.
@@ -53,7 +55,12 @@ pub(super) fn request_batches(
 
 impl BatchRequests {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, missing: BTreeMap::new(), proposal: None }
+        Self {
+            shard,
+            missing: BTreeMap::new(),
+            proposal: None,
+            proposal_received_at: Duration::ZERO,
+        }
     }
 
     pub fn is_replica(&self, chain: &HeightContext) -> bool {
@@ -64,6 +71,10 @@ impl BatchRequests {
     fn is_next_producer(&self, chain: &HeightContext) -> bool {
         let duties = [chain.head.duties(), chain.head.following_duties()];
         duties.iter().any(|one| Some(one.get_chunk_producer(self.shard)) == chain.validator_id())
+    }
+
+    pub fn observe_proposal(&mut self, block: Arc<Block>, received_at: Duration) {
+        (self.proposal, self.proposal_received_at) = (Some(block), received_at);
     }
 
     /// Restarts the delay of each first request, and of every request of an upcoming producer.
@@ -95,17 +106,17 @@ impl BatchRequests {
             return;
         }
         let is_replica = self.is_replica(&context.chain);
-        let first_delay_ms = match self.proposal {
-            Some(_) => PROPOSAL_DELAY_MS,
-            None if is_replica => COMMIT_DELAY_MS,
-            None => 0,
+        let first_due_at = match self.proposal {
+            Some(_) => self.proposal_received_at + context.timers.scale_ms(PROPOSAL_DELAY_MS),
+            None if is_replica => context.timers.compute_deadline(COMMIT_DELAY_MS),
+            None => context.timers.now(),
         };
         let mut ids_by_attempt: BTreeMap<u32, Vec<BatchId>> = BTreeMap::new();
         for (&id, retry) in &mut self.missing {
             let chunk = find_source_chunk(&context.chain, self.proposal.as_deref(), id);
             let (timeout_ms, _) = get_attempt(chunk, retry.attempt_count);
-            if let Some(attempt_index) = retry.poll(&mut context.timers, first_delay_ms, timeout_ms)
-            {
+            retry.schedule_first_attempt(first_due_at);
+            if let Some(attempt_index) = retry.poll(&mut context.timers, 0, timeout_ms) {
                 ids_by_attempt.entry(attempt_index).or_default().push(id);
             }
         }

@@ -5,7 +5,7 @@
 //! until a proposal or a block has their chunk's `receipts_root`. [`super::batch_requests`] fetches
 //! the others.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
@@ -23,6 +23,8 @@ use crate::{Event, context::Context};
 const MAX_UNVERIFIED_BYTES_PER_PEER: usize = 4 << 20;
 /// A batch that has left the inbox stays this long, for the chunk that applies it.
 const APPLIED_RETENTION_BLOCKS: u64 = 32;
+/// A replica that lags keeps the batches that the others forward for this many blocks above its head.
+const MAX_LEAD_BLOCKS: u64 = 32;
 
 pub(crate) struct ReceiptPool {
     shard: ShardId,
@@ -121,7 +123,8 @@ impl ReceiptPool {
         self.verify_proposed(chain, &delivery);
         let replicas = chain.head.placement().get_replicas(self.shard);
         let is_trusted = chain.is_upcoming_producer(from, id.source, id.height)
-            || (replicas.contains(&ValidatorId(from.0)) && id.height <= chain.height().next());
+            || (replicas.contains(&ValidatorId(from.0))
+                && id.height <= chain.head.height().saturating_add(MAX_LEAD_BLOCKS));
         let byte_count = count_encoded_bytes(&delivery);
         if !is_trusted
             || byte_count > MAX_PUSHED_BATCH_BYTES
@@ -137,7 +140,12 @@ impl ReceiptPool {
     }
 
     /// Starts to collect the batches of `block`, a proposal whose certificates are verified.
-    pub fn observe_proposal(&mut self, chain: &HeightContext, block: &Arc<Block>) {
+    pub fn observe_proposal(
+        &mut self,
+        chain: &HeightContext,
+        block: &Arc<Block>,
+        received_at: Duration,
+    ) {
         if !chain.head.rules().has(Feature::CreditOverlay) || !self.requests.is_replica(chain) {
             return;
         }
@@ -156,7 +164,7 @@ impl ReceiptPool {
             });
             self.proposed.insert(id, (receipts_root, batch));
         }
-        self.requests.proposal = Some(block.clone());
+        self.requests.observe_proposal(block.clone(), received_at);
         self.update_requests(chain);
     }
 

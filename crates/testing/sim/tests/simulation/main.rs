@@ -27,6 +27,7 @@ mod payments;
 mod planning;
 mod proposers;
 mod read_barrier;
+mod read_waits;
 mod records;
 mod recovery;
 mod regions;
