@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Upgrade a local network under load, one validator at a time, and activate the new version.
 
-The network starts on the previous release. One validator stays on it until after the activation,
-and must halt. The script fails unless every transfer is credited, statements read the same before
-and after the upgrade, and the history check and the audit pass.
+The network starts on the previous release, and follows the changelog's steps. One validator stays
+on it until after the activation, and must halt. The script fails unless every transfer is credited,
+both wallets work through nodes of both releases, statements read the same after the upgrade, an
+earlier payout and backup continue, and the history check and the audit pass.
 """
 
 import argparse
@@ -16,12 +17,15 @@ import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from itertools import pairwise
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
 Node = dict[str, Any]
+Statement = list[dict[str, str]]
 
 ROOT = Path(__file__).resolve().parents[1]
 NEXT_VERSION = 5
@@ -30,6 +34,12 @@ NETWORK = "--network net/network.json"
 HALT_METRIC = b'basalt_halted{cause="outdated_release"} 1'
 # This release neither produces nor endorses the credited chunks of its predecessor.
 START_OPTIONS = {"old": "--set protocol.same_block_credits=false", "new": ""}
+# The load sends for half of the accounts. These are in the other half, one on each shard.
+LOAD_PARTITION = "0/2"
+WALLET_ACCOUNTS = range(4, 8)
+PAYOUT_SENDER = 9996
+PAYOUT_ROW_COUNT = 600
+PAYOUT_COMMAND = f"payout payout.csv {NETWORK} --from {PAYOUT_SENDER} --payout-id upgrade"
 
 
 def build_binary(name: str, output_name: str) -> None:
@@ -59,6 +69,10 @@ def run_command(command: str) -> None:
     subprocess.run(command.split(), check=True)
 
 
+def read_output(command: str) -> str:
+    return subprocess.check_output(command.split(), text=True)
+
+
 def start_process(stack: ExitStack, log_path: str, command: str) -> subprocess.Popen[bytes]:
     with Path(log_path).open("ab") as log:
         process = subprocess.Popen(command.split(), stdout=log, stderr=log)
@@ -76,47 +90,130 @@ def has_all_data(node: Node) -> bool:
     return bool(status.get("is_ready")) and not any(kind["missing"] for kind in status["history"])
 
 
-def restart_node(stack: ExitStack, node: Node, binary: str, erases_data: bool = False) -> None:
-    home = get_home(node)
+def stop_node(node: Node) -> None:
     os.kill(node["pid"], signal.SIGTERM)
-    wait_until(f"the exit of {home}", lambda: not Path(f"/proc/{node['pid']}/exe").exists())
-    if erases_data:
-        shutil.rmtree(f"{home}/data")
+    wait_until(f"{get_home(node)} exits", lambda: not Path(f"/proc/{node['pid']}/exe").exists())
+
+
+def start_node(stack: ExitStack, node: Node, binary: str) -> None:
+    home = get_home(node)
     command = f"./{binary} node --home {home} {START_OPTIONS[binary]}"
     node["pid"] = start_process(stack, f"{home}/node.log", command).pid
     wait_until(f"{home} is ready", lambda: fetch_body(f"{node['api_url']}/readyz"))
-    if erases_data:
-        wait_until(f"{home} has its history", lambda: has_all_data(node))
 
 
-def upgrade_network(stack: ExitStack, nodes: list[Node], version: int) -> None:
+def restart_node(stack: ExitStack, node: Node, binary: str) -> None:
+    stop_node(node)
+    start_node(stack, node, binary)
+
+
+def replace_disk(stack: ExitStack, node: Node, binary: str, restores_backup: bool = False) -> None:
+    home = get_home(node)
+    stop_node(node)
+    shutil.rmtree(f"{home}/data")
+    if binary == "new":
+        run_command(f"./new recovery confirm --genesis {home}/genesis.json")
+    if restores_backup:
+        run_command(f"./{binary} snapshot restore --dir backup --home {home}")
+    start_node(stack, node, binary)
+    wait_until(f"{home} has its history", lambda: has_all_data(node))
+
+
+def upgrade_network(stack: ExitStack, nodes: list[Node]) -> None:
     """Each build also syncs an empty disk from peers that all run the other one."""
-    outdated, first, *others = sorted(nodes, key=lambda node: node["stake"])
-    restart_node(stack, first, "new", erases_data=True)
+    (observer,) = (node for node in nodes if not node.get("stake"))
+    validators = sorted((node for node in nodes if node.get("stake")), key=itemgetter("stake"))
+    outdated, first, *others = validators
+    for node in validators:
+        restart_node(stack, node, "old")
+    check_wallets(first)
+    replace_disk(stack, first, "new")
+    check_wallets(first)
     for node in others:
         restart_node(stack, node, "new")
-    restart_node(stack, outdated, "old", erases_data=True)
-    run_command(f"./new change propose {NETWORK} --output v.json --activate-version {version}")
+    check_wallets(observer)
+    restart_node(stack, observer, "new")
+    replace_disk(stack, outdated, "old")
+    check_wallets(outdated)
+    check_wallets(first)
+    old_height = get_head_height(first["api_url"])
+    old_statements = read_statements("old", f"--to-height {old_height}")
+    run_command(f"./new change propose {NETWORK} --output v.json --activate-version {NEXT_VERSION}")
     run_command(f"./new change approve v.json --home {' '.join(map(get_home, [first, *others]))}")
     run_command(f"./new change submit v.json {NETWORK}")
     metrics_url = f"{outdated['api_url']}/metrics"
     wait_until("the old build halts", lambda: HALT_METRIC in fetch_body(metrics_url))
     restart_node(stack, outdated, "new")
-    restart_node(stack, first, "new", erases_data=True)
+    replace_disk(stack, first, "new")
+    run_command(f"./new snapshot export {NETWORK} --dir backup")
+    run_command("./new snapshot verify --dir backup")
+    replace_disk(stack, observer, "new", restores_backup=True)
+    check_statements(old_statements, old_height)
+
+
+def check_wallets(node: Node) -> None:
+    """Check that both wallets pay on every shard and read the same, through `node` alone."""
+    selection = f"--node {node['api_url']}"
+    period = f"--to-height {get_head_height(node['api_url'])}"
+    if read_statements("old", period) != read_statements("new", f"{selection} {period}"):
+        raise SystemExit(f"the new wallet reads other statements from {get_home(node)}")
+    if read_statements("new", period) != read_statements("old", f"{selection} {period}"):
+        raise SystemExit(f"the old wallet reads other statements from {get_home(node)}")
+    for binary in ("old", "new"):
+        commands = [
+            f"./{binary} balance {NETWORK} {selection} {id_}" for id_ in WALLET_ACCOUNTS
+        ] + [
+            f"./{binary} transfer {NETWORK} {selection} --from {id_} --to {id_ + 1} --amount 1"
+            for id_ in WALLET_ACCOUNTS
+        ]
+        with ThreadPoolExecutor(len(commands)) as pool:
+            list(pool.map(read_output, commands))
+
+
+def write_payout(row_count: int) -> None:
+    rows = (f"{100 + index},0.01,USD,row {index}\n" for index in range(row_count))
+    Path("payout.csv").write_text("to,amount,currency,reference\n" + "".join(rows))
+
+
+def begin_payout(stack: ExitStack) -> None:
+    """Pay a third of the rows, and kill the run that sends the others."""
+    write_payout(PAYOUT_ROW_COUNT // 3)
+    read_output(f"./old {PAYOUT_COMMAND}")
+    journal = Path("payout.payout-journal")
+    finished_bytes = journal.stat().st_size
+    write_payout(PAYOUT_ROW_COUNT)
+    payout = start_process(stack, "payout.log", f"./old {PAYOUT_COMMAND}")
+    wait_until("the payout's journal grows", lambda: journal.stat().st_size > finished_bytes)
+    payout.kill()
+
+
+def finish_payout() -> None:
+    """Finish the payout, repeat it without its journal, and check that each row is paid once."""
+    run_command(f"./new {PAYOUT_COMMAND}")
+    run_command(f"./new {PAYOUT_COMMAND} --journal other.payout-journal")
+    references = (row["reference"] for row in read_statement("new", PAYOUT_SENDER))
+    paid_rows = sorted(int(text.split()[1]) for text in references if text.startswith("row "))
+    if paid_rows != list(range(PAYOUT_ROW_COUNT)):
+        raise SystemExit(f"the payout of {PAYOUT_ROW_COUNT} rows has paid {paid_rows}")
 
 
 def get_head_height(api_url: str) -> int:
     return int(json.loads(fetch_body(f"{api_url}/v1/head"))["height"])
 
 
-def read_statements(binary: str, options: str = "") -> list[list[dict[str, str]]]:
-    """Return the rows of the first accounts' statements."""
-    commands = (f"./{binary} statement {NETWORK} --csv {options} {id_}" for id_ in range(16))
-    outputs = (subprocess.check_output(command.split(), text=True) for command in commands)
-    return [list(csv.DictReader(output.splitlines())) for output in outputs]
+def read_statement(binary: str, account: int, options: str = "") -> Statement:
+    output = read_output(f"./{binary} statement {NETWORK} --csv {options} {account}")
+    return list(csv.DictReader(output.splitlines()))
 
 
-def check_statements(old_statements: list[list[dict[str, str]]], old_height: int) -> None:
+def read_statements(binary: str, options: str = "") -> list[Statement]:
+    """Return the statements of the first accounts, and of the payout's sender."""
+    accounts = [*range(16), PAYOUT_SENDER]
+    with ThreadPoolExecutor(4) as pool:
+        return list(pool.map(lambda account: read_statement(binary, account, options), accounts))
+
+
+def check_statements(old_statements: list[Statement], old_height: int) -> None:
     """Check that the old rows are unchanged, and also begin the statements of the whole history."""
     if read_statements("new", f"--to-height {old_height}") != old_statements:
         raise SystemExit(f"the statements through height {old_height} have changed")
@@ -124,6 +221,14 @@ def check_statements(old_statements: list[list[dict[str, str]]], old_height: int
     if any(new[: len(old)] != old for old, new in zip(old_statements, statements, strict=True)):
         raise SystemExit("a statement across the activation differs from the earlier one")
     print(f"{sum(map(len, old_statements))} old rows of {sum(map(len, statements))} are unchanged")
+
+
+def count_earlier_credits(api_url: str, height: int) -> int:
+    """Return the number of credits that the chunks at `height` apply from earlier blocks."""
+    chunks = json.loads(fetch_body(f"{api_url}/v1/blocks/{height}"))["chunks"]
+    urls = (f"{api_url}/v1/shards/{chunk['shard']}/chunks/{height}" for chunk in chunks)
+    batches = (batch for url in urls for batch in json.loads(fetch_body(url))["applied_batches"])
+    return sum(len(batch["credits"]) for batch in batches)
 
 
 def check_blocks(api_url: str, version: int) -> None:
@@ -137,11 +242,16 @@ def check_blocks(api_url: str, version: int) -> None:
     ]
     if versions != [version - 1, version]:
         raise SystemExit(f"the blocks before and at height {first_height} have versions {versions}")
+    # The first block of an epoch has no chunks.
+    in_flight_count = count_earlier_credits(api_url, first_height + 1)
+    if not in_flight_count:
+        raise SystemExit(f"no credit was in flight at height {first_height}")
     gaps_ms = [after["timestamp_ms"] - before["timestamp_ms"] for before, after in pairwise(blocks)]
     print(
         f"{len(blocks)} blocks, version {version} from height {first_height}, mean interval "
         f"{sum(gaps_ms) / len(gaps_ms):.0f} ms, longest {max(gaps_ms)} ms, "
-        f"{sum(block['round'] > 0 for block in blocks)} in a later round"
+        f"{sum(block['round'] > 0 for block in blocks)} in a later round, "
+        f"{in_flight_count} credits in flight at the activation"
     )
 
 
@@ -149,7 +259,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--dir", type=Path, required=True, help="a new directory for all files")
     parser.add_argument("--base-port", default=0, help="first port of the network")
-    parser.add_argument("--rate", default=500, help="transfers per second")
+    parser.add_argument("--rate", default=500, type=int, help="transfers per second")
     parser.add_argument("--seconds", default=240, help="duration of the load")
     parser.add_argument("previous_binary", type=Path, help="basalt of the previous release")
     options = parser.parse_args()
@@ -160,29 +270,32 @@ def main() -> None:
     build_binary("basalt", "new")
     build_binary("basalt-check", "basalt-check")
     with ExitStack() as stack:
-        localnet = (
-            f"./old localnet --dir net --base-port {options.base_port} {START_OPTIONS['old']}"
-        )
+        observer = "--observers 1 --observer-shards all"
+        localnet = f"./old localnet --dir net --base-port {options.base_port} {observer}"
         start_process(stack, "localnet.log", localnet)
         wait_until("the network runs", Path("net/network.json").exists)
         nodes = json.loads(Path("net/network.json").read_bytes())["nodes"]
-        arguments = f"--rate {options.rate} --seconds {options.seconds} --history history.jsonl"
-        load = start_process(stack, "load.log", f"./new load {NETWORK} {arguments} --report r.json")
+        schedule = (
+            f"--partition {LOAD_PARTITION} --rate {2 * options.rate} --seconds {options.seconds}"
+        )
+        outputs = "--checked-balances 0 --history history.jsonl --report r.json"
+        load = start_process(stack, "load.log", f"./new load {NETWORK} {schedule} {outputs}")
         api_url = nodes[0]["api_url"]
-        wait_until("the load has history", lambda: get_head_height(api_url) >= 30)
-        old_height = get_head_height(api_url)
-        old_statements = read_statements("old", f"--to-height {old_height}")
-        upgrade_network(stack, nodes, NEXT_VERSION)
+        wait_until("the load has history", lambda: get_head_height(api_url) >= 15)
+        begin_payout(stack)
+        run_command(f"./old snapshot export {NETWORK} --dir backup")
+        upgrade_network(stack, nodes)
         if load.poll() is not None:
             raise SystemExit("the load ended before the upgrade; raise --seconds")
+        finish_payout()
         load.wait()
         report = json.loads(Path("r.json").read_bytes())
         print({name: report[name] for name in ("credited", "credit_ms", "chunk_inclusion_rate")})
         if load.returncode or report["credited"] != report["scheduled"]:
             raise SystemExit(f"the load has failed; see {directory / 'load.log'}")
         check_blocks(api_url, NEXT_VERSION)
-        check_statements(old_statements, old_height)
-        run_command(f"./basalt-check {NETWORK} --history history.jsonl --complete-for 0/1")
+        history = f"--history history.jsonl --complete-for {LOAD_PARTITION}"
+        run_command(f"./basalt-check {NETWORK} {history}")
         run_command(f"./new audit {NETWORK}")
 
 
