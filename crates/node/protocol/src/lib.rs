@@ -23,6 +23,7 @@ pub use basalt_history::{
     HistoryCopy, HistoryKind, HistoryRecords, HistoryRequest, HistoryStatus,
     MIN_ENDORSED_RETENTION_BLOCKS,
 };
+pub use basalt_kernel::{Lane, Now};
 pub use chunk::{
     Manifest, PartLayout, PartRoles, PayloadFormat, PayloadId, Route, WitnessPart, decode_witness,
     encode_witness, initialize_coding_tables,
@@ -32,9 +33,9 @@ pub use consensus::write_ahead::{load_epochs, load_head, reset_vote_record};
 pub use context::config::{ProtocolConfig, RetentionError};
 pub use context::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
 pub use context::interface::{
-    Action, Input, NodeSetup, Now, RequestId, Role, ShardView, SharedShardView,
+    Action, Input, NodeSetup, RequestId, Role, ShardView, SharedShardView,
 };
-pub use context::job::{Completion, Job, Lane};
+pub use context::job::{Completion, Job};
 pub use node::Node;
 pub use peer::message::{
     HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, RelayRole, Request,

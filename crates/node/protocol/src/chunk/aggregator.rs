@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use basalt_chain::{Committee, Prefix};
+use basalt_kernel::HeightJob;
 use basalt_types::{
     AggregateSignature, ChunkHeader, Hash, IncludedChunk, ShardId, SignatureShare, SigningPayload,
     ValidatorId,
@@ -13,7 +14,7 @@ use basalt_types::{
 
 use super::{ChunkHeight, ChunkJobResult, ProposalState, certificate_sender::CertificateSender};
 use crate::consensus::tally::{Aggregation, Tally};
-use crate::context::{Context, job::HeightJob};
+use crate::context::Context;
 use crate::{HeightStep, OmissionCause};
 
 struct AnnouncedChunk {

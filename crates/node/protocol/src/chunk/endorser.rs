@@ -1,9 +1,10 @@
 //! Storing and endorsing the valid chunks of this node's committees.
 
+use basalt_kernel::Identity;
 use basalt_store::Store;
 use basalt_types::{Chunk, ChunkPointer, ShardId, SignatureShare, SigningPayload};
 
-use crate::context::{Context, height_context::Identity, job::JobResult};
+use crate::context::{Context, job::JobResult};
 use crate::{HeightMessage, HeightStep, Lane, Message};
 
 /// An endorsement that may be sent once its chunk is on disk.

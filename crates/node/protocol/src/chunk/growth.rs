@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use basalt_chain::{Committee, Duties};
+use basalt_kernel::Timers;
 use basalt_types::{ShardId, ValidatorId};
 
 use super::recipients::{Recipients, draw_longest_committee};
 use super::{ChunkHeight, aggregator::Aggregator};
-use crate::context::timers::Timers;
 
 /// The number of times that one chunk's committee may grow.
 pub(super) const MAX_GROWTH_COUNT: u8 = 2;

@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use basalt_chain::{ChainHead, Duties};
+use basalt_kernel::HeightJob;
 use basalt_types::{Block, Height, MAX_INCLUSION_DELAY_BLOCKS, ShardId, ValidatorId};
 
 use super::ChunkJobResult;
-use crate::context::job::{HeightJob, JobResult};
+use crate::context::job::JobResult;
 use crate::context::{Context, height_context::HeightContext};
 use crate::{HeightMessage, Message};
 
@@ -89,9 +90,7 @@ impl ChunkHeight {
         context.outbox.spawn_expiring_job(
             job,
             move || !is_open[shard.as_index()].load(Ordering::Relaxed),
-            move || {
-                work().map_or(JobResult::Expired, |result| JobResult::Chunk(height, shard, result))
-            },
+            move || work().map(|result| JobResult::Chunk(height, shard, result)),
         );
     }
 }

@@ -13,7 +13,7 @@ use super::producer::{Producer, Stage};
 use super::validation::WitnessValidator;
 use super::{ChunkHeight, ChunkSource, ProposalState, progress::Progress};
 use crate::consensus::tally::Aggregation;
-use crate::context::{Context, outbox::Outbox};
+use crate::context::{Context, Outbox};
 use crate::{Event, HeightMessage, HeightStep, WitnessPart};
 
 /// The result of a job for one chunk.

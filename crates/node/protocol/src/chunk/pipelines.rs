@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::{ops::RangeInclusive, time::Duration};
 
+use basalt_kernel::Timers;
 use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
 
 use super::ChunkSource;
@@ -14,7 +15,7 @@ use super::progress::{Decision, EVIDENCE_TIMEOUT_MS};
 use super::recipients::{Recipients, ping_suspects};
 use super::takeover::{ProducerPings, poll_takeover};
 use crate::HeightMessage;
-use crate::context::{Context, outbox::Outbox, timers::Timers};
+use crate::context::{Context, Outbox};
 
 /// Keeps a node that applies many blocks at once from pinging for each of them.
 const MIN_PING_INTERVAL_MS: u32 = 400;

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use basalt_kernel::{HeightJob, Identity};
 use basalt_runtime::{BuiltChunk, ChunkContext, ShardState, VerifiedBatch, build_chunk};
 use basalt_types::ShardId;
 
 use super::dissemination::{RelayAllowance, choose_layout};
 use super::{BuildInput, ChunkHeight, ChunkJobResult, ChunkSource};
 use super::{planner::Plan, recipients::Recipients};
-use crate::context::{Context, height_context::Identity, job::HeightJob};
+use crate::context::Context;
 use crate::{
     Manifest, PayloadFormat, ProtocolConfig, SharedShardView, WitnessPart, encode_witness,
 };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use basalt_kernel::Timers;
 use basalt_runtime::BuildError;
 use basalt_types::{IncludedChunk, ShardId};
 
@@ -11,7 +12,7 @@ use super::planner::COMPETING_BUDGET_DIVISOR;
 use super::preparation::{PreparedChunk, start_build};
 use super::{ChunkHeight, ChunkSource, progress::Decision, sent_chunk::SentChunk};
 use crate::OmissionCause;
-use crate::context::{Context, timers::Timers};
+use crate::context::Context;
 
 const REBUILD_DELAY_MS: u32 = 40;
 

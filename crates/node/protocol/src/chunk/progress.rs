@@ -21,12 +21,13 @@
 use std::time::Duration;
 
 use basalt_chain::BlockError;
+use basalt_kernel::HeightJob;
 use basalt_types::{
     Hash, IncludedChunk, ShardId, SigningPayload, ValidatorId, bls::AggregateClaim,
 };
 
 use super::{ChunkHeight, ChunkJobResult};
-use crate::context::{Context, job::HeightJob};
+use crate::context::Context;
 
 /// How long after the start of its height a producer waits for the endorsements of its predecessor.
 pub(super) const EVIDENCE_TIMEOUT_MS: u32 = 250;

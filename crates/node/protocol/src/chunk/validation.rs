@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use basalt_kernel::{HeightJob, Identity};
 use basalt_runtime::{ChunkContext, validate_witness};
 use basalt_types::ShardId;
 use bytes::Bytes;
 
 use super::{ChunkHeight, ChunkJobResult, endorser::ValidatedChunk};
 use crate::context::Context;
-use crate::context::height_context::Identity;
-use crate::context::job::HeightJob;
 use crate::{Lane, Manifest, decode_witness};
 
 /// Validates one witness of each producer of one height.

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use basalt_kernel::HeightJob;
 use basalt_types::ed25519::find_invalid_indexes;
 use basalt_types::{Height, IncludedChunk, ShardId, ValidatorId, bls::AggregateClaim};
 
 use super::AcknowledgementPool;
 use crate::context::Context;
 use crate::context::height_context::HeightContext;
-use crate::context::job::{HeightJob, HeightJobResult};
+use crate::context::job::HeightJobResult;
 
 /// Larger batches save little, and smaller ones spread over more threads.
 const MAX_BATCH_CERTIFICATES: usize = 8;

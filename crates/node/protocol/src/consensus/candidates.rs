@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
+use basalt_kernel::HeightJob;
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
 use crate::context::Context;
-use crate::context::job::{HeightJob, HeightJobResult};
+use crate::context::job::HeightJobResult;
 use crate::{HeightMessage, HeightStep, Lane, peer::retry::Retry};
 
 /// A certificate often overtakes the proposal, which takes two hops.

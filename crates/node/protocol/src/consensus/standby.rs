@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use crate::context::{height_context::HeightContext, timers::Timers};
+use basalt_kernel::Timers;
+
+use crate::context::height_context::HeightContext;
 
 /// The validators on standby hold at most the total stake divided by this.
 const STANDBY_STAKE_DIVISOR: u64 = 16;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use basalt_kernel::HeightJob;
 use basalt_types::bls::{AggregateClaim, ValidatorScheme};
 use basalt_types::ed25519::find_invalid_indexes;
 use basalt_types::{
@@ -10,7 +11,7 @@ use basalt_types::{
 
 use crate::context::Context;
 use crate::context::height_context::HeightContext;
-use crate::context::job::{HeightJob, HeightJobResult};
+use crate::context::job::HeightJobResult;
 
 #[derive(Clone, Copy)]
 struct WeightedShare {

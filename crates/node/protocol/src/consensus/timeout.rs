@@ -14,11 +14,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use basalt_kernel::Timers;
 use basalt_types::{Round, ValidatorId, VoteKind};
 
 use super::{Consensus, get_collectors, sign_vote, write_ahead::WriteAhead};
 use crate::HeightMessage;
-use crate::context::{Context, height_context::HeightContext, timers::Timers};
+use crate::context::{Context, height_context::HeightContext};
 
 /// Time from the moment a proposal is due until a round without one times out.
 const PROPOSAL_TIMEOUT_MS: u32 = 400;

@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
+use basalt_kernel::Timers;
 use basalt_store::{Store, StoreError};
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{
@@ -14,7 +15,7 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::context::height_context::HeightContext;
-use crate::context::{job::JobResult, timers::Timers};
+use crate::context::job::JobResult;
 use crate::{HeightMessage, Lane, Message, Voter, context::Context};
 
 /// With this many unwritten blocks, the node stops advancing its head.

@@ -177,7 +177,7 @@ impl Context {
         if duties.validators().epoch() != self.chain.head.validators().epoch() {
             self.outbox.spawn_job(Lane::Background, "prepare_epoch", move |_| {
                 let _ = (duties.validators().scheme(), duties.get_quorum_table());
-                Ok(JobResult::Expired)
+                Ok(JobResult::EpochPrepared)
             });
         }
     }

@@ -3,31 +3,14 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use basalt_chain::{ChainHead, Duties};
-use basalt_types::bls::ShareSigner;
-use basalt_types::{
-    ChainSpec, FinalizedBlock, Height, PeerId, SecretKey, ShardId, SignatureShare, SigningDomain,
-    SigningPayload, ValidatorId, ValidatorSet,
-};
+use basalt_kernel::Identity;
+use basalt_types::{ChainSpec, FinalizedBlock, Height, PeerId, ShardId, ValidatorId, ValidatorSet};
 
 use crate::chunk::EndorsementHistory;
 use crate::{NodeSetup, ProtocolConfig, Role};
 
 /// Number of finalized blocks kept in memory.
 pub(crate) const RECENT_BLOCK_COUNT: usize = 16;
-
-/// A validator's id and keys.
-pub(crate) struct Identity {
-    pub id: ValidatorId,
-    pub network_key: SecretKey,
-    consensus_key: Arc<dyn ShareSigner>,
-    domain: SigningDomain,
-}
-
-impl Identity {
-    pub fn sign_payload(&self, payload: SigningPayload) -> SignatureShare {
-        self.consensus_key.sign_share(&payload.compute_digest(&self.domain))
-    }
-}
 
 /// A finalized block with the duties of its height.
 pub(crate) struct RecentBlock {
@@ -58,7 +41,7 @@ impl HeightContext {
             Role::Validator { id, consensus_key, network_key } => {
                 let keys = [(consensus_key, network_key)].into_iter().chain(setup.other_keys);
                 keys.map(|(consensus_key, network_key)| {
-                    Arc::new(Identity { id, network_key, consensus_key, domain })
+                    Arc::new(Identity::new(id, network_key, consensus_key, domain))
                 })
                 .collect()
             }

@@ -11,16 +11,8 @@ use basalt_types::{
 };
 use parking_lot::RwLock;
 
+use super::job::JobResult;
 use crate::{Completion, Event, Job, Message, ProtocolConfig};
-
-/// The time at which an input is handled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Now {
-    /// Time since an arbitrary origin. It never decreases, and every deadline refers to it.
-    pub monotonic: Duration,
-    /// The wall clock. It affects only when heights start and which timestamps blocks carry.
-    pub unix_ms: u64,
-}
 
 /// What a node is to the network.
 #[derive(Clone)]
@@ -105,6 +97,24 @@ pub enum Action {
     ReadBarrier { request: RequestId, height: Option<Height> },
     /// Pass the event to indexes, metrics and logs.
     Report(Event),
+}
+
+impl basalt_kernel::Effect for Action {
+    type Message = Message;
+    type Event = Event;
+    type JobResult = JobResult;
+
+    fn from_message(recipients: Vec<PeerId>, message: Message, expires_at: Duration) -> Self {
+        Self::Send { recipients, message, expires_at }
+    }
+
+    fn from_job(job: Job) -> Self {
+        Self::Run(job)
+    }
+
+    fn from_event(event: Event) -> Self {
+        Self::Report(event)
+    }
 }
 
 /// A shard's state as of a finalized block.

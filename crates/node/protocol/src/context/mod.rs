@@ -6,29 +6,31 @@ pub(crate) mod event;
 pub(crate) mod height_context;
 pub(crate) mod interface;
 pub(crate) mod job;
-pub(crate) mod outbox;
-pub(crate) mod timers;
 
 use std::{sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
+use basalt_kernel::{PeerTable, Timers};
 use basalt_types::{FinalizedBlock, PeerId, ValidatorId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use self::{height_context::HeightContext, outbox::Outbox, timers::Timers};
-use crate::peer::{peers::PeerTable, time_guard::TimeGuard};
+use self::height_context::HeightContext;
+use crate::peer::{relay_history::RelayHistory, time_guard::TimeGuard};
 use crate::{Event, HeightMessage, HeightStep, Message, NodeSetup, Now, Priority};
 
 /// A witness part that has not left after this time is dropped, and a member that needs it pulls.
 const PART_LIFETIME_MS: u32 = 1500;
 const MESSAGE_LIFETIME_MS: u32 = 3000;
 
+pub(crate) type Outbox = basalt_kernel::Outbox<crate::Action>;
+
 pub(crate) struct Context {
     pub chain: HeightContext,
     pub timers: Timers,
     pub outbox: Outbox,
     pub peers: PeerTable,
+    pub relay_history: RelayHistory,
     pub time_guard: TimeGuard,
     epochs: epochs::Epochs,
     pub rng: ChaCha8Rng,
@@ -47,7 +49,8 @@ impl Context {
         Self {
             timers: Timers::new(now, chain.spec.parameters().block_interval_ms),
             outbox: Outbox::new(chain.find_own_id().map(PeerId::from), chain.height()),
-            peers: PeerTable::new(&chain.head),
+            peers: PeerTable::new(chain.head.following_duties().validators()),
+            relay_history: RelayHistory::default(),
             epochs: Default::default(),
             chain,
             time_guard: TimeGuard::default(),
@@ -61,7 +64,7 @@ impl Context {
     pub fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
         self.chain.advance_head(finalized, head);
         self.outbox.set_height(self.chain.height());
-        self.peers.pings.add_validators(&self.chain.head);
+        self.peers.pings.add_validators(self.chain.head.following_duties().validators());
         self.report_latest_epoch();
         self.prepare_next_epoch();
         self.forward_change();

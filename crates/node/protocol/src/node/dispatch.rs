@@ -21,7 +21,11 @@ impl Node {
             Input::Timeout => {}
             Input::SubmitChange(signed) => context.handle_change(None, signed),
             Input::SetObservers(observers) => context.observers = observers,
-            Input::JobFinished(completion) => self.dispatch_job_result(*completion.0),
+            Input::JobFinished(completion) => {
+                if let Some(result) = completion.into_result() {
+                    self.dispatch_job_result(result)
+                }
+            }
             Input::Submit { request, shard, transactions } => {
                 let is_ready = context.chain.validator_id().is_some()
                     && self.recovery.is_caught_up(&context.chain)
@@ -55,7 +59,7 @@ impl Node {
 
     pub(crate) fn dispatch_message(&mut self, peer: PeerId, message: Message) {
         let context = &mut self.context;
-        if self.recovery.is_halted || context.peers.is_ignored(&context.timers, peer, &message) {
+        if self.recovery.is_halted || context.is_ignored(peer, &message) {
             return;
         }
         // A node that is behind syncs from later validators, and retired ones serve what they store.

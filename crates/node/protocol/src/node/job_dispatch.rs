@@ -43,7 +43,7 @@ impl Node {
             JobResult::RestartNoticeVerified { from, result } => {
                 self.recovery.finish_notice_verification(context, from, result)
             }
-            JobResult::ConflictWritten | JobResult::ReleaseWritten | JobResult::Expired => {}
+            JobResult::EpochPrepared | JobResult::ConflictWritten | JobResult::ReleaseWritten => {}
             JobResult::StorePruned(departed) => self.retention.finish_pruning(context, departed),
         }
     }

@@ -9,6 +9,7 @@ pub(crate) mod shards;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
+use basalt_kernel::StallDetector;
 use basalt_store::{Store, StoreError};
 use basalt_types::{
     FinalizedBlock, Height, RestartNotice, Round, ShardId, SignatureShare, SigningPayload,
@@ -28,9 +29,11 @@ use crate::slices::Slices;
 use crate::sync::handover::Handover;
 use crate::{
     Action, Event, HaltCause, HeightMessage, HeightStep, Input, Message, NodeSetup, NodeStatus,
-    Now, Role, SharedShardView, VotingState, context::Context, node::early_messages::EarlyMessages,
-    peer::stall_detector::StallDetector, replica::Replica, sync::backfill::Backfill,
-    sync::block_sync::BlockSync, sync::retention::Retention, sync::server::Server,
+    Now, Role, SharedShardView, VotingState,
+    context::Context,
+    node::early_messages::EarlyMessages,
+    replica::Replica,
+    sync::{backfill::Backfill, block_sync::BlockSync, retention::Retention, server::Server},
 };
 
 /// The node is polled at least this often.

@@ -10,5 +10,4 @@ pub(crate) mod quota;
 pub(crate) mod relay_history;
 pub(crate) mod retry;
 mod sources;
-pub(crate) mod stall_detector;
 pub(crate) mod time_guard;

@@ -1,71 +1,14 @@
 //! Bans, and the choice of peers to ask for data.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::{cmp::Reverse, time::Duration};
+use std::cmp::Reverse;
 
-use basalt_chain::ChainHead;
 use basalt_types::{Height, PeerId, ShardId, ValidatorId, iter_inclusion_heights};
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{pings::Pings, quota::Quotas, relay_history::RelayHistory};
-use crate::context::timers::Timers;
 use crate::{Event, HeightMessage, Message, SafetyMessage, context::Context};
 
-const BAN_MS: u32 = 600_000;
 /// Number of random validators asked at once for a chunk whose endorsers are unknown.
 const SEARCH_WIDTH: usize = 3;
-
-/// What this node has observed of its peers itself.
-pub(crate) struct PeerTable {
-    pub pings: Pings,
-    pub quotas: Quotas,
-    pub relays: RelayHistory,
-    banned_until: BTreeMap<PeerId, Duration>,
-    /// Validators that have sent an invalid signature share.
-    pub invalid_signers: BTreeSet<PeerId>,
-    /// Validators that have answered a head query. An observer may be refused by all others.
-    pub responders: BTreeSet<ValidatorId>,
-}
-
-impl PeerTable {
-    pub fn new(head: &ChainHead) -> Self {
-        let mut pings = Pings::default();
-        pings.add_validators(head);
-        Self {
-            pings,
-            quotas: Quotas::default(),
-            relays: RelayHistory::default(),
-            banned_until: BTreeMap::new(),
-            invalid_signers: BTreeSet::new(),
-            responders: BTreeSet::new(),
-        }
-    }
-
-    /// Forgets the misbehavior of `validator`, whose previous key may have been stolen.
-    pub fn lift_ban(&mut self, validator: ValidatorId) {
-        self.banned_until.remove(&validator.into());
-        self.invalid_signers.remove(&validator.into());
-    }
-
-    pub fn is_banned(&self, timers: &Timers, peer: PeerId) -> bool {
-        self.banned_until.get(&peer).is_some_and(|&until| until > timers.now())
-    }
-
-    /// Returns whether `message` is dropped because of a ban. Endorsements still count unless the
-    /// peer has sent an invalid share, because a small committee needs nearly all of its seats.
-    /// The messages that reveal a fork pass too, because its branches ban each other.
-    pub fn is_ignored(&self, timers: &Timers, peer: PeerId, message: &Message) -> bool {
-        if let Message::Safety(
-            SafetyMessage::Check { .. } | SafetyMessage::Head(_) | SafetyMessage::Conflict(_),
-        ) = message
-        {
-            return false;
-        }
-        let is_endorsement =
-            matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { .. }));
-        self.is_banned(timers, peer) && (!is_endorsement || self.invalid_signers.contains(&peer))
-    }
-}
 
 /// Removes the other candidates, unless none is preferred.
 pub(crate) fn prefer_candidates(
@@ -78,13 +21,29 @@ pub(crate) fn prefer_candidates(
 }
 
 impl Context {
+    /// Returns whether `message` is dropped because of a ban. Endorsements still count unless the
+    /// peer has sent an invalid share, because a small committee needs nearly all of its seats.
+    /// The messages that reveal a fork pass too, because its branches ban each other.
+    pub fn is_ignored(&self, peer: PeerId, message: &Message) -> bool {
+        if let Message::Safety(
+            SafetyMessage::Check { .. } | SafetyMessage::Head(_) | SafetyMessage::Conflict(_),
+        ) = message
+        {
+            return false;
+        }
+        let is_endorsement =
+            matches!(message, Message::AtHeight(_, HeightMessage::Endorsement { .. }));
+        self.peers.is_banned(&self.timers, peer)
+            && (!is_endorsement || self.peers.invalid_signers.contains(&peer))
+    }
+
     /// Ignores `peer` for a while. `reason` must be impossible for an honest node.
     pub fn ban_peer(&mut self, peer: impl Into<PeerId>, reason: impl ToString) {
         let peer = peer.into();
         if !self.peers.is_banned(&self.timers, peer)
             && self.chain.validator_id().map(PeerId::from) != Some(peer)
         {
-            self.peers.banned_until.insert(peer, self.timers.compute_deadline(BAN_MS));
+            self.peers.ban_peer(&self.timers, peer);
             self.outbox.report_event(Event::PeerBanned { peer, reason: reason.to_string() });
         }
     }

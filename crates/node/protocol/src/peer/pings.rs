@@ -1,12 +1,7 @@
-//! Measures the round trip to every other validator, and its wall clock.
-//!
-//! Validators are pinged in rotation rather than sampled, because two nodes compute the same median
-//! clock only from the same set of clocks. A reply holds the peer's uncorrected wall clock, so no
-//! estimate feeds into another.
+//! Sends the pings and handles the replies that [`basalt_kernel::Pings`] records.
 
 use std::time::Duration;
 
-use basalt_chain::ChainHead;
 use basalt_types::{Height, ValidatorId};
 use rand::RngExt;
 
@@ -15,123 +10,8 @@ use crate::{Message, context::Context};
 const INTERVAL_MS: u32 = 1000;
 /// Time from the start of a height to its pings, which then do not queue behind witness parts.
 const PHASE_MS: u32 = 700;
-/// The rate while replies confirm what the node knows, and that after one that did not.
-const STEADY_PINGS_PER_INTERVAL: usize = 1;
-const PINGS_PER_INTERVAL: usize = 8;
-/// A reply that moves a clock or lowers a latency by this much suggests that others have changed too.
-const CLOCK_CHANGE_MS: u64 = 20;
-const LATENCY_CHANGE_MS: u32 = 150;
 /// A peer whose head is further behind cannot propose.
 const MAX_READY_LAG_BLOCKS: u64 = 2;
-/// A responsive peer has replied this recently, and this quickly.
-const MAX_RESPONSIVE_AGE_MS: u32 = 2000;
-const MAX_RESPONSIVE_LATENCY_MS: u32 = 240;
-/// The rate until one rotation after a quorum's clocks have become known, and while the node
-/// awaits the time claims in the replies.
-const INITIAL_PINGS_PER_INTERVAL: usize = 64;
-/// The clock of a peer that has not replied for this long no longer counts.
-const REPLY_TIMEOUT_MS: u32 = 3000;
-/// Peers whose latencies fall into one class of this width count as equally fast, so that small
-/// differences do not concentrate the load on a few.
-const LATENCY_CLASS_MS: u32 = 50;
-/// Two clocks are assumed to drift apart by at most one part in this many.
-const DRIFT_DIVISOR: u32 = 5000;
-
-/// The result of one exchange.
-#[derive(Clone, Copy)]
-struct Sample {
-    sent_at: Duration,
-    round_trip: Duration,
-    /// The peer's wall clock at monotonic time 0, if both directions took equally long.
-    origin_ms: u64,
-}
-
-impl Sample {
-    /// Returns whether queueing explains why `newer` differs, and outweighs the drift since.
-    fn is_more_accurate(&self, newer: &Self) -> bool {
-        let change = Duration::from_millis(self.origin_ms.abs_diff(newer.origin_ms));
-        let drift = (newer.sent_at - self.sent_at) / DRIFT_DIVISOR;
-        newer.round_trip > self.round_trip + change + drift
-    }
-
-    /// Returns whether the clocks differ by more than the queueing in either sample explains.
-    fn has_other_clock(&self, other: &Self) -> bool {
-        let queueing_ms = self.round_trip.abs_diff(other.round_trip).as_millis() as u64;
-        self.origin_ms.abs_diff(other.origin_ms) >= CLOCK_CHANGE_MS + queueing_ms
-    }
-}
-
-/// What a peer said of itself in a `Pong`.
-#[derive(Clone, Copy)]
-pub(crate) struct Reply {
-    pub received_at: Duration,
-    pub can_propose: bool,
-}
-
-#[derive(Clone, Default)]
-struct PeerTiming {
-    sample: Option<Sample>,
-    latest_round_trip: Duration,
-    latest_reply: Option<Reply>,
-    /// The nonce and send time of the latest ping, until its reply arrives.
-    pending_ping: Option<(u64, Duration)>,
-    /// The send time of the first ping after the latest reply.
-    unanswered_since: Option<Duration>,
-    /// The nonce of that ping. A later ping replaces it in `pending_ping`.
-    first_nonce: u64,
-    /// If it was answered after its replacement: its round trip, and the pending ping's send time.
-    replaced_reply: Option<(Duration, Duration)>,
-}
-
-#[derive(Default)]
-pub(crate) struct Pings {
-    /// Indexed by validator id.
-    peers: Vec<PeerTiming>,
-    next_send_time: Duration,
-    /// Number of pings that the rotation has sent, and the count at which its initial rate ends.
-    sent_count: usize,
-    initial_rate_end: usize,
-    /// Whether a reply since the last interval differed from the peer's previous one.
-    has_seen_change: bool,
-}
-
-impl Pings {
-    /// Adds entries for the new ids of the heights after `head`.
-    pub fn add_validators(&mut self, head: &ChainHead) {
-        self.peers
-            .resize(head.following_duties().validators().validator_count(), PeerTiming::default());
-    }
-
-    pub fn get_latest_reply(&self, peer: ValidatorId) -> Option<Reply> {
-        self.peers[peer.as_index()].latest_reply
-    }
-
-    pub fn has_pending_ping(&self, peer: ValidatorId) -> bool {
-        self.peers[peer.as_index()].pending_ping.is_some()
-    }
-
-    pub fn is_pending_nonce(&self, peer: ValidatorId, nonce: u64) -> bool {
-        self.peers[peer.as_index()].pending_ping.is_some_and(|ping| ping.0 == nonce)
-    }
-
-    /// Returns when the first ping after the latest reply of `peer` was sent.
-    pub fn get_unanswered_since(&self, peer: ValidatorId) -> Option<Duration> {
-        self.peers[peer.as_index()].unanswered_since
-    }
-
-    /// Returns the latest round trip to `peer`, or the age of an unanswered ping if that is longer.
-    pub fn get_latency(&self, peer: ValidatorId, now: Duration) -> Duration {
-        let timing = &self.peers[peer.as_index()];
-        timing.latest_round_trip.max(now - timing.unanswered_since.unwrap_or(now))
-    }
-
-    /// Returns the latency that a reply to a replaced ping shows. [`Self::get_latency`] counts that
-    /// ping as unanswered, and so can be almost twice the round trip.
-    pub fn get_replaced_latency(&self, peer: ValidatorId, now: Duration) -> Option<Duration> {
-        let (round_trip, unanswered_since) = self.peers[peer.as_index()].replaced_reply?;
-        Some(round_trip.max(now - unanswered_since))
-    }
-}
 
 impl Context {
     /// Sends the pings of this interval, if they are due. They continue while the chain is halted.
@@ -147,38 +27,16 @@ impl Context {
             + interval.mul_f64(elapsed.div_duration_f64(interval).ceil());
         self.timers.arm_timer(self.peers.pings.next_send_time);
 
-        let (own_id, ids) =
-            (self.chain.identity().id, self.chain.head.validators().iter_validators());
-        let rotation = Vec::from_iter(
-            ids.clone().filter(|&id| id > own_id).chain(ids.filter(|&id| id < own_id)),
-        );
-        let peer_count = rotation.len();
-        let known = self.iter_peer_clocks().map(|(peer, _)| peer).chain([own_id]);
-        if self.chain.head.validators().sum_stake(known)
-            < self.chain.head.validators().quorum_stake()
-        {
-            self.peers.pings.initial_rate_end = self.peers.pings.sent_count + peer_count;
-        }
-        let is_initial = self.peers.pings.sent_count < self.peers.pings.initial_rate_end
-            || self.is_awaiting_time_step();
-        let ping_count = match (is_initial, std::mem::take(&mut self.peers.pings.has_seen_change)) {
-            (true, _) => INITIAL_PINGS_PER_INTERVAL,
-            (false, true) => PINGS_PER_INTERVAL,
-            (false, false) => STEADY_PINGS_PER_INTERVAL,
-        };
-        for _ in 0..ping_count.min(peer_count) {
-            self.send_ping(rotation[self.peers.pings.sent_count % peer_count]);
-            self.peers.pings.sent_count += 1;
+        let (own_id, validators) = (self.chain.identity().id, self.chain.head.validators());
+        let is_urgent = self.is_awaiting_time_step();
+        for peer in self.peers.pings.select_targets(&self.timers, validators, own_id, is_urgent) {
+            self.send_ping(peer);
         }
     }
 
     pub fn send_ping(&mut self, peer: ValidatorId) {
-        // A peer that could predict the nonce could reply early and appear nearer than it is.
-        let (nonce, timing) = (self.rng.random(), &mut self.peers.pings.peers[peer.as_index()]);
-        timing.pending_ping = Some((nonce, self.timers.now()));
-        if timing.unanswered_since.is_none() {
-            (timing.unanswered_since, timing.first_nonce) = (Some(self.timers.now()), nonce);
-        }
+        let nonce = self.rng.random();
+        self.peers.pings.record_ping(&self.timers, peer, nonce);
         self.send([peer], Message::Ping { nonce });
     }
 
@@ -189,56 +47,20 @@ impl Context {
         unix_ms: u64,
         ready_height: Option<Height>,
     ) {
-        let latency = self.peers.pings.get_latency(from, self.timers.now());
         let can_propose = ready_height.is_some_and(|height| {
             height.saturating_add(MAX_READY_LAG_BLOCKS) >= self.chain.head.height()
         });
-        let timing = &mut self.peers.pings.peers[from.as_index()];
-        let Some((_, sent_at)) = timing.pending_ping.take_if(|ping| ping.0 == nonce) else {
-            if nonce == timing.first_nonce
-                && let Some(first_sent_at) = timing.unanswered_since
-                && let Some((_, pending_sent_at)) = timing.pending_ping
-            {
-                let round_trip = self.timers.now() - first_sent_at;
-                timing.replaced_reply.get_or_insert((round_trip, pending_sent_at));
-            }
-            return;
-        };
-        let round_trip = self.timers.now() - sent_at;
-        let origin_ms = unix_ms.saturating_sub((sent_at + round_trip / 2).as_millis() as u64);
-        let sample = Sample { sent_at, round_trip, origin_ms };
-        let sample = timing.sample.filter(|old| old.is_more_accurate(&sample)).unwrap_or(sample);
-        let previous = timing.sample.replace(sample);
-        (timing.latest_round_trip, timing.unanswered_since) = (round_trip, None);
-        timing.replaced_reply = None;
-        timing.latest_reply = Some(Reply { received_at: self.timers.now(), can_propose });
-        self.peers.pings.has_seen_change |= latency
-            >= round_trip + self.timers.scale_ms(LATENCY_CHANGE_MS)
-            || previous.is_none_or(|previous| previous.has_other_clock(&sample));
+        self.peers.pings.record_reply(&self.timers, from, nonce, unix_ms, can_propose);
     }
 
-    /// Returns whether `peer` has just answered a ping quickly, as a voter that follows the chain.
+    /// See [`basalt_kernel::Pings::is_responsive`].
     pub fn is_responsive(&self, peer: ValidatorId) -> bool {
-        let (pings, timers) = (&self.peers.pings, &self.timers);
-        pings.get_latency(peer, timers.now()) < timers.scale_ms(MAX_RESPONSIVE_LATENCY_MS)
-            && pings.get_latest_reply(peer).is_some_and(|reply| {
-                reply.can_propose
-                    && !timers
-                        .has_passed(reply.received_at + timers.scale_ms(MAX_RESPONSIVE_AGE_MS))
-            })
-    }
-
-    /// Returns whether `peer` has answered none of the pings since one `timeout_ms` or more ago.
-    fn has_unanswered_ping(&self, peer: ValidatorId, timeout_ms: u32) -> bool {
-        let unanswered_since = self.peers.pings.peers[peer.as_index()].unanswered_since;
-        unanswered_since
-            .is_some_and(|since| self.timers.has_passed(since + self.timers.scale_ms(timeout_ms)))
+        self.peers.pings.is_responsive(&self.timers, peer)
     }
 
     /// Returns the round trip to `peer` without queueing, if it is known and routing may use it.
     pub fn get_round_trip(&self, peer: ValidatorId) -> Option<Duration> {
-        let sample = self.peers.pings.peers[peer.as_index()].sample?;
-        self.chain.config.route_by_round_trip.then_some(sample.round_trip)
+        self.peers.pings.get_round_trip(peer).filter(|_| self.chain.config.route_by_round_trip)
     }
 
     /// Returns a sort key that is lower for peers that reply sooner after `base_latency`.
@@ -246,46 +68,12 @@ impl Context {
         if !self.chain.config.route_by_round_trip {
             return 0;
         }
-        let latency =
-            self.peers.pings.get_latency(peer, self.timers.now()).saturating_sub(base_latency);
-        latency.div_duration_f64(self.timers.scale_ms(LATENCY_CLASS_MS)) as u32
+        self.peers.pings.get_latency_class(&self.timers, peer, base_latency)
     }
 
     /// Iterates over the peers that reply, each with the current value of its wall clock.
     pub fn iter_peer_clocks(&self) -> impl Iterator<Item = (ValidatorId, u64)> {
-        self.chain.head.validators().iter_validators().filter_map(move |peer| {
-            let timing = &self.peers.pings.peers[peer.as_index()];
-            let sample =
-                timing.sample.filter(|_| !self.has_unanswered_ping(peer, REPLY_TIMEOUT_MS))?;
-            Some((peer, sample.origin_ms.saturating_add(self.timers.now().as_millis() as u64)))
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn build_sample(sent_at_seconds: u64, round_trip_ms: u64, origin_ms: u64) -> Sample {
-        let sent_at = Duration::from_secs(sent_at_seconds);
-        Sample { sent_at, round_trip: Duration::from_millis(round_trip_ms), origin_ms }
-    }
-
-    #[test]
-    fn keeps_a_sample_only_while_queueing_explains_newer_ones() {
-        let sample = build_sample(0, 70, 5000);
-        assert!(sample.is_more_accurate(&build_sample(1, 110, 5020)));
-        assert!(!sample.is_more_accurate(&build_sample(1, 69, 5000)), "shorter round trip");
-        assert!(!sample.is_more_accurate(&build_sample(1, 110, 5041)), "the clock has jumped");
-        assert!(!sample.is_more_accurate(&build_sample(100, 110, 5020)), "it may have drifted");
-        assert!(!sample.is_more_accurate(&build_sample(1, 110, u64::MAX)));
-    }
-
-    #[test]
-    fn queueing_is_no_change_of_a_clock() {
-        let sample = build_sample(0, 170, 5050);
-        assert!(!sample.has_other_clock(&build_sample(1, 70, 5000)));
-        assert!(!sample.has_other_clock(&build_sample(1, 170, 5069)));
-        assert!(sample.has_other_clock(&build_sample(1, 170, 5070)));
+        let peers = self.chain.head.validators().iter_validators();
+        peers.filter_map(move |peer| Some((peer, self.peers.pings.find_clock(&self.timers, peer)?)))
     }
 }

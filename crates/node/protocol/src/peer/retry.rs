@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::context::timers::Timers;
+use basalt_kernel::Timers;
 
 /// The timeout grows by half of its first value per attempt, for this many attempts.
 const MAX_BACKOFF_STEPS: u32 = 4;

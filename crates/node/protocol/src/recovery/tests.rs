@@ -83,8 +83,8 @@ impl Fixture {
             match action {
                 Action::Send { message, .. } => self.sent_messages.push(message),
                 Action::Run(job) => {
-                    let result = *job.run(&self.store, Duration::ZERO).unwrap().0;
-                    if let JobResult::HeadCompared { from, comparison } = result {
+                    let result = job.run(&self.store, Duration::ZERO).unwrap().into_result();
+                    if let Some(JobResult::HeadCompared { from, comparison }) = result {
                         self.recovery.finish_comparison(&mut self.context, from, comparison);
                     }
                     self.poll_recovery();

@@ -7,11 +7,12 @@
 
 use std::time::Duration;
 
+use basalt_kernel::Timers;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{Feature, PeerId, ReceiptDelivery, ShardId};
 
 use crate::MulticastContent;
-use crate::context::{Context, timers::Timers};
+use crate::context::Context;
 
 /// A batch waits at most this long for those of other sources.
 const MAX_DELAY_MS: u32 = 20;

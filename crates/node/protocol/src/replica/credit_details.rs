@@ -12,7 +12,7 @@ use basalt_types::{
 
 use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
 use super::{batch_requests::request_batches, follower::get_shard_store};
-use crate::context::outbox::Outbox;
+use crate::context::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};
 

@@ -15,8 +15,8 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::header_chain::{HeaderChain, Link};
 use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
+use crate::context::Outbox;
 use crate::context::height_context::HeightContext;
-use crate::context::outbox::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{
     Event, Lane, Message, Request, ShardView, SharedShardView, context::Context, peer::retry::Retry,

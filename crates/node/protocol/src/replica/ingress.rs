@@ -11,13 +11,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, task::Poll, time::Duration};
 
+use basalt_kernel::Timers;
 use basalt_mempool::{AdmissionError, CheckedTransaction, Mempool, Origin};
 use basalt_runtime::VerifiedTransaction;
 use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
 use super::verification::{ClientRequest, Sender, Verification, Verifier, has_recent_state};
-use crate::context::timers::Timers;
 use crate::{Message, MulticastContent, RequestId, context::Context};
 
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.

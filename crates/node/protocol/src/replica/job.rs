@@ -8,7 +8,7 @@ use basalt_types::{CreditDetails, Height, PeerId, ShardId};
 
 use super::follower::{AppliedChunks, Position, get_shard_store};
 use super::{Replica, verification::Verification};
-use crate::context::{Context, job::JobResult, outbox::Outbox};
+use crate::context::{Context, Outbox, job::JobResult};
 use crate::{Event, Lane};
 
 /// The result of a job for one stored shard.

@@ -33,8 +33,8 @@ use self::{
     receipts::ReceiptPool,
     snapshots::Snapshots,
 };
+use crate::context::Outbox;
 use crate::context::height_context::HeightContext;
-use crate::context::outbox::Outbox;
 use crate::{Event, Lane, ShardStatus, chunk::Planner, context::Context};
 
 pub(crate) struct Replica {

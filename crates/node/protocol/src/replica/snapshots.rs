@@ -14,6 +14,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::SnapshotCycle;
+use basalt_kernel::Timers;
 use basalt_runtime::{FrozenState, verify_snapshot_part};
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{Height, PeerId, ShardId, ShardSummary};
@@ -21,8 +22,7 @@ use basalt_types::{Height, PeerId, ShardId, ShardSummary};
 use super::follower::{Follower, get_shard_store};
 use super::holder_sources::HolderSources;
 use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
-use crate::context::outbox::Outbox;
-use crate::context::timers::Timers;
+use crate::context::Outbox;
 use crate::sync::large_part::{LargePart, PartRange, RangeResult};
 use crate::sync::part_sources::PartSources;
 use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};

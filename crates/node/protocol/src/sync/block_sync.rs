@@ -10,14 +10,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::{BlockError, ChainHead};
 use basalt_history::is_full_answer;
+use basalt_kernel::Timers;
 use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height, ValidatorId};
 use rand::seq::IndexedRandom;
 
 use super::finality::Finality;
 use super::server::MAX_REQUEST_ITEMS;
+use crate::context::Outbox;
 use crate::context::height_context::HeightContext;
 use crate::context::job::JobResult;
-use crate::context::{outbox::Outbox, timers::Timers};
 use crate::{Lane, Message, Request, context::Context, peer::retry::Retry};
 
 /// A peer's message for the next height often arrives just before the commit certificate.

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use basalt_kernel::Timers;
 use basalt_types::PeerId;
 
-use crate::context::{Context, timers::Timers};
+use crate::context::Context;
 
 /// A source that needs longer for a part is slow.
 const SLOW_RESPONSE_MS: u32 = 400;

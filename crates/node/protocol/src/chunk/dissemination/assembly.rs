@@ -18,13 +18,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use basalt_kernel::Timers;
 use basalt_types::{Bitmap, ValidatorId};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 
 use super::routes::{PartRoles, group_by_region};
 use crate::chunk::ChunkHeight;
-use crate::context::{Context, timers::Timers};
+use crate::context::Context;
 use crate::{HeightMessage, Manifest, WitnessPart};
 
 /// A payload without a new part for this long has been abandoned, and not overtaken by another chunk.
@@ -83,7 +84,7 @@ impl Assembly {
             standby_indexes: BTreeSet::new(),
             awaited_indexes: None,
             delivering_relays: Vec::new(),
-            loss_delay: (context.peers.relays.estimate_loss_delay())
+            loss_delay: (context.relay_history.estimate_loss_delay())
                 .map(|delay| delay.max(context.timers.scale_ms(MIN_LOSS_DELAY_MS))),
             requested_indexes: BTreeSet::new(),
             repair_step: RepairStep::Replacements,
@@ -145,7 +146,7 @@ impl Assembly {
 
     /// Records how the relays performed, or else the producer, once no block may include the chunk.
     pub fn report_result(&self, context: &mut Context, height: &ChunkHeight, manifest: &Manifest) {
-        let history = &mut context.peers.relays;
+        let history = &mut context.relay_history;
         if self.parts.is_none() {
             for &(relay, gap) in &self.delivering_relays {
                 if gap.is_some() {
@@ -214,7 +215,7 @@ impl Assembly {
         missing_count: usize,
     ) -> RepairStep {
         let is_trusted = |&index: &u16| {
-            !context.peers.relays.is_suspect(self.get_relay(height, manifest, index))
+            !context.relay_history.is_suspect(self.get_relay(height, manifest, index))
         };
         let awaited = self.awaited_indexes.iter().flatten().copied();
         let awaited = Vec::from_iter(awaited.filter(|&index| self.lacks_part(index)));

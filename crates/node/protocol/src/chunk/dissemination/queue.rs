@@ -6,9 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use basalt_kernel::Timers;
 use basalt_types::ShardId;
-
-use crate::context::timers::Timers;
 
 /// A shard's parts do not wait until it has sent this much: a full part for a usual committee.
 const QUANTUM_BYTES: usize = 4 << 20;

@@ -54,7 +54,7 @@ impl Dissemination {
         let state = slot.relay_state.get_or_insert_with(|| {
             let recipient_count = slot.recipients.len();
             let is_permitted = RelayAllowance::permits_manifest(height, manifest, recipient_count)
-                && (!context.peers.relays.is_restricted(producer, manifest.height)
+                && (!context.relay_history.is_restricted(producer, manifest.height)
                     || is_small_payload(height, manifest, recipient_count));
             let recipients = if is_permitted { &slot.recipients[..] } else { &[] };
             RelayState { regions: group_by_region(height, producer, recipients) }

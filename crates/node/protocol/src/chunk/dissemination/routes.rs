@@ -177,7 +177,7 @@ impl RegionRelays {
     fn rank_part(&self, context: &Context, recipients: &Recipients, index: usize) -> (bool, u32) {
         let relay = self.relays[index];
         let is_suspect =
-            recipients.uncounted.contains(&relay) || context.peers.relays.is_suspect(relay);
+            recipients.uncounted.contains(&relay) || context.relay_history.is_suspect(relay);
         (is_suspect, context.get_latency_class(relay, self.round_trip))
     }
 }
@@ -240,7 +240,7 @@ fn plan_uploads(
     let (active_count, standby_count) = count_routed_parts(&chain.config, layout);
     // This node knows only its own region's relays, and assumes that the others are alike.
     let standby_count =
-        standby_count * if context.peers.relays.has_many_suspects() { 2 } else { 1 };
+        standby_count * if context.relay_history.has_many_suspects() { 2 } else { 1 };
     let regions = group_by_region(height, chain.identity().id, &recipients.members);
     // A large payload is uploaded once, and the home region's relays send it to the other regions.
     let first_layer = (layout.witness_bytes as usize * regions.len()

@@ -51,10 +51,11 @@ mod tests;
 use std::{collections::VecDeque, time::Duration};
 
 use basalt_chain::ChainHead;
+use basalt_kernel::Timers;
 use basalt_types::{Block, BlockBody, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
 use crate::ProtocolConfig;
-use crate::context::{Context, timers::Timers};
+use crate::context::Context;
 
 /// A full chunk should be certified this long after the start of its height.
 const CERTIFICATE_TARGET_MS: u32 = 1250;

@@ -2,20 +2,29 @@
 
 use std::{task::Poll, time::Duration};
 
-use crate::Now;
+/// The time at which an input is handled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// Time since an arbitrary origin. It never decreases, and every deadline refers to it.
+    pub monotonic: Duration,
+    /// The wall clock. It affects only when heights start and which timestamps blocks carry.
+    pub unix_ms: u64,
+}
 
 /// The node has one timer. Each poll resets it, and components arm it for what they still await.
-pub(crate) struct Timers {
+pub struct Timers {
     now: Now,
     block_interval_ms: u32,
     next_deadline: Duration,
 }
 
 impl Timers {
+    /// Returns timers that are due at `now`.
     pub fn new(now: Now, block_interval_ms: u32) -> Self {
         Self { now, block_interval_ms, next_deadline: now.monotonic }
     }
 
+    /// Sets the time of the current input.
     pub fn set_time(&mut self, now: Now) {
         self.now = now;
     }
@@ -30,6 +39,7 @@ impl Timers {
         self.now.unix_ms
     }
 
+    /// When the node must be polled again.
     pub fn next_deadline(&self) -> Duration {
         self.next_deadline
     }
@@ -44,6 +54,7 @@ impl Timers {
         self.now() + self.scale_ms(delay_ms)
     }
 
+    /// Returns whether `deadline` has passed, without arming the timer.
     pub fn has_passed(&self, deadline: Duration) -> bool {
         deadline <= self.now()
     }

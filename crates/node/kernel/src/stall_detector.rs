@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::context::timers::Timers;
+use crate::Timers;
 
 /// A timer that fires this late is a stall. Contention for CPU time causes shorter delays.
 const MIN_STALL_MS: u32 = 150;
@@ -19,8 +19,9 @@ const PROBE_INTERVAL_MS: u32 = 50;
 /// Time for which the validator declines its duties after stalling.
 const DECLINE_MS: u32 = 10_000;
 
+/// The recent stalls of this process.
 #[derive(Default)]
-pub(crate) struct StallDetector {
+pub struct StallDetector {
     /// The end and the duration of each stall in the window.
     stalls: Vec<(Duration, Duration)>,
     stalling_until: Duration,
@@ -44,6 +45,7 @@ impl StallDetector {
         }
     }
 
+    /// Returns whether the validator declines its duties.
     pub fn is_stalling(&self, timers: &Timers) -> bool {
         timers.now() < self.stalling_until
     }
