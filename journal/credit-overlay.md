@@ -91,4 +91,4 @@ The witness shrinks although records add pointers, because the second witness is
 ## A budget below one transaction
 
 The activation test sets `max_chunk_bytes` to 26,000. After a restart of all nodes, the planner's lowest budget fitted no transaction, and
-a shard stayed empty in 9 of 40 seeds. That does not depend on the overlay. The budget now has a floor of 2 KiB.
+a shard stayed empty in 9 of 40 seeds. That does not depend on the overlay. A floor of 2 KiB fixed those seeds. [A later rule](credit-trial.md#found) replaced it.

@@ -64,9 +64,10 @@ pub enum BuildError {
 /// Builds the chunk that follows `context` from `batches`, in any order, and `candidates`, in
 /// order of priority. A candidate that cannot be included is skipped and delays no other.
 ///
-/// The witness stays within `byte_budget`, with one exception: the credits that are mandatory in
-/// some block that may include the chunk, or else the oldest available segment, and a due pruning
-/// are always applied and do not reduce the transactions' reserve.
+/// The witness stays within `byte_budget`, except for what guarantees progress. The credits that are
+/// mandatory in some block that may include the chunk, or else the oldest available segment, and a due
+/// pruning are always applied and do not reduce the transactions' reserve. The first transaction may
+/// exceed that reserve.
 /// With `has_hints`, it spends 64 bytes per transaction on a
 /// [`basalt_types::ed25519::SignatureHint`].
 pub fn build_chunk(
@@ -258,9 +259,11 @@ impl<'a> Selector<'a> {
         max_bytes: usize,
     ) -> (Vec<SignedTransaction>, Vec<Hash>) {
         let (mut selected, mut invalid) = (Vec::with_capacity(candidates.len()), Vec::new());
+        let max_witness_bytes = self.context.spec.parameters().max_witness_bytes as usize;
         for candidate in candidates {
             let Transaction { from, replay_key, .. } = candidate.signed.transaction;
             let payment_key = replay_key.get_payment_id().map(|id| RecordKey::new(from, id));
+            let max_bytes = if selected.is_empty() { max_witness_bytes } else { max_bytes };
             if self.try_select(candidate, payment_key, max_bytes).is_some() {
                 selected.push(candidate.signed.clone());
             } else if self.is_permanently_invalid(candidate, payment_key) {

@@ -80,6 +80,18 @@ fn a_batch_drains_within_any_byte_budget_after_a_stall() {
     }
 }
 
+#[test]
+fn a_transaction_does_not_wait_for_credits_that_fill_the_byte_budget() {
+    let mut fixture = create_stalled_ledger(ProtocolVersion::LATEST, 2000);
+    for (nonce, byte_budget) in (0..).zip([0, 2048, 3072]) {
+        let transfer = fixture.sign_transfer(get_recipient(1999), get_recipient(1000), 1, nonce);
+        let built = fixture.build_chunk(DESTINATION, &[transfer], byte_budget);
+        assert_eq!(built.chunk.body.transactions.len(), 1, "byte_budget={byte_budget}");
+        assert_eq!(built.chunk.body.incoming[0].credits.len(), SEGMENT_CREDITS);
+        fixture.include_chunks(&[built]);
+    }
+}
+
 /// The destination's producers apply no more than the rules require.
 #[test]
 fn every_credit_lands_in_time_unless_its_destination_stalled_after_its_debit() {

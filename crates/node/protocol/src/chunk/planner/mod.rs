@@ -15,7 +15,7 @@
 //! The budget aims at a certificate 1,250 ms into the height. A chunk's *ratio* is the time that
 //! this target allowed it, divided by the time that it took. The next budget is, by observation:
 //!
-//! - Before any chunk: `protocol.max_chunk_bytes`. It is never below 1/128 of that, or 2 KiB.
+//! - Before any chunk: `protocol.max_chunk_bytes`. It is never below 1/128 of that.
 //! - The ratio is below 1: The largest of the last 4 chunks, times the ratio or 0.7 if that is
 //!   more. Chunks below the lowest budget change nothing.
 //! - The ratio is 1 or more: The chunk's size times the ratio, but an increase of at least 2% and
@@ -82,8 +82,6 @@ const SIZE_MEMORY_CHUNKS: usize = 4;
 const RECOVERY_MEMORY_CHUNKS: usize = 24;
 /// The lowest budget is `max_chunk_bytes` divided by this.
 const MIN_BUDGET_DIVISOR: usize = 128;
-/// With a small `max_chunk_bytes`, that would fit no transaction, and empty chunks hardly raise it.
-const MIN_BUDGET_BYTES: usize = 2048;
 /// The witness bytes of an operation until this node has built a chunk of `MIN_SAMPLE_OPERATIONS`.
 const INITIAL_OPERATION_BYTES: f64 = 300.0;
 const MIN_SAMPLE_OPERATIONS: usize = 16;
@@ -300,7 +298,6 @@ impl Planner {
         let operation_budget =
             self.operation_budget.min(self.backoff_limit).clamp(min_budget, max_budget);
         let byte_budget = (operation_budget * operation_bytes).round() as usize;
-        let byte_budget = byte_budget.max(MIN_BUDGET_BYTES.min(max_bytes));
         let latest_size = self.recent_sizes.front().copied().unwrap_or(0);
         let expected_bytes =
             byte_budget.min(EMPTY_WITNESS_BYTES + (latest_size as f64 * operation_bytes) as usize);
