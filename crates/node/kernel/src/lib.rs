@@ -9,6 +9,7 @@ mod outbox;
 mod peers;
 mod pings;
 mod quota;
+mod retry;
 mod stall_detector;
 mod timers;
 
@@ -18,5 +19,6 @@ pub use outbox::{Effect, Outbox};
 pub use peers::PeerTable;
 pub use pings::{Pings, Reply};
 pub use quota::Quotas;
+pub use retry::Retry;
 pub use stall_detector::StallDetector;
 pub use timers::{Now, Timers};

@@ -1,9 +1,10 @@
 //! Offering a certified chunk to the proposers of each block that may include it.
 
+use basalt_kernel::Retry;
 use basalt_types::{Height, IncludedChunk, Round};
 
 use super::ProposalState;
-use crate::{HeightMessage, context::Context, peer::retry::Retry};
+use crate::{HeightMessage, context::Context};
 
 /// Time without a proposal after which a certificate is sent again. A proposer that was over a block
 /// behind, or restarting, has dropped the first copy.

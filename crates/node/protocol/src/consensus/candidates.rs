@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
-use basalt_kernel::HeightJob;
+use basalt_kernel::{HeightJob, Retry};
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
 use crate::context::Context;
 use crate::context::job::HeightJobResult;
-use crate::{HeightMessage, HeightStep, Lane, peer::retry::Retry};
+use crate::{HeightMessage, HeightStep, Lane};
 
 /// A certificate often overtakes the proposal, which takes two hops.
 const FETCH_DELAY_MS: u32 = 30;

@@ -12,13 +12,14 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
+use basalt_kernel::Retry;
 use basalt_types::{Round, Signature, ValidatorId, VoteCertificate, VoteKind};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{AcknowledgementPool, Consensus};
 use crate::context::{Context, height_context::HeightContext};
 use crate::peer::peers::prefer_candidates;
-use crate::{HeightMessage, Proposal, RelayRole, peer::retry::Retry};
+use crate::{HeightMessage, Proposal, RelayRole};
 
 /// Up to this many validators, the proposer sends to each of them itself.
 const MAX_DIRECT_RECIPIENTS: usize = 32;

@@ -46,6 +46,7 @@ use std::{
 };
 
 use basalt_chain::ChainHead;
+use basalt_kernel::Retry;
 use basalt_types::{
     Block, Commit, FinalizedBlock, Hash, Round, SigningPayload, ValidatorId, Vote, VoteCertificate,
     VoteKind,
@@ -70,7 +71,7 @@ use self::{
 use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
 use crate::context::height_context::HeightContext;
-use crate::{Event, HeightMessage, HeightStep, SignedVote, context::Context, peer::retry::Retry};
+use crate::{Event, HeightMessage, HeightStep, SignedVote, context::Context};
 pub use voter::Voter;
 
 /// The expected number of validators that pass a round's entry certificate to its proposer.

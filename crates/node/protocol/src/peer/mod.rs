@@ -8,6 +8,5 @@ pub(crate) mod peers;
 pub(crate) mod pings;
 pub(crate) mod quota;
 pub(crate) mod relay_history;
-pub(crate) mod retry;
 mod sources;
 pub(crate) mod time_guard;

@@ -9,13 +9,14 @@ use std::{
     time::Duration,
 };
 
+use basalt_kernel::Retry;
 use basalt_store::{Store, StoreError};
 use basalt_types::encoding::encode;
 use basalt_types::{CertificateError, ChainSpec, FinalizedBlock, FinalizedHeader, Height, PeerId};
 
 use super::{HaltCause, SafetyMessage};
 use crate::context::{Context, job::JobResult};
-use crate::{Event, Lane, Message, peer::retry::Retry};
+use crate::{Event, Lane, Message};
 
 /// Age of the head from which the chain counts as stalled.
 pub(super) const STALL_TIMEOUT_MS: u32 = 2000;

@@ -10,12 +10,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use basalt_kernel::Retry;
 use basalt_types::{Feature, Hash, Height, PeerId, ValidatorId};
 
 use super::broadcast::{sample_recipients, send_first_copy};
 use super::{HaltCause, Recovery, has_honest_stake};
 use crate::context::{Context, height_context::HeightContext};
-use crate::{HistoryKind, HistoryRecords, HistoryRequest, Message, Request, peer::retry::Retry};
+use crate::{HistoryKind, HistoryRecords, HistoryRequest, Message, Request};
 
 const REQUEST_TIMEOUT_MS: u32 = 500;
 /// Time that further answers get, unless a quorum has shown this node's block.

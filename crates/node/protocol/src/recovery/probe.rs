@@ -15,12 +15,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use basalt_kernel::Retry;
 use basalt_types::{Height, ValidatorId, ValidatorSet};
 use rand::RngExt;
 
 use super::broadcast::{sample_recipients, send_first_copy};
 use crate::context::height_context::HeightContext;
-use crate::{HeadReply, Message, VotingState, context::Context, peer::retry::Retry};
+use crate::{HeadReply, Message, VotingState, context::Context};
 
 const RESEND_TIMEOUT_MS: u32 = 500;
 

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use basalt_kernel::Retry;
 use basalt_types::{BatchId, Block, Feature, IncludedChunk, PeerId, ShardId, ValidatorId};
 
 use crate::context::{Context, height_context::HeightContext};
 use crate::sync::server::MAX_REQUEST_ITEMS;
-use crate::{Message, Request, peer::retry::Retry};
+use crate::{Message, Request};
 
 /// The proposal can overtake the forwarded batches, and on a fast network so can the commit. A replica
 /// first asks this long after the arrival of either. The proposal's verification counts toward that.

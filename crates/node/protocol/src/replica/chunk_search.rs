@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use basalt_kernel::Retry;
 use basalt_types::{Bitmap, ChunkPointer, Height, ShardId, ValidatorId};
 
 use super::follower::Follower;
 use crate::context::height_context::RECENT_BLOCK_COUNT;
-use crate::peer::retry::Retry;
 use crate::sync::server::INVENTORY_HEIGHT_COUNT;
 use crate::{Message, Request, context::Context};
 

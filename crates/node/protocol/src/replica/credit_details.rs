@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
+use basalt_kernel::Retry;
 use basalt_runtime::compute_details_hash;
 use basalt_store::{ShardStore, Store};
 use basalt_types::{
@@ -14,7 +15,7 @@ use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
 use super::{batch_requests::request_batches, follower::get_shard_store};
 use crate::context::Outbox;
 use crate::sync::server::MAX_REQUEST_ITEMS;
-use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};
+use crate::{Event, Lane, Message, Request, context::Context};
 
 /// Beyond this many incomplete chunks, the oldest is given up.
 const MAX_INCOMPLETE_CHUNKS: usize = 2048;

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use basalt_kernel::Retry;
 use basalt_runtime::{ExecutionError, FrozenState, ShardState};
 use basalt_store::{ShardStore, Store};
 use basalt_types::{
@@ -18,9 +19,7 @@ use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
 use crate::context::Outbox;
 use crate::context::height_context::HeightContext;
 use crate::sync::server::MAX_REQUEST_ITEMS;
-use crate::{
-    Event, Lane, Message, Request, ShardView, SharedShardView, context::Context, peer::retry::Retry,
-};
+use crate::{Event, Lane, Message, Request, ShardView, SharedShardView, context::Context};
 
 const REQUEST_TIMEOUT_MS: u32 = 250;
 /// Number of unanswered requests after which the replica also looks for a snapshot.

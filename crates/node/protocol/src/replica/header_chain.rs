@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use basalt_kernel::Retry;
 use basalt_types::{Chunk, ChunkHeader, ChunkPointer, Height, ShardId, ShardSummary};
 
 use crate::context::height_context::HeightContext;
-use crate::{Message, Request, context::Context, peer::retry::Retry};
+use crate::{Message, Request, context::Context};
 
 /// A replica that is further behind than this needs a snapshot.
 const MAX_LINK_COUNT: usize = 1 << 20;

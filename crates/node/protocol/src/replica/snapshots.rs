@@ -14,7 +14,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::SnapshotCycle;
-use basalt_kernel::Timers;
+use basalt_kernel::{Retry, Timers};
 use basalt_runtime::{FrozenState, verify_snapshot_part};
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{Height, PeerId, ShardId, ShardSummary};
@@ -25,7 +25,7 @@ use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
 use crate::context::Outbox;
 use crate::sync::large_part::{LargePart, PartRange, RangeResult};
 use crate::sync::part_sources::PartSources;
-use crate::{Event, Lane, Message, Request, context::Context, peer::retry::Retry};
+use crate::{Event, Lane, Message, Request, context::Context};
 
 const OFFER_TIMEOUT_MS: u32 = 400;
 const MAX_PARTS_IN_FLIGHT: usize = 8;

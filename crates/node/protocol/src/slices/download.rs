@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use basalt_chain::{BLOCKS_PER_PART, Holders, SnapshotCycle};
+use basalt_kernel::Retry;
 use basalt_runtime::verify_snapshot_part;
 use basalt_store::{Store, StoreError};
 use basalt_types::{
@@ -13,7 +14,7 @@ use rand::RngExt;
 use super::SliceJobResult;
 use crate::context::{Context, job::JobResult};
 use crate::sync::large_part::{LargePart, PartKey, PartRange, RangeResult};
-use crate::{Event, Lane, Message, Request, peer::retry::Retry};
+use crate::{Event, Lane, Message, Request};
 
 /// The time between the first requests for two parts is random, so that the holders' requests spread
 /// over the blocks. It includes the transfer, so a source that answers just in time delays nothing.

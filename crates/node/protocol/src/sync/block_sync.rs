@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_chain::{BlockError, ChainHead};
 use basalt_history::is_full_answer;
-use basalt_kernel::Timers;
+use basalt_kernel::{Retry, Timers};
 use basalt_types::{BlockHeader, ChainSpec, FinalizedBlock, Height, ValidatorId};
 use rand::seq::IndexedRandom;
 
@@ -19,7 +19,7 @@ use super::server::MAX_REQUEST_ITEMS;
 use crate::context::Outbox;
 use crate::context::height_context::HeightContext;
 use crate::context::job::JobResult;
-use crate::{Lane, Message, Request, context::Context, peer::retry::Retry};
+use crate::{Lane, Message, Request, context::Context};
 
 /// A peer's message for the next height often arrives just before the commit certificate.
 const BEHIND_DELAY_MS: u32 = 120;

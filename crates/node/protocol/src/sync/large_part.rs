@@ -4,11 +4,12 @@
 //! range by range from one server, and verifies the whole. Its requests to other servers continue
 //! meanwhile, so a false size delays no part of an ordinary size.
 
+use basalt_kernel::Retry;
 use basalt_store::{MAX_PART_BYTES, Store, StoreError, ValueRange};
 use basalt_types::{Height, PeerId, ShardId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Message, Request, context::Context, peer::retry::Retry};
+use crate::{Message, Request, context::Context};
 
 /// A larger part is sent in ranges of this size.
 const RANGE_BYTES: usize = 1 << 20;

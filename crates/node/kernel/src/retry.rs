@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use basalt_kernel::Timers;
+use crate::Timers;
 
 /// The timeout grows by half of its first value per attempt, for this many attempts.
 const MAX_BACKOFF_STEPS: u32 = 4;
 
 /// Decides when to send a request again. Replace it with a default value after progress.
 #[derive(Default)]
-pub(crate) struct Retry {
+pub struct Retry {
+    /// Number of attempts so far.
     pub attempt_count: u32,
     due_at: Option<Duration>,
 }
