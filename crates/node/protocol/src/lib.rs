@@ -24,7 +24,7 @@ pub use basalt_history::{
     MIN_ENDORSED_RETENTION_BLOCKS,
 };
 pub use basalt_kernel::{Lane, Now};
-pub use chunk::{
+pub use basalt_witness::{
     Manifest, PartLayout, PartRoles, PayloadFormat, PayloadId, Route, WitnessPart, decode_witness,
     encode_witness, initialize_coding_tables,
 };

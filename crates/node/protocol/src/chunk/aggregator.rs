@@ -11,8 +11,9 @@ use basalt_types::{
     AggregateSignature, ChunkHeader, Hash, IncludedChunk, ShardId, SignatureShare, SigningPayload,
     ValidatorId,
 };
+use basalt_witness::ChunkHeight;
 
-use super::{ChunkHeight, ChunkJobResult, ProposalState, certificate_sender::CertificateSender};
+use super::{ChunkJobResult, ProposalState, certificate_sender::CertificateSender};
 use crate::consensus::tally::{Aggregation, Tally};
 use crate::context::Context;
 use crate::{HeightStep, OmissionCause};
@@ -182,7 +183,7 @@ impl Aggregator {
         }
         let aggregate = tally.prepare_aggregation(&context.chain).expect("the shares suffice");
         let job = HeightJob::new_urgent("aggregate_shares");
-        height.spawn_job(context, self.shard, job, || {
+        context.spawn_chunk_job(height, self.shard, job, || {
             Some(ChunkJobResult::EndorsementsAggregated(aggregate()))
         });
         self.attempt = Some((committee, tally));

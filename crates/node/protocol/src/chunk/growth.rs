@@ -9,12 +9,11 @@ use std::time::Duration;
 use basalt_chain::{Committee, Duties};
 use basalt_kernel::Timers;
 use basalt_types::{ShardId, ValidatorId};
+use basalt_witness::{ChunkHeight, MAX_GROWTH_COUNT, Recipients};
 
-use super::recipients::{Recipients, draw_longest_committee};
-use super::{ChunkHeight, aggregator::Aggregator};
+use super::aggregator::Aggregator;
+use super::recipients::draw_longest_committee;
 
-/// The number of times that one chunk's committee may grow.
-pub(super) const MAX_GROWTH_COUNT: u8 = 2;
 /// Recipients get this multiple of the time in which half of the first ones endorsed.
 const TIMEOUT_FACTOR: f64 = 1.5;
 /// They also get this much longer than that half, where latencies are short.

@@ -2,17 +2,14 @@
 //!
 //! A chunk that misses the block of its execution height stays includable in the next two, so the
 //! chunks of up to three heights are in progress at once. Each height has a [`pipeline`], whose
-//! components take their parent block, duties and deadlines from its [`ChunkHeight`].
+//! components take their parent block, duties and deadlines from its [`basalt_witness::ChunkHeight`].
 
 mod aggregator;
 mod certificate_sender;
-mod coding;
-mod dissemination;
 mod endorsement_history;
 mod endorser;
-mod erasure;
+mod environment;
 mod growth;
-mod height;
 mod pipeline;
 mod pipelines;
 mod planner;
@@ -25,15 +22,9 @@ mod source;
 mod takeover;
 mod validation;
 
-pub use coding::{
-    Manifest, PartLayout, PayloadFormat, PayloadId, WitnessPart, decode_witness, encode_witness,
-    initialize_coding_tables,
-};
-pub(crate) use dissemination::compute_max_layout;
-pub use dissemination::{PartRoles, Route};
 pub(crate) use endorsement_history::EndorsementHistory;
 pub(crate) use endorser::DurableEndorsements;
-use height::ChunkHeight;
+pub(crate) use environment::compute_max_layout;
 pub(crate) use pipeline::ChunkJobResult;
 pub(crate) use pipelines::{ChunkPipelines, ProposalState};
 pub(crate) use planner::Planner;

@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::BuildError;
 use basalt_types::{Block, ShardId, ValidatorId};
+use basalt_witness::{ChunkHeight, Dissemination};
 
 use super::aggregator::Aggregator;
-use super::dissemination::Dissemination;
 use super::endorser::ValidatedChunk;
 use super::preparation::PreparedChunk;
 use super::producer::{Producer, Stage};
 use super::validation::WitnessValidator;
-use super::{ChunkHeight, ChunkSource, ProposalState, progress::Progress};
+use super::{ChunkSource, ProposalState, progress::Progress};
 use crate::consensus::tally::Aggregation;
 use crate::context::{Context, Outbox};
 use crate::{Event, HeightMessage, HeightStep, WitnessPart};
@@ -42,7 +42,7 @@ impl ChunkPipeline {
     /// Returns the pipeline of the height that is being decided.
     pub fn new(context: &Context) -> Self {
         let mut pipeline = Self {
-            height: ChunkHeight::new(&context.chain),
+            height: context.chain.build_chunk_height(),
             producers: BTreeMap::new(),
             aggregators: BTreeMap::new(),
             progress: BTreeMap::new(),
@@ -79,20 +79,38 @@ impl ChunkPipeline {
         let height = &self.height;
         match message {
             HeightMessage::WitnessPart { part, roles } => {
-                if let Some(parts) =
-                    self.dissemination.handle_part(context, height, from, &part, &roles)
-                {
+                let parts = context.run_dissemination(height, |environment| {
+                    self.dissemination.handle_part(environment, height, from, &part, &roles)
+                });
+                if let Some(parts) = parts.flatten() {
                     self.witnesses.handle_payload(context, height, part.manifest.clone(), parts);
                 }
             }
             HeightMessage::RelayPart { part, routes } => {
-                self.dissemination.relay_part(context, height, from, part, routes)
+                context.run_dissemination(height, |environment| {
+                    self.dissemination.relay_part(environment, height, from, part, routes)
+                });
             }
             HeightMessage::RelayRefusal { payload_id, index } => {
-                self.dissemination.handle_refusal(context, height, from, (payload_id, index))
+                context.run_dissemination(height, |environment| {
+                    self.dissemination.handle_refusal(
+                        environment,
+                        height,
+                        from,
+                        (payload_id, index),
+                    )
+                });
             }
             HeightMessage::PartRequest { payload_id, indexes } => {
-                self.dissemination.handle_request(context, height, from, payload_id, &indexes)
+                context.run_dissemination(height, |environment| {
+                    self.dissemination.handle_request(
+                        environment,
+                        height,
+                        from,
+                        payload_id,
+                        &indexes,
+                    )
+                });
             }
             HeightMessage::ChunkAnnouncement { header, witness_bytes } => {
                 if let Some(aggregator) = self.aggregators.get_mut(&header.shard) {
@@ -156,7 +174,9 @@ impl ChunkPipeline {
 
     /// Performs the duties that need no vote record: those of a relay, member and aggregator.
     pub fn poll(&mut self, context: &mut Context, proposal: &ProposalState) {
-        self.dissemination.poll(context, &self.height);
+        let height = &self.height;
+        context
+            .run_dissemination(height, |environment| self.dissemination.poll(environment, height));
         for aggregator in self.aggregators.values_mut() {
             aggregator.poll(context, &self.height, proposal);
         }
@@ -186,7 +206,7 @@ impl ChunkPipeline {
     /// Ends the duties for the chunks that the block after the new head may not include.
     pub fn observe_head(&mut self, context: &mut Context) {
         let height = &self.height;
-        height.close_shards(&context.chain);
+        height.close_shards(|shard| context.chain.is_includable(shard, height.height()));
         for producer in self.producers.values_mut() {
             if let Stage::Sent(sent) = &mut producer.stage {
                 sent.send_body(context);
@@ -198,7 +218,11 @@ impl ChunkPipeline {
         });
         self.aggregators.retain(|&shard, _| height.is_open(shard));
         self.progress.retain(|&shard, _| height.is_open(shard));
-        self.dissemination.remove_closed_shards(context, height);
+        let head_block =
+            context.chain.recent_blocks.back().map(|recent| recent.finalized.block.clone());
+        context.run_dissemination(height, |environment| {
+            self.dissemination.remove_closed_shards(environment, height, head_block.as_deref())
+        });
     }
 
     /// Reports why `block`, which is of this height, lacks the chunks that this node aggregates.

@@ -5,14 +5,14 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use basalt_kernel::Timers;
 use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
+use basalt_witness::list_candidate_relays;
 
 use super::ChunkSource;
-use super::dissemination::ping_relays;
 use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
 use super::planner::{CertificateTime, Observation};
 use super::progress::{Decision, EVIDENCE_TIMEOUT_MS};
-use super::recipients::{Recipients, ping_suspects};
+use super::recipients::{choose_recipients, ping_suspects};
 use super::takeover::{ProducerPings, poll_takeover};
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
@@ -218,10 +218,15 @@ impl ChunkPipelines {
                 self.next_ping_time = context.timers.compute_deadline(MIN_PING_INTERVAL_MS);
                 ping_suspects(context, if has_turn { duties } else { following }, shard);
             }
-            if has_turn {
-                let members = Recipients::choose(context, shard).members;
+            if has_turn && !context.timers.has_passed(self.current.height.start) {
+                let members = choose_recipients(context, shard).members;
                 let payload_bytes = source.planner().plan().expected_bytes;
-                ping_relays(context, &self.current.height, shard, payload_bytes, &members);
+                let (config, height) =
+                    (context.chain.config.get_dissemination(), &self.current.height);
+                let turn = (shard, context.chain.identity().id);
+                for relay in list_candidate_relays(&config, height, turn, payload_bytes, &members) {
+                    context.send_ping(relay);
+                }
             }
         }
     }

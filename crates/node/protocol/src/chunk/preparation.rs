@@ -5,10 +5,10 @@ use std::sync::Arc;
 use basalt_kernel::{HeightJob, Identity};
 use basalt_runtime::{BuiltChunk, ChunkContext, ShardState, VerifiedBatch, build_chunk};
 use basalt_types::ShardId;
+use basalt_witness::{ChunkHeight, Recipients, RelayAllowance, choose_layout};
 
-use super::dissemination::{RelayAllowance, choose_layout};
-use super::{BuildInput, ChunkHeight, ChunkJobResult, ChunkSource};
-use super::{planner::Plan, recipients::Recipients};
+use super::{BuildInput, ChunkJobResult, ChunkSource};
+use super::{planner::Plan, recipients::choose_recipients};
 use crate::context::Context;
 use crate::{
     Manifest, PayloadFormat, ProtocolConfig, SharedShardView, WitnessPart, encode_witness,
@@ -50,7 +50,11 @@ impl ChunkSetup {
 
     fn build_manifest(&mut self, allowance: RelayAllowance, payload_bytes: usize) -> Manifest {
         let first_relay_index = self.next_relay_index;
-        let preferred = choose_layout(&self.config, payload_bytes, self.recipients.members.len());
+        let preferred = choose_layout(
+            &self.config.get_dissemination(),
+            payload_bytes,
+            self.recipients.members.len(),
+        );
         let layout = allowance.skip_relays(first_relay_index).fit_layout(preferred);
         self.next_relay_index += layout.count_parts() as u16;
         Manifest {
@@ -78,10 +82,16 @@ impl ChunkSetup {
         let allowance = self.compute_allowance(height);
         let manifest = Manifest { growth_index, ..self.build_manifest(allowance, witness.len()) };
         let (spec, identity) = (self.context.spec.clone(), self.identity.clone());
-        height.spawn_job(context, self.shard, HeightJob::new_urgent("encode_growth"), move || {
-            let parts = encode_witness(&spec, &identity.network_key, manifest, witness.to_vec());
-            Some(ChunkJobResult::GrowthEncoded(parts))
-        });
+        context.spawn_chunk_job(
+            height,
+            self.shard,
+            HeightJob::new_urgent("encode_growth"),
+            move || {
+                let parts =
+                    encode_witness(&spec, &identity.network_key, manifest, witness.to_vec());
+                Some(ChunkJobResult::GrowthEncoded(parts))
+            },
+        );
     }
 
     fn prepare_chunk(
@@ -109,7 +119,7 @@ pub(super) fn start_build(
     shard: ShardId,
     budget_divisor: usize,
 ) {
-    let (recipients, mut plan) = (Recipients::choose(context, shard), source.planner().plan());
+    let (recipients, mut plan) = (choose_recipients(context, shard), source.planner().plan());
     let identity = context.chain.identity().clone();
     let is_backup = height.duties().get_chunk_producer(shard) != identity.id;
     let allowance = RelayAllowance::new(height, shard, is_backup, recipients.members.len());
@@ -131,7 +141,7 @@ pub(super) fn start_build(
         identity,
         config: context.chain.config.clone(),
     };
-    height.spawn_job(context, shard, HeightJob::new_urgent("build_chunk"), move || {
+    context.spawn_chunk_job(height, shard, HeightJob::new_urgent("build_chunk"), move || {
         let has_hints = setup.config.signature_hints;
         let result = setup.read_parent_state(|state| {
             build_chunk(&setup.context, state, &batches, &candidates, byte_budget, has_hints)

@@ -5,12 +5,12 @@ use std::time::Duration;
 use basalt_kernel::Timers;
 use basalt_runtime::BuildError;
 use basalt_types::{IncludedChunk, ShardId};
+use basalt_witness::{ChunkHeight, Dissemination};
 
 use super::certificate_sender::CertificateSender;
-use super::dissemination::Dissemination;
 use super::planner::COMPETING_BUDGET_DIVISOR;
 use super::preparation::{PreparedChunk, start_build};
-use super::{ChunkHeight, ChunkSource, progress::Decision, sent_chunk::SentChunk};
+use super::{ChunkSource, progress::Decision, sent_chunk::SentChunk};
 use crate::OmissionCause;
 use crate::context::Context;
 
@@ -138,7 +138,9 @@ impl Producer {
             return;
         };
         let parts = std::mem::take(&mut prepared.parts);
-        dissemination.send_payload(context, height, parts, &prepared.setup.recipients);
+        context.run_dissemination(height, |environment| {
+            dissemination.send_payload(environment, height, parts, &prepared.setup.recipients)
+        });
         let (built, body) = (&prepared.built, &prepared.built.chunk.body);
         source.remove_transactions(&built.invalid);
         let credit_count: usize = body.incoming.iter().map(|batch| batch.credits.len()).sum();

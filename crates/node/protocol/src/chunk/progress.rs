@@ -25,8 +25,9 @@ use basalt_kernel::HeightJob;
 use basalt_types::{
     Hash, IncludedChunk, ShardId, SigningPayload, ValidatorId, bls::AggregateClaim,
 };
+use basalt_witness::ChunkHeight;
 
-use super::{ChunkHeight, ChunkJobResult};
+use super::ChunkJobResult;
 use crate::context::Context;
 
 /// How long after the start of its height a producer waits for the endorsements of its predecessor.
@@ -147,7 +148,7 @@ impl Progress {
             let (validators, is_certificate) =
                 (height.parent.validators().clone(), evidence.is_certificate);
             let job = HeightJob::new_urgent("verify_certificates");
-            height.spawn_job(context, shard, job, move || {
+            context.spawn_chunk_job(height, shard, job, move || {
                 let is_valid = validators.scheme().verify_claims(&[claim]);
                 Some(ChunkJobResult::EvidenceVerified { is_certificate, is_valid })
             });

@@ -26,7 +26,8 @@
 use std::collections::BTreeSet;
 
 use basalt_chain::{Committee, Duties, Prefix};
-use basalt_types::{Bitmap, CommitteeSize, MAX_INDEPENDENT_SEATS, SeatDraw, ShardId, ValidatorId};
+use basalt_types::{CommitteeSize, MAX_INDEPENDENT_SEATS, SeatDraw, ShardId, ValidatorId};
+use basalt_witness::Recipients;
 
 use crate::context::{Context, height_context::HeightContext};
 
@@ -39,53 +40,31 @@ const MAX_HEALTHY_LENGTH_RATIO: u16 = 2;
 /// The lengths of certificates extend a committee to at most this multiple.
 const MAX_EXTENDED_LENGTH_RATIO: u16 = 3;
 
-/// The validators that get a witness.
-pub(super) struct Recipients {
-    pub committee: Committee,
-    /// Its members, without the skipped ones.
-    pub members: Vec<ValidatorId>,
-    /// The validators that are not expected to endorse or relay.
-    pub uncounted: BTreeSet<ValidatorId>,
-    /// Those of them that get no witness.
-    pub unreachable: BTreeSet<ValidatorId>,
-}
-
-impl Recipients {
-    /// Returns the fewest recipients that are likely to certify the next chunk of `shard`.
-    pub fn choose(context: &Context, shard: ShardId) -> Self {
-        let (chain, timeout) = (&context.chain, context.timers.scale_ms(PING_TIMEOUT_MS));
-        let mut unreachable = list_suspects(chain);
-        unreachable
-            .retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
-        let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
-        let (duties, is_counted) = (chain.head.duties(), |id| !uncounted.contains(&id));
-        let committee = match chain.config.fixed_seat_count {
-            Some(seat_count) => duties.draw_committee(shard, seat_count),
-            None => {
-                let drawn = choose_committee(chain, shard, is_counted);
-                if can_certify(duties, &drawn, is_counted) {
-                    drawn
-                } else {
-                    let full = duties.find_full_committee(shard);
-                    full.filter(|full| full.has_quorum(is_counted)).unwrap_or(drawn)
-                }
+/// Returns the fewest recipients that are likely to certify the next chunk of `shard`.
+pub(super) fn choose_recipients(context: &Context, shard: ShardId) -> Recipients {
+    let (chain, timeout) = (&context.chain, context.timers.scale_ms(PING_TIMEOUT_MS));
+    let mut unreachable = list_suspects(chain);
+    unreachable.retain(|&id| context.peers.pings.get_latency(id, context.timers.now()) >= timeout);
+    let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
+    let (duties, is_counted) = (chain.head.duties(), |id| !uncounted.contains(&id));
+    let committee = match chain.config.fixed_seat_count {
+        Some(seat_count) => duties.draw_committee(shard, seat_count),
+        None => {
+            let drawn = choose_committee(chain, shard, is_counted);
+            if can_certify(duties, &drawn, is_counted) {
+                drawn
+            } else {
+                let full = duties.find_full_committee(shard);
+                full.filter(|full| full.has_quorum(is_counted)).unwrap_or(drawn)
             }
-        };
-        let is_reachable = |id| !unreachable.contains(&id);
-        // Without a reachable quorum, the chunk's only chance is that members have returned.
-        let has_quorum = can_certify(duties, &committee, is_reachable);
-        let members =
-            committee.iter_validators().filter(|&id| is_reachable(id) || !has_quorum).collect();
-        Self { committee, members, uncounted, unreachable }
-    }
-
-    /// Returns the bitmap of the committee's members that get no witness.
-    pub fn build_skipped_bitmap(&self) -> Bitmap {
-        let drawn = &self.committee.members;
-        let indexes =
-            (0..drawn.len()).filter(|&index| !self.members.contains(&drawn[index].validator));
-        Bitmap::from_indexes(drawn.len(), indexes)
-    }
+        }
+    };
+    let is_reachable = |id| !unreachable.contains(&id);
+    // Without a reachable quorum, the chunk's only chance is that members have returned.
+    let has_quorum = can_certify(duties, &committee, is_reachable);
+    let members =
+        committee.iter_validators().filter(|&id| is_reachable(id) || !has_quorum).collect();
+    Recipients { committee, members, uncounted, unreachable }
 }
 
 /// Returns whether the selected validators have a quorum of `committee` or of one of its prefixes.

@@ -6,11 +6,11 @@ use basalt_chain::Committee;
 use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{Chunk, Feature, IncludedChunk, ReceiptBatch, ReceiptDelivery, ShardId};
+use basalt_witness::{ChunkHeight, Dissemination};
 
-use super::dissemination::Dissemination;
 use super::preparation::{ChunkSetup, PreparedChunk};
 use super::progress::EVIDENCE_DIVISOR;
-use super::{ChunkHeight, aggregator::Aggregator, growth::Growth};
+use super::{aggregator::Aggregator, growth::Growth};
 use crate::context::Context;
 use crate::{Event, HeightMessage, HeightStep, Message, MulticastContent};
 
@@ -81,7 +81,7 @@ impl SentChunk {
         let announcement =
             HeightMessage::ChunkAnnouncement { header, witness_bytes: witness_bytes as u32 };
         let aggregators = height.duties().list_aggregators(shard, setup.is_backup);
-        height.send(context, aggregators, announcement);
+        context.send_chunk_message(height, aggregators, announcement);
         send_batches(context, height, built.deliveries);
         context.report_step(HeightStep::ChunkBuilt);
         context.outbox.report_event(Event::ChunkProduced {
@@ -146,7 +146,9 @@ impl SentChunk {
         parts: Vec<Arc<crate::WitnessPart>>,
     ) {
         if parts[0].manifest.growth_index == self.growth.step_count {
-            dissemination.send_payload(context, height, parts, &self.setup.recipients);
+            context.run_dissemination(height, |environment| {
+                dissemination.send_payload(environment, height, parts, &self.setup.recipients)
+            });
         }
     }
 
@@ -169,8 +171,8 @@ impl SentChunk {
             self.reported = step;
             let replicas = context.chain.head.placement().get_replicas(self.shard).to_vec();
             let evidence = evidence.cloned().map(Box::new);
-            height.send(
-                context,
+            context.send_chunk_message(
+                height,
                 replicas,
                 HeightMessage::ChunkProgress { shard: self.shard, evidence },
             );

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use basalt_kernel::{HeightJob, Identity};
-use basalt_runtime::{ChunkContext, validate_witness};
+use basalt_kernel::HeightJob;
 use basalt_types::ShardId;
+use basalt_witness::{ChunkHeight, validate_parts};
 use bytes::Bytes;
 
-use super::{ChunkHeight, ChunkJobResult, endorser::ValidatedChunk};
+use super::{ChunkJobResult, endorser::ValidatedChunk};
 use crate::context::Context;
-use crate::{Lane, Manifest, decode_witness};
+use crate::{Lane, Manifest};
 
 /// Validates one witness of each producer of one height.
 #[derive(Default)]
@@ -39,24 +39,11 @@ impl WitnessValidator {
         };
         let (chunk_context, identity) =
             (height.parent.get_chunk_context(), context.chain.identity().clone());
-        height.spawn_job(context, shard, job, move || {
-            let result = validate_parts(&chunk_context, &identity, &manifest, &parts);
-            let result = result.map_err(|error| error.to_string());
+        context.spawn_chunk_job(height, shard, job, move || {
+            let result = validate_parts(&chunk_context, &manifest, &parts)
+                .map(|chunk| ValidatedChunk::endorse(&identity, chunk, is_backup))
+                .map_err(|error| error.to_string());
             Some(ChunkJobResult::WitnessValidated { is_backup, result })
         });
     }
-}
-
-fn validate_parts(
-    context: &ChunkContext,
-    identity: &Identity,
-    &Manifest { shard, is_backup, layout, .. }: &Manifest,
-    parts: &BTreeMap<u16, Bytes>,
-) -> Result<ValidatedChunk, Box<dyn std::error::Error>> {
-    let witness = decode_witness(layout, parts).ok_or("the parts do not decode")?;
-    let chunk = validate_witness(context, &witness)?;
-    if chunk.header.shard != shard {
-        return Err(format!("shard is {}, expected {shard}", chunk.header.shard).into());
-    }
-    Ok(ValidatedChunk::endorse(identity, chunk, is_backup))
 }

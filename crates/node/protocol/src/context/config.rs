@@ -4,6 +4,7 @@ use std::num::NonZeroU64;
 
 use basalt_history::RetentionPolicy;
 use basalt_types::{Height, ed25519::has_ifma};
+use basalt_witness::DisseminationConfig;
 use serde::{Deserialize, Serialize};
 
 /// See [`ProtocolConfig::validate_retention`].
@@ -107,6 +108,17 @@ impl ProtocolConfig {
             start_height: Height(self.retention_start_height),
             snapshot_interval_blocks: self.snapshot_interval_blocks,
             is_archive: self.archive,
+        }
+    }
+
+    pub(crate) fn get_dissemination(&self) -> DisseminationConfig {
+        DisseminationConfig {
+            part_bytes: self.part_bytes,
+            spare_part_percent: self.spare_part_percent,
+            standby_part_percent: self.standby_part_percent,
+            max_upload_bytes: self.max_upload_bytes,
+            max_direct_bytes: self.max_direct_bytes,
+            route_by_round_trip: self.route_by_round_trip,
         }
     }
 

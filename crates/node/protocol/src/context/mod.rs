@@ -12,11 +12,12 @@ use std::{sync::Arc, time::Duration};
 use basalt_chain::ChainHead;
 use basalt_kernel::{PeerTable, Timers};
 use basalt_types::{FinalizedBlock, PeerId, ValidatorId};
+use basalt_witness::RelayHistory;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::height_context::HeightContext;
-use crate::peer::{relay_history::RelayHistory, time_guard::TimeGuard};
+use crate::peer::time_guard::TimeGuard;
 use crate::{Event, HeightMessage, HeightStep, Message, NodeSetup, Now, Priority};
 
 /// A witness part that has not left after this time is dropped, and a member that needs it pulls.

@@ -7,6 +7,5 @@ pub(crate) mod multicast;
 pub(crate) mod peers;
 pub(crate) mod pings;
 pub(crate) mod quota;
-pub(crate) mod relay_history;
 mod sources;
 pub(crate) mod time_guard;

@@ -12,28 +12,29 @@ mod allowance;
 mod assembly;
 mod queue;
 mod relay;
+mod relay_history;
 mod reserve;
 mod routes;
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::sync::Arc;
 
-use basalt_types::{Bitmap, Hash, ValidatorId};
+use basalt_types::{Bitmap, Block, Hash, ValidatorId};
 use bytes::Bytes;
 
-pub(super) use self::allowance::RelayAllowance;
-pub(crate) use self::allowance::compute_max_layout;
-pub use self::routes::{PartRoles, Route};
-pub(super) use self::routes::{choose_layout, ping_relays};
+pub use self::allowance::RelayAllowance;
+pub use self::relay_history::RelayHistory;
+pub use self::routes::{PartRoles, Route, choose_layout, list_candidate_relays};
 use self::{
     assembly::Assembly,
     queue::RelayQueue,
     relay::{RelayDuty, RelayState},
     reserve::Reserve,
 };
-use super::{ChunkHeight, growth::MAX_GROWTH_COUNT, recipients::Recipients};
-use crate::context::Context;
-use crate::{HeightMessage, HeightStep, Manifest, PayloadId, WitnessPart};
+use crate::{
+    ChunkHeight, Environment, MAX_GROWTH_COUNT, Manifest, Output, PartMessage, PayloadId,
+    Recipients, WitnessPart,
+};
 
 /// The first payload with its id that the producer signed.
 struct Slot {
@@ -48,14 +49,14 @@ struct Slot {
 }
 
 impl Slot {
-    fn new(context: &Context, height: &ChunkHeight, part: &WitnessPart) -> Option<Self> {
-        let (manifest, chain) = (part.manifest.clone(), &context.chain);
+    fn new(environment: &Environment, height: &ChunkHeight, part: &WitnessPart) -> Option<Self> {
+        let manifest = part.manifest.clone();
         let recipients = manifest.find_recipients(height.duties())?;
         let producer = manifest.get_producer(height.duties());
         let is_valid = manifest.height == height.height()
-            && height.parent.state().check_replication(&chain.spec, manifest.shard).is_ok()
-            && part.verify_manifest(&chain.spec, producer);
-        let assembly = Assembly::new(context, height, &manifest, &recipients);
+            && height.parent.state().check_replication(environment.spec, manifest.shard).is_ok()
+            && part.verify_manifest(environment.spec, producer);
+        let assembly = Assembly::new(environment, height, &manifest, &recipients);
         let parts_root = part.parts_root;
         is_valid.then_some(Self { manifest, parts_root, recipients, relay_state: None, assembly })
     }
@@ -64,23 +65,23 @@ impl Slot {
 /// Returns the slot of `part`, unless the part is expired, unsigned or belongs to a conflicting payload.
 fn find_slot<'a>(
     slots: &'a mut BTreeMap<PayloadId, Slot>,
-    context: &mut Context,
+    environment: &mut Environment,
     height: &ChunkHeight,
     from: ValidatorId,
     part: &WitnessPart,
 ) -> Option<&'a mut Slot> {
-    if context.timers.has_passed(height.get_expiry()) || !height.is_open(part.manifest.shard) {
+    if environment.timers.has_passed(height.get_expiry()) || !height.is_open(part.manifest.shard) {
         return None;
     }
     let slot = match slots.entry(part.manifest.get_payload_id()) {
         Entry::Occupied(entry) => entry.into_mut(),
         Entry::Vacant(entry) => {
-            let Some(slot) = Slot::new(context, height, part) else {
-                context.ban_peer(from, "invalid witness manifest");
+            let Some(slot) = Slot::new(environment, height, part) else {
+                environment.ban_peer(from, "invalid witness manifest");
                 return None;
             };
             if slot.assembly.is_some() {
-                context.report_step(HeightStep::FirstPartReceived);
+                environment.outputs.push(Output::FirstPartReceived);
             }
             entry.insert(slot)
         }
@@ -90,27 +91,27 @@ fn find_slot<'a>(
 
 /// This node's share in the dissemination of one height, as producer, relay and member.
 #[derive(Default)]
-pub(super) struct Dissemination {
+pub struct Dissemination {
     slots: BTreeMap<PayloadId, Slot>,
     reserves: BTreeMap<PayloadId, Reserve>,
     /// The routes that this node has given each relay of its parts, until the relay refuses them.
     uploads: BTreeMap<(PayloadId, u16, ValidatorId), Vec<Route>>,
     /// The duties that this node has performed, each for one part.
     performed_duties: BTreeSet<RelayDuty>,
-    relay_queue: RelayQueue<(Vec<ValidatorId>, HeightMessage)>,
+    relay_queue: RelayQueue<(Vec<ValidatorId>, PartMessage)>,
 }
 
 impl Dissemination {
     /// Sends a payload of this node's chunk, whose manifest must name `recipients`.
-    pub(super) fn send_payload(
+    pub fn send_payload(
         &mut self,
-        context: &mut Context,
+        environment: &mut Environment,
         height: &ChunkHeight,
         parts: Vec<Arc<WitnessPart>>,
         recipients: &Recipients,
     ) {
         let payload_id = parts[0].manifest.get_payload_id();
-        for (relay, index, routes) in routes::send_parts(context, height, &parts, recipients) {
+        for (relay, index, routes) in routes::send_parts(environment, height, &parts, recipients) {
             self.uploads.insert((payload_id, index as u16, relay), routes);
         }
         self.reserves.insert(payload_id, Reserve::from_payload(parts, recipients.members.clone()));
@@ -119,26 +120,27 @@ impl Dissemination {
     /// Adds a part for this node as a member. Returns the parts by index, once, if they now decode.
     pub fn handle_part(
         &mut self,
-        context: &mut Context,
+        environment: &mut Environment,
         height: &ChunkHeight,
         from: ValidatorId,
         part: &WitnessPart,
         roles: &PartRoles,
     ) -> Option<BTreeMap<u16, Bytes>> {
-        let slot = find_slot(&mut self.slots, context, height, from, part)?;
+        let slot = find_slot(&mut self.slots, environment, height, from, part)?;
         let assembly = slot.assembly.as_mut().filter(|assembly| assembly.needs_part(part.index))?;
         if !part.verify_bytes() {
-            context.ban_peer(from, "invalid witness part");
+            environment.ban_peer(from, "invalid witness part");
             return None;
         }
-        let parts = assembly.add_part(&context.timers, height, from, part, roles)?;
-        context.report_step(HeightStep::WitnessReceived);
+        let parts = assembly.add_part(environment.timers, height, from, part, roles)?;
+        environment.outputs.push(Output::WitnessReceived);
         Some(parts)
     }
 
+    /// Serves a request for parts, as a standby or as the producer.
     pub fn handle_request(
         &mut self,
-        context: &mut Context,
+        environment: &mut Environment,
         height: &ChunkHeight,
         from: ValidatorId,
         payload_id: PayloadId,
@@ -146,14 +148,14 @@ impl Dissemination {
     ) {
         if height.is_open(payload_id.shard) && payload_id.index <= MAX_GROWTH_COUNT + 1 {
             let reserve = self.reserves.entry(payload_id).or_default();
-            reserve.serve_request(context, height, from, indexes);
+            reserve.serve_request(environment, from, indexes);
         }
     }
 
     /// Makes the copies of a part that the relay `from` has refused.
     pub fn handle_refusal(
         &mut self,
-        context: &mut Context,
+        environment: &mut Environment,
         height: &ChunkHeight,
         from: ValidatorId,
         (payload_id, index): (PayloadId, u16),
@@ -161,28 +163,35 @@ impl Dissemination {
         if let Some(routes) = self.uploads.remove(&(payload_id, index, from))
             && let Some(reserve) = self.reserves.get(&payload_id)
         {
-            reserve.copy_part(context, height, index, routes);
+            reserve.copy_part(environment, height, index, routes);
         }
     }
 
-    pub fn remove_closed_shards(&mut self, context: &mut Context, height: &ChunkHeight) {
+    /// Forgets the payloads that `height` has closed after `head_block`, and rates their relays.
+    pub fn remove_closed_shards(
+        &mut self,
+        environment: &mut Environment,
+        height: &ChunkHeight,
+        head_block: Option<&Block>,
+    ) {
         for (_, slot) in self.slots.extract_if(.., |id, _| !height.is_open(id.shard)) {
             if let Some(assembly) = slot.assembly {
-                assembly.report_result(context, height, &slot.manifest);
+                assembly.report_result(environment, height, &slot.manifest, head_block);
             }
         }
         self.reserves.retain(|id, _| height.is_open(id.shard));
         self.relay_queue.retain_shards(|shard| height.is_open(shard));
     }
 
-    pub fn poll(&mut self, context: &mut Context, height: &ChunkHeight) {
-        while let Some((recipients, message)) = self.relay_queue.poll_part(&mut context.timers) {
-            height.send(context, recipients, message);
-            context.report_step(HeightStep::PartRelayed);
+    /// Forwards the queued parts and requests the missing ones that are due.
+    pub fn poll(&mut self, environment: &mut Environment, height: &ChunkHeight) {
+        while let Some((recipients, message)) = self.relay_queue.poll_part(environment.timers) {
+            environment.send(recipients, message);
+            environment.outputs.push(Output::PartRelayed);
         }
         for slot in self.slots.values_mut() {
             if let Some(assembly) = &mut slot.assembly {
-                assembly.pull_missing_parts(context, height, &slot.manifest);
+                assembly.pull_missing_parts(environment, height, &slot.manifest);
             }
         }
     }

@@ -14,9 +14,10 @@ use basalt_types::{Bitmap, Hash, HashDomain, ShardId, Signature, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::RelayAllowance;
-use crate::chunk::{ChunkHeight, recipients::Recipients};
-use crate::context::Context;
-use crate::{HeightMessage, Manifest, PartLayout, ProtocolConfig, WitnessPart};
+use crate::{
+    ChunkHeight, DisseminationConfig, Environment, Manifest, PartLayout, PartMessage, Recipients,
+    WitnessPart,
+};
 
 /// Fewer members are served by the relays of the producer's region, which costs few more copies.
 const MIN_REGION_MEMBERS: usize = 4;
@@ -105,13 +106,13 @@ pub(super) fn group_by_region(
     regions
 }
 
-fn is_direct(config: &ProtocolConfig, payload_bytes: usize, member_count: usize) -> bool {
+fn is_direct(config: &DisseminationConfig, payload_bytes: usize, member_count: usize) -> bool {
     payload_bytes * member_count <= config.max_direct_bytes
 }
 
 /// Returns the layout of a payload for `member_count` members, before the allowance applies.
-pub(in crate::chunk) fn choose_layout(
-    config: &ProtocolConfig,
+pub fn choose_layout(
+    config: &DisseminationConfig,
     payload_bytes: usize,
     member_count: usize,
 ) -> PartLayout {
@@ -124,31 +125,28 @@ pub(in crate::chunk) fn choose_layout(
     )
 }
 
-/// Measures the relays that a payload of about `payload_bytes` may use, before they are needed.
-pub(in crate::chunk) fn ping_relays(
-    context: &mut Context,
+/// Returns the relays that a payload of about `payload_bytes` may use, so that `producer` can ping them
+/// before it needs them.
+pub fn list_candidate_relays(
+    config: &DisseminationConfig,
     height: &ChunkHeight,
-    shard: ShardId,
+    (shard, producer): (ShardId, ValidatorId),
     payload_bytes: usize,
     members: &[ValidatorId],
-) {
-    let chain = &context.chain;
-    if !chain.config.route_by_round_trip
-        || context.timers.has_passed(height.start)
-        || is_direct(&chain.config, payload_bytes, members.len())
-    {
-        return;
-    }
-    let part_count = choose_layout(&chain.config, payload_bytes, members.len()).count_parts();
+) -> BTreeSet<ValidatorId> {
     let mut relays = BTreeSet::new();
-    for region_index in group_by_region(height, chain.identity().id, members).into_keys() {
+    if !config.route_by_round_trip || is_direct(config, payload_bytes, members.len()) {
+        return relays;
+    }
+    let part_count = choose_layout(config, payload_bytes, members.len()).count_parts();
+    for region_index in group_by_region(height, producer, members).into_keys() {
         let indexes = 0..part_count.min(MAX_PINGED_RELAYS_PER_REGION) as u16;
         relays.extend(
             indexes.map(|index| height.duties().get_relay(shard, region_index.into(), index)),
         );
     }
-    relays.remove(&chain.identity().id);
-    relays.into_iter().for_each(|relay| context.send_ping(relay));
+    relays.remove(&producer);
+    relays
 }
 
 /// The relays of one region, indexed by part.
@@ -160,7 +158,7 @@ struct RegionRelays {
 
 impl RegionRelays {
     fn new(
-        context: &Context,
+        environment: &Environment,
         height: &ChunkHeight,
         manifest: &Manifest,
         region_index: u16,
@@ -169,21 +167,26 @@ impl RegionRelays {
         let relays = Vec::from_iter(
             indexes.map(|index| manifest.get_relay(height.duties(), region_index, index)),
         );
-        let round_trip = relays.iter().filter_map(|&relay| context.get_round_trip(relay)).min();
+        let round_trip = relays.iter().filter_map(|&relay| environment.get_round_trip(relay)).min();
         Self { relays, round_trip: round_trip.unwrap_or_default() }
     }
 
     /// Returns a sort key that is lower for a part whose relay is more likely to be fast.
-    fn rank_part(&self, context: &Context, recipients: &Recipients, index: usize) -> (bool, u32) {
+    fn rank_part(
+        &self,
+        environment: &Environment,
+        recipients: &Recipients,
+        index: usize,
+    ) -> (bool, u32) {
         let relay = self.relays[index];
         let is_suspect =
-            recipients.uncounted.contains(&relay) || context.relay_history.is_suspect(relay);
-        (is_suspect, context.get_latency_class(relay, self.round_trip))
+            recipients.uncounted.contains(&relay) || environment.relay_history.is_suspect(relay);
+        (is_suspect, environment.get_latency_class(relay, self.round_trip))
     }
 }
 
 /// Returns the number of parts that each region copies at once, and the number that it holds.
-fn count_routed_parts(config: &ProtocolConfig, layout: PartLayout) -> (usize, usize) {
+fn count_routed_parts(config: &DisseminationConfig, layout: PartLayout) -> (usize, usize) {
     let data_part_count = usize::from(layout.data_part_count);
     let count_parts = |percent: usize| (data_part_count * percent.min(100)).div_ceil(100);
     let active_count =
@@ -199,7 +202,7 @@ type Upload = (ValidatorId, usize, Vec<Route>);
 
 /// Sends the initial copies of `parts`, and returns those that went to relays.
 pub(super) fn send_parts(
-    context: &mut Context,
+    environment: &mut Environment,
     height: &ChunkHeight,
     parts: &[Arc<WitnessPart>],
     recipients: &Recipients,
@@ -207,55 +210,56 @@ pub(super) fn send_parts(
     let (manifest, member_count) = (&parts[0].manifest, recipients.members.len());
     let layout = manifest.layout;
     // The producer's own link carries the growth that the allowance does not cover.
-    if is_direct(&context.chain.config, layout.witness_bytes as usize, member_count)
+    if is_direct(&environment.config, layout.witness_bytes as usize, member_count)
         || (manifest.growth_index > 0
             && !RelayAllowance::permits_manifest(height, manifest, member_count))
     {
         for part in parts[..layout.data_part_count.into()].iter().cloned() {
-            let message = HeightMessage::WitnessPart { part, roles: Default::default() };
-            height.send(context, recipients.members.clone(), message);
+            let message = PartMessage::WitnessPart { part, roles: Default::default() };
+            environment.send(recipients.members.clone(), message);
         }
         return Vec::new();
     }
-    let uploads = plan_uploads(context, height, manifest, recipients);
+    let uploads = plan_uploads(environment, height, manifest, recipients);
     for (relay, index, routes) in uploads.iter().cloned() {
-        height.send(
-            context,
-            [relay],
-            HeightMessage::RelayPart { part: parts[index].clone(), routes },
-        );
+        environment.send([relay], PartMessage::RelayPart { part: parts[index].clone(), routes });
     }
     uploads
 }
 
 /// Returns each message that the producer sends, in order.
 fn plan_uploads(
-    context: &Context,
+    environment: &Environment,
     height: &ChunkHeight,
     manifest: &Manifest,
     recipients: &Recipients,
 ) -> Vec<Upload> {
-    let (chain, layout) = (&context.chain, manifest.layout);
+    let layout = manifest.layout;
     let part_count = layout.count_parts();
-    let (active_count, standby_count) = count_routed_parts(&chain.config, layout);
+    let (active_count, standby_count) = count_routed_parts(&environment.config, layout);
     // This node knows only its own region's relays, and assumes that the others are alike.
     let standby_count =
-        standby_count * if context.relay_history.has_many_suspects() { 2 } else { 1 };
-    let regions = group_by_region(height, chain.identity().id, &recipients.members);
+        standby_count * if environment.relay_history.has_many_suspects() { 2 } else { 1 };
+    let regions = group_by_region(height, environment.identity.id, &recipients.members);
     // A large payload is uploaded once, and the home region's relays send it to the other regions.
     let first_layer = (layout.witness_bytes as usize * regions.len()
-        > chain.config.max_upload_bytes)
+        > environment.config.max_upload_bytes)
         .then(|| {
-            RegionRelays::new(context, height, manifest, get_region(height, chain.identity().id))
+            RegionRelays::new(
+                environment,
+                height,
+                manifest,
+                get_region(height, environment.identity.id),
+            )
         });
     let mut hops = Vec::new();
     for region_index in regions.into_keys() {
-        let region = RegionRelays::new(context, height, manifest, region_index);
+        let region = RegionRelays::new(environment, height, manifest, region_index);
         let first_hop = first_layer.as_ref().unwrap_or(&region);
         let mut indexes = Vec::from_iter(0..part_count);
         indexes.sort_by_cached_key(|&index| {
             [&region, first_hop]
-                .map(|hop| hop.rank_part(context, recipients, index))
+                .map(|hop| hop.rank_part(environment, recipients, index))
                 .into_iter()
                 .max()
         });
@@ -264,7 +268,7 @@ fn plan_uploads(
             .map(|indexes| Bitmap::from_indexes(part_count, indexes.iter().copied()));
         let mut roles = PartRoles { active, standby, signature: None };
         let digest = roles.compute_digest(height, manifest, region_index);
-        roles.signature = Some(chain.identity().network_key.sign(&digest));
+        roles.signature = Some(environment.identity.network_key.sign(&digest));
         for index in indexes {
             // The last arrival determines the latency, and standbys are needed only later.
             let order = (roles.standby.contains(index), Reverse(region.round_trip));

@@ -19,14 +19,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use basalt_kernel::Timers;
-use basalt_types::{Bitmap, ValidatorId};
+use basalt_types::{Bitmap, Block, ValidatorId};
 use bytes::Bytes;
 use rand::seq::SliceRandom;
 
 use super::routes::{PartRoles, group_by_region};
-use crate::chunk::ChunkHeight;
-use crate::context::Context;
-use crate::{HeightMessage, Manifest, WitnessPart};
+use crate::{ChunkHeight, Environment, Manifest, PartMessage, WitnessPart};
 
 /// A payload without a new part for this long has been abandoned, and not overtaken by another chunk.
 const ABANDONED_TIMEOUT_MS: u32 = 1000;
@@ -70,12 +68,12 @@ pub(super) struct Assembly {
 impl Assembly {
     /// Returns `None` unless this node is among `recipients`.
     pub fn new(
-        context: &Context,
+        environment: &Environment,
         height: &ChunkHeight,
         manifest: &Manifest,
         recipients: &[ValidatorId],
     ) -> Option<Self> {
-        let member = context.chain.identity().id;
+        let member = environment.identity.id;
         let regions = group_by_region(height, manifest.get_producer(height.duties()), recipients);
         let (region_index, _) = regions.into_iter().find(|(_, ids)| ids.contains(&member))?;
         Some(Self {
@@ -84,8 +82,8 @@ impl Assembly {
             standby_indexes: BTreeSet::new(),
             awaited_indexes: None,
             delivering_relays: Vec::new(),
-            loss_delay: (context.relay_history.estimate_loss_delay())
-                .map(|delay| delay.max(context.timers.scale_ms(MIN_LOSS_DELAY_MS))),
+            loss_delay: (environment.relay_history.estimate_loss_delay())
+                .map(|delay| delay.max(environment.timers.scale_ms(MIN_LOSS_DELAY_MS))),
             requested_indexes: BTreeSet::new(),
             repair_step: RepairStep::Replacements,
             received_at: None,
@@ -145,8 +143,14 @@ impl Assembly {
     }
 
     /// Records how the relays performed, or else the producer, once no block may include the chunk.
-    pub fn report_result(&self, context: &mut Context, height: &ChunkHeight, manifest: &Manifest) {
-        let history = &mut context.relay_history;
+    pub fn report_result(
+        &self,
+        environment: &mut Environment,
+        height: &ChunkHeight,
+        manifest: &Manifest,
+        head_block: Option<&Block>,
+    ) {
+        let history = &mut *environment.relay_history;
         if self.parts.is_none() {
             for &(relay, gap) in &self.delivering_relays {
                 if gap.is_some() {
@@ -161,12 +165,10 @@ impl Assembly {
             }
             return;
         }
-        let recent = context.chain.recent_blocks.back();
-        let chunk =
-            recent.and_then(|recent| recent.finalized.block.body.find_chunk(manifest.shard));
-        let timeout = context.timers.scale_ms(ABANDONED_TIMEOUT_MS);
+        let chunk = head_block.and_then(|block| block.body.find_chunk(manifest.shard));
+        let timeout = environment.timers.scale_ms(ABANDONED_TIMEOUT_MS);
         if chunk.is_none_or(|chunk| chunk.header.get_execution_height() != manifest.height)
-            && self.received_at.is_some_and(|time| context.timers.has_passed(time + timeout))
+            && self.received_at.is_some_and(|time| environment.timers.has_passed(time + timeout))
         {
             history.record_wasted_payload(manifest.get_producer(height.duties()), manifest.height);
         }
@@ -187,35 +189,35 @@ impl Assembly {
 
     pub fn pull_missing_parts(
         &mut self,
-        context: &mut Context,
+        environment: &mut Environment,
         height: &ChunkHeight,
         manifest: &Manifest,
     ) {
         while self.repair_step != RepairStep::Finished
             && let Some(parts) = self.parts.as_ref().filter(|parts| !parts.is_empty())
             && (self.repair_step == RepairStep::Replacements
-                || context
+                || environment
                     .timers
                     .poll_deadline(self.idle_since + self.get_repair_delay(manifest))
                     .is_ready())
-            && !context.timers.has_passed(height.get_expiry())
+            && !environment.timers.has_passed(height.get_expiry())
         {
             let missing_count = usize::from(manifest.layout.data_part_count) - parts.len();
-            self.idle_since = context.timers.now();
-            self.repair_step = self.send_requests(context, height, manifest, missing_count);
+            self.idle_since = environment.timers.now();
+            self.repair_step = self.send_requests(environment, height, manifest, missing_count);
         }
     }
 
     /// Performs the current repair step and returns the next.
     fn send_requests(
         &mut self,
-        context: &mut Context,
+        environment: &mut Environment,
         height: &ChunkHeight,
         manifest: &Manifest,
         missing_count: usize,
     ) -> RepairStep {
         let is_trusted = |&index: &u16| {
-            !context.relay_history.is_suspect(self.get_relay(height, manifest, index))
+            !environment.relay_history.is_suspect(self.get_relay(height, manifest, index))
         };
         let awaited = self.awaited_indexes.iter().flatten().copied();
         let awaited = Vec::from_iter(awaited.filter(|&index| self.lacks_part(index)));
@@ -236,12 +238,12 @@ impl Assembly {
             _ => (0, RepairStep::Finished),
         };
         if standby_count > 0 {
-            standbys.shuffle(&mut context.rng);
+            standbys.shuffle(environment.rng);
             standbys.sort_by_key(|index| !is_trusted(index));
         }
         for index in standbys.into_iter().take(standby_count) {
             let standby = self.get_relay(height, manifest, index);
-            self.send_request(context, height, manifest, standby, &[index]);
+            self.send_request(environment, manifest, standby, &[index]);
         }
         if next_step == RepairStep::Finished {
             let indexes = (0..manifest.layout.count_parts() as u16).rev();
@@ -251,15 +253,14 @@ impl Assembly {
                 (self.requested_indexes.contains(index), awaited.contains(index))
             });
             let producer = manifest.get_producer(height.duties());
-            self.send_request(context, height, manifest, producer, &indexes[..missing_count]);
+            self.send_request(environment, manifest, producer, &indexes[..missing_count]);
         }
         next_step
     }
 
     fn send_request(
         &mut self,
-        context: &mut Context,
-        height: &ChunkHeight,
+        environment: &mut Environment,
         manifest: &Manifest,
         holder: ValidatorId,
         indexes: &[u16],
@@ -268,6 +269,6 @@ impl Assembly {
         let indexes = indexes.iter().copied().map(usize::from);
         let indexes = Bitmap::from_indexes(manifest.layout.count_parts(), indexes);
         let payload_id = manifest.get_payload_id();
-        height.send(context, [holder], HeightMessage::PartRequest { payload_id, indexes });
+        environment.send([holder], PartMessage::PartRequest { payload_id, indexes });
     }
 }

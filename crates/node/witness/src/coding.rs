@@ -16,8 +16,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::erasure::{Interpolator, compute_recovery_parts};
-use super::growth::MAX_GROWTH_COUNT;
 
+/// The number of times that one chunk's committee may grow.
+pub const MAX_GROWTH_COUNT: u8 = 2;
 pub(super) const MAX_DATA_PART_COUNT: usize = 128;
 
 /// How many parts a witness has.

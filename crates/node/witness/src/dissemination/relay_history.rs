@@ -26,8 +26,9 @@ const GAP_SAMPLE_COUNT: usize = 64;
 /// Fewer lost parts among them also occur in a healthy network.
 const MIN_LOST_COUNT: usize = 4;
 
+/// What this node has observed as a member. It outlives heights.
 #[derive(Default)]
-pub(crate) struct RelayHistory {
+pub struct RelayHistory {
     scores: BTreeMap<ValidatorId, u8>,
     /// For the latest parts of unsuspected relays, the time since the previous part of their payload.
     /// `None` is a part that never arrived.
@@ -37,14 +38,14 @@ pub(crate) struct RelayHistory {
 }
 
 impl RelayHistory {
-    pub fn record_part(&mut self, relay: ValidatorId, is_delivered: bool) {
+    pub(super) fn record_part(&mut self, relay: ValidatorId, is_delivered: bool) {
         let score = self.scores.entry(relay).or_default();
         *score =
             if is_delivered { score.saturating_sub(1) } else { MAX_SCORE.min(*score + MISS_SCORE) };
     }
 
     /// Records how long a part of `relay` followed the previous one, or `None` if it never arrived.
-    pub fn record_arrival_gap(&mut self, relay: ValidatorId, gap: Option<Duration>) {
+    pub(super) fn record_arrival_gap(&mut self, relay: ValidatorId, gap: Option<Duration>) {
         if !self.is_suspect(relay) {
             self.arrival_gaps.truncate(GAP_SAMPLE_COUNT - 1);
             self.arrival_gaps.push_front(gap);
@@ -53,31 +54,31 @@ impl RelayHistory {
 
     /// Returns the time without a new part after which a missing one is at least twice as likely to be
     /// withheld as queued, or `None` if few recent parts were withheld.
-    pub fn estimate_loss_delay(&self) -> Option<Duration> {
+    pub(super) fn estimate_loss_delay(&self) -> Option<Duration> {
         let mut gaps = Vec::from_iter(self.arrival_gaps.iter().flatten().copied());
         let lost_count = self.arrival_gaps.len() - gaps.len();
         gaps.sort_unstable();
         gaps.into_iter().rev().nth(lost_count / 2).filter(|_| lost_count >= MIN_LOST_COUNT)
     }
 
-    pub fn is_suspect(&self, relay: ValidatorId) -> bool {
+    pub(super) fn is_suspect(&self, relay: ValidatorId) -> bool {
         self.scores.get(&relay).is_some_and(|&score| score >= SUSPECT_SCORE)
     }
 
     /// Returns whether so many relays withhold parts that the usual standbys would often not suffice.
-    pub fn has_many_suspects(&self) -> bool {
+    pub(super) fn has_many_suspects(&self) -> bool {
         let suspect_count = self.scores.keys().filter(|&&relay| self.is_suspect(relay)).count();
         suspect_count * MANY_SUSPECTS_DIVISOR > self.scores.len()
     }
 
     /// Records that `producer` left this node with a payload of `height` that does not decode.
-    pub fn record_wasted_payload(&mut self, producer: ValidatorId, height: Height) {
+    pub(super) fn record_wasted_payload(&mut self, producer: ValidatorId, height: Height) {
         let is_repeated = self.find_waste(producer, height).is_some();
         self.wasted_payloads.insert(producer, (height, is_repeated));
     }
 
     /// Returns whether this node relays only small payloads of `producer` at `height`.
-    pub fn is_restricted(&self, producer: ValidatorId, height: Height) -> bool {
+    pub(super) fn is_restricted(&self, producer: ValidatorId, height: Height) -> bool {
         self.find_waste(producer, height) == Some(true)
     }
 

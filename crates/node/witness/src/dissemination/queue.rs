@@ -59,7 +59,7 @@ impl<T> RelayQueue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Now;
+    use basalt_kernel::Now;
 
     fn list_due_parts(queue: &mut RelayQueue<u8>, time_ms: u64) -> Vec<u8> {
         let mut timers =

@@ -28,9 +28,7 @@
 use basalt_types::{BlockBody, ShardId};
 
 use super::routes::PREFERRED_MIN_PART_COUNT;
-use crate::chunk::coding::MAX_DATA_PART_COUNT;
-use crate::context::height_context::HeightContext;
-use crate::{Manifest, PartLayout, chunk::ChunkHeight};
+use crate::{ChunkHeight, Manifest, PartLayout, coding::MAX_DATA_PART_COUNT};
 
 /// The base allowances of all shards together give each validator this much to receive.
 const BASE_BYTES_PER_VALIDATOR: usize = 2 << 20;
@@ -78,7 +76,7 @@ pub(super) fn is_small_payload(
 
 /// The layouts that relays forward.
 #[derive(Clone, Copy, Debug)]
-pub(in crate::chunk) struct RelayAllowance {
+pub struct RelayAllowance {
     max_data_part_count: usize,
     max_part_bytes: usize,
 }
@@ -162,8 +160,17 @@ impl RelayAllowance {
         }
     }
 
+    /// Returns the size of the largest witness that relays forward.
     pub fn get_max_witness_bytes(self) -> usize {
         self.max_data_part_count * self.max_part_bytes
+    }
+
+    /// Returns the largest permitted layout.
+    pub fn get_max_layout(self) -> PartLayout {
+        PartLayout {
+            witness_bytes: self.get_max_witness_bytes() as u32,
+            data_part_count: self.max_data_part_count as u16,
+        }
     }
 
     fn permits_layout(self, layout: PartLayout) -> bool {
@@ -177,24 +184,6 @@ impl RelayAllowance {
         let data_part_count =
             min_count.max(preferred.data_part_count.into()).min(self.max_data_part_count.max(1));
         PartLayout { data_part_count: data_part_count as u16, ..preferred }
-    }
-}
-
-/// Returns the largest layout that relays forward for the payload of `manifest`, which is of the
-/// height after the head of `chain`. Without `has_demand`, it ignores the recent blocks.
-pub(crate) fn compute_max_layout(
-    chain: &HeightContext,
-    manifest: &Manifest,
-    recipient_count: usize,
-    has_demand: bool,
-) -> PartLayout {
-    let mut height = ChunkHeight::new(chain);
-    height.recent_blocks.retain(|_| has_demand);
-    let Manifest { shard, is_backup, .. } = *manifest;
-    let allowance = RelayAllowance::new(&height, shard, is_backup, recipient_count);
-    PartLayout {
-        witness_bytes: allowance.get_max_witness_bytes() as u32,
-        data_part_count: allowance.max_data_part_count as u16,
     }
 }
 

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use basalt_types::{Bitmap, ValidatorId};
 
 use super::routes::{Route, group_by_region};
-use crate::chunk::ChunkHeight;
-use crate::{Event, HeightMessage, PartRoles, WitnessPart, context::Context};
+use crate::{ChunkHeight, Environment, Output, PartMessage, PartRoles, WitnessPart};
 
 #[derive(Default)]
 pub(super) struct Reserve {
@@ -31,8 +30,7 @@ impl Reserve {
     /// Holds `part` as a standby for `members`.
     pub fn add_part(
         &mut self,
-        context: &mut Context,
-        height: &ChunkHeight,
+        environment: &mut Environment,
         part: Arc<WitnessPart>,
         members: &[ValidatorId],
     ) {
@@ -42,32 +40,31 @@ impl Reserve {
         let indexes = Bitmap::from_indexes(part.manifest.layout.count_parts(), [part.index.into()]);
         self.parts.push(part);
         for requester in std::mem::take(&mut self.early_requesters) {
-            self.serve_request(context, height, requester, &indexes);
+            self.serve_request(environment, requester, &indexes);
         }
     }
 
     /// Sends the producer's part `index` to the members whom `routes` would have given it at once.
     pub fn copy_part(
         &self,
-        context: &mut Context,
+        environment: &mut Environment,
         height: &ChunkHeight,
         index: u16,
         routes: Vec<Route>,
     ) {
-        let mut regions = group_by_region(height, context.chain.identity().id, &self.members);
+        let mut regions = group_by_region(height, environment.identity.id, &self.members);
         for Route { region_index, roles } in routes {
             if roles.active.contains(index.into()) {
                 let part = self.parts[usize::from(index)].clone();
                 let members = regions.remove(&region_index).unwrap_or_default();
-                height.send(context, members, HeightMessage::WitnessPart { part, roles });
+                environment.send(members, PartMessage::WitnessPart { part, roles });
             }
         }
     }
 
     pub fn serve_request(
         &mut self,
-        context: &mut Context,
-        height: &ChunkHeight,
+        environment: &mut Environment,
         from: ValidatorId,
         indexes: &Bitmap,
     ) {
@@ -83,9 +80,9 @@ impl Reserve {
                 && self.served.insert((from, part.index))
             {
                 let (part, roles) = (part.clone(), PartRoles::default());
-                height.send(context, [from], HeightMessage::WitnessPart { part, roles });
+                environment.send([from], PartMessage::WitnessPart { part, roles });
                 let is_producer = self.max_served_count.is_some();
-                context.outbox.report_event(Event::PartResent { is_producer });
+                environment.outputs.push(Output::PartResent { is_producer });
             }
         }
     }
