@@ -44,7 +44,7 @@ chunk downloads from the same address, and timed out once in 4 of those 5 runs. 
 ## Before and after
 
 `basalt-faults abuse` on a 32-core machine with a load average of 10 to 48. The honest client's credit p99 is 2.0 to
-2.4 s without abuse. `docs/performance.md` has the figures after the change; these are of version 1, one run each.
+2.4 s without abuse. [The last section](#abuse-of-later-builds) has the figures after the change; these are of version 1, one run each.
 
 | Case | Peak MB | Credit p99 | Failed of 4,100 |
 |---|---|---|---|
@@ -83,3 +83,21 @@ None of its requests fails.
 | Full batches of invalid signatures on 48 connections | 440 | 1.05 s |
 
 The three peaks above 600 MB include the 50,000 transfers/s that prepare those cases.
+
+## Abuse of later builds
+
+`basalt-faults abuse --binary basalt --dir abuse` runs [ten kinds of API abuse](#abuse-of-release-020) against
+one validator, beside an honest client that sends 4,100 requests without retries. These figures are from a release build of commit 3a3230f on 30 otherwise
+idle cores. No honest request failed, and the credit p99 before the abuse was 1.03 to 1.08 s.
+
+| Abuse | Peak MB | Credit p99 under abuse |
+|---|---|---|
+| Declared bodies, long polls, idle sockets (two cases), large JSON | 271 | 1.03 to 1.05 s |
+| Unread downloads, unread streams | 700 | 1.03 s |
+| 10,000 declines/s | 328 | 1.14 s |
+| Declines of accounts with many nonce ranges | 740 | 1.27 s |
+| Invalid signatures | 454 | 1.38 s |
+
+On a machine that other work saturated, commit b9165b6 **failed** three cases, in two runs each. The p99 was 3.2 to 6.1 s with unread downloads or streams. With 10,000 declines/s
+it was 2.85 and 15.07 s, and 6 and 55 honest requests failed: reads timed out, or transfers were still pending after 10 s. A flood that takes the validators'
+spare CPU time makes chunks [late](../docs/late-inclusion.md), which delays honest debits and credits although they rank first in a chunk.

@@ -177,3 +177,51 @@ The trace showed budgets from 2 to 90 simulated transactions at one height, beca
 
 None is kept. A gain of 1% does not pay for another planner rule that cannot be checked on the reference network. The last rule removed the repeated holds of these attacks without a measurable gain.
 A reviewer also evaded it in every turn: the producer cleared its record by announcing as the backup of an included chunk.
+
+## Every attack on commit 039e246
+
+[Coalitions](../docs/coalitions.md#results) has the method. A cell has the mean transfers/s, their share of the rate after a crash, and the highest credit p99.
+
+| Behavior | 5% of stake | 20% of stake | 33% of stake |
+|---|---|---|---|
+| `crash` | 24,900 (100%), 5.6 s | 19,400 (100%), 18.3 s | 8,400 (100%), 29.7 s |
+| `useless-endorsements` | 24,700 (99%), 5.8 s | 18,000 (93%), 18.4 s | 8,800 (106%), 29.0 s |
+| `invalid-endorsements` | 24,000 (96%), 5.8 s | 22,000 (113%), 13.1 s | 17,300 (207%), 21.2 s |
+| `late-endorsements` | 24,700 (99%), 5.2 s | 23,600 (121%), 7.1 s | 23,700 (283%), 12.0 s |
+| `long-prefix-endorsements` | 24,700 (99%), 5.1 s | 21,500 (111%), 16.4 s | 19,800 (237%), 17.8 s |
+| `intermittent-endorsements` | 24,900 (100%), 4.0 s | 22,900 (118%), 13.1 s | 12,300 (147%), 26.4 s |
+| `excess-requests` | 25,000 (100%), 4.9 s | 23,600 (121%), 8.0 s | 23,400 (280%), 9.0 s |
+| `withheld-parts` | 25,000 (100%), 3.9 s | 23,500 (121%), 10.6 s | 21,200 (253%), 13.1 s |
+| `selective-parts` | 25,000 (100%), 3.9 s | 24,700 (127%), 5.7 s | 23,600 (283%), 6.7 s |
+| `late-parts` | 24,900 (100%), 5.8 s | 23,500 (121%), 9.2 s | 23,200 (277%), 13.2 s |
+| `false-roles` | 25,000 (100%), 4.1 s | 24,700 (127%), 5.8 s | 23,700 (283%), 7.3 s |
+| `overstated-sizes` | 25,000 (100%), 3.7 s | 25,000 (128%), 3.8 s | 25,000 (299%), 3.5 s |
+| `withheld-chunks` | 24,200 (97%), 7.5 s | 24,100 (124%), 8.9 s | 23,900 (286%), 18.0 s |
+| `withheld-certificates` | 23,800 (96%), 7.7 s | 23,000 (118%), 16.4 s | 21,400 (256%), 20.8 s |
+| `late-chunks` | 24,900 (100%), 6.1 s | 23,600 (121%), 14.2 s | 21,100 (252%), 20.6 s |
+| `displacing-chunks` | 24,800 (100%), 7.1 s | 23,000 (118%), 18.1 s | 18,200 (217%), 23.0 s |
+| `skipped-regions` | 25,000 (100%), 5.0 s | 23,500 (121%), 11.1 s | 23,200 (277%), 11.1 s |
+| `withheld-bodies` | 25,000 (100%), 3.6 s | 24,900 (128%), 5.2 s | 24,900 (298%), 7.2 s |
+| `empty-chunks` | 25,000 (100%), 3.6 s | 25,000 (129%), 3.6 s | 25,000 (299%), 3.5 s |
+| `relay-flood` | 24,000 (96%), 8.1 s | 21,700 (112%), 21.5 s | 16,100 (193%), 26.9 s |
+| `small-relay-flood` | 23,500 (94%), 7.9 s | 22,600 (116%), 15.0 s | 20,800 (249%), 23.1 s |
+| `refused-parts` | 25,000 (101%), 3.9 s | 22,900 (118%), 10.7 s | 21,800 (261%), 13.3 s |
+| `empty-proposals` | 25,000 (100%), 5.8 s | 24,500 (126%), 10.1 s | 22,300 (267%), 19.8 s |
+| `selective-proposals` | 25,000 (100%), 5.3 s | 24,500 (126%), 9.2 s | 23,700 (284%), 17.7 s |
+| `false-reports` | 25,000 (100%), 3.7 s | 25,000 (129%), 3.7 s | 25,000 (298%), 3.9 s |
+| `withheld-proposals` | 24,900 (100%), 5.0 s | 23,600 (121%), 7.8 s | 24,000 (287%), 9.8 s |
+| `stalled-rounds` | 24,600 (99%), 7.8 s | 23,500 (121%), 14.5 s | 21,900 (262%), 18.3 s |
+| `withheld-votes` | 25,000 (101%), 5.3 s | 24,200 (125%), 6.5 s | 22,500 (269%), 11.9 s |
+| `withheld-parts-two-layers` | 25,000 (101%), 4.7 s | 23,500 (121%), 12.8 s | 21,000 (251%), 20.5 s |
+| `all-withholding` | 23,300 (94%), 8.9 s | 11,900 (**61%**), 26.9 s | 3,500 (**42%**), 30.5 s |
+| `all-delaying` | 24,300 (97%), 10.5 s | 13,000 (**67%**), 25.8 s | 5,400 (**65%**), 30.1 s |
+| `all-flooding` | 23,400 (94%), 11.6 s | 10,200 (**53%**), 28.0 s | 2,800 (**34%**), 30.4 s |
+
+That table is of commit 039e246. Spare CPU time helps. With `--hosts 25 --cores 3 --log-normal-stakes --seconds 90` on
+four seeds, a crash of 20% of stake costs nothing, and the combinations leave 84 to 99%, or 94% on average. The credit
+p50 then rises from 1.3 s to between 5.7 and 8.5 s, and the p99 to between 16 and 58 s.
+
+In one run of 4b60df6, 5 of 25 four-core machines with 200 validators and 16 shards used the attacks of `all-flooding` and
+`overstated-sizes`, at 6,250 transfers/s for 120 s and an MTU of 1500. **The network did not keep up,** although the median
+machine was only 35% busy: it finalized 5,860/s with a credit p50 of 7.5 s, 2.8% of the transfers were unfinished 6 s after
+the load, and the mean block interval was 1.02 s. The history check and the audit passed.

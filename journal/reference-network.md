@@ -14,7 +14,7 @@ journal entries name the runs by these letters.
 | d | 9a3ab12 | A throughput floor in the planner; our own IFMA arithmetic |
 | e | about a775233 | Faster voting. Four settings on one set of machines |
 | f | about e8039cb | New defaults, a steady lead, silence under load; the libraries' arithmetic again |
-| g | af5337c | A lead that decays; a margin under overload. Its figures are in `docs/performance.md` |
+| g | af5337c | A lead that decays; a margin under overload. Its figures are in [cluster-results.md](cluster-results.md) |
 
 | Run | Cold start, s | Peak: credit p99, s | CPU ms per validator and second | Power loss, p99 | Stragglers | Region cut | High load |
 |---|---|---|---|---|---|---|---|
@@ -75,7 +75,7 @@ Each row is one run on its own set of machines, with an MTU of 1500. Faults last
 | i | One lead for all shards; budgets from the first third of endorsements; fewer consensus messages | 2.71 s, from one late chunk in 42 blocks | 21,800/s; 3.7% unfinished | 6.8 s | 5.4 s in a 65 s case | 59,700/s |
 | j | No exchange of batches where it would fall back; faster budget recovery; relay scores; standby voters | | 22,300/s; 2.0% unfinished | | | |
 | j | The same machines with gentler pacing | 1.87 s | 23,300/s, 7.5 s, all finished | 6.6 s | 4.6 s in a 60 s case | 67,500/s, 7.9 s |
-| k | 5b5ab6c, with default pacing. Its figures are in `docs/performance.md` | 1.82 s | 21,500/s; 5.6% unfinished | 5.6 s | 3.0 s in a 120 s case | 66,700/s |
+| k | 5b5ab6c, with default pacing. Its figures are in [cluster-results.md](cluster-results.md) | 1.82 s | 21,500/s; 5.6% unfinished | 5.6 s | 3.0 s in a 120 s case | 66,700/s |
 
 Runs i and k passed their history checks and audits. Those of run h were lost with its reports, and run j had none.
 
@@ -174,7 +174,7 @@ is ever recorded as absent, because it acknowledges in time. Three of 45 blocks 
 |---|---|---|---|---|---|---|
 | Half size | Pacing by the host's drops; cheaper old payment ids | | 5.1 s, all finished | | | 77,000/s, 4.8 s, scaled by 2 |
 | l | Deferred credits, in their second form | 1.83 s and 1.79 s for 25 s | 8.8 s, all finished | 5.9 s | | 70,400/s; 75,200/s with 60 kB parts |
-| m | 5c0b283: 60 kB parts, slower reconnection, no optional read probes, the fixes against coalitions. Its figures are in `docs/performance.md` | 1.800 s | 6.4 s; 14.7 s one way | 5.6 s beside a hot shard | 3.01 s | 78,600/s |
+| m | 5c0b283: 60 kB parts, slower reconnection, no optional read probes, the fixes against coalitions. Its figures are in [cluster-results.md](cluster-results.md) | 1.800 s | 6.4 s; 14.7 s one way | 5.6 s beside a hot shard | 3.01 s | 78,600/s |
 
 Run l had no history check or audit, and neither had the half-size run. Its two peak rows differ only in the part size, which cannot matter for chunks of that size, so they show the
 noise. Its read barrier sent 50 to 64 more messages a second from each validator, which is why only small networks use it. Run m's changes were not measured one by one.
