@@ -100,9 +100,11 @@ greenlet.get()
 """
 
 INTERRUPTED_APPLICATION = """
-import sys
+import signal, sys
 from basalt_ledger import Client, Genesis
 
+# A shell starts its background jobs with SIGINT ignored.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 client = Client(Genesis.from_json(sys.argv[1]), [sys.argv[2]], read_timeout_seconds=3600)
 try:
     client.get_account("BP98-0")

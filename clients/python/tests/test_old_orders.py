@@ -26,7 +26,10 @@ SENDER, RECIPIENT = "BP98-0", "BP95-1"
 def is_pruned(localnet, created_ms):
     """The shard's summary ends with `pruned_before_ms` and two more varints."""
     url = f"{localnet.api_urls[0]}/v1/accounts/{SENDER}?proof=true"
-    summary = bytes.fromhex(httpx.get(url, timeout=60).json()["proof"]["shard"]["summary"])
+    answer = httpx.get(url, timeout=60).json()
+    if answer.get("retryable"):
+        return False
+    summary = bytes.fromhex(answer["proof"]["shard"]["summary"])
     varint = re.findall(rb"[\x80-\xff]*[\x00-\x7f]", summary)[-3]
     return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(varint)) > created_ms
 
