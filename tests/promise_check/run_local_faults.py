@@ -21,7 +21,7 @@ import threading
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from http.client import HTTPException
@@ -53,7 +53,7 @@ ATTACKS = [
     "displacing-chunks",
     "skipped-regions",
     "withheld-bodies",
-    "withheld-offers",
+    "withheld-batches",
     "empty-chunks",
     "empty-proposals",
     "selective-proposals",
@@ -61,6 +61,15 @@ ATTACKS = [
     "withheld-proposals",
     "stalled-rounds",
     "withheld-votes",
+]
+FORGERIES = [
+    "inbox-roots",
+    "watermarks",
+    "history-peaks",
+    "history-roots",
+    "credit-heights",
+    "records",
+    "batches",
 ]
 LOAD_WORKLOADS = ("skewed", "uniform", "hot-receiver", "hot-shard", "receipt-flood", "contention")
 # This tolerated fault erases the validators' history of shard 0, so the default schedule runs it
@@ -224,7 +233,10 @@ class LocalNetwork:
                     self.arguments.faulty_binary,
                     "--home",
                     node.home,
-                    *(f"--attacks={name}" for name in node.attacks),
+                    *(
+                        f"--{'forgeries' if name in FORGERIES else 'attacks'}={name}"
+                        for name in node.attacks
+                    ),
                 ]
             command += [f"--set={setting}" for setting in self.arguments.set]
             command += [
@@ -300,12 +312,12 @@ class LocalNetwork:
             if use_copy:
                 shutil.copytree(node.home / "data-copy", node.home / "data")
 
-    def wait_until_recovered(self) -> bool:
+    def wait_until_recovered(self, ignored_nodes: Container[Node] = ()) -> bool:
         """Return whether, within the timeout, every node is ready and reports no stalled shard."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
         def is_ready(node: Node) -> bool:
-            if node.is_retired:
+            if node.is_retired or node in ignored_nodes:
                 return True
             try:
                 opener.open(f"{node.api_url}/readyz", timeout=3).close()
@@ -400,7 +412,10 @@ class FaultInjector:
             "stutter": self.stutter_nodes,
             "replace-replicas": lambda: self.replace_replicas(self.random.choice(replicas)),
             "wrong-clocks": self.run_with_wrong_clocks,
-            "attack": self.run_attackers,
+            "attack": lambda: self.run_attackers(self.choose_attacks()),
+            "forge": lambda: self.run_attackers(
+                [*self.random.sample(FORGERIES[:4], 1), *self.random.sample(FORGERIES[4:], 2)]
+            ),
             "change": self.start_change,
             "upgrade": self.upgrade_nodes,
             FINAL_FAULT: lambda: self.restore_from_observer(
@@ -536,12 +551,13 @@ class FaultInjector:
             node.clock_offset_seconds = 0
         self.restart_nodes(nodes, 0)
 
-    def run_attackers(self) -> None:
+    def choose_attacks(self) -> list[str]:
+        late_attacks = [[], ["late-chunks"], ["displacing-chunks"]]
+        return self.random.sample(ATTACKS, 2) + self.random.choice(late_attacks)
+
+    def run_attackers(self, attacks: list[str]) -> None:
         nodes = (
             self.select_by_stake(0.3) if Path(self.network.arguments.faulty_binary).exists() else []
-        )
-        attacks = self.random.sample(ATTACKS, 2) + self.random.choice(
-            [[], ["late-chunks"], ["displacing-chunks"]]
         )
         self.network.log_step(f"attacks {attacks}", nodes)
         for node in nodes:
@@ -550,8 +566,12 @@ class FaultInjector:
         time.sleep(22)
         for node in nodes:
             node.attacks = []
-        # Peers ban the signer of an invalid endorsement for 10 minutes, or until they restart.
-        self.restart_nodes(self.network.nodes if "invalid-endorsements" in attacks else nodes, 0)
+        self.restart_nodes(nodes, 0)
+        # Peers ban these nodes for 10 minutes, or until they restart.
+        if {"invalid-endorsements", *FORGERIES} & set(attacks):
+            if not self.network.wait_until_recovered(ignored_nodes=nodes):
+                self.network.failures.append(f"no recovery of the honest nodes from {attacks}")
+            self.restart_nodes(self.network.nodes, 0)
 
     def make_change(
         self, edits: list[str], on_success: Callable[[], None], may_fail: bool = True
