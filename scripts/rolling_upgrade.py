@@ -148,6 +148,7 @@ def upgrade_network(stack: ExitStack, nodes: list[Node]) -> None:
     run_command(f"./new snapshot export {NETWORK} --dir backup")
     run_command("./new snapshot verify --dir backup")
     replace_disk(stack, observer, "new", restores_backup=True)
+    send_transfers("new", f"--node {observer['api_url']}")
     check_statements(old_statements, old_height)
 
 
@@ -160,14 +161,15 @@ def check_wallets(node: Node) -> None:
     if read_statements("new", period) != read_statements("old", f"{selection} {period}"):
         raise SystemExit(f"the old wallet reads other statements from {get_home(node)}")
     for binary in ("old", "new"):
-        commands = [
-            f"./{binary} balance {NETWORK} {selection} {id_}" for id_ in WALLET_ACCOUNTS
-        ] + [
-            f"./{binary} transfer {NETWORK} {selection} --from {id_} --to {id_ + 1} --amount 1"
-            for id_ in WALLET_ACCOUNTS
-        ]
-        with ThreadPoolExecutor(len(commands)) as pool:
-            list(pool.map(read_output, commands))
+        send_transfers(binary, selection)
+
+
+def send_transfers(binary: str, options: str) -> None:
+    """Send a transfer from each shard, and read a balance of each."""
+    transfers = [f"transfer --from {id_} --to {id_ + 1} --amount 1" for id_ in WALLET_ACCOUNTS]
+    commands = transfers + [f"balance {id_}" for id_ in WALLET_ACCOUNTS]
+    with ThreadPoolExecutor(len(commands)) as pool:
+        list(pool.map(read_output, (f"./{binary} {one} {NETWORK} {options}" for one in commands)))
 
 
 def write_payout(row_count: int) -> None:
@@ -260,7 +262,7 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True, help="a new directory for all files")
     parser.add_argument("--base-port", default=0, help="first port of the network")
     parser.add_argument("--rate", default=500, type=int, help="transfers per second")
-    parser.add_argument("--seconds", default=240, help="duration of the load")
+    parser.add_argument("--seconds", default=360, help="duration of the load")
     parser.add_argument("previous_binary", type=Path, help="basalt of the previous release")
     options = parser.parse_args()
     directory = options.dir.resolve()
