@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use basalt_chain::{ChainHead, SnapshotCycles};
 use basalt_store::{ShardStore, Store, StoreError};
-use basalt_types::{
-    Height, MAX_INCLUSION_DELAY_BLOCKS, ShardId, ValidatorId, iter_inclusion_heights,
-};
+use basalt_types::{Height, ShardId, ValidatorId, iter_inclusion_heights};
 use rand::RngExt;
 
 use crate::departure::release_shard;
@@ -104,9 +102,7 @@ impl RetentionPolicy {
         let find_start =
             |shard| cycles.find_certified(shard).map_or(Height(0), |one| one.start_height);
         let first_needed = spec.iter_shards().map(find_start).fold(first_needed, Ord::min);
-        // A record at the start of the window can point to a chunk of the two blocks before it.
-        let first_needed =
-            first_needed.min(retention_start.saturating_sub(MAX_INCLUSION_DELAY_BLOCKS.into()));
+        let first_needed = first_needed.min(self.get_first_block_height(retention_start));
         // A chunk with pending credits is served with the proof in its block.
         let pending_heights = BTreeSet::from_iter(pending_chunks.iter().map(|&(height, _)| height));
         // Segments end at different heights, so a chunk can outlast the window. This node then answers from

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU64;
 
-use basalt_types::Height;
+use basalt_types::{Height, MAX_INCLUSION_DELAY_BLOCKS};
 
 /// Of older snapshots, one in this many stays, as a starting point for historical reads.
 const SPARSE_SNAPSHOT_RATIO: u64 = 16;
@@ -43,6 +43,13 @@ impl RetentionPolicy {
     /// Returns the height of the checkpoint from which the chain state at `height` is replayed.
     pub(crate) fn get_checkpoint_height(&self, height: Height) -> Height {
         height.saturating_sub(height.0 % self.snapshot_interval_blocks)
+    }
+
+    /// Returns the first block that a window from `first_height` needs: that of its checkpoint, or
+    /// the lowest that can include a chunk to which a record of the window points.
+    pub(crate) fn get_first_block_height(&self, first_height: Height) -> Height {
+        let pointer_height = first_height.saturating_sub(MAX_INCLUSION_DELAY_BLOCKS.into());
+        self.get_checkpoint_height(first_height).min(pointer_height)
     }
 
     /// Returns the largest number of heights between two kept snapshots of a running shard.

@@ -156,7 +156,8 @@ impl Scope {
         // The chain state at the start of the window needs the checkpoint before it.
         let first_height = self.retention.get_checkpoint_height(self.get_retention_start());
         let heights = first_height.max(Height(1))..=last_height;
-        let gaps = store.blocks().list_gaps(heights.clone());
+        let first_block_height = self.retention.get_first_block_height(self.get_retention_start());
+        let gaps = store.blocks().list_gaps(first_block_height.max(Height(1))..=last_height);
         scan.add_requests(HistoryKind::Blocks, None, &gaps);
         scan.add_status(HistoryKind::Blocks, None, self.get_window(last_height), &gaps);
         let interval_blocks = self.retention.snapshot_interval_blocks.get();
@@ -241,5 +242,48 @@ impl Scope {
                     ..=higher.saturating_sub(higher.0 % window_blocks + 1)
             })
             .filter(|heights| !heights.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_store::MemoryFileSystem;
+    use basalt_types::{BlockBody, ValidatorId};
+    use basalt_verify::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn requests_the_two_blocks_before_the_window_even_below_its_checkpoint() {
+        let chain = TestChain::generate(1, Height(1), 12);
+        let mut head = ChainHead::from_genesis(chain.spec().clone());
+        while head.height() < chain.height() {
+            let body = BlockBody { version: head.rules().version, ..BlockBody::default() };
+            let proposer = ValidatorId(head.duties().get_base_proposer().0 ^ 1);
+            let block = head.build_block(proposer, head.get_next_timestamp_ms(), body).unwrap();
+            head = head.apply_block(&block).unwrap();
+        }
+        let (head, file_system) = (Arc::new(head), Arc::new(MemoryFileSystem::new()));
+        let store = Store::open(file_system, chain.spec().chain_id(), &[], <_>::default()).unwrap();
+        store.blocks().put(Height(12), &chain.get_block(Height(12)).finalized).unwrap();
+        for (first_height, expected) in [(1, 1), (7, 4), (8, 6), (9, 7), (10, 8), (11, 8)] {
+            let retention = RetentionPolicy {
+                retention_blocks: Some(12 - first_height),
+                start_height: Height(0),
+                snapshot_interval_blocks: 4.try_into().unwrap(),
+                is_archive: false,
+            };
+            let scope = Scope {
+                head: head.clone(),
+                shard: None,
+                retention,
+                applied_height: None,
+                synced_height: Height(12),
+                is_replay_failing: false,
+            };
+            let scan = scope.scan_store(&store).unwrap().unwrap();
+            assert_eq!(scan.requests[0].ranges, [(Height(expected), Height(11))]);
+            assert_eq!(scan.statuses[0].gaps, [Height(first_height)..=Height(11)]);
+        }
     }
 }
