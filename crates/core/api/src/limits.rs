@@ -2,6 +2,8 @@
 
 /// Maximum size of a request body. Larger bodies get `request_too_large`.
 pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// Maximum size of a binary response. A larger proof of history gets `request_too_large`.
+pub const MAX_BINARY_RESPONSE_BYTES: usize = 64 << 20;
 /// Maximum number of transactions in one batch.
 pub const MAX_BATCH_TRANSACTIONS: usize = 4096;
 /// Maximum number of ids in one status request.

@@ -9,6 +9,7 @@ use futures::{Stream, TryFutureExt, stream};
 use tokio::time::Instant;
 
 use crate::client::{HEDGE_DELAY, build_call_options};
+use crate::transfer_race::TransferRace;
 use crate::{Client, ClientError, NodeClient, NodeError, scan::Scanner};
 
 /// A node that ends a page of fewer heights without an event is asked last from then on.
@@ -158,8 +159,10 @@ impl Client {
     ) -> Result<(&'a NodeClient, T), ClientError> {
         let read_timeout = self.options.read_timeout;
         let hedge_delay = (*self.page_duration.lock()).min(read_timeout / 2).max(HEDGE_DELAY);
+        let (race, call_start, request) = (&TransferRace::default(), Instant::now(), &request);
         let timed_request = |node| {
-            let (started_at, response) = (Instant::now(), request(node));
+            let started_at = Instant::now();
+            let response = race.run_request(call_start, move || request(node));
             response.map_ok(move |page| (node, page, started_at.elapsed()))
         };
         let options = build_call_options(Some(shard), read_timeout, hedge_delay);

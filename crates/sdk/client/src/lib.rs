@@ -58,6 +58,7 @@ mod statement;
 mod submission;
 mod times;
 mod tracker;
+mod transfer_race;
 mod transport;
 mod verification;
 

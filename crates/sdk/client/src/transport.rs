@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Limit of an account, block, chunk, snapshot part, genesis or list. A longer body is an invalid response.
-const MAX_BULK_BYTES: usize = 64 << 20;
+const MAX_BULK_BYTES: usize = basalt_api::limits::MAX_BINARY_RESPONSE_BYTES;
 /// Limit of every other body, errors included.
 const MAX_JSON_BYTES: usize = 2 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -121,6 +121,7 @@ impl IdleTimeout {
                 return Err(NodeError::InvalidResponse(cause));
             }
             body.extend_from_slice(&bytes);
+            crate::transfer_race::record_received_bytes(bytes.len());
             self.deadline += compute_transfer_time(bytes.len());
             record_transfer(std::mem::replace(&mut start_time, Instant::now()), bytes.len());
         }

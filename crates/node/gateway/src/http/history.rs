@@ -2,11 +2,27 @@
 
 use axum::extract::State;
 use basalt_api::{AccountHistoryQuery, LockQuery, ShardHistoryQuery, TimeQuery, routes, schema};
-use basalt_types::{AccountId, Height, ShardId, encoding::encode};
+use basalt_api::{ErrorCode, Problem, limits::MAX_BINARY_RESPONSE_BYTES};
+use basalt_types::encoding::{count_encoded_bytes, encode};
+use basalt_types::{AccountId, Height, ShardId};
+use borsh::BorshSerialize;
 
 use super::GatewayState;
 use super::codec::{ApiResult, Path, Query};
 use super::shards::check_shard;
+
+/// Encodes a page, unless clients would refuse its size. Only a single height makes one that large.
+fn encode_page(page: &impl BorshSerialize) -> ApiResult<Vec<u8>> {
+    let byte_count = count_encoded_bytes(page);
+    if byte_count > MAX_BINARY_RESPONSE_BYTES {
+        let detail = format!(
+            "the proof of one height has {byte_count} bytes, and the limit is {MAX_BINARY_RESPONSE_BYTES}; \
+             read that height from the statement or the event stream of a node that you trust"
+        );
+        return Err(Problem::new(ErrorCode::RequestTooLarge, detail).into());
+    }
+    Ok(encode(page))
+}
 
 /// Prove the events and balances of an account in a range of heights
 #[utoipa::path(get, path = routes::ACCOUNT_HISTORY, tag = "history",
@@ -18,7 +34,7 @@ pub(super) async fn get_account_history(
     Path(id): Path<AccountId>,
     Query(query): Query<AccountHistoryQuery>,
 ) -> ApiResult<Vec<u8>> {
-    Ok(encode(&gateway.prove_account_history(id, query).await?))
+    encode_page(&gateway.prove_account_history(id, query).await?)
 }
 
 /// Prove the payout locks of an account, newest first
@@ -56,7 +72,7 @@ pub(super) async fn get_shard_history(
     Query(query): Query<ShardHistoryQuery>,
 ) -> ApiResult<Vec<u8>> {
     check_shard(&gateway.spec, shard)?;
-    Ok(encode(&gateway.prove_shard_history(shard, query).await?))
+    encode_page(&gateway.prove_shard_history(shard, query).await?)
 }
 
 /// Get the transfers behind the credits that a chunk applies
@@ -73,4 +89,20 @@ pub(super) async fn get_chunk_credits(
     gateway.load_block(height).await?;
     let _permit = gateway.limits.downloads.acquire().await?;
     Ok(encode(&gateway.load_credit_details(shard, height).await?))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{http::StatusCode, response::IntoResponse};
+
+    use super::*;
+
+    #[test]
+    fn refuses_only_a_page_above_the_limit_of_clients() {
+        let get_status = |byte_count: usize| {
+            encode_page(&vec![0_u8; byte_count - size_of::<u32>()]).into_response().status()
+        };
+        assert_eq!(get_status(MAX_BINARY_RESPONSE_BYTES), StatusCode::OK);
+        assert_eq!(get_status(MAX_BINARY_RESPONSE_BYTES + 1), StatusCode::PAYLOAD_TOO_LARGE);
+    }
 }
