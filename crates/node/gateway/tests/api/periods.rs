@@ -66,7 +66,11 @@ async fn refuses_a_period_that_starts_in_pruned_history() {
         node.store.blocks().prune(|height| height.0 > 4).unwrap();
     }
     assert_period(&cluster, "from_time_ms=67000&until_time_ms=70000", [7, 9]).await;
-    for period in ["from_time_ms=66000", "from_height=6&order=descending&cursor=7-0"] {
+    for period in [
+        "from_time_ms=66000",
+        "from_height=6&order=descending&cursor=7-0",
+        "from_height=6&balances=true&order=descending",
+    ] {
         let (code, gap) = get_gap(get_statement(&cluster, 0, period).await.unwrap_err());
         assert_eq!((code, *gap.end()), (ErrorCode::NotRetained, 6), "{period}");
     }

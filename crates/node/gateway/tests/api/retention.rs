@@ -7,7 +7,7 @@ use basalt_api::{
     Disposition, ErrorCode, Problem, StatementResponse, StatusResponse, StoredHistory,
     TransactionResponse, routes,
 };
-use basalt_types::{AccountId, Height, Operation, SecretKey, ShardId};
+use basalt_types::{AccountId, Height, Operation, ProtocolVersion, SecretKey, ShardId};
 
 use crate::history::{ACCOUNT, get_statement, list_entries, read_events, request_events};
 use crate::{
@@ -50,11 +50,12 @@ pub fn get_gap(problem: Problem) -> (ErrorCode, RangeInclusive<u64>) {
 #[tokio::test]
 async fn joins_the_ranges_of_several_nodes_or_names_the_gap() {
     for version in VERSIONS {
-        assert_joined_ranges(start_gateways_at(version)).await;
+        assert_joined_ranges(version).await;
     }
 }
 
-async fn assert_joined_ranges(mut cluster: Cluster) {
+async fn assert_joined_ranges(version: ProtocolVersion) {
+    let mut cluster = start_gateways_at(version);
     let archive = cluster.add_node(None, &[ShardId(0)]);
     cluster.network.lock().allowed_observers = vec![OBSERVER, archive];
     finalize_debits(&mut cluster, 2..=6);
@@ -103,10 +104,12 @@ async fn assert_joined_ranges(mut cluster: Cluster) {
     }
     for node in [0, OBSERVER, archive] {
         // Only a record shows that the account has no entry at height 1.
-        match get_statement(&cluster, node, "").await {
-            Ok(page) => assert_eq!(page.entries, expected[..5]),
-            Err(problem) => assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 1..=1)),
-        }
+        let actual = get_statement(&cluster, node, "").await.map(|page| page.entries);
+        let expected_result = match version {
+            ProtocolVersion::V4 => Err((ErrorCode::NotRetained, 1..=1)),
+            _ => Ok(expected[..5].to_vec()),
+        };
+        assert_eq!(actual.map_err(get_gap), expected_result, "{version} node={node}");
         let page = get_statement(&cluster, node, "from_height=2").await.unwrap();
         assert_eq!(page.entries, expected[..5]);
         for query in

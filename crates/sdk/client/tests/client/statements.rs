@@ -182,6 +182,20 @@ async fn lists_the_retained_heights_and_then_reports_the_gap() {
 }
 
 #[tokio::test]
+async fn a_node_cannot_move_the_start_of_a_period_by_calling_its_blocks_pruned() {
+    for first_height in FIRST_HEIGHTS {
+        let (network, fault) = (create_network(first_height), Fault::PrunedBelow(Height(11)));
+        let query = StatementQuery { from_time_ms: Some(3000), ..Default::default() };
+        let client = network.create_client(&[fault]).await;
+        let error = client.get_statement(ACCOUNT, query).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::NotRetained), "{first_height}: {error}");
+        let client = network.create_client(&[fault, Fault::None]).await;
+        let entries = list_entries(&client, ACCOUNT, query).await.unwrap();
+        check_entries(&network.get_chain(), ACCOUNT, [3, HEIGHT_COUNT], &entries);
+    }
+}
+
+#[tokio::test]
 async fn needs_no_height_before_an_account_was_opened() {
     for first_height in FIRST_HEIGHTS {
         let network = create_network(first_height);
