@@ -100,3 +100,15 @@ pub fn check_index_file(input: &[u8]) -> Option<()> {
     let store = GATEWAYS.cluster.nodes[REPLICA].store.get_shard(SHARD).unwrap();
     fuzzing::check_index_file(spec, store, &ids, input)
 }
+
+pub fn build_table_seeds() -> Seeds {
+    let chunks = GATEWAYS.cluster.history.iter().flat_map(|finalized| &finalized.chunks);
+    let spec = GATEWAYS.cluster.spec();
+    let seeds =
+        chunks.map(|(chunk, details)| basalt_history::build_table_seeds(spec, chunk, details));
+    seeds.flatten().collect()
+}
+
+pub fn check_record_table(input: &[u8]) -> Option<()> {
+    basalt_history::check_record_table(GATEWAYS.cluster.spec(), input)
+}

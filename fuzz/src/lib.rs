@@ -61,6 +61,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("voter-state", store::build_voter_seeds, store::check_voter_state),
     Target::new("snapshot-file", store::build_snapshot_seeds, store::check_snapshot_file),
     Target::new("index-file", gateway::build_index_seeds, gateway::check_index_file),
+    Target::new("record-table", gateway::build_table_seeds, gateway::check_record_table),
     Target::new("peer-query", gateway::build_query_seeds, gateway::check_peer_query),
     Target::new("peer-reply", gateway::build_reply_seeds, gateway::check_peer_reply),
     Target::new("api-request", gateway::build_request_seeds, gateway::check_api_request),

@@ -72,7 +72,7 @@ pub use replay::{MAX_SUBTREE_COUNT, SubtreeReplay, find_subtree_leaves};
 pub use segments::{SEGMENT_CREDITS, compute_batch_hash};
 pub use snapshot::{
     FrozenState, SnapshotError, SnapshotPart, count_account_parts, count_snapshot_parts,
-    verify_snapshot_part,
+    get_account_part_index, prove_snapshot_account, verify_snapshot_part,
 };
 pub use state::{ShardState, StateUpdate};
 pub use witness::{WITNESS_VERSION, WitnessError, validate_witness};

@@ -3,7 +3,7 @@
 //! An account part is one subtree of the trie: a version byte, its accounts, and the path from the
 //! subtree to the root. The parts of the payment set follow those.
 
-use basalt_ledger::verify_leaves;
+use basalt_ledger::{AccountProof, hash_accounts, verify_leaves};
 use basalt_trie::Trie;
 use basalt_types::encoding::{DecodeError, decode, encode};
 use basalt_types::{Hash, ShardId, ShardSummary};
@@ -128,6 +128,30 @@ pub fn verify_snapshot_part(
     let leaves = (first_index..summary.account_count).zip(leaf_hashes.iter().copied());
     verify_leaves(summary, &leaves.collect::<Vec<_>>(), &proof)?;
     Ok(SnapshotPart { index, pages, leaf_hashes, payments: PaymentPart::default() })
+}
+
+/// Returns the index of the part that has the account at `leaf_index`.
+pub fn get_account_part_index(leaf_index: u32) -> u32 {
+    leaf_index / PART_ACCOUNTS
+}
+
+/// Proves the account at `leaf_index` from the `bytes` of its part, if they lead to the state root
+/// of `summary`.
+pub fn prove_snapshot_account(
+    summary: &ShardSummary,
+    leaf_index: u32,
+    bytes: &[u8],
+) -> Option<AccountProof> {
+    let (PART_VERSION, accounts, part_path) =
+        decode::<(u8, Vec<Account>, Vec<Hash>)>(bytes).ok()?
+    else {
+        return None;
+    };
+    let index = leaf_index % PART_ACCOUNTS;
+    let account = accounts.get(index as usize)?.clone();
+    let path = [Trie::from_leaves(hash_accounts(&accounts)).prove(&[index]), part_path].concat();
+    verify_leaves(summary, &[(leaf_index, account.compute_leaf_hash())], &path).ok()?;
+    Some(AccountProof { account, path })
 }
 
 impl ShardState {

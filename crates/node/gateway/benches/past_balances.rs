@@ -1,8 +1,9 @@
 //! Measures how many past balances a node serves per second over loopback HTTP, and checks each.
 //!
 //! Shard 0 has 6.25 million accounts, and each chunk touches about as many as at 100,000 transfers/s
-//! on 64 shards. The node has 4 threads, which the clients share. Run
-//! `cargo bench -p basalt-gateway --bench past_balances`, which needs about 8 GB of memory.
+//! on 64 shards. Half the senders use nonces, and the others payment ids.
+//! The node has 4 threads, which the clients share. Run
+//! `cargo bench -p basalt-gateway --bench past_balances`, which needs about 16 GB of memory.
 
 #[allow(dead_code)]
 #[path = "../tests/api/cluster.rs"]
@@ -24,7 +25,7 @@ use cluster::Cluster;
 const ACCOUNT_COUNT: u64 = 6_250_000;
 /// Only the first accounts of each shard have their own keys.
 const SENDER_COUNT: u64 = 100_000;
-const CHUNK_COUNT: u64 = 200;
+const CHUNK_COUNT: u64 = 1010;
 /// A node syncs from a snapshot at this height, and has no earlier block or chunk.
 const SYNC_HEIGHT: u64 = 40;
 /// Each shard sends this many to shard 0.
@@ -33,6 +34,10 @@ const TRANSFERS_PER_CHUNK: u64 = 1560;
 const PAYEE: AccountId = AccountId(2 * (ACCOUNT_COUNT - 1));
 /// Receives 250 transfers of each chunk, from the other shard.
 const MERCHANT: AccountId = AccountId(2 * (ACCOUNT_COUNT - 2));
+/// Receives one transfer of each chunk, from its own shard.
+const LOCAL_CUSTOMER: AccountId = AccountId(2 * (ACCOUNT_COUNT - 3));
+/// Receives one transfer of each chunk, from the other shard. Each proof has its whole batch's hashes.
+const REMOTE_CUSTOMER: AccountId = AccountId(2 * (ACCOUNT_COUNT - 4));
 const CLIENT_COUNT: u64 = 8;
 const CASE_DURATION: Duration = Duration::from_secs(3);
 
@@ -71,14 +76,22 @@ fn build_chain() -> Chain {
             let to = match (index, index % 2) {
                 (..10, 0) => PAYEE,
                 (..500, 1) => MERCHANT,
-                _ => AccountId(2 * rng.random_range(0..ACCOUNT_COUNT - 2)),
+                (500, _) => LOCAL_CUSTOMER,
+                (501, _) => REMOTE_CUSTOMER,
+                _ => AccountId(2 * rng.random_range(0..ACCOUNT_COUNT - 4)),
             };
             changes.entry(from).or_default().push((height, -1));
             changes.entry(to).or_default().push((height, 1));
+            if from.0 % 4 < 2 {
+                let nonce = height * 2 * TRANSFERS_PER_CHUNK + index;
+                return cluster.ledger.sign_transfer(from, to, 1, nonce);
+            }
             let payment_id = PaymentId::new(1000 * (height - 1), rng.random());
             cluster.ledger.sign_payment(from, payment_id, build_transfer(to, 1))
         }));
         cluster.finalize_block(&transfers, &[]);
+        // No node is paused, so none needs the chunks of earlier heights.
+        cluster.history.iter_mut().for_each(|finalized| finalized.chunks.clear());
         if height == SYNC_HEIGHT {
             synced_node = cluster.add_node(None, &[ShardId(0)]);
         }
@@ -171,8 +184,42 @@ impl Chain {
 #[tokio::main(worker_threads = 4)]
 async fn main() {
     let chain: &'static Chain = Box::leak(Box::new(build_chain()));
+    let files = chain.cluster.nodes[0].index_directory.path().join("records-0").read_dir().unwrap();
+    let table_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    // A local transfer has both records in shard 0, and a remote one only its credit.
+    let pair_bytes = table_bytes / (CHUNK_COUNT * TRANSFERS_PER_CHUNK);
+    println!("Record tables: {pair_bytes} bytes for a local transfer and a remote credit\n");
+    // The first read of each block is among these, and fills the cache of their digests.
     println!(
-        "| Request | Accounts | Replica, /s | After a snapshot sync, /s | Routed, /s |\n|---|---|---|---|---|"
+        "| Page of 1,000 entries | Records | kB | Serve, ms | Verify, ms |\n|---|---|---|---|---|"
+    );
+    let accounts = [
+        ("merchant", MERCHANT),
+        ("payee", PAYEE),
+        ("local customer", LOCAL_CUSTOMER),
+        ("remote customer", REMOTE_CUSTOMER),
+    ];
+    let cases =
+        [0, 1].into_iter().flat_map(|node| accounts.map(|case| [(node, case); 3])).flatten();
+    for (node, (name, account)) in cases {
+        let (path, started_at) = (routes::format_account_history_path(account), Instant::now());
+        let body = chain.fetch_body(node, &format!("{path}?limit=1000&order=descending")).await;
+        let fetch_duration = started_at.elapsed();
+        let query =
+            AccountHistoryQuery { order: Some(StatementOrder::Descending), ..Default::default() };
+        let (verifier, proof) =
+            (ProofVerifier::new(chain.cluster.spec().clone()), decode(&body).unwrap());
+        let history = verifier.verify_account_history(account, &query, &proof).unwrap();
+        let [serve_ms, verify_ms] = [fetch_duration, started_at.elapsed() - fetch_duration]
+            .map(|time| time.as_secs_f64() * 1000.0);
+        let (record_count, size_kb) = (proof.records.len(), body.len() / 1000);
+        println!(
+            "| {name}, node {node}, {} entries | {record_count} | {size_kb} | {serve_ms:.1} | {verify_ms:.1} |",
+            history.events.len()
+        );
+    }
+    println!(
+        "\n| Request | Accounts | Replica, /s | After a snapshot sync, /s | Routed, /s |\n|---|---|---|---|---|"
     );
     for request in [Request::Proof, Request::Statement, Request::Account] {
         for (name, account_count) in [("all", ACCOUNT_COUNT), ("active", SENDER_COUNT)] {
@@ -185,25 +232,5 @@ async fn main() {
             }
             println!();
         }
-    }
-    println!(
-        "\n| Page of 1,000 entries | Records | kB | Serve, ms | Verify, ms |\n|---|---|---|---|---|"
-    );
-    for (name, account) in [("merchant", MERCHANT), ("payee", PAYEE)] {
-        let (path, started_at) = (routes::format_account_history_path(account), Instant::now());
-        let body = chain.fetch_body(0, &format!("{path}?limit=1000&order=descending")).await;
-        let fetch_duration = started_at.elapsed();
-        let query =
-            AccountHistoryQuery { order: Some(StatementOrder::Descending), ..Default::default() };
-        let (verifier, proof) =
-            (ProofVerifier::new(chain.cluster.spec().clone()), decode(&body).unwrap());
-        let history = verifier.verify_account_history(account, &query, &proof).unwrap();
-        let [serve_ms, verify_ms] = [fetch_duration, started_at.elapsed() - fetch_duration]
-            .map(|time| time.as_secs_f64() * 1000.0);
-        let (record_count, size_kb) = (proof.records.len(), body.len() / 1000);
-        println!(
-            "| {name}, {} entries | {record_count} | {size_kb} | {serve_ms:.1} | {verify_ms:.1} |",
-            history.events.len()
-        );
     }
 }

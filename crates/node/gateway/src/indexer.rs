@@ -1,4 +1,4 @@
-//! The two threads that write the history index. They end when the [`Indexer`] is dropped.
+//! The threads that write the history index and the record tables. They end when the [`Indexer`] is dropped.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
@@ -9,12 +9,14 @@ use crate::replica::ReplicaTable;
 /// Queue capacity per shard. A chunk that does not fit is indexed later, from the store.
 const QUEUED_CHUNKS_PER_SHARD: usize = 32;
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(2);
+/// A record of a chunk without its table takes about 100 times as long to read.
+const RECORD_TABLE_INTERVAL: Duration = Duration::from_millis(250);
 
 type Job = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Indexer {
     jobs: SyncSender<Job>,
-    _shutdown: mpsc::Sender<()>,
+    _shutdown: [mpsc::Sender<()>; 2],
 }
 
 impl Indexer {
@@ -27,17 +29,20 @@ impl Indexer {
         let run_jobs = move || job_receiver.into_iter().for_each(|job| job());
         thread::Builder::new().name("index-append".into()).spawn(run_jobs)?;
 
-        let replicas = Arc::downgrade(replicas);
-        let (shutdown, shutdown_receiver) = mpsc::channel();
-        thread::Builder::new().name("index-rebuild".into()).spawn(move || {
-            let mut delay = Duration::ZERO;
-            while shutdown_receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout)
-                && let Some(replicas) = replicas.upgrade()
-            {
-                let has_progressed = synchronize_indexes(&replicas);
-                delay = if has_progressed { Duration::ZERO } else { SYNCHRONIZATION_INTERVAL };
-            }
-        })?;
+        let shutdown = [
+            spawn_synchronizer(
+                "index-rebuild",
+                replicas,
+                SYNCHRONIZATION_INTERVAL,
+                synchronize_indexes,
+            )?,
+            spawn_synchronizer(
+                "record-tables",
+                replicas,
+                RECORD_TABLE_INTERVAL,
+                synchronize_tables,
+            )?,
+        ];
         Ok(Self { jobs, _shutdown: shutdown })
     }
 
@@ -47,6 +52,40 @@ impl Indexer {
             tracing::debug!("the index queue is full, so the chunk will be indexed from the store");
         }
     }
+}
+
+/// Repeats `synchronize` until the returned sender is dropped, with a pause of `interval` after each
+/// call that returns false.
+fn spawn_synchronizer(
+    name: &str,
+    replicas: &Arc<ReplicaTable>,
+    interval: Duration,
+    synchronize: fn(&ReplicaTable) -> bool,
+) -> io::Result<mpsc::Sender<()>> {
+    let replicas = Arc::downgrade(replicas);
+    let (shutdown, shutdown_receiver) = mpsc::channel();
+    thread::Builder::new().name(name.into()).spawn(move || {
+        let mut delay = Duration::ZERO;
+        while shutdown_receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout)
+            && let Some(replicas) = replicas.upgrade()
+        {
+            delay = if synchronize(&replicas) { Duration::ZERO } else { interval };
+        }
+    })?;
+    Ok(shutdown)
+}
+
+fn synchronize_tables(replicas: &ReplicaTable) -> bool {
+    let mut has_progressed = false;
+    for replica in replicas.iter_stored() {
+        match replica.record_tables.synchronize(replica.get_store()) {
+            Ok(has_written) => has_progressed |= has_written,
+            Err(error) => {
+                tracing::error!(shard = %replica.shard, %error, "cannot write the record tables")
+            }
+        }
+    }
+    has_progressed
 }
 
 fn synchronize_indexes(replicas: &ReplicaTable) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! [`RetentionPolicy`] alone decides what stays. Pruning deletes the rest, and the backfill fetches
 //! what is missing of it. [`ShardIndex`] locates transactions and the activity of accounts, and
-//! [`Coverage`] tells for which heights it and the store can answer.
+//! [`Coverage`] tells for which heights it and the store can answer. [`RecordTables`] serve single records.
 //!
 //! Every function blocks, and uses only a [`basalt_store::FileSystem`]. The node and the simulator
 //! supply the threads, timers and messages.
@@ -13,6 +13,7 @@ mod departure;
 mod index;
 mod paths;
 mod pruning;
+mod record_tables;
 mod retention;
 
 pub use backfill::records::{
@@ -31,4 +32,7 @@ pub use index::{
 };
 pub use paths::{BlockDigest, PathNode, list_path_nodes};
 pub use pruning::{MIN_ENDORSED_RETENTION_BLOCKS, list_followed_shards};
+#[cfg(feature = "fuzzing")]
+pub use record_tables::fuzzing::{build_table_seeds, check_record_table};
+pub use record_tables::{RecordLookup, RecordTables};
 pub use retention::RetentionPolicy;

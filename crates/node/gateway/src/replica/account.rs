@@ -21,6 +21,9 @@ use crate::{Gateway, concurrency::report_internal_error};
 pub(super) const PAST_STATE_LIFETIME: Duration = Duration::from_secs(30);
 /// The cached subtrees together take about as much memory as one state.
 const CACHED_SUBTREE_COUNT: NonZeroUsize = NonZeroUsize::new(MAX_SUBTREE_COUNT).unwrap();
+/// At a height with records, no larger shard is loaded to find its subtree roots. This is the size of
+/// one subtree of a shard with 8 million accounts.
+const MAX_LOADED_ACCOUNTS: u32 = 1 << 18;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AccountQuery {
@@ -84,7 +87,11 @@ impl Query for AccountQuery {
             return Ok(reply);
         }
         let (cache, replica) = (gateway.past_state.clone(), replica.clone());
-        gateway.limits.state_replays.run_blocking(move || cache.build_reply(&replica, &self)).await
+        let ShardSummary { last_chunk, account_count, .. } = self.summary;
+        let may_load_state = account_count <= MAX_LOADED_ACCOUNTS
+            || gateway.find_first_record_height().is_none_or(|height| last_chunk.height < height);
+        let build_reply = move || cache.build_reply(&replica, &self, may_load_state);
+        gateway.limits.state_replays.run_blocking(build_reply).await
     }
 }
 
@@ -146,10 +153,16 @@ impl PastStateCache {
         &self,
         replica: &Replica,
         query: &AccountQuery,
+        may_load_state: bool,
     ) -> Result<AccountReply, Problem> {
-        self.replay_subtree(replica, query).map_err(report_internal_error)?.ok_or_else(|| {
+        let reply = self.replay_subtree(replica, query, may_load_state);
+        reply.map_err(report_internal_error)?.ok_or_else(|| {
             let (shard, height) = (replica.shard, query.summary.last_chunk.height);
-            let detail = format!("the state of shard {shard} at height {height} is not retained");
+            let mut detail =
+                format!("the state of shard {shard} at height {height} is not retained");
+            if !may_load_state {
+                detail += "; /v1/accounts/{id}/history proves past balances without it";
+            }
             replica.build_missing_problem(detail)
         })
     }
@@ -158,6 +171,7 @@ impl PastStateCache {
         &self,
         replica: &Replica,
         query: &AccountQuery,
+        may_load_state: bool,
     ) -> Result<Option<AccountReply>, StoreError> {
         let Some(key) = query.get_subtree_key(replica) else { return Ok(None) };
         let (store, spec, pointer) = (replica.get_store(), &replica.spec, query.summary.last_chunk);
@@ -175,6 +189,9 @@ impl PastStateCache {
             && let Some(reply) = reply_with_roots(roots)?
         {
             return Ok(Some(reply));
+        }
+        if !may_load_state {
+            return Ok(None);
         }
         // A restored or small shard has no stored roots. This also deletes a corrupt snapshot.
         let state = store.load_state(spec, pointer.height)?;

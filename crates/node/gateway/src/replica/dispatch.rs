@@ -15,8 +15,9 @@ use super::{
     AccountQuery, AnyPastPaymentSetQuery, Audience, BatchesQuery, BlockQuery,
     CheckpointLeavesQuery, CheckpointSummariesQuery, ChunkQuery, CreditDetailsPageQuery,
     CreditDetailsQuery, EventsQuery, ObserverListQuery, OutcomesQuery, PastPaymentSetQuery,
-    PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind, RecordsQuery, SnapshotListQuery,
-    SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery, StatementQuery, SubmitQuery,
+    PaymentOutcomesQuery, PaymentSetQuery, Query, QueryKind, RecordsQuery, SnapshotAccountQuery,
+    SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery, StatementQuery,
+    SubmitQuery,
 };
 use crate::Gateway;
 use crate::concurrency::{ClientId, Requester};
@@ -155,6 +156,9 @@ impl Gateway {
             }
             QueryKind::Batches => self.answer_query::<BatchesQuery>(request, is_stored).await,
             QueryKind::Records => self.answer_query::<RecordsQuery>(request, is_stored).await,
+            QueryKind::SnapshotAccount => {
+                self.answer_query::<SnapshotAccountQuery>(request, is_stored).await
+            }
             QueryKind::CheckpointLeaves => {
                 self.answer_query::<CheckpointLeavesQuery>(request, is_stored).await
             }

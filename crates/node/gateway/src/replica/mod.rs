@@ -14,6 +14,7 @@ mod past_payments;
 mod payment_set;
 mod records;
 mod relay;
+mod snapshot_account;
 mod statement;
 mod submit;
 mod table;
@@ -22,7 +23,7 @@ use std::sync::{Arc, OnceLock};
 use std::{io, num::NonZeroUsize, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
-use basalt_history::{ShardIndex, compute_transaction_hashes};
+use basalt_history::{RecordTables, ShardIndex, compute_transaction_hashes};
 use basalt_ledger::{ChunkRecords, RecordError};
 use basalt_runtime::ShardState;
 use basalt_store::{DiskFileSystem, ShardStore, Store};
@@ -51,6 +52,7 @@ pub(crate) use past_payments::{AnyPastPaymentSetQuery, PastPaymentSetQuery};
 pub(crate) use payment_set::PaymentSetQuery;
 pub(crate) use records::{RecordsQuery, Traversal, count_items, iter_credits};
 pub(crate) use relay::{ObserverEntry, ObserverListQuery};
+pub(crate) use snapshot_account::{SnapshotAccountQuery, SnapshotAccountReply};
 pub(crate) use statement::StatementQuery;
 pub(crate) use submit::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};
 use table::Assignment;
@@ -99,6 +101,7 @@ pub(crate) enum QueryKind {
     Batches,
     Records,
     CheckpointLeaves,
+    SnapshotAccount,
 }
 
 /// The nodes that a query goes to.
@@ -175,6 +178,7 @@ impl CachedChunk {
 pub(crate) struct Replica {
     pub shard: ShardId,
     pub index: Arc<ShardIndex>,
+    pub record_tables: RecordTables,
     /// Height of the latest chunk that the index has passed.
     indexed_height: watch::Sender<Height>,
     /// The node no longer backfills the credit details below this height.
@@ -192,16 +196,18 @@ impl Replica {
         let last_height =
             table.store.get_shard(shard).and_then(|store| store.chunks().get_last_key());
         let last_height = last_height.unwrap_or_default();
+        let file_system = Arc::new(DiskFileSystem::new(&table.index_directory));
         let index = ShardIndex::open(
             table.spec.clone(),
             shard,
-            Arc::new(DiskFileSystem::new(&table.index_directory)),
+            file_system.clone(),
             last_height,
             table.index_window_heights,
         )?;
         Ok(Self {
             shard,
             index: Arc::new(index),
+            record_tables: RecordTables::open(table.spec.clone(), shard, file_system, last_height)?,
             indexed_height: watch::Sender::new(last_height),
             retention_start: Mutex::default(),
             assignment: table.assignment.clone(),

@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::{BatchTransfer, ErrorCode, Problem, RecordEvidence};
+use basalt_history::RecordLookup;
 use basalt_ledger::{Record, RecordItem, derive_records};
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{AccountId, ChainSpec, Hash, Height};
@@ -151,7 +152,7 @@ impl Replica {
             let (heights, last_height) =
                 self.list_active_heights(query.account, query.heights.clone(), max_count)?;
             for height in heights {
-                let evidence = self.read_record(query, height)?;
+                let evidence = self.read_record(query, height)?.evidence;
                 if evidence.is_some_and(|evidence| !add_record(reply, height, evidence)) {
                     return Ok(());
                 }
@@ -159,45 +160,49 @@ impl Replica {
             reply.last_height = last_height;
             return Ok(());
         }
-        let mut next_height = Some(*query.heights.end());
+        let (mut next_height, mut pointer) = (Some(*query.heights.end()), None);
         while let Some(height) = next_height.filter(|height| query.heights.contains(height)) {
-            let evidence = self.read_record(query, height)?.ok_or_else(|| {
+            let RecordLookup { execution_height, evidence } = self.read_record(query, height)?;
+            // The first chunk from an execution height on is the one that executed there, unless it is lost.
+            if pointer.is_some_and(|pointer| pointer != execution_height) {
+                break;
+            }
+            let evidence = evidence.ok_or_else(|| {
                 let detail = format!("account {} has no record at height {height}", query.account);
                 Problem::new(ErrorCode::NotRetained, detail)
             })?;
-            let pointer = query.traversal.get_pointer(&evidence.proof.record);
+            let pointer = *pointer.insert(query.traversal.get_pointer(&evidence.proof.record));
             if !add_record(reply, height, evidence) || pointer == Height(0) {
                 break;
             }
-            // The first chunk from an execution height on is the one that executed there, unless it is lost.
             next_height =
                 self.get_store().chunks().iter_keys(pointer..=height.saturating_sub(1)).next();
-            if let Some(height) = next_height
-                && self.load_chunk(height)?.chunk.header.get_execution_height() != pointer
-            {
-                break;
-            }
         }
         Ok(())
     }
 
-    fn read_record(
-        &self,
-        query: &RecordsQuery,
-        height: Height,
-    ) -> Result<Option<RecordEvidence>, Problem> {
-        let cached = self.load_chunk(height)?;
-        let Some(mut evidence) = cached.find_record(&self.spec, query.account)? else {
-            return Ok(None);
+    fn read_record(&self, query: &RecordsQuery, height: Height) -> Result<RecordLookup, Problem> {
+        let (account, store) = (query.account, self.get_store());
+        let needs_details = |record: &Record| {
+            iter_credits(height, record).any(|(height, _)| query.listed_heights.contains(&height))
         };
-        let is_listed = |(credit_height, _)| query.listed_heights.contains(&credit_height);
-        if !iter_credits(height, &evidence.proof.record).any(is_listed) {
-            evidence.details.clear();
-        } else if evidence.details.is_empty() {
-            return self
-                .load_event_chunk(height, Some(query.account))?
-                .find_record(&self.spec, query.account);
+        // A table can outlast its sources, which alone decide what is retained.
+        if store.chunks().contains(&height)
+            && store.credit_details().contains(&height)
+            && let Some(lookup) = self.record_tables.find_record(height, account, needs_details)
+        {
+            return Ok(lookup);
         }
-        Ok(Some(evidence))
+        let cached = self.load_chunk(height)?;
+        let mut evidence = cached.find_record(&self.spec, account)?;
+        if let Some(RecordEvidence { proof, details, .. }) = &mut evidence {
+            if !needs_details(&proof.record) {
+                details.clear();
+            } else if details.is_empty() {
+                let cached = self.load_event_chunk(height, Some(account))?;
+                evidence = cached.find_record(&self.spec, account)?;
+            }
+        }
+        Ok(RecordLookup { execution_height: cached.chunk.header.get_execution_height(), evidence })
     }
 }

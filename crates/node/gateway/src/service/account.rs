@@ -2,19 +2,14 @@
 
 use std::sync::Arc;
 
-use basalt_api::{
-    AccountHistoryQuery, AccountResponse, Encoded, ErrorCode, Problem, StatementOrder,
-};
-use basalt_runtime::{Account, AccountProof};
-use basalt_types::{AccountId, Height, Operation, ShardId, compute_inbox_root};
-use basalt_verify::{AccountEvent, check_leaf, sum_balances};
+use basalt_api::{AccountHistoryQuery, AccountResponse, Encoded, ErrorCode, Problem};
+use basalt_runtime::AccountProof;
+use basalt_types::{AccountId, Height, ShardId, compute_inbox_root};
+use basalt_verify::{check_leaf, sum_balances};
 
 use super::account_history::{MAX_READ_ATTEMPTS, PageRequest};
 use crate::routing::{Route, build_unavailable_problem};
 use crate::{Gateway, chain_view::BlockView, replica::AccountQuery};
-
-/// A past account with up to this many later events needs no replay, unless they change its authority.
-const MAX_REVERTED_EVENTS: u32 = 100;
 
 impl Gateway {
     pub(crate) async fn read_account(
@@ -52,43 +47,13 @@ impl Gateway {
         let head = self.select_head(Some(height)).await?.view;
         if query.proof != Some(true)
             && self.find_first_record_height().is_some_and(|first_height| first_height <= height)
-            && let Some(account) = self.revert_account(id, height, head).await
+            && let Some(account) = self.derive_past_account(id, height, head).await
         {
             let mut response = AccountResponse::from_account(&self.spec, id, height, &account);
             response.balances.retain(|_, _| query.balances != Some(false));
             return Ok(response);
         }
         self.read_account_at(id, self.load_view(height).await?, query).await
-    }
-
-    /// Derives the account after `height` from its current leaf and its later records, if those are
-    /// few and leave its key and nonces unchanged.
-    async fn revert_account(
-        self: &Arc<Self>,
-        id: AccountId,
-        height: Height,
-        view: Arc<BlockView>,
-    ) -> Option<Account> {
-        let shard = self.spec.get_shard(id);
-        let genesis_count = self.spec.genesis().shards[shard.as_index()].account_count;
-        if id.get_leaf_index(self.spec.shard_count()) >= genesis_count.into() {
-            self.check_account_exists(id, &*self.load_view(height).await.ok()?).ok()?;
-        }
-        let _permit = self.limits.listings.acquire().await.ok()?;
-        let (view, AccountProof { account, .. }) = self.fetch_account(id, view, true).await.ok()?;
-        let (heights, order) = (height.next()..=view.height(), StatementOrder::Descending);
-        let history =
-            self.read_history_page(id, heights, order, MAX_REVERTED_EVENTS, view).await.ok()?;
-        let changes_authority = |AccountEvent { is_credit, transaction, .. }: &AccountEvent| {
-            let keeps_key = match transaction.operation {
-                Operation::Transfer { .. } | Operation::OpenAccount { .. } => true,
-                Operation::RotateKey { .. } => false,
-            };
-            !(*is_credit || keeps_key && transaction.replay_key.get_payment_id().is_some())
-        };
-        let is_known =
-            history.from_height == height.next() && !history.events.iter().any(changes_authority);
-        is_known.then_some(Account { balances: history.opening_balances, ..account })
     }
 
     /// Reads the account at `view` or, unless `query` names a height, at a later block.

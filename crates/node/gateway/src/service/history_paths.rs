@@ -10,7 +10,7 @@ use crate::Gateway;
 
 impl Gateway {
     /// Returns the height of the first block with records, once the head has reached it.
-    pub(super) fn find_first_record_height(&self) -> Option<Height> {
+    pub(crate) fn find_first_record_height(&self) -> Option<Height> {
         let height = self.chain.get_head_position()?.find_activation_height(ProtocolVersion::V5);
         height.map(|height| height.max(Height(1)))
     }

@@ -11,6 +11,7 @@ mod history_paths;
 mod inbox;
 mod lookup;
 mod openings;
+mod past_account;
 mod payment_set;
 mod payments;
 mod period;

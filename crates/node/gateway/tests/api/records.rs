@@ -515,3 +515,38 @@ async fn page_counts_each_transfer_of_a_credit_toward_its_limit() {
         assert_eq!(history.events.len(), expected_count, "order={order}");
     }
 }
+
+#[tokio::test]
+async fn record_tables_yield_the_same_pages_without_decoding_a_chunk() {
+    let (cluster, shard) = (build_random_chain(3, 1), ShardId(0));
+    let (node, spec) = (&cluster.nodes[0], cluster.spec().clone());
+    let fetch_pages = async || {
+        let mut pages = Vec::new();
+        for (account, order) in
+            [3, 3 * 139].into_iter().flat_map(|id| [(id, "ascending"), (id, "descending")])
+        {
+            let path = routes::format_account_history_path(AccountId(account));
+            let path = format!("{path}?limit=1000&order={order}");
+            pages.push(get_binary::<AccountHistoryProof>(&cluster, 0, &path).await.unwrap());
+        }
+        pages
+    };
+    cluster.wait_for_index(0).await;
+    let expected = fetch_pages().await;
+    assert!(expected.iter().all(|page| page.records.len() > 10));
+    let files = std::sync::Arc::new(basalt_store::DiskFileSystem::new(node.index_directory.path()));
+    let tables = basalt_history::RecordTables::open(spec, shard, files, Height(1000)).unwrap();
+    let chunks = node.store.get_shard(shard).unwrap().chunks();
+    for height in chunks.list_keys(..) {
+        let chunk = chunks.get(&height).unwrap().unwrap();
+        if chunk.body.records.is_empty() {
+            continue;
+        }
+        while tables.find_record(height, ACCOUNTS[0], |_| false).is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        chunks.put(height, &basalt_types::Chunk { body: Default::default(), ..chunk }).unwrap();
+    }
+    cluster.network.lock().disconnected_nodes.extend(1..cluster.nodes.len());
+    assert_eq!(fetch_pages().await, expected);
+}

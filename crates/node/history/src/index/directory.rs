@@ -1,4 +1,4 @@
-//! The segment files of one shard's index.
+//! The files of one shard's index segments, or of its record tables.
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
@@ -8,7 +8,7 @@ use basalt_types::{Height, ShardId};
 const EXTENSION: &str = ".index";
 
 /// Each file is named after the first height of its segment.
-pub(super) struct Directory {
+pub(crate) struct Directory {
     file_system: Arc<dyn FileSystem>,
     path: String,
 }
@@ -20,8 +20,8 @@ impl std::fmt::Debug for Directory {
 }
 
 impl Directory {
-    pub fn new(file_system: Arc<dyn FileSystem>, shard: ShardId) -> Self {
-        Self { file_system, path: format!("shard-{shard}") }
+    pub fn new(file_system: Arc<dyn FileSystem>, prefix: &str, shard: ShardId) -> Self {
+        Self { file_system, path: format!("{prefix}-{shard}") }
     }
 
     fn build_path(&self, first_height: Height) -> String {

@@ -25,7 +25,7 @@ pub fn build_index_seeds(spec: &ChainSpec, chunks: &[Chunk]) -> Vec<Vec<u8>> {
         let transaction_hashes = compute_transaction_hashes(chunk, spec.chain_id());
         segment.append_chunk(chunk, &transaction_hashes, spec.shard_count());
     }
-    let directory = Directory::new(Arc::new(MemoryFileSystem::new()), ShardId(0));
+    let directory = Directory::new(Arc::new(MemoryFileSystem::new()), "shard", ShardId(0));
     segment.write_file(&directory).unwrap();
     let written = directory.open_file(Height(1)).unwrap();
     let mut file = vec![0; written.get_size().unwrap() as usize];
@@ -52,7 +52,9 @@ pub fn check_index_file(
     }
     file.extend_from_slice(input);
     let file_system = Arc::new(MemoryFileSystem::new());
-    Directory::new(file_system.clone(), store.shard()).write_file(Height(1), &file).unwrap();
+    Directory::new(file_system.clone(), "shard", store.shard())
+        .write_file(Height(1), &file)
+        .unwrap();
 
     let last_height = store.chunks().get_last_key().unwrap();
     let index = ShardIndex::open(

@@ -26,7 +26,7 @@ use basalt_types::{ChainSpec, Chunk, Hash, Height, ShardId, TransactionId};
 use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
-use directory::Directory;
+pub(crate) use directory::Directory;
 use payments::PaymentKey;
 pub use record::{Activity, Execution};
 use segment::{MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment};
@@ -128,9 +128,14 @@ pub fn truncate_indexes(
     file_system: Arc<dyn FileSystem>,
 ) -> io::Result<()> {
     for stored in store.iter_shards() {
-        let directory = Directory::new(file_system.clone(), stored.shard());
+        let directory = Directory::new(file_system.clone(), "shard", stored.shard());
         let last_height = stored.chunks().get_last_key().unwrap_or_default();
         delete_later_segments(spec, &directory, last_height)?;
+        crate::record_tables::delete_later_tables(
+            file_system.clone(),
+            stored.shard(),
+            last_height,
+        )?;
     }
     Ok(())
 }
@@ -155,7 +160,7 @@ impl ShardIndex {
         last_stored_height: Height,
         window_heights: NonZeroU64,
     ) -> io::Result<Self> {
-        let directory = Directory::new(file_system, shard);
+        let directory = Directory::new(file_system, "shard", shard);
         let unloaded = delete_later_segments(&spec, &directory, last_stored_height)?;
         let open = OpenSegment::new(*spec.chain_id(), last_stored_height);
         let segments = RwLock::new(Segments {

@@ -201,7 +201,7 @@ fn merges_spans_of_a_long_history_and_repairs_them() {
         chunk.body.transactions[0].transaction.replay_key = build_key(height.0).1.into();
         let mut segment = OpenSegment::new(*fixture.spec.chain_id(), height.saturating_sub(1));
         segment.append_chunk(&chunk, &hashes, fixture.spec.shard_count());
-        segment.write_file(&Directory::new(fixture.open_files(), ShardId(0))).unwrap();
+        segment.write_file(&Directory::new(fixture.open_files(), "shard", ShardId(0))).unwrap();
     }
     let index = fixture.open_index(LAST_HEIGHT);
     let unloaded_count = LAST_HEIGHT.0 - LOADED_SEGMENTS_PER_STEP as u64;

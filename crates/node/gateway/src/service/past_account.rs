@@ -1,0 +1,198 @@
+//! An account at a past height, without a replay of any other account.
+//!
+//! The next record proves its balances. Records lack the key and the nonces, so those come from the
+//! current leaf if no later transaction has changed them. Otherwise the account's own transactions are
+//! applied to its leaf in an earlier snapshot.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use basalt_api::{AccountHistoryProof, AccountHistoryQuery, ProvedRecord, StatementOrder};
+use basalt_ledger::{Account, Authority, Effect, TransactionRules, use_nonce};
+use basalt_types::{AccountId, ChainSpec, Height, Operation};
+use basalt_verify::check_leaf;
+
+use super::account_history::PageRequest;
+use super::blocks::find_chunk_header;
+use super::records::{Link, RecordReader, get_last_inclusion_height};
+use crate::replica::{SnapshotAccountQuery, SnapshotAccountReply, Traversal};
+use crate::{Gateway, chain_view::BlockView, routing::Route};
+
+/// With more items since the snapshot, the account's subtree is replayed, which bounds the memory.
+const MAX_APPLIED_ITEMS: usize = 1 << 16;
+
+/// Applies the transactions of a `record` of `id` to its `authority`, which is absent before its
+/// opening. Returns `None` if they contradict it.
+fn apply_record(
+    spec: &ChainSpec,
+    id: AccountId,
+    authority: &mut Option<Authority>,
+    ProvedRecord { entry, evidence }: &ProvedRecord,
+) -> Option<()> {
+    let nonce_height = get_last_inclusion_height(entry.chunk.execution_height);
+    for (transaction, outcome) in &evidence.transactions {
+        if transaction.from == id {
+            use_nonce(authority.as_mut()?, transaction, nonce_height, spec.parameters()).ok()?;
+        }
+        for posting in transaction.list_postings(*outcome).filter(|one| one.account == id) {
+            match posting.effect {
+                Effect::Opening(public_key) => *authority = Some(Authority::new(public_key)),
+                Effect::KeyRotation(public_key) => authority.as_mut()?.public_key = public_key,
+                Effect::Debit(..) | Effect::Credit(..) => {}
+            }
+        }
+    }
+    Some(())
+}
+
+/// Returns whether a record of `proof` above `height` can have changed the key or the nonces of `id`.
+fn has_later_change(id: AccountId, height: Height, proof: &AccountHistoryProof) -> bool {
+    let records = proof.records.iter().filter(|record| record.entry.height > height);
+    records.flat_map(|record| &record.evidence.transactions).any(|(transaction, _)| {
+        let keeps_key = match transaction.operation {
+            Operation::Transfer { .. } | Operation::OpenAccount { .. } => true,
+            Operation::RotateKey { .. } => false,
+        };
+        transaction.from == id && !(keeps_key && transaction.replay_key.get_payment_id().is_some())
+    })
+}
+
+/// Returns the execution height of the latest record through the last height of `proof`, or 0.
+fn find_last_pointer(proof: &AccountHistoryProof) -> Height {
+    let pointer = proof.leaf.as_ref().map(|leaf| leaf.proof.account.last_record_height);
+    let pointers = proof.records.iter().map(|record| match record.entry.height > proof.to_height {
+        true => record.evidence.proof.record.previous_record_height,
+        false => record.entry.chunk.execution_height,
+    });
+    // Only the lowest record can be at that height.
+    pointer.into_iter().chain(pointers).next_back().unwrap_or_default()
+}
+
+impl Gateway {
+    /// Derives the account after `height`, which has records, except for its pointers. Returns `None`
+    /// if it is not open there, or if a part is unavailable.
+    pub(super) async fn derive_past_account(
+        self: &Arc<Self>,
+        id: AccountId,
+        height: Height,
+        head: Arc<BlockView>,
+    ) -> Option<Account> {
+        let _permit = self.limits.listings.acquire().await.ok()?;
+        let (from_height, to_height) = (Some(height.next()), Some(height));
+        let query = AccountHistoryQuery { from_height, to_height, ..Default::default() };
+        let request = PageRequest { account: id, query };
+        let proof = Box::pin(self.fetch_history_page(request, head)).await.ok()?;
+        let history = self.read_history_proof(id, &proof).ok().filter(|one| one.is_open)?;
+        let authority = match &proof.leaf {
+            Some(leaf) if !has_later_change(id, height, &proof) => {
+                leaf.proof.account.authority.clone()
+            }
+            _ => match Box::pin(self.derive_authority(id, height, find_last_pointer(&proof))).await
+            {
+                Some(authority) => authority,
+                None => Box::pin(self.search_unchanged_authority(id, height)).await?,
+            },
+        };
+        let balances = history.closing_balances;
+        Some(Account { authority, balances, last_record_height: Height(0) })
+    }
+
+    /// Returns the current authority of `id` if its events after `height` are few and leave it
+    /// unchanged. That needs no snapshot.
+    async fn search_unchanged_authority(
+        self: &Arc<Self>,
+        id: AccountId,
+        height: Height,
+    ) -> Option<Authority> {
+        let query = AccountHistoryQuery {
+            from_height: Some(height.next()),
+            order: Some(StatementOrder::Descending),
+            ..Default::default()
+        };
+        let head = self.chain.get_head()?.view;
+        let (view, leaf) = self.fetch_account(id, head, true).await.ok()?;
+        let proof = self.fetch_history_page(PageRequest { account: id, query }, view).await.ok()?;
+        let is_known = proof.from_height == height.next() && !has_later_change(id, height, &proof);
+        is_known.then_some(leaf.account.authority)
+    }
+
+    /// Returns the authority of `id` after `height`, where `pointer` names its latest record.
+    async fn derive_authority(
+        self: &Arc<Self>,
+        id: AccountId,
+        height: Height,
+        mut pointer: Height,
+    ) -> Option<Authority> {
+        let SnapshotAccountReply { summary, proof } =
+            self.fetch_snapshot_account(id, height).await?;
+        let from_height = summary.last_chunk.height.next();
+        if from_height < self.find_first_record_height()? {
+            return None;
+        }
+        let snapshot_pointer =
+            proof.as_ref().map_or(Height(0), |one| one.account.last_record_height);
+        let mut reader = RecordReader {
+            gateway: self,
+            account: id,
+            traversal: Traversal::RecordPointers,
+            listed_heights: Height(1)..=Height(0),
+            fetched: BTreeMap::new(),
+        };
+        let (mut records, mut item_count) = (Vec::new(), MAX_APPLIED_ITEMS);
+        while pointer != snapshot_pointer {
+            let link = reader.follow_pointer(pointer, from_height, item_count.max(1)).await;
+            let Link::Record(record) = link else { return None };
+            pointer = record.evidence.proof.record.previous_record_height;
+            item_count = item_count.checked_sub(record.evidence.proof.record.items.len())?;
+            records.push(*record);
+        }
+        let mut authority = proof.map(|proof| proof.account.authority);
+        let apply_next = |record| apply_record(&self.spec, id, &mut authority, record);
+        records.iter().rev().try_for_each(apply_next)?;
+        authority
+    }
+
+    async fn fetch_snapshot_account(
+        self: &Arc<Self>,
+        id: AccountId,
+        height: Height,
+    ) -> Option<SnapshotAccountReply> {
+        let query = SnapshotAccountQuery { id, height };
+        let mut route = Route::new(self, self.spec.get_shard(id));
+        while let Some(reply) = route.fetch_next_reply(&query).await {
+            if route.is_local() {
+                return Some(reply);
+            }
+            let result = self.verify_snapshot_account(&query, &reply).await;
+            if route.record_verification(result.map(|is_valid| is_valid.then_some(()))).is_some() {
+                return Some(reply);
+            }
+        }
+        None
+    }
+
+    /// Checks the snapshot's height and the account against this node's own blocks.
+    async fn verify_snapshot_account(
+        self: &Arc<Self>,
+        &SnapshotAccountQuery { id, height }: &SnapshotAccountQuery,
+        SnapshotAccountReply { summary, proof }: &SnapshotAccountReply,
+    ) -> Result<bool, basalt_api::Problem> {
+        let (shard, snapshot_height) = (self.spec.get_shard(id), summary.last_chunk.height);
+        let expected = match snapshot_height {
+            Height(0) => {
+                let genesis = &self.spec.genesis().shards[shard.as_index()];
+                Some((genesis.state_root, genesis.account_count))
+            }
+            _ if snapshot_height > height => None,
+            _ => {
+                let block = Box::pin(self.load_block(snapshot_height)).await?.block;
+                let header = find_chunk_header(&block, shard).ok();
+                header.map(|header| (header.state_root, header.account_count))
+            }
+        };
+        Ok(expected == Some((summary.state_root, summary.account_count))
+            && match proof {
+                Some(proof) => check_leaf(&self.spec, summary, id, proof).is_ok(),
+                None => id.get_leaf_index(self.spec.shard_count()) >= summary.account_count.into(),
+            })
+    }
+}
