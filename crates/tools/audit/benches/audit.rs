@@ -92,7 +92,7 @@ async fn main() {
     let node =
         MockNode { delay: Duration::from_millis(arguments.delay_ms), ..MockNode::new(&chain) };
     let pool = start_nodes(&vec![node; 16]).await;
-    let report = measure_step("audit", audit_network(&pool, None)).await;
+    let report = measure_step("audit", audit_network(&pool, None, Default::default())).await;
 
     let root = tempfile::tempdir().unwrap();
     let directory = root.path().join("backup");
@@ -106,7 +106,7 @@ async fn main() {
         .await;
     let backup =
         measure_step("open backup", async { Backup::open(&directory, spec.clone()) }).await;
-    measure_step("verify", verify_backup(backup.clone())).await;
+    measure_step("verify", verify_backup(backup.clone(), Default::default())).await;
     let files = Arc::new(DiskFileSystem::new(root.path().join("data")));
     let store =
         Store::open(files, spec.chain_id(), &[ShardId(0)], StoreOptions::default()).unwrap();

@@ -276,10 +276,10 @@ impl Backup {
     /// Returns the states of `shards` at `base`.
     pub(crate) async fn load_states(
         &self,
-        base: &Base,
+        base: &Arc<ChainHead>,
         shards: &[ShardId],
     ) -> Result<Vec<ShardState>> {
-        let (backup, head, shards) = (self.clone(), base.head.clone(), shards.to_vec());
+        let (backup, head, shards) = (self.clone(), base.clone(), shards.to_vec());
         run_blocking(move || {
             shards.par_iter().map(|&shard| backup.load_snapshot(&head, shard)).collect()
         })

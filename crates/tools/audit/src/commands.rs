@@ -18,8 +18,8 @@ use clap::{Args, Subcommand};
 use tokio::net::TcpListener;
 
 use crate::{
-    AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, NodePool, Result,
-    audit_network, audit_node, check_restored_shards, export_trial_balance, import_history,
+    AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, MemoryBudget, NodePool,
+    Result, audit_network, audit_node, check_restored_shards, export_trial_balance, import_history,
     restore_backup, verify_backup,
 };
 use crate::{
@@ -68,6 +68,8 @@ pub struct AuditArguments {
     /// Audit only what the node with this API URL holds on its own disk
     #[arg(long, value_name = "URL", conflicts_with = "snapshot")]
     node: Option<String>,
+    #[command(flatten)]
+    budget: MemoryBudget,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -84,6 +86,8 @@ pub struct TrialBalanceArguments {
     /// Export the state after this finalized height instead of the head
     #[arg(long)]
     height: Option<Height>,
+    #[command(flatten)]
+    budget: MemoryBudget,
     /// Print the totals as JSON
     #[arg(long)]
     json: bool,
@@ -124,6 +128,9 @@ pub enum SnapshotCommand {
         /// A trusted genesis.json [default: the backup's own copy]
         #[arg(long, value_name = "FILE")]
         genesis: Option<PathBuf>,
+        /// Limits the shards that are executed at once.
+        #[command(flatten)]
+        budget: MemoryBudget,
         /// Print the report as JSON
         #[arg(long)]
         json: bool,
@@ -169,8 +176,8 @@ pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
     let pool = arguments.network.build_pool(arguments.node.as_deref()).await?;
     let backup = arguments.snapshot.map(|directory| Backup::open(&directory, pool.spec.clone()));
     let report = match arguments.node {
-        Some(_) => audit_node(&pool).await?,
-        None => audit_network(&pool, backup.transpose()?).await?,
+        Some(_) => audit_node(&pool, arguments.budget).await?,
+        None => audit_network(&pool, backup.transpose()?, arguments.budget).await?,
     };
     print_report(&report, arguments.json)
 }
@@ -179,7 +186,8 @@ pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
 pub async fn run_trial_balance(arguments: TrialBalanceArguments) -> Result<()> {
     raise_open_file_limit();
     let pool = arguments.network.build_pool(None).await?;
-    let totals = export_trial_balance(&pool, arguments.height, &arguments.output).await?;
+    let totals =
+        export_trial_balance(&pool, arguments.height, &arguments.output, arguments.budget).await?;
     print_result(&totals, totals.display(&pool.spec), arguments.json)
 }
 
@@ -224,10 +232,10 @@ pub async fn run_snapshot(command: SnapshotCommand) -> Result<()> {
             let _maintenance = spawn_task(monitor.maintain_backup());
             Err(exporter.follow_chain().await)
         }
-        SnapshotCommand::Verify { directory, genesis, json } => {
+        SnapshotCommand::Verify { directory, genesis, budget, json } => {
             let spec = read_spec(&genesis.unwrap_or(directory.join(GENESIS_FILE_NAME)))?;
             let backup = Backup::open(&directory, spec.into())?;
-            print_report(&verify_backup(backup).await?, json)
+            print_report(&verify_backup(backup, budget).await?, json)
         }
         SnapshotCommand::Restore { directory, home, network, offline, height } => {
             let home = StoppedHome::open(home)?;

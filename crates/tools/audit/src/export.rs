@@ -19,8 +19,10 @@ use crate::continuity::check_common_block;
 use crate::download::{download_final_block, download_head, download_in_flight, download_state};
 use crate::history::{Source, get_shard_store, put_missing, sync_history};
 use crate::pending::{PendingChunk, list_pending_chunks};
-use crate::tasks::{count_cores, run_blocking, spawn_task};
-use crate::{AuditError, BACKUP_VERSION, Backup, BackupRepairer, Manifest, NodePool, Result};
+use crate::tasks::{run_blocking, spawn_task};
+use crate::{
+    AuditError, BACKUP_VERSION, Backup, BackupRepairer, Manifest, MemoryBudget, NodePool, Result,
+};
 
 /// An export that is far behind updates the manifest after each this many heights.
 const COMMIT_INTERVAL_BLOCKS: u64 = 256;
@@ -41,6 +43,9 @@ pub struct ExportOptions {
     /// Start a new backup at the exported height, without the history before it [default: at the genesis]
     #[arg(long)]
     pub skip_history: bool,
+    /// Limits the shards whose snapshots are written at once.
+    #[command(flatten)]
+    pub budget: MemoryBudget,
     /// Age at which the newest base is replaced, unless `retention_blocks` is set.
     #[arg(skip = BASE_INTERVAL_BLOCKS)]
     pub base_interval_blocks: u64,
@@ -55,6 +60,7 @@ impl Default for ExportOptions {
             shards: Vec::new(),
             retention_blocks: None,
             skip_history: false,
+            budget: MemoryBudget::default(),
             base_interval_blocks: BASE_INTERVAL_BLOCKS,
             network_path: None,
         }
@@ -337,6 +343,7 @@ pub(crate) struct BaseWriter {
     pub pool: Arc<NodePool>,
     pub store: Arc<Store>,
     shards: Vec<ShardId>,
+    budget: MemoryBudget,
 }
 
 impl BaseWriter {
@@ -367,7 +374,7 @@ impl BaseWriter {
         };
         let files = Arc::new(DiskFileSystem::new(store_directory));
         let store = Arc::new(Store::open(files, pool.spec.chain_id(), &shards, store_options)?);
-        Ok(Self { pool, store, shards })
+        Ok(Self { pool, store, shards, budget: options.budget })
     }
 
     /// Writes the base at height 0, unless the history after it is no longer retained.
@@ -396,7 +403,8 @@ impl BaseWriter {
         let writes = stream::iter(self.shards.clone()).map(|shard| {
             spawn_task(self.clone().write_snapshot(shard, head.ledger().shards()[shard.as_index()]))
         });
-        writes.buffer_unordered(count_cores()).try_collect::<()>().await?;
+        let concurrency = self.budget.count_concurrent_shards(&head, &self.shards);
+        writes.buffer_unordered(concurrency).try_collect::<()>().await?;
         self.store.checkpoints().put(height, &encode_base(&head, &in_flight))?;
         sync_history(&self.store).await.map(|()| head)
     }

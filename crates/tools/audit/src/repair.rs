@@ -96,7 +96,7 @@ impl BackupRepairer {
             result = self.writer.write_pending_chunks(&base.head).await;
         }
         for &shard in &backup.manifest.shards {
-            if backup.load_states(&base, &[shard]).await.is_err() {
+            if backup.load_states(&base.head, &[shard]).await.is_err() {
                 eprintln!("warning: repairing the state of shard {shard} at height {height}");
                 let summary = base.head.ledger().shards()[shard.as_index()];
                 result = result.and(self.writer.clone().write_snapshot(shard, summary).await);

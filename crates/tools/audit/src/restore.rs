@@ -73,7 +73,7 @@ impl Restore<'_> {
 
         // The node can run after this first copy, even if an older record is corrupt.
         let base = backup.load_base(backup.manifest.base_height).await?;
-        let states = backup.load_states(&base, self.shards).await?;
+        let states = backup.load_states(&base.head, self.shards).await?;
         let head = copy.copy_records(&base).await?;
         copy.write_snapshots(&base, states, copy.last_height).await?;
 
@@ -132,7 +132,7 @@ impl Restore<'_> {
     async fn replay_history(&self, height: Height) -> Result<(Base, Vec<ShardState>)> {
         let (backup, source) = (&self.backup, self.backup.get_source());
         let mut base = backup.load_base(backup.manifest.get_first_height()).await?;
-        let mut states = backup.load_states(&base, self.shards).await?;
+        let mut states = backup.load_states(&base.head, self.shards).await?;
         let mut records = source.stream_history(base.head.clone(), height, self.shards);
         while let Some(record) = records.try_next().await? {
             (base.head, base.finalized) = (record.head.clone(), Some(record.finalized));

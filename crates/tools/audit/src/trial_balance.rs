@@ -13,8 +13,8 @@ use serde::Serialize;
 
 use crate::download::{download_base, download_state_to_memory};
 use crate::supply::{CurrencySums, check_supply, iter_balances, sum_balances};
-use crate::tasks::{count_cores, run_blocking};
-use crate::{CurrencySupply, NodePool, Record, Result};
+use crate::tasks::run_blocking;
+use crate::{CurrencySupply, MemoryBudget, NodePool, Record, Result};
 
 const CSV_HEADER: &str = "kind,account,currency,amount,debit_height\n";
 
@@ -61,11 +61,12 @@ impl TrialBalance {
 }
 
 /// Writes the proved trial balance at `height`, or at the head, to `path`. An error leaves `path`
-/// unchanged. Memory holds one shard per core.
+/// unchanged. Each shard is written and freed as soon as those before it are.
 pub async fn export_trial_balance(
     pool: &Arc<NodePool>,
     height: Option<Height>,
     path: &Path,
+    budget: MemoryBudget,
 ) -> Result<TrialBalance> {
     basalt_files::check_output_file(path, &["kind", "account", "debit_height"])?;
     let (spec, mut file) = (&pool.spec, AtomicFile::create(path)?);
@@ -90,6 +91,7 @@ pub async fn export_trial_balance(
         // An overflow fails the check of the supply.
         *sum = sum.saturating_add(credit.amount.0);
     }
+    let concurrency = budget.count_concurrent_shards(&base.head, &shards);
     let summaries = shards.into_iter().zip(base.head.ledger().shards().to_vec()).zip(counted);
     let exports = stream::iter(summaries).map(async |((shard, summary), counted)| -> Result<_> {
         let (state, head) =
@@ -99,8 +101,7 @@ pub async fn export_trial_balance(
         })
         .await)
     });
-    let (mut exports, mut shard_sums) =
-        (exports.buffered(count_cores()), Vec::<CurrencySums>::new());
+    let (mut exports, mut shard_sums) = (exports.buffered(concurrency), Vec::<CurrencySums>::new());
     while let Some((rows, sums)) = exports.try_next().await? {
         file.write_all(rows.as_bytes()).with_path(path)?;
         shard_sums.push(sums);

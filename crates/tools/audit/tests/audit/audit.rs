@@ -1,15 +1,13 @@
 //! The audit accepts a valid chain from any nodes, and names each violation and gap.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use basalt_api::{ErrorCode, StoredHistory};
-use basalt_audit::{
-    AuditError, AuditReport, CreditTotals, Record, Result, audit_network, audit_node,
-};
+use basalt_audit::{AuditError, AuditReport, CreditTotals, MemoryBudget, Record, Result};
 use basalt_runtime::ExecutionError;
 use basalt_runtime::testing::{TestConfig, TestLedger};
-use basalt_types::{AccountId, Amount, BatchId, Height, ShardId};
+use basalt_types::{AccountId, Amount, BatchId, Height, ShardId, encoding::encode};
 
 use crate::support::*;
 
@@ -214,4 +212,58 @@ async fn audits_a_node_whose_retention_window_has_no_checkpoint() {
     let pool = start_nodes(&[MockNode::new(&chain.into_shared())]).await;
     let report = audit_node(&pool).await.unwrap();
     assert_eq!((report.from_height, report.to_height), (Height(8), Height(12)));
+}
+
+#[tokio::test]
+async fn executes_a_shard_in_a_later_pass_once_the_states_outgrow_the_budget() {
+    static DOWNLOAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let edit_response = |path: &str, body| {
+        let is_counted = path == "/v1/shards/3/snapshots/0/parts/0";
+        DOWNLOAD_COUNT.fetch_add(is_counted.into(), Ordering::Relaxed);
+        Ok(body)
+    };
+    let audit_within_budget = async |chain: &TestChain| {
+        let node = MockNode { edit_response, ..MockNode::new(&chain.clone().into_shared()) };
+        let (pool, budget) = (start_nodes(&[node]).await, MemoryBudget { state_memory_mib: 1 });
+        let result = basalt_audit::audit_network(&pool, None, budget).await;
+        (result, DOWNLOAD_COUNT.swap(0, Ordering::Relaxed))
+    };
+    // The accounts leave room for 131 payment ids.
+    let config = TestConfig { accounts_per_shard: 1250, ..TestConfig::default() };
+    let mut chain = TestChain::new(TestLedger::new(&config));
+    chain.add_blocks(2, &[]);
+    assert!(matches!(audit_within_budget(&chain).await, (Ok(_), 1)));
+
+    chain.add_payments(200);
+    chain.add_blocks(2, &[]);
+    let (result, download_count) = audit_within_budget(&chain).await;
+    assert_eq!((result.unwrap(), download_count), (audit_chain(chain.clone()).await.unwrap(), 2));
+
+    let mut transfers = chain.sign_transfers();
+    Arc::make_mut(&mut transfers[3]).signed.signature = transfers[0].signed.signature;
+    chain.advance(&[], &transfers);
+    let expected =
+        "finalized chunk 6 of shard 3 is invalid: a transaction has an invalid signature";
+    assert_eq!(audit_within_budget(&chain).await.0.unwrap_err().to_string(), expected);
+}
+
+#[tokio::test]
+async fn detects_another_branch_in_a_later_pass() {
+    static OTHER_BLOCK: OnceLock<Vec<u8>> = OnceLock::new();
+    static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut chain = TestChain::with_blocks(1);
+    let mut other = chain.clone();
+    chain.add_blocks(1, &[]);
+    other.add_blocks(1, &[ShardId(1)]);
+    OTHER_BLOCK.set(encode(&other.blocks[&Height(2)])).unwrap();
+    // The second pass executes shard 1, whose chunk the other block omits.
+    let edit_response = |path: &str, body| {
+        let is_replaced =
+            path == "/v1/blocks/2" && REQUEST_COUNT.fetch_add(1, Ordering::Relaxed) == 1;
+        Ok(if is_replaced { OTHER_BLOCK.get().unwrap().clone() } else { body })
+    };
+    let node = MockNode { edit_response, ..MockNode::new(&chain.into_shared()) };
+    let (pool, budget) = (start_nodes(&[node]).await, MemoryBudget { state_memory_mib: 0 });
+    let error = basalt_audit::audit_network(&pool, None, budget).await.unwrap_err();
+    assert!(matches!(error, AuditError::Fork { height: Height(2), .. }), "{error}");
 }

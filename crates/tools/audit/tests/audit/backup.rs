@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use basalt_audit::{
     AuditError, AuditReport, Backup, ExportOptions, Exporter, NodePool, Record, Result,
-    audit_network, import_history, restore_backup, verify_backup,
+    import_history, restore_backup, verify_backup,
 };
 use basalt_protocol::ProtocolConfig;
 use basalt_runtime::compute_details_hash;
@@ -99,9 +99,15 @@ async fn exports_any_height_and_extends_it_to_the_head() {
     for height in [0, 3, 8, 10] {
         let setup = Setup::new().await;
         setup.export_backup(Some(height)).await.unwrap();
-        assert_eq!(get_range(verify_backup(setup.open_backup()).await), (height, height));
+        assert_eq!(
+            get_range(verify_backup(setup.open_backup(), Default::default()).await),
+            (height, height)
+        );
         setup.export_backup(None).await.unwrap();
-        assert_eq!(get_range(verify_backup(setup.open_backup()).await), (height, 12));
+        assert_eq!(
+            get_range(verify_backup(setup.open_backup(), Default::default()).await),
+            (height, 12)
+        );
         setup.assert_restores_head_state(ShardId(height as u16 % 3)).await;
     }
 }
@@ -135,7 +141,7 @@ async fn limits_a_partial_export_to_its_shards() {
     setup.options.shards.clear();
     setup.export_backup(None).await.unwrap();
 
-    let report = verify_backup(setup.open_backup()).await.unwrap();
+    let report = verify_backup(setup.open_backup(), Default::default()).await.unwrap();
     assert_eq!((report.shards, report.supply), (vec![ShardId(1), ShardId(2)], vec![]));
     setup.assert_restores_head_state(ShardId(1)).await;
     setup.options.shards = vec![ShardId(3)];
@@ -174,7 +180,7 @@ async fn keeps_the_heights_before_an_unavailable_chunk() {
     setup.export_backup(Some(3)).await.unwrap();
     setup.chain.write().unwrap().encoded_chunks.remove(&(ShardId(0), Height(11)));
     assert!(matches!(setup.export_backup(None).await, Err(AuditError::Unavailable { .. })));
-    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (3, 10));
+    assert_eq!(get_range(verify_backup(setup.open_backup(), Default::default()).await), (3, 10));
 }
 
 /// Replaces `record` with a well-formed one that has valid checksums and other contents.
@@ -221,9 +227,10 @@ async fn neither_verifies_nor_restores_a_falsified_record() {
         setup.export_backup(Some(base.0)).await.unwrap();
         setup.export_backup(None).await.unwrap();
         falsify_record(&setup.open_writable_store(), expected);
-        for error in
-            [verify_backup(setup.open_backup()).await.err(), setup.restore_shard(shard).await.err()]
-        {
+        for error in [
+            verify_backup(setup.open_backup(), Default::default()).await.err(),
+            setup.restore_shard(shard).await.err(),
+        ] {
             assert!(
                 matches!(error, Some(AuditError::CorruptBackup { record, .. }) if record == expected),
                 "{error:?}"
@@ -245,7 +252,7 @@ async fn bounds_the_number_of_files_over_many_exports() {
         file_counts.push(list_files(setup.directory.path()).len());
     }
     assert_eq!(file_counts[3..], [file_counts[2]; 3]);
-    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (32, 36));
+    assert_eq!(get_range(verify_backup(setup.open_backup(), Default::default()).await), (32, 36));
     let store = setup.restore_shard(ShardId(3)).await.unwrap();
     assert_eq!(
         store.get_shard(ShardId(3)).unwrap().chunks().list_keys(..),
@@ -261,7 +268,9 @@ async fn follows_the_chain_and_moves_the_base() {
     for (block_count, expected) in [(1, (12, 13)), (4, (12, 17)), (2, (12, 19)), (2, (17, 21))] {
         setup.add_blocks(block_count);
         let wait_for_range = async {
-            while get_range(verify_backup(setup.open_backup()).await) != expected {
+            while get_range(verify_backup(setup.open_backup(), Default::default()).await)
+                != expected
+            {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
@@ -297,7 +306,7 @@ impl Setup {
 async fn export_without_a_retention_option_deletes_no_history() {
     let setup = Setup::with_long_backup().await;
     assert_eq!(setup.open_backup().manifest.base_height, Height(28));
-    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (0, 28));
+    assert_eq!(get_range(verify_backup(setup.open_backup(), Default::default()).await), (0, 28));
     let store = setup.open_writable_store();
     let snapshots = store.get_shard(ShardId(0)).unwrap().snapshots().list_complete();
     assert!(snapshots.iter().map(|summary| summary.last_chunk.height.0).eq([0, 28]));
@@ -349,7 +358,7 @@ async fn export_repairs_a_lost_chunk_or_names_it() {
     assert!(error.starts_with("no node served chunk 1 of shard 0"), "{error}");
     setup.chain.write().unwrap().encoded_chunks.insert(key, chunk);
     repairer.repair_backup(Height(0)).await.unwrap();
-    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (0, 28));
+    assert_eq!(get_range(verify_backup(setup.open_backup(), Default::default()).await), (0, 28));
 }
 
 #[tokio::test]
@@ -357,14 +366,14 @@ async fn new_backup_starts_at_the_genesis_or_names_the_option_that_skips_it() {
     let mut setup = Setup::new().await;
     setup.options = ExportOptions::default();
     setup.export_backup(None).await.unwrap();
-    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (0, 12));
+    assert_eq!(get_range(verify_backup(setup.open_backup(), Default::default()).await), (0, 12));
 
     setup.directory = TempDir::new().unwrap();
     setup.chain.write().unwrap().prune_history(Height(8));
     assert!(matches!(setup.export_backup(None).await, Err(AuditError::MissingGenesis(_))));
     setup.options.skip_history = true;
     setup.export_backup(None).await.unwrap();
-    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (12, 12));
+    assert_eq!(get_range(verify_backup(setup.open_backup(), Default::default()).await), (12, 12));
 }
 
 #[tokio::test]
@@ -381,7 +390,7 @@ async fn backup_without_its_manifest_keeps_its_heights_and_shards() {
     setup.add_blocks(2);
     setup.chain.write().unwrap().prune_history(Height(13));
     setup.export_backup(None).await.unwrap();
-    assert_eq!(get_range(verify_backup(setup.open_backup()).await), (3, 14));
+    assert_eq!(get_range(verify_backup(setup.open_backup(), Default::default()).await), (3, 14));
     assert_eq!(setup.open_backup().manifest.shards, [ShardId(2)]);
 }
 
@@ -397,9 +406,10 @@ async fn backup_without_its_manifest_and_one_shard_is_refused() {
     std::fs::remove_file(&manifest_path).unwrap();
     let store_directory = setup.directory.path().join("store");
     std::fs::remove_dir_all(store_directory.join("shards/1")).unwrap();
-    for error in
-        [setup.export_backup(None).await.err(), verify_backup(setup.open_backup()).await.err()]
-    {
+    for error in [
+        setup.export_backup(None).await.err(),
+        verify_backup(setup.open_backup(), Default::default()).await.err(),
+    ] {
         assert!(matches!(error, Some(AuditError::MissingShards { missing }) if missing == [1]));
     }
     assert!(!manifest_path.exists());
@@ -423,7 +433,7 @@ async fn export_repairs_damage_to_any_file_before_or_while_it_runs() {
     setup.export_backup(None).await.unwrap();
     setup.add_blocks(2);
     setup.export_backup(None).await.unwrap();
-    let expected = get_range(verify_backup(setup.open_backup()).await);
+    let expected = get_range(verify_backup(setup.open_backup(), Default::default()).await);
     let original = std::mem::replace(&mut setup.directory, TempDir::new().unwrap());
     let paths = list_files(original.path());
     assert!(paths.iter().any(|path| path.extension() == Some("pages".as_ref())), "{paths:?}");
@@ -453,7 +463,10 @@ async fn export_repairs_damage_to_any_file_before_or_while_it_runs() {
                 None => setup.export_backup(None).await.unwrap(),
             };
             exporter.create_repairer().repair_backup(Height(0)).await.unwrap();
-            assert_eq!(get_range(verify_backup(setup.open_backup()).await), expected);
+            assert_eq!(
+                get_range(verify_backup(setup.open_backup(), Default::default()).await),
+                expected
+            );
             setup.assert_restores_head_state(ShardId(0)).await;
             basalt_files::read_genesis(&setup.directory.path().join("genesis.json")).unwrap();
         }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use basalt_api::{ErrorCode, SnapshotListResponse};
-use basalt_audit::{ExportOptions, verify_backup};
+use basalt_audit::ExportOptions;
 use basalt_runtime::testing::TestLedger;
 use basalt_types::{Height, ShardId};
 use serde_json::Value;

@@ -1,8 +1,6 @@
 //! A batch of 130 credits that applies at heights 2, 3 and 4.
 
-use basalt_audit::{
-    Backup, ExportOptions, Exporter, audit_network, export_trial_balance, verify_backup,
-};
+use basalt_audit::{Backup, ExportOptions, Exporter};
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_types::{AccountId, Height, ProtocolVersion};
 use tempfile::TempDir;

@@ -1,10 +1,11 @@
 //! What a restore puts into a node's store, and what it refuses.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use basalt_api::StoredHistory;
+use basalt_api::{StoredHistory, testing::restart_spec};
 use basalt_audit::{
-    ExportOptions, check_restored_shards, import_history, restore_backup, verify_backup,
+    AuditError, ExportOptions, NodePool, Record, check_restored_shards, import_history,
+    restore_backup, verify_backup,
 };
 use basalt_protocol::ProtocolConfig;
 use basalt_runtime::{VerifiedBatch, derive_deliveries};
@@ -72,7 +73,7 @@ async fn restores_the_source_chunks_of_credits_that_are_older_than_the_backup() 
         [(skipping, false), (retaining, true), (partial, true), (full, true)]
     {
         let (setup, expected) = create_stalled_setup(options.clone(), is_following).await;
-        verify_backup(setup.open_backup()).await.unwrap();
+        verify_backup(setup.open_backup(), Default::default()).await.unwrap();
         let store = setup.restore_with_retention(ShardId(0), 2).await;
         let batches = read_pending_batches(&setup.chain.read().unwrap(), &store);
         assert_eq!(batches.len(), expected, "{options:?}");
@@ -85,7 +86,7 @@ async fn restores_the_batches_of_a_lost_pending_chunk_from_the_base() {
     let (setup, _) = create_stalled_setup(options, false).await;
     let entry = setup.chain.read().unwrap().ledger.ledger().get_inbox(ShardId(1))[0];
     setup.corrupt_chunk(ShardId(0), entry.debit_height.0);
-    verify_backup(setup.open_backup()).await.unwrap();
+    verify_backup(setup.open_backup(), Default::default()).await.unwrap();
     let store = setup.restore_shard(ShardId(0)).await.unwrap();
     let delivery = store.get_shard(ShardId(0)).unwrap().read_restored_batch(entry.id).unwrap();
     VerifiedBatch::new(&setup.spec, delivery.unwrap(), &entry.receipts_root).unwrap();
@@ -100,7 +101,7 @@ async fn neither_verifies_nor_restores_without_a_pending_chunk_until_export_repa
     let height = setup.chain.read().unwrap().ledger.ledger().get_inbox(ShardId(1))[0].debit_height;
     setup.corrupt_chunk(ShardId(0), height.0);
     for error in [
-        verify_backup(setup.open_backup()).await.err(),
+        verify_backup(setup.open_backup(), Default::default()).await.err(),
         setup.restore_shard(ShardId(0)).await.err(),
     ] {
         let message = error.unwrap().to_string();
@@ -108,7 +109,7 @@ async fn neither_verifies_nor_restores_without_a_pending_chunk_until_export_repa
     }
     let repairer = setup.export_backup(None).await.unwrap().create_repairer();
     repairer.repair_backup(Height(0)).await.unwrap();
-    verify_backup(setup.open_backup()).await.unwrap();
+    verify_backup(setup.open_backup(), Default::default()).await.unwrap();
 }
 
 /// Returns a chain of `block_count` blocks that differs from that of [`Setup`] from height 3 on.
@@ -206,7 +207,7 @@ async fn restores_a_backup_with_a_corrupt_empty_chunk_that_verify_accepts() {
     (0..8).for_each(|_| setup.chain.write().unwrap().advance(&[], &[]));
     setup.export_backup(None).await.unwrap();
     setup.corrupt_chunk(shard, 18);
-    verify_backup(setup.open_backup()).await.unwrap();
+    verify_backup(setup.open_backup(), Default::default()).await.unwrap();
     let store = setup.restore_with_retention(shard, 5).await;
     assert_eq!(store.get_shard(shard).unwrap().chunks().list_gaps(Height(15)..=Height(20)), []);
 }
@@ -233,7 +234,10 @@ async fn retention_keeps_between_one_and_two_periods_usable() {
     for (block_count, expected) in [(5, (12, 17)), (4, (12, 21)), (1, (17, 22)), (30, (47, 52))] {
         setup.add_blocks(block_count);
         setup.export_backup(None).await.unwrap();
-        assert_eq!(get_range(verify_backup(setup.open_backup()).await), expected);
+        assert_eq!(
+            get_range(verify_backup(setup.open_backup(), Default::default()).await),
+            expected
+        );
         let store = setup.restore_shard(ShardId(0)).await.unwrap();
         assert_eq!(store.blocks().list_gaps(Height(expected.0)..=Height(expected.1)), []);
     }
@@ -251,7 +255,7 @@ async fn readers_start_again_if_an_export_deletes_their_heights() {
     extend_backup().await;
     let backup = setup.open_backup();
     extend_backup().await;
-    assert_eq!(get_range(verify_backup(backup.clone()).await), (20, 24));
+    assert_eq!(get_range(verify_backup(backup.clone(), Default::default()).await), (20, 24));
     let store = setup.open_node_store(&MemoryFileSystem::new(), ShardId(0));
     restore_backup(&backup, &store, &ProtocolConfig::default()).await.unwrap();
 }
@@ -318,7 +322,7 @@ async fn keeps_verifies_and_repairs_the_pending_chunks_of_the_first_base() {
     setup.export_backup(None).await.unwrap();
     assert_eq!(setup.open_backup().manifest.get_first_height(), stalled_height);
     let count_restored_batches = async || {
-        verify_backup(setup.open_backup()).await.unwrap();
+        verify_backup(setup.open_backup(), Default::default()).await.unwrap();
         let backup = setup.open_backup().limit_height(Some(stalled_height)).unwrap();
         let store = setup.open_node_store(&MemoryFileSystem::new(), shard);
         restore_backup(&backup, &store, &ProtocolConfig::default()).await.unwrap();
@@ -328,9 +332,32 @@ async fn keeps_verifies_and_repairs_the_pending_chunks_of_the_first_base() {
 
     let height = stalled_chain.ledger.ledger().get_inbox(ShardId(1))[0].debit_height;
     setup.corrupt_chunk(shard, height.0);
-    let message = verify_backup(setup.open_backup()).await.unwrap_err().to_string();
+    let message =
+        verify_backup(setup.open_backup(), Default::default()).await.unwrap_err().to_string();
     assert!(message.contains(&format!("cannot supply chunk {height} of shard 0")), "{message}");
     let repairer = setup.export_backup(None).await.unwrap().create_repairer();
     repairer.repair_backup(Height(0)).await.unwrap();
     assert_eq!(count_restored_batches().await, batch_count);
+}
+
+#[tokio::test]
+async fn exports_no_block_that_a_restart_has_replaced_although_a_node_serves_a_higher_head() {
+    let (mut replaced, kept) = (TestChain::with_blocks(10), TestChain::with_blocks(3));
+    replaced.take_snapshots();
+    let (height, hash) = (Height(3), kept.get_head().hash());
+    let spec = Arc::new(restart_spec(kept.ledger.spec(), height, hash, false));
+    let nodes =
+        serve_nodes(&[replaced, kept].map(|chain| MockNode::new(&chain.into_shared()))).await;
+    let create_pool = |nodes| NodePool::new(spec.clone(), nodes, Duration::ZERO).unwrap();
+    let options = ExportOptions { skip_history: true, ..Default::default() };
+    let directory = tempfile::tempdir().unwrap();
+    let result = run_export(&create_pool(&nodes[..1]), directory.path(), &options, None).await;
+    assert!(matches!(result, Err(AuditError::Unavailable { record: Record::Head { .. }, .. })));
+
+    let pool = create_pool(&nodes);
+    let exporter = run_export(&pool, directory.path(), &options, None).await.unwrap();
+    assert_eq!(exporter.manifest().last_height, height);
+    assert_eq!(audit_network(&pool, None).await.unwrap().block_hash, hash);
+    let path = directory.path().join("trial.csv");
+    assert_eq!(export_trial_balance(&pool, None, &path).await.unwrap().block_hash, hash);
 }

@@ -5,10 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use basalt_api::testing::{derive_later_keys, sign_commit};
-use basalt_audit::{
-    AuditError, Backup, ExportOptions, Exporter, NodePool, Result, export_trial_balance,
-    import_history, verify_backup,
-};
+use basalt_audit::{AuditError, Backup, ExportOptions, Exporter, NodePool, Result, import_history};
 use basalt_files::NetworkNode;
 use basalt_protocol::ProtocolConfig;
 use basalt_store::{MemoryFileSystem, Store, StoreOptions};

@@ -168,11 +168,13 @@ async fn every_transfer_is_credited_once_after_the_restore_of_a_damaged_backup()
         for (index, (directory, _)) in scenario.backups.iter().enumerate() {
             scenario.export_backup(index).await.unwrap();
             let spec = scenario.chain.read().unwrap().ledger.spec().clone_without_epochs().into();
-            verify_backup(Backup::open(directory.path(), spec).unwrap()).await.unwrap();
+            verify_backup(Backup::open(directory.path(), spec).unwrap(), Default::default())
+                .await
+                .unwrap();
         }
         scenario.restore_network().await;
         (0..12).for_each(|_| scenario.chain.write().unwrap().advance(&[], &[]));
-        let report = audit_network(&scenario.pool, None).await.unwrap();
+        let report = audit_network(&scenario.pool, None, Default::default()).await.unwrap();
         assert_eq!(report.credits.applied_count, report.transaction_count, "seed={seed}");
     }
 }

@@ -1,11 +1,14 @@
 //! The workload and the faulty nodes of the tests.
 
+use std::mem::discriminant;
 use std::path::Path;
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
 use basalt_api::{ErrorCode, SnapshotListResponse};
-use basalt_audit::{AuditError, ExportOptions, Exporter, NodePool};
+use basalt_audit::{
+    AuditError, AuditReport, Backup, ExportOptions, Exporter, MemoryBudget, NodePool, TrialBalance,
+};
 use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer};
 use basalt_store::StoreError;
@@ -63,6 +66,43 @@ impl TestChain {
     pub fn into_shared(self) -> SharedChain {
         Arc::new(RwLock::new(self))
     }
+}
+
+/// Runs `command` with one shard at a time and with all at once. Both must have the same result.
+async fn compare_budgets<T: std::fmt::Debug + PartialEq>(
+    command: impl AsyncFn(MemoryBudget) -> basalt_audit::Result<T>,
+) -> basalt_audit::Result<T> {
+    let actual = command(MemoryBudget { state_memory_mib: 0 }).await;
+    let expected = command(MemoryBudget::default()).await;
+    assert_eq!(actual.as_ref().map_err(discriminant), expected.as_ref().map_err(discriminant));
+    expected
+}
+
+pub async fn audit_network(
+    pool: &Arc<NodePool>,
+    backup: Option<Backup>,
+) -> basalt_audit::Result<AuditReport> {
+    compare_budgets(|budget| basalt_audit::audit_network(pool, backup.clone(), budget)).await
+}
+
+pub async fn audit_node(pool: &Arc<NodePool>) -> basalt_audit::Result<AuditReport> {
+    compare_budgets(|budget| basalt_audit::audit_node(pool, budget)).await
+}
+
+pub async fn verify_backup(backup: Backup) -> basalt_audit::Result<AuditReport> {
+    compare_budgets(|budget| basalt_audit::verify_backup(backup.clone(), budget)).await
+}
+
+pub async fn export_trial_balance(
+    pool: &Arc<NodePool>,
+    height: Option<Height>,
+    path: &Path,
+) -> basalt_audit::Result<TrialBalance> {
+    let export_file = async |budget| {
+        let totals = basalt_audit::export_trial_balance(pool, height, path, budget).await?;
+        Ok((totals, std::fs::read_to_string(path).unwrap()))
+    };
+    Ok(compare_budgets(export_file).await?.0)
 }
 
 /// Starts one honest node among a paused, a lagging, a failing and two lying ones.

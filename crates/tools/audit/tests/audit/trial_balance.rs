@@ -2,9 +2,7 @@
 
 use std::fs;
 
-use basalt_audit::{
-    AuditError, Backup, ExportOptions, audit_network, export_trial_balance, verify_backup,
-};
+use basalt_audit::{AuditError, Backup, ExportOptions};
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_types::{Amount, Height, ShardId};
 use tempfile::TempDir;
