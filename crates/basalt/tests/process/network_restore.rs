@@ -169,6 +169,7 @@ async fn nothing_of_a_replaced_branch_verifies_executes_or_is_served() {
     activate_change(&network, "kept.json", "--set-region 1=north").await;
     pay_with_receipt(&network, "0.25", "kept-receipt.json");
     export_backup(&network, "older");
+    let manifest: Value = network.workspace.read_file("older/manifest.json").parse().unwrap();
     let delayed = network.ledger.sign_transfer(2, 3, 500).await;
     activate_change(&network, "lost.json", "--set-region 1=south").await;
     pay_with_receipt(&network, "1.00", "undone-receipt.json");
@@ -179,6 +180,8 @@ async fn nothing_of_a_replaced_branch_verifies_executes_or_is_served() {
         old_client.prepare_attempts(&sender, vec![create_transfer(5, 9)]).await.unwrap().remove(0);
     old_client.submit_attempt(&sender, &attempt).await.unwrap();
     export_backup(&network, "newer");
+    // The proof of the lost change, which this export learns, must not outlast the restart.
+    export_backup(&network, &format!("older --height {}", manifest["last_height"]));
     network.stop_all_nodes().await;
 
     // The gateway misses the restart, and one validator has lost its disk.
@@ -201,17 +204,28 @@ async fn nothing_of_a_replaced_branch_verifies_executes_or_is_served() {
         String::from_utf8_lossy(&output.stderr).contains("the chain has restarted"),
         "{output:?}"
     );
+    let expected = format!("the chain has restarted after block {height}");
+    network.workspace.assert_failure(&format!("load {NETWORK} --rate 1 --seconds 1"), &expected);
     network.spawn_node(gateway_index);
     wait_until_halted(&network, gateway_index).await;
     // A client may know no other node.
     let url = &network.ledger.file.nodes[gateway_index].api_url;
     let balance = format!("balance 0 {NETWORK} --node {url}");
     let output = network.workspace.create_command(&balance).output().unwrap();
-    let expected = format!("the chain has restarted after block {height}");
     assert!(String::from_utf8_lossy(&output.stderr).contains(&expected), "{output:?}");
     let query = ReadQuery { min_height: Some(Height(1)) };
     let error = network.ledger.nodes[gateway_index].list_validators(query).await.unwrap_err();
     assert!(error.to_string().contains("missed a restart"), "{error}");
+    network.workspace.assert_failure(&format!("snapshot export {NETWORK} --dir stale"), &expected);
+    network.stop_node(gateway_index).await;
+
+    // A node that is restored from the replaced branch also stops only itself.
+    delete_data(&network, &gateway);
+    network
+        .workspace
+        .run_command(&format!("snapshot restore --dir newer --home {gateway} --offline"));
+    network.spawn_node(gateway_index);
+    wait_until_halted(&network, gateway_index).await;
     network.stop_node(gateway_index).await;
 
     accept_restart(&mut network, "restart.json");
@@ -257,6 +271,26 @@ async fn nothing_of_a_replaced_branch_verifies_executes_or_is_served() {
     for arguments in ["", "--snapshot newer", "--snapshot older"] {
         network.workspace.run_command(&format!("audit {NETWORK} {arguments}"));
     }
+
+    // Without data, a node with an old confirmation starts only after `confirm`, which keeps the restart.
+    network.stop_node(gateway_index).await;
+    delete_data(&network, &gateway);
+    let (workspace, path) = (&network.workspace, format!("{gateway}/genesis.epochs.json"));
+    let mut trust: Value = workspace.read_file(&path).parse().unwrap();
+    trust["confirmed_at_ms"] = 1.into();
+    workspace.write_file(&path, trust.to_string());
+    workspace.assert_failure(&format!("node --home {gateway}"), "basalt recovery confirm");
+    workspace.assert_failure("recovery confirm --genesis restart.json", "restart.json");
+    let output =
+        workspace.run_command(&format!("recovery confirm --genesis {gateway}/genesis.json"));
+    let epoch = trust["proofs"].as_array().unwrap().len();
+    assert!(output.starts_with(&format!("Confirmed that epoch {epoch},")), "{output}");
+    let mut confirmed: Value = workspace.read_file(&path).parse().unwrap();
+    confirmed["confirmed_at_ms"] = 1.into();
+    assert_eq!(confirmed, trust);
+    network.start_nodes([gateway_index]).await;
+    let balances = network.ledger.select_node(gateway_index).get_balance_changes([0, 1]).await;
+    assert_eq!(balances, [-25, 25]);
 }
 
 #[tokio::test]
@@ -392,7 +426,20 @@ async fn each_step_refuses_wrong_input_without_a_change_and_is_safe_to_repeat() 
         &format!("recovery accept first.json {NETWORK}"),
         "expected a stake of at least",
     );
-    approve_restart(&network, "first.json", both);
+    // The other validators sign their own copies. A repeated copy adds no stake.
+    let mut merge = format!("{approve} --merge");
+    for (index, other_home) in list_homes(&network).iter().enumerate().skip(1) {
+        workspace.write_file(&format!("copy-{index}.json"), &text);
+        workspace.run_command(&format!("recovery approve copy-{index}.json --home {other_home}"));
+        merge += &format!(" copy-{index}.json");
+    }
+    workspace.assert_failure(&format!("{merge} future.json"), "future.json has another restart");
+    let output = workspace.run_command(&format!("{approve} --merge first.json first.json"));
+    assert!(output.contains("More must follow"), "{output}");
+    assert_eq!(workspace.read_file("first.json"), text);
+    assert!(workspace.run_command(&merge).contains("The nodes can join"));
+    let merged: Value = workspace.read_file("first.json").parse().unwrap();
+    assert_eq!(merged["approvals"].as_array().unwrap().len(), 4);
     workspace.assert_failure(&format!("{join} --dir older"), "outside the backup's heights");
     let other_shard = 1 - network.ledger.file.nodes[0].shards[0].0;
     workspace

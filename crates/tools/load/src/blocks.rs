@@ -3,13 +3,13 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
-use basalt_client::NodeError;
+use basalt_client::{ClientError, NodeError};
 use basalt_types::{Block, ChunkHeader, FinalizedBlock, Height, IncludedChunk};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    client::{Call, Caller, Client},
+    client::{Call, Caller, Client, get_problem},
     context::RunContext,
     nodes::NodeMonitor,
     report::BlockRecord,
@@ -79,13 +79,22 @@ async fn has_chunk_backlog(
         .any(|payment_id| payment_id.get_created_ms() + MIN_BACKLOG_AGE_MS < timestamp_ms)
 }
 
-/// Waits for a block above the highest known height, and returns its height.
+/// Waits for a block above the highest known height, and returns its height. Fails at once if a node
+/// proves a restart of the chain that the trust file lacks.
 pub async fn wait_for_next_block(client: &Client, nodes: &NodeMonitor) -> anyhow::Result<Height> {
     let height = client.get_highest_height().next();
-    let request = async |call| client.get_head(call, height, HEAD_WAIT).await;
+    let request = async |call| {
+        client.get_head(call, height, HEAD_WAIT).await.map(Ok).or_else(|error| {
+            let notice = get_problem(&error).and_then(|problem| problem.restart_notice.as_ref());
+            match notice.map(|notice| client.spec.verify_restart_notice(&notice.0)) {
+                Some(Ok(height)) => Ok(Err(ClientError::ChainRestarted { height }.into())),
+                _ => Err(error),
+            }
+        })
+    };
     timeout(NEXT_BLOCK_TIMEOUT, retry_request(client, nodes, height, request))
         .await
-        .with_context(|| format!("height {height} was not finalized in {NEXT_BLOCK_TIMEOUT:?}"))
+        .with_context(|| format!("height {height} was not finalized in {NEXT_BLOCK_TIMEOUT:?}"))?
 }
 
 /// Waits until every shard has had `IDLE_CHUNK_COUNT` chunks since the last transaction or credit,

@@ -85,6 +85,7 @@ async fn no_nodes_can_report_a_height_below_the_saved_one() {
         (&[Stale, ForgesHeight, ForgesHeight], None),
         (&[Stale, Stale, ForgesHeight, ForgesHeight], None),
         (&[Stale, Stale, Honest], Some(Height(3))),
+        (&[Stale, Stale, ForgesHeight], None),
         (&[Stale, Stale, Stale], None),
     ] {
         let client = network.create_client(behaviors).await.with_saved_height(Height(3));

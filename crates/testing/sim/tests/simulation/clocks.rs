@@ -368,15 +368,28 @@ fn chain_time_follows_a_halt_that_is_measured_short_or_confirmed() -> TestResult
 
 /// The keys of the paused nodes' peers may have retired meanwhile.
 #[test]
-fn pause_of_three_weeks_expires_the_trust_of_running_nodes() -> TestResult {
-    let (mut simulation, pause) = (start_idle_network(Duration::MAX)?, 21 * 86_400 * SECOND);
+fn pause_of_three_weeks_halts_all_nodes_until_their_trust_is_confirmed() -> TestResult {
+    let (mut simulation, pause) = (start_idle_network(Duration::ZERO)?, 21 * 86_400 * SECOND);
     inject_everywhere(&mut simulation, FaultKind::Pause, pause);
-    let result = simulation.run_for(pause + 10 * SECOND);
     let expected = basalt_protocol::HaltCause::TrustExpired;
+    let end = simulation.now() + pause + 10 * SECOND;
+    while let Err(violation) = simulation.run_for(end - simulation.now()) {
+        assert!(
+            matches!(violation, Violation::Halted { cause, .. } if cause == expected),
+            "{violation:?}"
+        );
+    }
     assert!(
-        matches!(&result, Err(basalt_sim::Violation::Halted { cause, .. }) if *cause == expected),
-        "{result:?}"
+        iter_validators(&simulation).all(|node| simulation.get_halt_cause(node) == Some(expected))
     );
+
+    // The operators confirm the validators and the time, and start the nodes again.
+    inject_everywhere(&mut simulation, FaultKind::Outage(Outage::Kill), SECOND);
+    simulation.run_for(SECOND)?;
+    let records = finalize_blocks(&mut simulation, 5)?;
+    assert!(records[2..].iter().all(|record| record.finalized.commit.round.0 == 0));
+    assert_chain_time_is_true(&simulation);
+    assert_eq!(count_awaiting_validators(&simulation), 0);
     Ok(())
 }
 
