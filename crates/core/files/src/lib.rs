@@ -5,6 +5,7 @@ mod amount;
 mod approvals;
 mod csv_input;
 mod csv_reader;
+mod dates;
 mod derived_keys;
 mod disk;
 mod epochs;
@@ -17,6 +18,7 @@ mod terms;
 pub use amount::{AmountError, AmountNotation, NotationError, format_amount, parse_amount};
 pub use approvals::{ApprovalError, Approvals};
 pub use csv_reader::{CsvError, CsvReader, CsvRow, is_refused_control};
+pub use dates::{Date, compute_day_start_ms, parse_date};
 pub use derived_keys::DerivedKeys;
 pub use disk::{
     AtomicFile, check_output_file, check_version, create_directory, lock_parent, read_genesis,

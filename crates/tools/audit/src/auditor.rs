@@ -11,8 +11,10 @@ use basalt_types::{Height, ShardId};
 use crate::backup::Base;
 use crate::download::download_base;
 use crate::history::Source;
+use crate::memory::release_freed_memory;
 use crate::pending::list_pending_chunks;
 use crate::replay::{Replay, StateSource};
+use crate::tasks::run_blocking;
 use crate::{AuditError, AuditReport, Backup, MemoryBudget, NodePool, Record, Result};
 
 /// Audits every shard from the genesis, or from the base of `backup`, to the current head.
@@ -110,6 +112,7 @@ pub async fn verify_backup(backup: Backup, budget: MemoryBudget) -> Result<Audit
         if backup.manifest.get_first_height() < backup.manifest.base_height {
             for group in shards.chunks(budget.count_concurrent_shards(&base.head, shards)) {
                 backup.load_states(&base.head, group).await?;
+                run_blocking(release_freed_memory).await;
             }
         }
         // A restore may end at any height, whose other pending chunks follow the first base.

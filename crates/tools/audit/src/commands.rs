@@ -9,7 +9,10 @@ use std::time::{Duration, SystemTime};
 use basalt_api::routes::LOCAL_PREFIX;
 use basalt_chain::ChainHead;
 use basalt_config::{GENESIS_FILE_NAME, Home};
-use basalt_files::{FileErrorKind, NetworkFile, NetworkNode, WithPath, read_spec};
+use basalt_files::{
+    Date, FileErrorKind, NetworkFile, NetworkNode, WithPath, compute_day_start_ms, parse_date,
+    read_spec,
+};
 use basalt_history::truncate_indexes;
 use basalt_protocol::{MIN_ENDORSED_RETENTION_BLOCKS, ProtocolConfig, adopt_restarts};
 use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
@@ -19,8 +22,8 @@ use tokio::net::TcpListener;
 
 use crate::{
     AuditError, AuditReport, Backup, ExportOptions, Exporter, Manifest, MemoryBudget, NodePool,
-    Result, audit_network, audit_node, check_restored_shards, export_trial_balance, import_history,
-    restore_backup, verify_backup,
+    Result, audit_network, audit_node, check_restored_shards, export_trial_balance,
+    find_closing_height, import_history, restore_backup, verify_backup,
 };
 use crate::{
     download::download_head, monitor::BackupMonitor, node_pool::update_shard_lists,
@@ -86,6 +89,9 @@ pub struct TrialBalanceArguments {
     /// Export the state after this finalized height instead of the head
     #[arg(long)]
     height: Option<Height>,
+    /// Export the state at the end of this day in UTC, such as 2027-01-31
+    #[arg(long, value_name = "DATE", value_parser = parse_date, conflicts_with = "height")]
+    to_date: Option<Date>,
     #[command(flatten)]
     budget: MemoryBudget,
     /// Print the totals as JSON
@@ -186,8 +192,11 @@ pub async fn run_audit(arguments: AuditArguments) -> Result<()> {
 pub async fn run_trial_balance(arguments: TrialBalanceArguments) -> Result<()> {
     raise_open_file_limit();
     let pool = arguments.network.build_pool(None).await?;
-    let totals =
-        export_trial_balance(&pool, arguments.height, &arguments.output, arguments.budget).await?;
+    let height = match arguments.to_date {
+        Some(date) => Some(find_closing_height(&pool, compute_day_start_ms(date, 1)).await?),
+        None => arguments.height,
+    };
+    let totals = export_trial_balance(&pool, height, &arguments.output, arguments.budget).await?;
     print_result(&totals, totals.display(&pool.spec), arguments.json)
 }
 

@@ -126,6 +126,10 @@ pub enum AuditError {
     HeightBelowBackup { height: Height, last_height: Height },
     #[error("height {height} is outside the backup's heights {first_height} to {last_height}")]
     HeightOutsideBackup { height: Height, first_height: Height, last_height: Height },
+    #[error(
+        "the day has not ended at the latest height {height}, so its balances can still change"
+    )]
+    UnfinishedDay { height: Height },
     #[error("shard {shard} must be below shard_count {shard_count}")]
     UnknownShard { shard: ShardId, shard_count: u16 },
     #[error(transparent)]

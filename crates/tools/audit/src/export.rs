@@ -18,6 +18,7 @@ use crate::backup::{STORE_DIRECTORY_NAME, check_rebuilt_shards, encode_base, nor
 use crate::continuity::check_common_block;
 use crate::download::{download_final_block, download_head, download_in_flight, download_state};
 use crate::history::{Source, get_shard_store, put_missing, sync_history};
+use crate::memory::release_freed_memory;
 use crate::pending::{PendingChunk, list_pending_chunks};
 use crate::tasks::{run_blocking, spawn_task};
 use crate::{
@@ -443,7 +444,12 @@ impl BaseWriter {
             Some(state) if state.summary() == target => state,
             _ => download_state(&self.pool, &self.store, shard, target).await?,
         };
-        let write = move || get_shard_store(&self.store, shard).snapshots().write(&state.freeze());
+        let write = move || {
+            let result = get_shard_store(&self.store, shard).snapshots().write(&state.freeze());
+            drop(state);
+            release_freed_memory();
+            result
+        };
         Ok(run_blocking(write).await?)
     }
 }

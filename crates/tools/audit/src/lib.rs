@@ -43,4 +43,4 @@ pub use repair::BackupRepairer;
 pub use report::{AuditReport, CreditTotals, CurrencySupply};
 pub use restart::RestartBackups;
 pub use restore::{check_restored_shards, restore_backup};
-pub use trial_balance::{TrialBalance, export_trial_balance};
+pub use trial_balance::{TrialBalance, export_trial_balance, find_closing_height};

@@ -34,6 +34,17 @@ pub(crate) fn estimate_state_bytes(head: &ChainHead, shard: ShardId) -> u64 {
     payment_bytes.saturating_add(u64::from(summary.account_count) * account_bytes)
 }
 
+/// Returns the pages of freed states to the kernel. glibc keeps them in the arena of the thread that built the
+/// state, so each core would otherwise retain a shard: see `journal/audit-memory.md`. This blocks.
+#[allow(unsafe_code)]
+pub(crate) fn release_freed_memory() {
+    // SAFETY: `malloc_trim` takes only an integer, and locks each arena while it releases free pages.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 impl MemoryBudget {
     /// Returns how many of the first `state_bytes` fit together: at least one, unless there is none.
     pub(crate) fn count_fitting(self, state_bytes: impl IntoIterator<Item = u64>) -> usize {

@@ -12,6 +12,7 @@ use crate::download::download_final_block;
 use crate::download::download_head;
 use crate::export::{BaseWriter, discard_corrupt_epochs, save_backup_epochs};
 use crate::history::{Source, get_shard_store, sync_history};
+use crate::memory::release_freed_memory;
 use crate::tasks::run_blocking;
 use crate::{Backup, Manifest, Result};
 
@@ -101,6 +102,7 @@ impl BackupRepairer {
                 let summary = base.head.ledger().shards()[shard.as_index()];
                 result = result.and(self.writer.clone().write_snapshot(shard, summary).await);
             }
+            run_blocking(release_freed_memory).await;
         }
         result
     }

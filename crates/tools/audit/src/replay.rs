@@ -26,7 +26,7 @@ use tokio::sync::mpsc;
 use crate::credits::CreditTracker;
 use crate::download::{download_snapshot, download_state_to_memory};
 use crate::history::{HeightRecord, Source, count_buffered_heights};
-use crate::memory::estimate_state_bytes;
+use crate::memory::{estimate_state_bytes, release_freed_memory};
 use crate::supply::{CurrencySums, check_supply, sum_balances};
 use crate::tasks::{run_blocking, spawn_task};
 use crate::{AuditError, AuditReport, Backup, MemoryBudget, NodePool, Result};
@@ -288,6 +288,7 @@ impl Auditor {
         self.last_sums.extend(self.sum_states());
         // Freeing tens of millions of accounts takes seconds on one core.
         std::mem::take(&mut self.states).into_par_iter().for_each(drop);
+        release_freed_memory();
         Ok(())
     }
 

@@ -11,10 +11,11 @@ use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Hash, Height};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use crate::download::{download_base, download_state_to_memory};
+use crate::download::{download_base, download_final_block, download_state_to_memory};
+use crate::memory::release_freed_memory;
 use crate::supply::{CurrencySums, check_supply, iter_balances, sum_balances};
 use crate::tasks::run_blocking;
-use crate::{CurrencySupply, MemoryBudget, NodePool, Record, Result};
+use crate::{AuditError, CurrencySupply, MemoryBudget, NodePool, Record, Result};
 
 const CSV_HEADER: &str = "kind,account,currency,amount,debit_height\n";
 
@@ -97,7 +98,10 @@ pub async fn export_trial_balance(
         let (state, head) =
             (download_state_to_memory(pool, shard, summary).await?, base.head.clone());
         Ok(run_blocking(move || {
-            (format_balances(&head, &state, counted), sum_balances(&head, &state))
+            let export = (format_balances(&head, &state, counted), sum_balances(&head, &state));
+            drop(state);
+            release_freed_memory();
+            export
         })
         .await)
     });
@@ -121,6 +125,32 @@ pub async fn export_trial_balance(
         timestamp_ms,
         supply,
     })
+}
+
+/// Returns the last height that is dated before `until_time_ms`, or 0. The next block proves it, so this
+/// fails until there is one.
+pub async fn find_closing_height(pool: &Arc<NodePool>, until_time_ms: u64) -> Result<Height> {
+    let is_later = async |height| -> Result<_> {
+        let finalized = download_final_block(pool, Height(height)).await?;
+        Ok(finalized.block.header.timestamp_ms >= until_time_ms)
+    };
+    let head = pool.fetch_head(Height(1)).await?;
+    if head.timestamp_ms < until_time_ms {
+        return Err(AuditError::UnfinishedDay { height: head.height });
+    }
+    // The search passes over pruned blocks, and fails only if the result is one of them.
+    let (mut low, mut high, mut low_result) = (0, head.height.0, Ok(()));
+    while high - low > 1 {
+        let middle = low.midpoint(high);
+        match is_later(middle).await {
+            Ok(true) => high = middle,
+            result @ (Ok(false) | Err(AuditError::Unavailable { .. })) => {
+                (low, low_result) = (middle, result.map(drop));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    low_result.map(|()| Height(low))
 }
 
 /// Returns the latest finalized height. The read barrier fails on an outdated node, and during a

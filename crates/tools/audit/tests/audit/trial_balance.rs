@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use basalt_audit::{AuditError, Backup, ExportOptions};
+use basalt_audit::{AuditError, Backup, ExportOptions, find_closing_height};
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_types::{Amount, Height, ShardId};
 use tempfile::TempDir;
@@ -115,4 +115,24 @@ async fn keeps_the_previous_file_if_the_sum_differs_from_the_supply() {
     let error = export_trial_balance(&pool, None, file.path()).await.unwrap_err();
     assert!(matches!(error, AuditError::Supply { actual: 64_000_000, .. }), "{error}");
     assert_eq!(fs::read_to_string(&file).unwrap(), previous);
+}
+
+#[tokio::test]
+async fn finds_the_last_height_of_a_period_only_if_two_retained_blocks_prove_it() {
+    let mut chain = TestChain::with_blocks(12);
+    let times = Vec::from_iter(chain.heads.iter().map(|head| head.timestamp_ms()));
+    let pool = start_nodes(&[MockNode::new(&chain.clone().into_shared())]).await;
+    for (height, &time_ms) in times.iter().enumerate().take(12).skip(1) {
+        for (until_time_ms, expected) in [(time_ms, height - 1), (time_ms + 1, height)] {
+            assert_eq!(find_closing_height(&pool, until_time_ms).await.unwrap().0, expected as u64);
+        }
+    }
+    let error = find_closing_height(&pool, times[12] + 1).await.unwrap_err();
+    assert!(matches!(error, AuditError::UnfinishedDay { height: Height(12) }), "{error}");
+
+    chain.prune_history(Height(10));
+    let pool = start_nodes(&[MockNode::new(&chain.into_shared())]).await;
+    assert_eq!(find_closing_height(&pool, times[11]).await.unwrap(), Height(10));
+    let error = find_closing_height(&pool, times[10]).await.unwrap_err();
+    assert!(error.to_string().starts_with("no node served block 9"), "{error}");
 }
