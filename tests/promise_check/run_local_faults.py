@@ -793,12 +793,8 @@ class FaultInjector:
             if time.monotonic() > end_time:
                 break
         if not names and not skip_final_fault:
-            if (
-                self.network.compute_stake_share(
-                    node for node in self.validators if 0 in node.shards
-                )
-                < 1 / 3
-            ):
+            self.update_replicas()
+            if self.network.compute_stake_share(self.replicas[0]) < 1 / 3:
                 yield FINAL_FAULT
             else:
                 self.network.log_step(
