@@ -51,3 +51,15 @@ One refusal stays: after a restart from a backup with a retention and without an
 | Validators below an observer's first block confirm no head | Gone with the code. It needs a restore by 0.4.0 whose validators are still below the observer's pruned heights after the upgrade |
 | The expected failure of `upgrade.rs` | Restated for later releases. A node of 0.4.0 can still stay in `syncing_blocks`, as the changelog says |
 | Those of `forged_history.rs`, `own_record.rs` and `branches.rs` | As strict, or restated as the limits in `docs/recovery.md` |
+
+A second model compared these tests with those of 0.4.0.
+
+| Coverage of 0.4.0 | Assessment |
+|---|---|
+| A node that is restored from the backup of a replaced branch stops only itself | Lost; restored |
+| A gateway without data follows the chain below a lost change | Lost; restored, together with the first test of `recovery confirm` |
+| The observer that reaches no validator; a restore into a home of another branch | As strict |
+| An export takes no higher head of a replaced branch | Had no successor. One now covers the export, the audit and the trial balance, after the restart is accepted. A client that has not accepted it and reaches only old nodes cannot know |
+| A backup has no epoch proof above its last height | It may have one now. The restart test exports such a backup, and continues it |
+| The saved height | Stricter. The one case that it had dropped is back |
+| The chain resumes after a pause of three weeks | Only the first halt was checked. Now all nodes halt, and resume with the true time once confirmed |
