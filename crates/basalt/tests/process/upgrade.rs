@@ -143,6 +143,19 @@ impl RecordedNetwork {
         .await
     }
 
+    /// Returns the response at `path`, with the entries of all pages if it is a statement.
+    async fn get_all_pages(&self, node_index: usize, path: &str) -> Value {
+        let mut response = self.get_json(node_index, path, |_| true).await;
+        while let Some(cursor) = response.get("next_cursor").and_then(Value::as_str) {
+            let mut page =
+                self.get_json(node_index, &format!("{path}&cursor={cursor}"), |_| true).await;
+            let entries = page["entries"].as_array_mut().unwrap();
+            response["entries"].as_array_mut().unwrap().append(entries);
+            response["next_cursor"] = page["next_cursor"].take();
+        }
+        response
+    }
+
     /// Checks that the locked block is final and is the last of version 1. Returns its height.
     async fn check_switch(&self) -> u64 {
         let locked_height = self.expected["locked_height"].as_u64().unwrap();
@@ -193,7 +206,7 @@ impl RecordedNetwork {
             let [from, to, amount] =
                 ["from", "to", "amount"].map(|name| payment[name].as_u64().unwrap());
             let path = format!("/v1/accounts/{}/statement?min_height={height}", AccountId(from));
-            let statement = self.get_json(0, &path, |_| true).await;
+            let statement = self.get_all_pages(0, &path).await;
             let entries = statement["entries"].as_array().unwrap().iter();
             let debits = entries.filter(|entry| entry["payment_id"] == payment["payment_id"]);
             match debits.count() {
@@ -224,7 +237,7 @@ impl RecordedNetwork {
                 Some(_) => format!("{path}?height={recorded_height}"),
                 None => format!("{path}?min_height={height}"),
             };
-            let mut actual = self.get_json(node_index, &path, |_| true).await;
+            let mut actual = self.get_all_pages(node_index, &path).await;
             if let Some(Value::Array(entries)) = actual.get_mut("entries") {
                 entries.retain(|entry| entry["height"].as_u64() <= recorded_height.as_u64());
                 (actual, expected) = (actual["entries"].take(), expected["entries"].take());

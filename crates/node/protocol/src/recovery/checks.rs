@@ -18,7 +18,7 @@ use crate::{Event, HeightMessage, Message, SignedVote, context::Context};
 
 const CHECK_INTERVAL_MS: u32 = 500;
 /// Restarted validators wait for the observers' checks, so long blocks do not delay those.
-pub(super) const MAX_OBSERVER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_OBSERVER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A voting validator checks with one peer for this many blocks. The height selects the peer, so
 /// that two processes of one validator select the same.
 const BLOCKS_PER_PEER: u64 = 4;
@@ -155,6 +155,7 @@ impl Recovery {
         let Some(own_id) = context.chain.validator_id() else {
             self.next_check_at =
                 self.next_check_at.min(context.timers.now() + MAX_OBSERVER_CHECK_INTERVAL);
+            context.timers.arm_timer(self.next_check_at);
             if is_stalled {
                 self.heads.send_own_head(context, validators.iter_validators());
             }

@@ -32,6 +32,7 @@ use basalt_types::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use self::certified_heads::STALL_TIMEOUT_MS;
 pub use self::checks::{HaltCause, SafetyMessage};
 pub use self::duplicate::{HaltRequest, ProcessId};
 use self::head_check::HeadCheck;
@@ -436,11 +437,11 @@ impl Recovery {
     }
 }
 
-/// Returns [`OBSERVER_RECONNECT_MS`], or the time in which an observer reports a stall of long blocks.
+/// Returns [`OBSERVER_RECONNECT_MS`], plus the time by which long blocks delay an observer's stall.
 fn compute_reconnect_time(context: &Context) -> Duration {
-    let stall_timeout = context.timers.scale_ms(certified_heads::STALL_TIMEOUT_MS);
-    Duration::from_millis(OBSERVER_RECONNECT_MS.into())
-        .max(stall_timeout + checks::MAX_OBSERVER_CHECK_INTERVAL)
+    let stall_delay = (context.timers.scale_ms(STALL_TIMEOUT_MS))
+        .saturating_sub(Duration::from_millis(STALL_TIMEOUT_MS.into()));
+    Duration::from_millis(OBSERVER_RECONNECT_MS.into()) + stall_delay
 }
 
 /// Returns whether `stake` is at least a third of that of `validators`, and so includes an honest one.

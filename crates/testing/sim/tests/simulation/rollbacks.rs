@@ -152,6 +152,41 @@ fn observer_with_newer_blocks_keeps_an_outdated_quorum_from_resuming() -> TestRe
 }
 
 #[test]
+fn observer_of_long_blocks_reports_its_head_before_old_disks_resume() -> TestResult {
+    // The delays cover each phase of the observer's timers.
+    [1, 8, 15, 22].into_par_iter().try_for_each(|delay_seconds| {
+        let mut scenario = Scenario {
+            observers: vec![Vec::new()],
+            permits_undetected_rollback: true,
+            ..Scenario::new(get_seed(), 13, 2)
+        };
+        scenario.parameters.block_interval_ms = 60_000;
+        scenario.parameters.endorsement_timeout_ms = 36_000;
+        scenario.workload.requests_per_second = 0;
+        let (mut simulation, validators) = (Simulation::new(scenario), (0..13).map(PeerId));
+        simulation.run_until(400 * SECOND, |state| state.blocks().len() == 2)?;
+        simulation.run_for(SECOND)?;
+        simulation.inject_fault(FaultKind::Backup, validators.clone(), Duration::ZERO);
+        simulation.run_until(400 * SECOND, |state| {
+            state.get_status(OBSERVER).is_some_and(|status| status.height.0 == 4)
+        })?;
+        simulation.inject_fault(KILL, validators.clone(), delay_seconds * SECOND);
+        simulation.run_for(SECOND / 2)?;
+        validators.clone().for_each(|node| simulation.restore_backup(node));
+        // The checker reports a second block of any height.
+        simulation.run_for(400 * SECOND)?;
+        for node in validators {
+            let voting_state = simulation.get_status(node).unwrap().voting_state;
+            assert!(
+                voting_state < VotingState::Voting,
+                "node {node}, delay_seconds {delay_seconds}"
+            );
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn every_node_halts_once_two_branches_meet() -> TestResult {
     let mut simulation = restart_outdated_quorum(40 * SECOND)?;
     let (end, mut has_forked) = (simulation.now() + 42 * SECOND, false);
