@@ -227,12 +227,12 @@ pub fn encode_witness(
     spec: &ChainSpec,
     network_key: &SecretKey,
     manifest: Manifest,
-    witness: Vec<u8>,
+    witness: impl Into<Bytes>,
 ) -> Vec<Arc<WitnessPart>> {
     let layout = manifest.layout;
     let (data_part_count, part_bytes) =
         (usize::from(layout.data_part_count), layout.count_part_bytes());
-    let witness = Bytes::from(witness);
+    let witness: Bytes = witness.into();
     let full_parts = witness.chunks_exact(part_bytes);
     // Padding only the remainder avoids a reallocation of the whole witness.
     let mut remainder = full_parts.remainder().to_vec();

@@ -6,6 +6,7 @@ use basalt_kernel::{HeightJob, Identity};
 use basalt_runtime::{BuiltChunk, ChunkContext, ShardState, VerifiedBatch, build_chunk};
 use basalt_types::ShardId;
 use basalt_witness::{ChunkHeight, Recipients, RelayAllowance, choose_layout};
+use bytes::Bytes;
 
 use super::{BuildInput, ChunkJobResult, ChunkSource};
 use super::{planner::Plan, recipients::choose_recipients};
@@ -31,7 +32,10 @@ pub(super) struct ChunkSetup {
 /// A chunk with what its producer has yet to send.
 pub(crate) struct PreparedChunk {
     pub(super) setup: ChunkSetup,
+    /// Its witness has moved to `witness`.
     pub(super) built: BuiltChunk,
+    /// The data parts of every payload are slices of this buffer.
+    pub(super) witness: Bytes,
     pub(super) inbox_batches: Vec<Arc<VerifiedBatch>>,
     pub(super) parts: Vec<Arc<WitnessPart>>,
 }
@@ -76,7 +80,7 @@ impl ChunkSetup {
         &mut self,
         context: &mut Context,
         height: &ChunkHeight,
-        witness: Arc<Vec<u8>>,
+        witness: Bytes,
         growth_index: u8,
     ) {
         let allowance = self.compute_allowance(height);
@@ -87,8 +91,7 @@ impl ChunkSetup {
             self.shard,
             HeightJob::new_urgent("encode_growth"),
             move || {
-                let parts =
-                    encode_witness(&spec, &identity.network_key, manifest, witness.to_vec());
+                let parts = encode_witness(&spec, &identity.network_key, manifest, witness);
                 Some(ChunkJobResult::GrowthEncoded(parts))
             },
         );
@@ -96,18 +99,19 @@ impl ChunkSetup {
 
     fn prepare_chunk(
         mut self,
-        built: BuiltChunk,
+        mut built: BuiltChunk,
         inbox_batches: Vec<Arc<VerifiedBatch>>,
         allowance: RelayAllowance,
     ) -> Box<PreparedChunk> {
-        let manifest = self.build_manifest(allowance, built.witness.len());
+        let witness = Bytes::from(std::mem::take(&mut built.witness));
+        let manifest = self.build_manifest(allowance, witness.len());
         let parts = encode_witness(
             &self.context.spec,
             &self.identity.network_key,
             manifest,
-            built.witness.clone(),
+            witness.clone(),
         );
-        Box::new(PreparedChunk { setup: self, built, inbox_batches, parts })
+        Box::new(PreparedChunk { setup: self, built, witness, inbox_batches, parts })
     }
 }
 

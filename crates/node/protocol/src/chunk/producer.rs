@@ -146,7 +146,7 @@ impl Producer {
         let credit_count: usize = body.incoming.iter().map(|batch| batch.credits.len()).sum();
         source
             .planner()
-            .record_own_chunk(body.transactions.len() + credit_count, built.witness.len());
+            .record_own_chunk(body.transactions.len() + credit_count, prepared.witness.len());
         self.omission_cause = None;
         self.stage = Stage::Sent(SentChunk::announce(context, height, *prepared).into());
     }

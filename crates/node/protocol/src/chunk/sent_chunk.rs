@@ -7,6 +7,7 @@ use basalt_runtime::VerifiedBatch;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{Chunk, Feature, IncludedChunk, ReceiptBatch, ReceiptDelivery, ShardId};
 use basalt_witness::{ChunkHeight, Dissemination};
+use bytes::Bytes;
 
 use super::preparation::{ChunkSetup, PreparedChunk};
 use super::progress::EVIDENCE_DIVISOR;
@@ -36,7 +37,7 @@ enum Reported {
 pub(super) struct SentChunk {
     shard: ShardId,
     setup: ChunkSetup,
-    witness: Arc<Vec<u8>>,
+    witness: Bytes,
     growth: Growth,
     /// The committee before any growth. Its endorsements show progress sooner than a longer one's.
     first_committee: Committee,
@@ -74,9 +75,9 @@ fn list_applied_deliveries(chunk: &Chunk, batches: &[Arc<VerifiedBatch>]) -> Vec
 impl SentChunk {
     /// Announces `prepared`, whose witness has been sent, and sends its batches.
     pub fn announce(context: &mut Context, height: &ChunkHeight, prepared: PreparedChunk) -> Self {
-        let PreparedChunk { setup, built, inbox_batches, .. } = prepared;
+        let PreparedChunk { setup, built, witness, inbox_batches, .. } = prepared;
         let receipts = list_applied_deliveries(&built.chunk, &inbox_batches);
-        let (header, witness_bytes) = (Box::new(built.chunk.header.clone()), built.witness.len());
+        let (header, witness_bytes) = (Box::new(built.chunk.header.clone()), witness.len());
         let (shard, transaction_count) = (header.shard, built.chunk.body.transactions.len());
         let announcement =
             HeightMessage::ChunkAnnouncement { header, witness_bytes: witness_bytes as u32 };
@@ -94,7 +95,7 @@ impl SentChunk {
             growth: Growth::new(&setup.recipients, context.timers.now()),
             first_committee: setup.recipients.committee.clone(),
             setup,
-            witness: Arc::new(built.witness),
+            witness,
             reported: Reported::Nothing,
             body: Some((Arc::new(built.chunk), receipts)),
         }
