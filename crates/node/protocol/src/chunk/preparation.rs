@@ -61,6 +61,7 @@ impl ChunkSetup {
         );
         let layout = allowance.skip_relays(first_relay_index).fit_layout(preferred);
         self.next_relay_index += layout.count_parts() as u16;
+        let repair_delay = self.plan.get_repair_delay(payload_bytes, self.config.part_bytes);
         Manifest {
             height: self.context.ledger.height().next(),
             shard: self.shard,
@@ -71,7 +72,7 @@ impl ChunkSetup {
             seat_count: self.recipients.committee.size.seat_count,
             skipped_members: self.recipients.build_skipped_bitmap(),
             layout,
-            repair_delay_ms: self.plan.repair_delay.as_millis().try_into().unwrap_or(u16::MAX),
+            repair_delay_ms: repair_delay.as_millis().try_into().unwrap_or(u16::MAX),
         }
     }
 

@@ -10,8 +10,11 @@
 //!   the producer, which serves each member at most one witness's worth.
 //! - A part or signature is invalid: Its sender is ignored for 10 minutes.
 //!
-//! The producer sets the repair delay to 30 ms plus a third of the queueing time that it expects,
-//! because a pull of a part that is only queued adds load. A member that never got 4 of its last 64
+//! The producer sets the repair delay to 30 ms plus a third of the queueing time that it expects, and
+//! up to 100 ms more if its witness is larger than it expected, because a pull of a part that is only
+//! queued adds load.
+//!
+//! A member that never got 4 of its last 64
 //! parts from unsuspected relays pulls from the standbys sooner: once, by those parts' arrival
 //! times, a missing one is twice as likely to be withheld as queued.
 

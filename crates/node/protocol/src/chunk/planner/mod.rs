@@ -103,6 +103,9 @@ const HOT_TARGET_MS: u32 = 300;
 
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 const MIN_REPAIR_DELAY_MS: u32 = 30;
+/// A witness that exceeds the expected size adds this much for each `part_bytes`, up to the maximum.
+const REPAIR_DELAY_MS_PER_EXCESS_PART: usize = 25;
+const MAX_EXCESS_REPAIR_DELAY_MS: usize = 100;
 /// The part of a certificate's latency that is not spent in queues.
 const FIXED_LATENCY_MS: u32 = 240;
 
@@ -115,7 +118,17 @@ pub(crate) struct Plan {
     pub(super) expected_bytes: usize,
     pub(super) build_time: Duration,
     /// How long members wait for the next part before they pull.
-    pub(super) repair_delay: Duration,
+    repair_delay: Duration,
+}
+
+impl Plan {
+    /// Returns the repair delay of a payload. The plan has measured the queues of earlier chunks, and
+    /// a larger one suggests that the load of all shards has risen since.
+    pub(super) fn get_repair_delay(&self, payload_bytes: usize, part_bytes: usize) -> Duration {
+        let excess_bytes = payload_bytes.saturating_sub(self.expected_bytes);
+        let added_ms = excess_bytes * REPAIR_DELAY_MS_PER_EXCESS_PART / part_bytes.max(1);
+        self.repair_delay + Duration::from_millis(added_ms.min(MAX_EXCESS_REPAIR_DELAY_MS) as u64)
+    }
 }
 
 /// When a certificate arrived, and when the height of its chunk started.

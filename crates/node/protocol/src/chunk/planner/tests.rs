@@ -404,3 +404,14 @@ fn repair_delay_grows_with_the_queueing_time_up_to_a_bound() {
         .map(|delay_ms| TestPlanner::new().observe_block(build_block(10, delay_ms)).repair_delay);
     assert_eq!(delays.map(|delay| delay.as_millis()), [30, 130, 446]);
 }
+
+#[test]
+fn repair_delay_grows_with_unexpected_parts_by_at_most_100_ms() {
+    let repair_delay = Duration::from_millis(30);
+    let plan = Plan { expected_bytes: 100_000, repair_delay, ..Plan::default() };
+    for (payload_bytes, expected_ms) in
+        [(1, 30), (100_000, 30), (160_000, 55), (340_000, 130), (4_000_000, 130)]
+    {
+        assert_eq!(plan.get_repair_delay(payload_bytes, 60_000).as_millis(), expected_ms);
+    }
+}
