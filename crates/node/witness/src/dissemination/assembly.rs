@@ -14,9 +14,12 @@
 //! up to 100 ms more if its witness is larger than it expected, because a pull of a part that is only
 //! queued adds load.
 //!
-//! A member that never got 4 of its last 64
-//! parts from unsuspected relays pulls from the standbys sooner: once, by those parts' arrival
-//! times, a missing one is twice as likely to be withheld as queued.
+//! A member adapts its first pull to the last 64 parts from unsuspected relays:
+//!
+//! - All arrived, and no gap was 50 ms above the repair delay: It waits for 1.5 times the longest
+//!   gap, and at most 100 ms longer than the repair delay.
+//! - At least 4 never arrived: It pulls from the standbys sooner, once a missing part is twice as
+//!   likely to be withheld as queued.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,6 +36,23 @@ use crate::{ChunkHeight, Environment, Manifest, PartMessage, WitnessPart};
 const ABANDONED_TIMEOUT_MS: u32 = 1000;
 /// Parts of honest relays often arrive this far apart, whatever the recent ones did.
 const MIN_LOSS_DELAY_MS: u32 = 30;
+
+/// A gap that exceeds the producer's repair delay by this much shows a slow relay, and not a queue.
+const MAX_QUEUEING_EXCESS_MS: u32 = 50;
+/// A member waits at most this much longer than the producer's repair delay.
+const MAX_ADDED_DELAY_MS: u32 = 100;
+
+/// Returns `repair_delay`, extended to 1.5 times `longest_gap` if queues explain that gap.
+fn compute_first_pull_delay(
+    timers: &Timers,
+    repair_delay: Duration,
+    longest_gap: Option<Duration>,
+) -> Duration {
+    let [max_gap, max_delay] = [MAX_QUEUEING_EXCESS_MS, MAX_ADDED_DELAY_MS]
+        .map(|added_ms| repair_delay + timers.scale_ms(added_ms));
+    let queueing_gap = longest_gap.filter(|&gap| gap < max_gap).unwrap_or_default();
+    (queueing_gap * 3 / 2).clamp(repair_delay, max_delay)
+}
 
 /// Whom a member asks next. Each later step follows a repair delay without a new part.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,6 +80,8 @@ pub(super) struct Assembly {
     delivering_relays: Vec<(ValidatorId, Option<Duration>)>,
     /// The time without a new part after which this node expects a missing one to be withheld.
     loss_delay: Option<Duration>,
+    /// The time without a new part after which this node first pulls, unless `loss_delay` applies.
+    first_pull_delay: Duration,
     requested_indexes: BTreeSet<u16>,
     repair_step: RepairStep,
     /// The time of the latest new part.
@@ -87,6 +109,11 @@ impl Assembly {
             delivering_relays: Vec::new(),
             loss_delay: (environment.relay_history.estimate_loss_delay())
                 .map(|delay| delay.max(environment.timers.scale_ms(MIN_LOSS_DELAY_MS))),
+            first_pull_delay: compute_first_pull_delay(
+                environment.timers,
+                Duration::from_millis(manifest.repair_delay_ms.into()),
+                environment.relay_history.find_longest_gap(),
+            ),
             requested_indexes: BTreeSet::new(),
             repair_step: RepairStep::Replacements,
             received_at: None,
@@ -177,10 +204,13 @@ impl Assembly {
         }
     }
 
-    /// Returns the producer's delay, or a shorter one while relays withhold parts. That applies only to
+    /// Returns the delay of the next step. It is shorter while relays withhold parts, but only for
     /// standbys, because the members of all regions would flood the producer.
     fn get_repair_delay(&self, manifest: &Manifest) -> Duration {
-        let delay = Duration::from_millis(manifest.repair_delay_ms.into());
+        let delay = match self.repair_step {
+            RepairStep::NeededStandbys => self.first_pull_delay,
+            _ => Duration::from_millis(manifest.repair_delay_ms.into()),
+        };
         let loss_delay = self.loss_delay.filter(|_| self.iter_unused_standbys().next().is_some());
         loss_delay.map_or(delay, |loss_delay| loss_delay.min(delay))
     }
@@ -273,5 +303,37 @@ impl Assembly {
         let indexes = Bitmap::from_indexes(manifest.layout.count_parts(), indexes);
         let payload_id = manifest.get_payload_id();
         environment.send([holder], PartMessage::PartRequest { payload_id, indexes });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_kernel::Now;
+
+    use super::*;
+    use crate::RelayHistory;
+
+    #[test]
+    fn first_pull_waits_for_recent_queues_but_not_for_slow_or_failed_relays() {
+        let timers = Timers::new(Now { monotonic: Duration::ZERO, unix_ms: 0 }, 1000);
+        for (gaps_ms, expected_ms) in [
+            (&[][..], 100),
+            (&[Some(60)], 100),
+            (&[Some(10), Some(120), Some(60)], 180),
+            (&[Some(149)], 200),
+            (&[Some(120), Some(150)], 100),
+            (&[Some(120), None], 100),
+        ] {
+            let mut history = RelayHistory::default();
+            for gap_ms in gaps_ms {
+                history.record_arrival_gap(ValidatorId(3), gap_ms.map(Duration::from_millis));
+            }
+            let delay = compute_first_pull_delay(
+                &timers,
+                Duration::from_millis(100),
+                history.find_longest_gap(),
+            );
+            assert_eq!(delay.as_millis(), expected_ms, "gaps_ms={gaps_ms:?}");
+        }
     }
 }

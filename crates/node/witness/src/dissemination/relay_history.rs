@@ -61,6 +61,11 @@ impl RelayHistory {
         gaps.into_iter().rev().nth(lost_count / 2).filter(|_| lost_count >= MIN_LOST_COUNT)
     }
 
+    /// Returns the longest recent gap between two parts, or `None` if a recent part never arrived.
+    pub(super) fn find_longest_gap(&self) -> Option<Duration> {
+        self.arrival_gaps.iter().try_fold(Duration::ZERO, |longest, &gap| Some(longest.max(gap?)))
+    }
+
     pub(super) fn is_suspect(&self, relay: ValidatorId) -> bool {
         self.scores.get(&relay).is_some_and(|&score| score >= SUSPECT_SCORE)
     }
