@@ -22,6 +22,9 @@ use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{Event, Lane, Message, Request, ShardView, SharedShardView, context::Context};
 
 const REQUEST_TIMEOUT_MS: u32 = 250;
+/// The time that a producer's multicast may take for each `part_bytes` of the witness, and in total.
+const MULTICAST_MS_PER_PART: usize = 4;
+const MAX_MULTICAST_MS: usize = 100;
 /// Number of unanswered requests after which the replica also looks for a snapshot.
 const MAX_REPLAY_ATTEMPTS: u32 = 6;
 /// With this many applied chunks that are not on disk, the replica applies no further ones.
@@ -212,7 +215,9 @@ impl Follower {
             return self.start_applying(context, ready, view_height);
         }
         if let Some(first_missing) = first_missing
-            && let Some(attempt_index) = self.retry.poll(&mut context.timers, 0, REQUEST_TIMEOUT_MS)
+            && let delay_ms = compute_request_delay_ms(&context.chain, self.shard, first_missing)
+            && let Some(attempt_index) =
+                self.retry.poll(&mut context.timers, delay_ms, REQUEST_TIMEOUT_MS)
         {
             let pointers = self.iter_missing_chunks().map(|link| link.summary.last_chunk).collect();
             let peers = context.choose_chunk_holders(self.shard, first_missing, attempt_index);
@@ -330,6 +335,22 @@ impl Follower {
         self.staged_chunks.retain(|&height| height > view_height);
         self.start_writing(outbox);
     }
+}
+
+/// Returns how long this node waits for the multicast of the chunk at `height` before it requests it.
+///
+/// The producer sends the body once it has the certificate, so on a fast network the block overtakes a
+/// large one. The next producer does not wait, because the shard's next chunk depends on it.
+fn compute_request_delay_ms(chain: &HeightContext, shard: ShardId, height: Height) -> u32 {
+    let may_wait = chain.validator_id().is_some_and(|id| {
+        chain.head.placement().get_replicas(shard).contains(&id)
+            && chain.head.duties().get_chunk_producer(shard) != id
+    });
+    let recent = chain.recent_blocks.back().filter(|_| may_wait && height == chain.head.height());
+    let chunk = recent.and_then(|recent| recent.finalized.block.body.find_chunk(shard));
+    let part_count =
+        chunk.map_or(0, |chunk| chunk.witness_bytes as usize / chain.config.part_bytes.max(1));
+    (part_count * MULTICAST_MS_PER_PART).min(MAX_MULTICAST_MS) as u32
 }
 
 fn get_position(state: &ShardState) -> Position {

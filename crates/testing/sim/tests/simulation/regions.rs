@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Message, MulticastContent};
-use basalt_sim::{Recipients, Scenario, Simulation, Traffic, Violation, Workload};
+use basalt_sim::{
+    Hardware, LoadGenerator, Recipients, Scenario, Simulation, Traffic, Violation, Workload,
+};
 use basalt_types::{PeerId, ValidatorId};
 
 use crate::support::*;
@@ -134,6 +136,25 @@ fn body_enters_each_region_once_and_no_replica_has_to_fetch_it() -> TestResult {
         [false, true].map(|is_crossing| get_traffic("chunks", is_crossing).message_count),
         [0, 0]
     );
+    Ok(())
+}
+
+#[test]
+fn replicas_do_not_fetch_large_bodies_that_their_block_overtakes() -> TestResult {
+    let Scenario { hardware, config, .. } = Scenario::from_reference_hosts(get_seed(), 4);
+    let hardware = Hardware { nodes_per_host: 1, core_count: 4.0, ..hardware };
+    let base = Scenario::new(get_seed(), 24, SHARD_COUNT);
+    let mut scenario = Scenario { hardware, config, account_count: 3000, region_count: 1, ..base };
+    scenario.workload.requests_per_second = 0;
+    // Each chunk has the cost of 4,000 transfers.
+    let mut generator = LoadGenerator::start(scenario, 256_000.0)?;
+    generator.run_for(5)?;
+    let report = generator.run_for(10)?;
+    let [fetched_bytes, multicast_bytes] = ["chunks", "multicast"]
+        .map(|kind| report.traffic.get(&(kind, false)).map_or(0, |traffic| traffic.byte_count));
+    println!("{fetched_bytes} bytes fetched, {multicast_bytes} by multicast: {report}");
+    assert!(10 * fetched_bytes < multicast_bytes);
+    assert!(report.read_waits.iter().all(|&wait| wait < Duration::from_millis(100)));
     Ok(())
 }
 
