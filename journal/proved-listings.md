@@ -32,7 +32,7 @@ has left the inbox. The same cache supplies the credit details of the latest chu
   applies between replies.
 - Following pointers to two heights below a page made `from_height` fail at the first retained height. A page can now end with the predecessor's
   chunk entry, and pruning keeps two more blocks.
-- `?height=` also returns the key and the nonces, which records do not have. It needs no replay only while the later records show both unchanged.
+- `?height=` also returns the key and the nonces, which records do not have. At first it needed no replay only while the later records showed both unchanged.
 - Cursors within a height are now ordinals of their own listing, because a record does not have a transaction's index. A shard's cursor is no longer
   valid for an account's stream.
 
@@ -53,6 +53,6 @@ on a machine of 32 cores whose load average was 39 to 105, so the ranges of six 
 | In 200 chunks | 148 kB | 287 to 1,400 ms | 2.6 to 6.5 ms |
 
 The second misses the target of 100 ms. A replica decodes each chunk and derives all its records for one path, about 2 ms at this size. Storing
-each chunk's records with their trie would avoid that, for about 60 more bytes for each transfer. It is not built.
+each chunk's records with their trie would avoid that, for about 60 more bytes for each transfer. [Record tables](record-tables.md) now do that.
 
 The benchmark also found that a page counted a credit as one entry, so a merchant's page of 1,000 had 20,500.
