@@ -111,7 +111,6 @@ impl Failure {
         match error {
             PayoutError::Client(error) => Self::from_client(spec, error),
             PayoutError::File(error) => error.into(),
-            PayoutError::Stalled(_) => Self::new(FailureKind::NotAccepted, error),
             _ => Self::new(FailureKind::Value, redact_error_message(error.to_string())),
         }
     }

@@ -51,7 +51,8 @@ class Payout:
         """Send the unpaid rows. Return the credit or decline of each row, or None if it is unsent.
 
         Raises `ValueError` if the payout has other rows or its history is unavailable, and
-        `BasaltError` if the network fails or restarts. Running a new `Payout` is always safe.
+        `BasaltError` if the network fails or restarts. Once it has sent a row, any failure is
+        `OutcomeUnknownError` or `ChainRestartedError`. Running a new `Payout` is always safe.
         """
         return self._create_call(key).run_blocking()
 

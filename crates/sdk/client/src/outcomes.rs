@@ -30,7 +30,8 @@ impl OpenAttempts {
     ) -> Result<Self, Rejection> {
         let nonce_attempts =
             attempts.iter().filter(|(_, attempt)| get_payment_id(attempt).is_none());
-        let height = nonce_attempts.map(|(_, attempt)| attempt.created_after).min();
+        let height =
+            nonce_attempts.map(|(_, attempt)| client.compute_unexecuted_height(attempt)).min();
         let tracker = Tracker::new(sender, height.unwrap_or_default());
         let mut open = Self { sender, attempts: BTreeMap::new(), tracker, lacks_evidence: false };
         for (index, attempt) in attempts {

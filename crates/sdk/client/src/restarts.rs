@@ -53,6 +53,16 @@ impl Client {
         !self.spec.restarts().is_empty() && attempt.created_after > self.get_verified_height()
     }
 
+    /// Returns a height at or below which `attempt` cannot have executed. Its `created_after` may be
+    /// a height of a replaced branch, and a new signature can execute below that.
+    pub(crate) fn compute_unexecuted_height(&self, attempt: &Attempt) -> Height {
+        let restart_heights = self.spec.restarts().iter().map(|signed| signed.restart.height);
+        let Some(common_height) = restart_heights.min() else { return attempt.created_after };
+        let window_blocks = u64::from(self.spec.parameters().max_expiry_blocks) + 1;
+        let window_height = attempt.transaction.expiry_height.saturating_sub(window_blocks);
+        attempt.created_after.min(window_height.max(common_height))
+    }
+
     /// Returns a substitute that can execute now, if `attempt` has a payment id and is ahead of the chain.
     /// It expires no later, so the expiry of `attempt` still proves that neither can execute.
     pub(crate) async fn lower_attempt(

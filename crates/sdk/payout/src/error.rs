@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use basalt_api::Disposition;
 use basalt_client::ClientError;
-use basalt_files::FileError;
+use basalt_files::{FileError, redact_error_message};
 
 use crate::JournalError;
 
@@ -16,16 +16,14 @@ pub enum PayoutError {
     /// The rows are invalid, or paying them could pay one twice.
     #[error("{0}")]
     Refused(String),
-    /// The ledger does not execute the run's transactions.
-    #[error("{0}")]
-    Stalled(String),
     /// The payout file is unreadable.
     #[error(transparent)]
     File(#[from] FileError),
     /// The journal is unusable.
     #[error(transparent)]
     Journal(#[from] JournalError),
-    /// A call of the SDK failed.
+    /// A call of the SDK failed. Its disposition is `Unknown` if the run has left a payment open, or
+    /// may have made one.
     #[error(transparent)]
     Client(#[from] ClientError),
 }
@@ -40,6 +38,21 @@ macro_rules! refuse_unless {
 }
 
 impl PayoutError {
+    /// Creates an error whose disposition is `Unknown`.
+    pub(crate) fn from_interruption(cause: String) -> Self {
+        ClientError::BatchInterrupted(cause.into()).into()
+    }
+
+    /// Converts a failure after a possible payment, so that it does not claim to have had no effect.
+    pub(crate) fn into_interruption(self) -> Self {
+        match self {
+            Self::Client(error) if error.get_disposition() == Disposition::Unknown => error.into(),
+            error => Self::from_interruption(redact_error_message(
+                error.to_string().replace("; nothing was sent", ""),
+            )),
+        }
+    }
+
     /// Converts the failure of a read into a refusal that starts with `advice`.
     pub(crate) fn explain_missing_history(self, advice: impl Display) -> Self {
         match self {

@@ -197,10 +197,12 @@ impl Payout<'_> {
             }
         }
         if !attempts.is_empty() {
-            let describe_error =
-                |error| format!("a row is debited, but its credit is not final: {error}");
             let result = client.wait_for_outcomes(&attempts).await;
-            receipts.extend(result.map_err(|error| PayoutError::Stalled(describe_error(error)))?);
+            client.check_incarnation()?;
+            receipts.extend(result.map_err(|error| {
+                let cause = format!("a row is debited, but its credit is not final: {error}");
+                PayoutError::from_interruption(cause)
+            })?);
         }
         let convert_receipt = |receipt| {
             let outcome = Outcome::from_receipt(receipt);

@@ -330,7 +330,8 @@ impl<'a> Payout<'a> {
     }
 
     /// Sends the unpaid rows until all are paid or the ledger declines one.
-    /// [`Self::iter_results`] then has the state of each, also after an error.
+    /// [`Self::iter_results`] then has the state of each, also after an error. The error of an
+    /// [interrupted](Self::is_interrupted) run is a [`ClientError`] with the disposition `Unknown`.
     pub async fn pay_rows(&mut self, sender: &Sender) -> Result<(), PayoutError> {
         let (account, expected) = (sender.account(), self.sender);
         refuse_unless!(
@@ -346,11 +347,15 @@ impl<'a> Payout<'a> {
         self.save_state()?;
         let result = self.send_steps(sender).await;
         self.is_interrupted |= result.is_err() && self.has_sent_rows;
-        // A restart may have undone every payment, and nodes that do not answer cannot report it.
-        if self.is_interrupted && self.confirm_chain().await.is_err() {
-            self.outcomes.fill(None);
+        if !self.is_interrupted {
+            return result;
         }
-        result
+        // A restart may have undone every payment, and nodes that do not answer cannot report it.
+        if self.confirm_chain().await.is_err() {
+            self.outcomes.fill(None);
+            self.client.check_incarnation()?;
+        }
+        result.map_err(PayoutError::into_interruption)
     }
 
     async fn send_steps(&mut self, sender: &Sender) -> Result<(), PayoutError> {
@@ -378,7 +383,9 @@ impl<'a> Payout<'a> {
             idle_step_count = if is_idle { idle_step_count + 1 } else { 0 };
         }
         self.is_interrupted = true;
-        Err(PayoutError::Stalled(format!("{MAX_IDLE_STEPS} consecutive steps paid no row")))
+        Err(PayoutError::from_interruption(format!(
+            "{MAX_IDLE_STEPS} consecutive steps paid no row"
+        )))
     }
 
     fn get_window_start_ms(&self) -> u64 {
@@ -454,7 +461,7 @@ impl<'a> Payout<'a> {
         let are_ids_used = receipts.iter().all(is_used);
         if !are_ids_used && self.get_window_start_ms() == round.window_start_ms {
             let message = "the network did not execute a transaction before its expiry";
-            return Err(PayoutError::Stalled(message.to_owned()));
+            return Err(PayoutError::from_interruption(message.to_owned()));
         }
         Ok(are_ids_used)
     }

@@ -9,6 +9,7 @@ mod history_node;
 mod mock_chain;
 mod mock_node;
 mod openings;
+mod payouts;
 mod reads;
 mod restarts;
 mod same_block;

@@ -35,6 +35,8 @@ pub struct MockChain {
     pub signer_count: usize,
     /// The following blocks have no skip link to a lower height.
     pub first_skip_height: Height,
+    /// The following blocks have no chunk of this shard.
+    pub stalled_shard: Option<ShardId>,
 }
 
 #[derive(Clone)]
@@ -100,6 +102,7 @@ impl MockChain {
             mempool: Vec::new(),
             signer_count: 3,
             first_skip_height: Height(0),
+            stalled_shard: None,
         };
         chain.finalize_blocks(1);
         chain
@@ -120,7 +123,9 @@ impl MockChain {
     }
 
     fn finalize_block(&mut self) {
-        self.include_chunks(&self.ledger.build_all_chunks(&self.mempool));
+        let mut chunks = self.ledger.build_all_chunks(&self.mempool);
+        chunks.retain(|built| Some(built.chunk.header.shard) != self.stalled_shard);
+        self.include_chunks(&chunks);
     }
 
     /// Finalizes a block in which shard 1 falls back, because the batch that shard 0 offered it had
@@ -188,7 +193,8 @@ impl MockChain {
         {
             return Err(ErrorCode::NonceUsed);
         }
-        if !public_key.verify(&hash, &signed.signature) {
+        let digest = spec.signing_domain().compute_transaction_digest(&hash);
+        if !public_key.verify(&digest, &signed.signature) {
             return Err(ErrorCode::InvalidSignature);
         }
         self.mempool.push(Arc::new(VerifiedTransaction { signed, hash, public_key }));

@@ -74,6 +74,8 @@ pub enum Behavior {
     ListsEpochsSlowly,
     /// Does not retain the block at this height.
     LacksBlock(usize),
+    /// Retains no chunk above this height.
+    LacksChunksAbove(usize),
     /// Reports every payment as unknown.
     LacksPayments,
     /// Reports every executed payment as debited.
@@ -308,12 +310,15 @@ async fn list_headers(
 async fn get_chunk(
     State((network, behavior)): Node,
     Path((shard, height)): Path<(usize, usize)>,
-) -> Vec<u8> {
+) -> Reply<Vec<u8>> {
+    if matches!(behavior, Behavior::LacksChunksAbove(max_height) if height > max_height) {
+        return Err(MockError(ErrorCode::NotRetained));
+    }
     let mut chunk = network.chain.lock().heights[height - 1].chunks[shard].clone();
     if behavior == Behavior::HidesTransactions {
         chunk.body = Default::default();
     }
-    encode(&chunk)
+    Ok(encode(&chunk))
 }
 
 async fn get_transaction(

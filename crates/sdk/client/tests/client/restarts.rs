@@ -4,8 +4,8 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use axum::{Json, Router, http::StatusCode};
 use basalt_api::testing::restart_spec;
-use basalt_api::{Encoded, ErrorCode, Problem};
-use basalt_client::{Client, ClientError, ClientOptions};
+use basalt_api::{Encoded, ErrorCode, Problem, TransactionState};
+use basalt_client::{BatchEntry, Client, ClientError, ClientOptions};
 use basalt_files::{
     FileErrorKind, RestartFile, accept_restart, format_epochs, parse_epochs, read_spec,
     read_trust_confirmation, save_epochs, write_json, write_trust_confirmation,
@@ -13,8 +13,9 @@ use basalt_files::{
 use basalt_runtime::testing::derive_consensus_key;
 use basalt_types::{ChainSpec, Height, Restart, RestartNotice};
 
+use crate::batches::MockJournal;
 use crate::epochs::{rotate_keys, start_epoch};
-use crate::mock_node::{Behavior::Honest, MockNetwork, start_server};
+use crate::mock_node::{Behavior::Honest, MockNetwork, create_sender, start_server};
 
 /// Returns a network that has restarted at height 1, and has finalized the next block.
 fn create_restarted_network() -> (Arc<MockNetwork>, RestartNotice) {
@@ -81,6 +82,25 @@ async fn client_that_has_accepted_the_restart_takes_nothing_from_a_node_that_mis
     assert!(client.get_block(Height(2)).await.is_err());
     api_urls.extend(restarted.start_nodes(&[Honest]).await);
     assert_eq!(create_client(&spec, &api_urls).get_head_height().await.unwrap(), Height(2));
+}
+
+#[tokio::test]
+async fn nonce_attempt_of_a_replaced_branch_is_paid_once_below_its_creation_height() {
+    let (network, _) = create_restarted_network();
+    let mut attempt = network.build_nonce_attempt(1, 1);
+    (attempt.created_after, attempt.transaction.expiry_height) = (Height(10), Height(15));
+    let spec = network.chain.lock().ledger.spec().clone();
+    let client = create_client(&spec, &network.start_nodes(&[Honest]).await);
+    let (entries, mut journal) =
+        ([BatchEntry::Attempted(attempt.clone())], MockJournal { is_full: false });
+    let receipts = client.execute_batch(&create_sender(), &entries, &mut journal).await.unwrap();
+    assert_eq!(network.get_received_amount(), 1);
+    assert_eq!(receipts[0].status.state, TransactionState::Credited);
+    assert!(receipts[0].status.debit_height < Some(attempt.created_after));
+
+    network.chain.lock().finalize_blocks(20);
+    let repeated = client.submit_attempt(&create_sender(), &attempt).await.unwrap();
+    assert_eq!((repeated.id, repeated.status), (receipts[0].id, receipts[0].status));
 }
 
 /// Writes `restart` with the approvals of all genesis validators.
