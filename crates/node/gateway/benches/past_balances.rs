@@ -233,4 +233,8 @@ async fn main() {
             println!();
         }
     }
+    // `chain` is never dropped, so it deletes no temporary directory.
+    for node in &chain.cluster.nodes {
+        std::fs::remove_dir_all(node.index_directory.path()).unwrap();
+    }
 }
