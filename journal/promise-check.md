@@ -22,7 +22,7 @@ run had a wrong answer.
 
 | Seed | Commit | Faults | Requests | Load average | Result |
 |---|---|---|---|---|---|
-| 2 | 469a42a8 | A change, kills, late chunks, a restart of the chain | | 65 to 80 | Pass |
+| 2 | 469a42a8 | A change, kills, late chunks, a restart of the chain | 9,235 before it | 65 to 80 | Pass |
 | 3 | 469a42a8 | 16 of the default schedule, with replica repair and a restore from an observer | 48,646 | 37 to 80 | Pass |
 | 4 | 469a42a8 | A rolling upgrade from 0.4.0, then lost disks and kills | 32,270 | 37 to 127 | Pass |
 | 5 | 469a42a8 | 8 before and 10 after a restart of the chain | 35,631 before it | 46 to 424 | Pass |
@@ -30,7 +30,8 @@ run had a wrong answer.
 | 7 | d09dd7b7 | Forging validators | 10,985 | 136 to 463 | No recovery of one forger |
 | 7 | d09dd7b7 | Forgers, wrong clocks, a retention and an archive | 35,093 | 249 to 453 | Pass |
 | 9 | e72da321 | 3 before and 4 after a restart of the chain | 15,413 before it | 249 to 265 | Pass |
-| 10 | e72da321 | The default schedule | | 221 to 265 | No recovery from the last fault |
+| 10 | e72da321 | The default schedule | 78,107 | 221 to 265 | No recovery from the last fault |
+| 10 | e72da321 | The same, without the last fault, which the corrected limit omits | 40,303 | 180 at the start | Pass |
 
 Both failures were the runner's, and no timeout or seed changed:
 
