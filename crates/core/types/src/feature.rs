@@ -52,6 +52,8 @@ pub enum Feature {
     Restarts,
     /// The API accepts a new key only with its proof of possession.
     KeyProofs,
+    /// Every peer knows the reports and standby copies with which a backlog waits at its owners.
+    BacklogReports,
 }
 
 impl Feature {
@@ -78,7 +80,8 @@ impl Feature {
             | Self::AccountRecords
             | Self::DelayedOpenings
             | Self::Restarts
-            | Self::KeyProofs => ProtocolVersion::V5,
+            | Self::KeyProofs
+            | Self::BacklogReports => ProtocolVersion::V5,
         }
     }
 }

@@ -8,6 +8,7 @@ mod credit_check;
 mod credit_details;
 mod cycle_snapshot;
 mod follower;
+mod forwarding;
 pub(crate) mod handoff;
 mod header_chain;
 mod holder_sources;
@@ -15,6 +16,7 @@ mod ingress;
 pub(crate) mod job;
 mod receipts;
 mod snapshots;
+mod standby;
 mod verification;
 
 use basalt_runtime::ShardState;
@@ -93,10 +95,14 @@ impl Replica {
 
     /// Takes note of `block`, which has just become the head.
     pub fn observe_block(&mut self, context: &mut Context, block: &Block) {
-        self.follower.observe_chunk(
-            &context.chain,
-            block.body.find_chunk(self.shard).map(|chunk| &chunk.header),
-        );
+        let chunk = block.body.find_chunk(self.shard);
+        self.follower.observe_chunk(&context.chain, chunk.map(|chunk| &chunk.header));
+        if let Some(chunk) = chunk {
+            let transaction_count = chunk.header.transaction_count as usize;
+            self.ingress
+                .mempool
+                .observe_chunk_size(transaction_count, chunk.witness_bytes as usize);
+        }
         self.observe_head(context);
     }
 
