@@ -92,3 +92,13 @@ The witness shrinks although records add pointers, because the second witness is
 
 The activation test sets `max_chunk_bytes` to 26,000. After a restart of all nodes, the planner's lowest budget fitted no transaction, and
 a shard stayed empty in 9 of 40 seeds. That does not depend on the overlay. A floor of 2 KiB fixed those seeds. [A later rule](credit-trial.md#found) replaced it.
+
+## Limits of the simulated read waits
+
+The simulator's inbound queues are unbounded, and rotate before decryption. The real transport pauses all priorities of a peer at 1 MiB, so on a
+saturated host a batch can still wait behind that peer's witnesses. No CPU-limited real process has been measured.
+
+## A test whose chunk was no longer late
+
+`next_producer_waits_for_a_chunk_that_misses_its_block` delayed a witness by 700 ms, but a witness leaves up to 200 ms early. Without the second witness, the chunk was
+certified at 567 to 591 ms on 4 of 24 seeds, and made its block (0.4.0 failed 1 of 60). The delay is now 800 ms, with the same assertions, and 60 of 60 seeds pass.
