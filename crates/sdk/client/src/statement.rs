@@ -28,6 +28,8 @@ fn check_order<T: Ord + std::fmt::Display>(
 impl Client {
     /// Returns one page of a statement. Every field is proved and no entry is omitted, whatever the
     /// nodes answer. A page exceeds its limit only to end a height with over 1,000 entries.
+    /// A time whose blocks no node retains selects the start of the chain, if `account` is proved
+    /// to be newer: `from_height` is then 1, or `to_height` is 0.
     /// Heights before protocol version 5 need a scan of every chunk of the account's shard.
     pub async fn get_statement(
         &self,

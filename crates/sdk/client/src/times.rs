@@ -41,7 +41,7 @@ impl Client {
     }
 
     /// Returns the last height through `head_height` whose block precedes `time_ms`. If no node has
-    /// the blocks of that time, and `account` was opened after them, it returns the last of those.
+    /// the blocks of that time, and `account` was opened after them, it returns 0.
     pub(crate) async fn search_time(
         &self,
         time_ms: u64,
@@ -83,10 +83,12 @@ impl Client {
         }
         match (low_error, account) {
             (None, _) => Ok(low),
+            // Only the nodes' errors suggest `low`, whose block may follow `time_ms`. The genesis
+            // precedes every time, and `account` has no entry between it and the exact height.
             (_, Some(account))
                 if matches!(self.is_account_open(account, high).await, Ok(false)) =>
             {
-                Ok(low)
+                Ok(Height(0))
             }
             (Some(error), _) => Err(error),
         }

@@ -71,7 +71,7 @@ fn format_heights(from_height: Height, to_height: Height) -> String {
     if from_height <= to_height {
         format!("heights {from_height} to {to_height}")
     } else if to_height == Height(0) {
-        "no blocks: the period ends before height 1".into()
+        "no blocks: the period ends before the account's first block".into()
     } else {
         format!("no blocks: the period starts after height {to_height}")
     }
@@ -232,7 +232,7 @@ mod tests {
     fn never_prints_an_inverted_range_of_heights() {
         for (from_height, to_height, expected) in [
             (7, 7, "heights 7 to 7"),
-            (1, 0, "no blocks: the period ends before height 1"),
+            (1, 0, "no blocks: the period ends before the account's first block"),
             (8, 7, "no blocks: the period starts after height 7"),
         ] {
             assert_eq!(format_heights(Height(from_height), Height(to_height)), expected);

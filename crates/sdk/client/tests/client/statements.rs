@@ -218,6 +218,37 @@ async fn needs_no_height_before_an_account_was_opened() {
 }
 
 #[tokio::test]
+async fn a_node_cannot_choose_the_period_of_a_new_account_by_calling_its_blocks_pruned() {
+    for first_height in FIRST_HEIGHTS {
+        let network = create_network(first_height);
+        let chain = network.get_chain();
+        let (account, opening_height) = find_last_opening(&chain);
+        for first_retained in [Height(6), Height(11)] {
+            assert!(opening_height > first_retained);
+            let client = network.create_client(&[Fault::PrunedBelow(first_retained)]).await;
+            for (from_time_ms, until_time_ms, expected) in [
+                (None, Some(3000), [1, 0]),
+                (Some(2000), Some(3000), [1, 0]),
+                (Some(3000), None, [1, HEIGHT_COUNT]),
+                (Some(3000), Some(39_000), [1, 38]),
+            ] {
+                let (balances, limit) = (Some(true), Some(1000));
+                let query = StatementQuery { balances, limit, ..Default::default() };
+                let query = StatementQuery { from_time_ms, until_time_ms, ..query };
+                let page = client.get_statement(account, query).await.unwrap();
+                let heights = [page.from_height.0, page.to_height.0];
+                assert_eq!(heights, expected, "{first_height}, {first_retained}, {query:?}");
+                check_entries(&chain, account, heights, &page.entries);
+                let model = chain.list_events();
+                let expected = [Height(0), page.to_height]
+                    .map(|height| Some(chain.sum_balances(&model, account, height)));
+                assert_eq!([page.opening_balances, page.closing_balances], expected, "{query:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn proves_the_balances_at_every_height() {
     for first_height in FIRST_HEIGHTS {
         let network = create_network(first_height);
