@@ -11,6 +11,7 @@ use basalt_api::{
     AccountHistoryProof, AccountHistoryQuery, ChunkEntry, ErrorCode, LeafEvidence, Problem,
     ProvedRecord, StatementOrder,
 };
+use basalt_history::INDEX_WINDOW_HEIGHTS;
 use basalt_runtime::AccountProof;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{AccountId, Height};
@@ -27,6 +28,11 @@ const TARGET_PAGE_BYTES: usize = 4 << 20;
 pub(super) const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);
 /// Number of records that an index may have omitted before the request fails.
 const MAX_OMITTED_RECORDS: usize = 128;
+/// The request also fails once the omitted records exceed this size.
+const MAX_OMITTED_BYTES: usize = 4 * TARGET_PAGE_BYTES;
+/// Number of index queries after the deadline that may yield no record and cover less than a window.
+/// An honest replica causes one only in its first window, at a gap or at the end of its index.
+const MAX_SHORT_INDEX_QUERIES: usize = 16;
 /// A read of the current state starts again at a newer head this often, if a batch has expired.
 pub(super) const MAX_READ_ATTEMPTS: usize = 3;
 
@@ -63,6 +69,7 @@ struct PageBuilder<'a> {
     budget: Budget,
     /// The nodes whose indexes have listed records.
     index_sources: Vec<Source>,
+    short_query_count: usize,
 }
 
 impl PageBuilder<'_> {
@@ -85,12 +92,16 @@ impl PageBuilder<'_> {
                         // The pointers will show whether the account has a record in the gap.
                         let gap =
                             problem.missing_heights.as_ref().filter(|gap| gap.last >= next_height);
-                        next_height =
-                            gap.map(|gap| gap.last).ok_or(problem)?.min(last_height).next();
+                        let gap_end = gap.map(|gap| gap.last).ok_or(problem)?.min(last_height);
+                        if gap_end < last_height {
+                            self.check_index_progress(next_height..=gap_end, None)?;
+                        }
+                        next_height = gap_end.next();
                         continue;
                     }
                 };
             self.index_sources.push(fetched.source);
+            let is_empty = fetched.records.is_empty();
             for record in fetched.records {
                 let ChunkEntry { height, chunk, .. } = record.entry;
                 is_listing &= height <= self.to_height;
@@ -107,9 +118,35 @@ impl PageBuilder<'_> {
             {
                 return Ok(Some(pointer));
             }
+            if is_empty && fetched.last_height < last_height {
+                self.check_index_progress(next_height..=fetched.last_height, Some(fetched.source))?;
+            }
             next_height = fetched.last_height.next();
         }
         Ok(None)
+    }
+
+    /// Penalizes `source` if the deadline has passed and `heights`, in which it listed no record, are
+    /// less than a window. Whole windows are exempt, because an honest search of years takes longer.
+    fn check_index_progress(
+        &mut self,
+        heights: RangeInclusive<Height>,
+        source: Option<Source>,
+    ) -> Result<(), Problem> {
+        let height_count = heights.end().next().count_blocks_since(*heights.start());
+        if height_count >= INDEX_WINDOW_HEIGHTS.get() || Instant::now() < self.budget.deadline {
+            return Ok(());
+        }
+        let gateway = self.reader.gateway;
+        let shard = gateway.spec.get_shard(self.reader.account);
+        if let Some(source) = source {
+            Route::new_to_source(gateway, shard, source).penalize_source();
+        }
+        self.short_query_count += 1;
+        if self.short_query_count > MAX_SHORT_INDEX_QUERIES {
+            return Err(build_unavailable_problem(shard));
+        }
+        Ok(())
     }
 
     /// Makes the highest fetched record the top of a shorter ascending page, if that has any height.
@@ -144,7 +181,9 @@ impl PageBuilder<'_> {
         mut pointer: Height,
         mut records: Vec<ProvedRecord>,
     ) -> Result<(Vec<ProvedRecord>, Option<ChunkEntry>), Problem> {
-        let mut omitted_count = 0;
+        // `follow_pointer` adds the records that it reads ahead, which no index has listed.
+        let indexed_pointers = BTreeSet::from_iter(self.reader.fetched.keys().copied());
+        let (mut omitted_count, mut omitted_bytes) = (0, 0);
         loop {
             let was_fetched = self.reader.fetched.contains_key(&pointer);
             if let Some(height) = records.last().map(|record| record.entry.height)
@@ -157,12 +196,14 @@ impl PageBuilder<'_> {
             let max_item_count = self.budget.item_count.max(1);
             match self.reader.follow_pointer(pointer, self.from_height, max_item_count).await {
                 Link::Record(record) => {
+                    let was_listed = indexed_pointers.contains(&pointer);
                     pointer = record.evidence.proof.record.previous_record_height;
                     // The index does not list the opening of an account.
                     let is_indexed = self.is_ascending || record.entry.height > self.to_height;
-                    if is_indexed && !was_fetched && pointer > Height(0) {
+                    if is_indexed && !was_listed && pointer > Height(0) {
                         omitted_count += 1;
-                        self.penalize_index_sources(omitted_count)?;
+                        omitted_bytes += count_encoded_bytes(&*record);
+                        self.penalize_index_sources(omitted_count, omitted_bytes)?;
                     }
                     self.add_record(*record, &mut records);
                 }
@@ -200,13 +241,17 @@ impl PageBuilder<'_> {
         records.push(record);
     }
 
-    fn penalize_index_sources(&mut self, omitted_count: usize) -> Result<(), Problem> {
+    fn penalize_index_sources(
+        &mut self,
+        omitted_count: usize,
+        omitted_bytes: usize,
+    ) -> Result<(), Problem> {
         let gateway = self.reader.gateway;
         let shard = gateway.spec.get_shard(self.reader.account);
         for source in self.index_sources.drain(..) {
             Route::new_to_source(gateway, shard, source).penalize_source();
         }
-        if omitted_count > MAX_OMITTED_RECORDS {
+        if omitted_count > MAX_OMITTED_RECORDS || omitted_bytes > MAX_OMITTED_BYTES {
             Err(build_unavailable_problem(shard))
         } else {
             Ok(())
@@ -317,6 +362,7 @@ impl Gateway {
                 deadline: Instant::now() + TARGET_PAGE_DURATION,
             },
             index_sources: Vec::new(),
+            short_query_count: 0,
         };
         Box::pin(builder.build_proof(leaf)).await
     }

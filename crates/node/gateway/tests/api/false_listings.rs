@@ -51,6 +51,22 @@ fn omit_heights(heights: RangeInclusive<u64>) -> ReplyFault {
     })
 }
 
+/// Removes all records from the first `reply_count` replies with records. `get_last_height` returns
+/// the last searched height for the index of such a reply.
+fn empty_index_replies(reply_count: usize, get_last_height: fn(u64) -> u64) -> ReplyFault {
+    let next_index = AtomicUsize::new(0);
+    Arc::new(move |reply| {
+        if let Ok(Ok(_)) = decode::<Result<Records, Problem>>(&reply)
+            && let index = next_index.fetch_add(1, Ordering::Relaxed)
+            && index < reply_count
+        {
+            let records: Records = (Vec::new(), Height(get_last_height(index as u64)));
+            return Some(encode(&Ok::<_, Problem>(records)));
+        }
+        Some(reply)
+    })
+}
+
 /// Calls every state pruned, and applies `fault` to the other replies.
 fn withhold_states(fault: ReplyFault) -> ReplyFault {
     Arc::new(move |reply| match decode::<Result<(Height, AccountProof), Problem>>(&reply) {
@@ -188,6 +204,35 @@ async fn one_replica_among_unavailable_ones_cannot_omit_entries_that_cancel() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn one_replica_cannot_stall_a_statement_with_empty_index_replies() {
+    for has_honest in [true, false] {
+        let mut cluster = start_gateways();
+        cluster.finalize_blocks(199);
+        finalize_debits(&mut cluster, 201..=202);
+        // Each reply covers one height, so the target duration of a page permits 40 of them.
+        set_faults(&cluster, &empty_index_replies(202, |index| index + 1), 1, has_honest);
+        cluster.network.lock().reply_delays = [(0, Duration::from_millis(50))].into();
+        let result = try_list_heights(&cluster, OBSERVER, "").await;
+        let query_count = cluster.network.lock().queried_nodes.len();
+        assert!(query_count < 70, "has_honest={has_honest} query_count={query_count}");
+        let expected = has_honest.then(|| vec![201, 202]).ok_or(ErrorCode::ShardUnavailable);
+        assert_eq!(result.map_err(|problem| problem.code), expected);
+    }
+}
+
+#[tokio::test]
+async fn limit_of_omitted_records_includes_those_that_are_read_ahead() {
+    let mut cluster = start_gateways();
+    finalize_debits(&mut cluster, 2..=140);
+    set_faults(&cluster, &empty_index_replies(1, |_| 140), 1, true);
+    let result = get_statement(&cluster, OBSERVER, "limit=50").await;
+    assert_eq!(result.err().map(|problem| problem.code), Some(ErrorCode::ShardUnavailable));
+    cluster.network.lock().queried_nodes.clear();
+    assert_eq!(try_list_heights(&cluster, OBSERVER, "limit=50").await, Ok((2..=140).collect()));
+    assert_ne!(cluster.network.lock().queried_nodes[0], 0);
 }
 
 #[tokio::test]
