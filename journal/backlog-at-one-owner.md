@@ -1,5 +1,8 @@
 # A backlog waits at the replicas that accepted it
 
+**Reverted.** The commit "Let a backlog wait at the replicas that accepted it" (16985ce4) has this design. On seed 4 of `overload_gives_steady_blocks`, with slow host links, it raised the
+maximum latency from 6.5 to 10.4 s and the p99 from 4.5 to 5.9 s, for an unknown cause. It saved a third of the verifications, but neither the rate nor the drain clearly improved.
+
 **Problem.** A replica sent each transaction that missed its first chunk to all replicas. In a backlog every transaction misses it, so all replicas verified
 and pooled it instead of three. [Earlier attempts](bug-backlog-never-drains.md) only removed resends.
 

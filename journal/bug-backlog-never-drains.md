@@ -1,4 +1,4 @@
-# A backlog after a halt does not drain
+# A backlog after a halt does not drain (open)
 
 **Found by** a model that tested under stress (stress-3).
 
@@ -37,7 +37,7 @@ from its record, if the full check would refuse too. First attempts and executed
 transfers needs 1,862 reads for 5,514 attempts, and one of 4,000 needs 7,862 for 122,774. On real processes, two pairs of runs could not tell the gain in CPU time from
 the noise, which was a factor of 2. No run had cores to itself, so the script of stress-3 was not repeated.
 
-**Sending a waiting transaction only to the producers that need it** was [built later](backlog-at-one-owner.md), and had these obstacles.
+**Not built: sending a waiting transaction only to the producers that need it.**
 
 - A chunk is built as soon as its predecessor is applied, and a late one skips a producer. Without knowing that chunk, a replica must send two chunks' worth to each of the next two
   producers. That is four copies, and a shard of the script's network has four replicas.
@@ -46,7 +46,7 @@ the noise, which was a factor of 2. No run had cores to itself, so the script of
 **What still grows.** A retry is still decoded, hashed and answered. Only a longer `Retry-After` would bound that, which needs a new field between gateways and longer-lived records.
 `basalt load` also asks for the status of each accepted transfer in each block, and resends it after 3 s. Both are bounded by the mempool.
 
-**Tests.** `retries.rs` of the mempool, and `forwarding.rs` in the simulator.
+**Tests.** `retries.rs` of the mempool, and `forwarding.rs` in the simulator. `transfer_in_a_backlog_reaches_only_two_producers` is expected to fail.
 
 **Cost.** If all copies of a transaction are lost during a backlog, its resend takes up to about 20 chunks instead of 2 blocks. While a replica has records of refusals,
 its event loop hashes each submitted transaction.

@@ -52,8 +52,6 @@ pub enum Feature {
     Restarts,
     /// The API accepts a new key only with its proof of possession.
     KeyProofs,
-    /// Every peer knows the reports and standby copies with which a backlog waits at its owners.
-    BacklogReports,
 }
 
 impl Feature {
@@ -80,8 +78,7 @@ impl Feature {
             | Self::AccountRecords
             | Self::DelayedOpenings
             | Self::Restarts
-            | Self::KeyProofs
-            | Self::BacklogReports => ProtocolVersion::V5,
+            | Self::KeyProofs => ProtocolVersion::V5,
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
 /// The amount of queued work from each origin.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Usage {
-    pub total: usize,
+    total: usize,
     by_origin: BTreeMap<Origin, usize>,
 }
 
@@ -28,14 +28,10 @@ impl Usage {
         *self.by_origin.entry(origin).or_default() -= amount;
     }
 
-    fn get_amount(&self, origin: Origin) -> usize {
-        self.by_origin.get(&origin).copied().unwrap_or(0)
-    }
-
     /// Returns the total, with no origin counted above `origin`. A faulty replica's flood therefore
     /// cannot exclude the other origins.
     pub fn count_competing(&self, origin: Origin) -> usize {
-        let own_amount = self.get_amount(origin);
+        let own_amount = self.by_origin.get(&origin).copied().unwrap_or(0);
         self.by_origin.values().map(|&amount| amount.min(own_amount)).sum()
     }
 }
@@ -47,25 +43,15 @@ pub(crate) struct ByteTotals {
     /// Like `usage`, without the expected declines.
     pub funded_usage: Usage,
     pub by_class: [usize; DECLINE_CLASS + 1],
-    /// The part of `by_class` from this replica's clients.
-    owned_by_class: [usize; DECLINE_CLASS + 1],
 }
 
 /// An origin, a class and a number of bytes.
 type Charge = (Origin, usize, usize);
 
 impl ByteTotals {
-    /// Returns the bytes from this replica's clients, up to `class`.
-    pub fn count_owned(&self, class: usize) -> usize {
-        self.owned_by_class[..=class].iter().sum()
-    }
-
     fn add_charge(&mut self, (origin, class, byte_count): Charge) {
         self.usage.add_amount(origin, byte_count);
         self.by_class[class] += byte_count;
-        if origin == Origin::Client {
-            self.owned_by_class[class] += byte_count;
-        }
         if class != DECLINE_CLASS {
             self.funded_usage.add_amount(origin, byte_count);
         }
@@ -74,9 +60,6 @@ impl ByteTotals {
     fn remove_charge(&mut self, (origin, class, byte_count): Charge) {
         self.usage.subtract_amount(origin, byte_count);
         self.by_class[class] -= byte_count;
-        if origin == Origin::Client {
-            self.owned_by_class[class] -= byte_count;
-        }
         if class != DECLINE_CLASS {
             self.funded_usage.subtract_amount(origin, byte_count);
         }
@@ -113,17 +96,8 @@ pub(crate) struct DestinationBacklog {
 }
 
 impl DestinationBacklog {
-    pub fn count_owned_transfers(&self) -> usize {
-        self.transfers.get_amount(Origin::Client)
-    }
-
-    /// Returns the distinct credits of `transfer_count` transfers like the pooled ones.
-    pub fn estimate_credits(&self, transfer_count: usize) -> usize {
-        self.credit_count * transfer_count / self.transfers.total.max(1)
-    }
-
     pub fn estimate_competing_credits(&self, origin: Origin) -> usize {
-        self.estimate_credits(self.transfers.count_competing(origin))
+        self.credit_count * self.transfers.count_competing(origin) / self.transfers.total.max(1)
     }
 
     fn estimate_ungranted_transfers(&self, grant: u16) -> usize {

@@ -45,8 +45,6 @@ pub(crate) struct Entry {
     pub key: EntryKey,
     pub origin: Origin,
     pub arrival_height: Height,
-    /// The number of entries that `origin` had added at that height.
-    pub arrival_index: u32,
     pub expiry_height: Height,
     pub created_ms: Option<u64>,
     /// The witness bytes that no other transaction shares.

@@ -18,7 +18,6 @@ mod limits;
 mod policy;
 mod pool;
 mod refusals;
-mod reports;
 mod selection;
 
 pub use admission::{AdmissionError, CheckedTransaction, check_transactions};
@@ -27,4 +26,3 @@ pub use batch::CheckedBatch;
 pub use entry::Origin;
 pub use limits::{MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
 pub use pool::Mempool;
-pub use reports::BacklogReport;

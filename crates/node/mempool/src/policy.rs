@@ -2,8 +2,8 @@
 //!
 //! A transaction enters at once if little work of its own or a lower cost class is queued.
 //! Otherwise it is refused, and its retries enter once a cutoff has passed the tick of its first
-//! refusal. The cutoff advances as the backlog drains. Replicas count nearly the same backlog, in
-//! their pools or in [reports](crate::reports), so their cutoffs advance together.
+//! refusal. The cutoff advances as the backlog drains. Replicas have nearly the same backlog, so
+//! their cutoffs advance together without a message.
 //!
 //! The limits for retries and forwarded transactions count no forwarding replica above the
 //! transaction's own origin, so a faulty one cannot exclude the others. Expected declines may fill
@@ -17,7 +17,6 @@ use crate::backlog::Backlog;
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin, get_cost_class};
 use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
 use crate::refusals::{Refusals, Tick};
-use crate::reports::Reports;
 use crate::{AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
 
 /// Below this backlog, of witness bytes and of credits for its destination, a transaction enters at
@@ -45,7 +44,6 @@ pub(crate) struct Policy {
     pub limits: Limits,
     pub backlog: Backlog,
     pub refusals: Refusals,
-    pub reports: Reports,
     /// The block intervals that have passed without a block, at this height and at earlier ones.
     pub missed_intervals: u64,
     earlier_missed_intervals: u64,
@@ -59,7 +57,6 @@ impl Policy {
         Self {
             backlog: Backlog::new(limits.grants.len() as u16),
             refusals: Refusals::default(),
-            reports: Reports::default(),
             missed_intervals: 0,
             earlier_missed_intervals: 0,
             byte_cutoff: limits.height.0,
@@ -76,7 +73,6 @@ impl Policy {
     /// backlog lacks.
     pub fn advance_cutoffs(&mut self, limits: Limits) {
         self.limits = limits;
-        self.reports.remove_expired(self.limits.height);
         self.earlier_missed_intervals += std::mem::take(&mut self.missed_intervals);
         let tick = self.get_tick();
         let oldest_refusal = self.refusals.remove_expired(self.limits.height).unwrap_or(tick);
@@ -129,7 +125,7 @@ impl Policy {
         if sender.byte_count >= open_bytes {
             let pending_count = sender.transaction_count as u32;
             Err(AdmissionError::SenderBacklog { from, pending_count })
-        } else if self.count_class_bytes(min_class) >= open_bytes {
+        } else if self.backlog.bytes.by_class[..=min_class].iter().sum::<usize>() >= open_bytes {
             Err(AdmissionError::ShardBacklog { shard: self.limits.shard })
         } else {
             Ok(())
@@ -140,7 +136,7 @@ impl Policy {
         let (Self { backlog, limits, .. }, from) = (self, entry.get_sender());
         let (sender, class_bytes) = (backlog.get_sender(from), &backlog.bytes.by_class);
         let open_bytes = OPEN_HEIGHTS * backlog.estimate_bytes_per_height(limits);
-        let is_open = sender.byte_count.max(self.count_class_bytes(entry.class)) < open_bytes;
+        let is_open = sender.byte_count.max(class_bytes[..=entry.class].iter().sum()) < open_bytes;
         let has_extra_capacity = || {
             (!entry.expects_decline() || class_bytes[DECLINE_CLASS] < open_bytes / OPEN_HEIGHTS)
                 && self
@@ -181,7 +177,7 @@ impl Policy {
         let is_admitted = if entry.expects_decline() {
             backlog.decline_count < grant.max(open_credits.saturating_sub(backlog.credit_count))
         } else {
-            backlog.credit_count.max(self.estimate_reported_credits(destination)) < open_credits
+            backlog.credit_count < open_credits
                 || (entry.has_light_sender && backlog.light_transfer_count < grant)
                 || self.backlog.has_credit(credit)
                 || self.find_higher_limit(entry, stage, cutoff).is_some_and(|limit| {
@@ -210,48 +206,14 @@ impl Policy {
             .fold(self.count_byte_heights(Origin::Client), usize::max)
     }
 
-    /// Returns the shard's bytes up to `class`, in the pool or at all owners.
-    fn count_class_bytes(&self, class: usize) -> usize {
-        self.estimate_reported_bytes(class).max(self.backlog.bytes.by_class[..=class].iter().sum())
-    }
-
-    /// Returns the bytes up to `class` at all owners, with none counted above this one. It is 0 without reports.
-    fn estimate_reported_bytes(&self, class: usize) -> usize {
-        if self.reports.is_empty() {
-            return 0;
-        }
-        let own_bytes = self.backlog.bytes.count_owned(class);
-        self.reports.estimate_total(own_bytes, self.reports.iter_bytes(class), own_bytes)
-    }
-
-    /// Like [`Self::estimate_reported_bytes`], for the credits to `destination`.
-    fn estimate_reported_credits(&self, destination: ShardId) -> usize {
-        if self.reports.is_empty() {
-            return 0;
-        }
-        let backlog = self.backlog.get_destination(destination);
-        let own_count = backlog.count_owned_transfers();
-        let counts = self.reports.iter_transfer_counts(destination.as_index());
-        backlog.estimate_credits(self.reports.estimate_total(own_count, counts, own_count))
-    }
-
     fn count_byte_heights(&self, origin: Origin) -> usize {
         let bytes = &self.backlog.bytes;
         let usage = if self.limits.defers_declines { &bytes.funded_usage } else { &bytes.usage };
-        let max_class = DECLINE_CLASS - usize::from(self.limits.defers_declines);
-        let reported_bytes =
-            if origin == Origin::Client { self.estimate_reported_bytes(max_class) } else { 0 };
-        usage.count_competing(origin).max(reported_bytes)
-            / self.backlog.estimate_bytes_per_height(&self.limits)
+        usage.count_competing(origin) / self.backlog.estimate_bytes_per_height(&self.limits)
     }
 
     fn count_credit_heights(&self, destination: ShardId, origin: Origin) -> usize {
-        let reported_count =
-            if origin == Origin::Client { self.estimate_reported_credits(destination) } else { 0 };
-        self.backlog
-            .get_destination(destination)
-            .estimate_competing_credits(origin)
-            .max(reported_count)
+        self.backlog.get_destination(destination).estimate_competing_credits(origin)
             / self.limits.get_credits_per_height(destination)
     }
 }

@@ -1,8 +1,6 @@
 //! One queue per sender, with insertion, removal and expiry.
 
-mod owned;
-
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 
 use basalt_runtime::{
@@ -43,8 +41,6 @@ pub struct Mempool {
     policy: Policy,
     counted_credits: CountedCredits,
     next_sequence_number: u64,
-    /// The number of entries that each origin has added at this height.
-    arrival_counts: BTreeMap<Origin, u32>,
     /// The nonempty queues, sorted by [`EntryKey`].
     queues: HashMap<AccountId, VecDeque<Entry>>,
     /// The sender and key of each transaction.
@@ -55,8 +51,6 @@ pub struct Mempool {
     payments: BTreeSet<PaymentKey>,
     /// The last chunk of the state that [`Self::remove_unusable`] has seen.
     chunk_height: Height,
-    /// The witness bytes for each transaction of the latest chunk, if that was at least half full.
-    transaction_witness_bytes: Option<usize>,
 }
 
 impl Mempool {
@@ -68,13 +62,11 @@ impl Mempool {
             policy: Policy::new(limits),
             counted_credits: CountedCredits::default(),
             next_sequence_number: 0,
-            arrival_counts: BTreeMap::new(),
             queues: HashMap::default(),
             locations: HashMap::default(),
             heavy_senders: HashSet::default(),
             payments: BTreeSet::new(),
             chunk_height: Height(0),
-            transaction_witness_bytes: None,
         }
     }
 
@@ -178,7 +170,6 @@ impl Mempool {
         self.policy.refusals.remove_record(&hash);
         self.policy.backlog.add_entry(&entry);
         self.next_sequence_number += 1;
-        self.arrival_counts.insert(origin, entry.arrival_index + 1);
         let from = entry.get_sender();
         self.locations.insert(hash, (from, entry.key));
         self.payments.extend(find_payment_key(&entry));
@@ -215,7 +206,6 @@ impl Mempool {
             key: (transaction.replay_key.get_nonce(), self.next_sequence_number),
             origin,
             arrival_height: limits.height,
-            arrival_index: self.arrival_counts.get(&origin).copied().unwrap_or(0),
             expiry_height: transaction.expiry_height,
             created_ms: get_created_ms(transaction),
             byte_count,
@@ -367,9 +357,6 @@ impl Mempool {
             self.remove(&expired.map(|entry| entry.transaction.hash).collect::<Vec<_>>());
         }
         let limits = Limits::new(&self.spec, ledger, self.policy.limits.shard, byte_budget);
-        if limits.height != self.policy.limits.height {
-            self.arrival_counts.clear();
-        }
         self.policy.advance_cutoffs(limits);
     }
 
@@ -378,6 +365,6 @@ impl Mempool {
     /// which the producer derives its demands.
     pub fn select_candidates(&self, byte_budget: usize) -> Vec<Arc<VerifiedTransaction>> {
         let byte_budget = clamp_byte_budget(&self.spec, byte_budget);
-        select_candidates(&self.spec, &self.policy, self.queues.values(), |_| true, byte_budget)
+        select_candidates(&self.spec, &self.policy, self.queues.values(), byte_budget)
     }
 }

@@ -21,7 +21,7 @@ use crate::policy::Policy;
 const DECLINE_DELAY_BLOCKS: u64 = 8;
 /// Candidates exceed the budget by `byte_budget / SURPLUS_DIVISOR`, because their sizes are
 /// estimates and the producer may skip some.
-pub(crate) const SURPLUS_DIVISOR: usize = 4;
+const SURPLUS_DIVISOR: usize = 4;
 /// An entry takes the age of a later one in its queue only if that is at most this much older.
 /// Otherwise one old entry would put all new ones of its sender before itself and all other senders.
 const MAX_INHERITED_BLOCKS: u64 = 4;
@@ -32,34 +32,26 @@ struct RankedEntry<'a> {
     entry: &'a Entry,
     sender_index: usize,
     class: usize,
-    /// The height, the index and the sequence number of the arrival. The origins of one height
-    /// alternate, so that the most distant owner is not always last.
-    arrival: (Height, u32, u64),
+    /// The height and the sequence number of the arrival.
+    arrival: (Height, u64),
 }
 
-/// Returns the entries that pass `filter` by age. In both orders, a sender's entries of about the same age keep the
+/// Returns all entries by age. In both orders, a sender's entries of about the same age keep the
 /// order of its queue.
-fn rank_entries<'a>(
-    queues: impl Iterator<Item = &'a VecDeque<Entry>>,
-    filter: impl Fn(&Entry) -> bool,
-) -> Vec<RankedEntry<'a>> {
+fn rank_entries<'a>(queues: impl Iterator<Item = &'a VecDeque<Entry>>) -> Vec<RankedEntry<'a>> {
     let mut ranked: Vec<RankedEntry> = Vec::new();
     for (sender_index, queue) in queues.enumerate() {
-        let (mut charged_bytes, first_index) = (0, ranked.len());
-        for entry in queue.iter().filter(|entry| filter(entry)) {
+        let mut charged_bytes = 0;
+        for entry in queue {
             charged_bytes += entry.charged_bytes;
             let (class, delay_blocks) = match entry.class {
                 DECLINE_CLASS => (DECLINE_CLASS, DECLINE_DELAY_BLOCKS),
                 _ => (get_cost_class(entry.sender_bytes + charged_bytes), 0),
             };
-            let arrival = (
-                entry.arrival_height.saturating_add(delay_blocks),
-                entry.arrival_index,
-                entry.key.1,
-            );
+            let arrival = (entry.arrival_height.saturating_add(delay_blocks), entry.key.1);
             ranked.push(RankedEntry { entry, sender_index, class, arrival });
         }
-        for index in (first_index..ranked.len().saturating_sub(1)).rev() {
+        for index in (ranked.len() - queue.len()..ranked.len() - 1).rev() {
             let RankedEntry { class, arrival, .. } = ranked[index + 1];
             let earlier = &mut ranked[index];
             earlier.class = earlier.class.min(class);
@@ -77,11 +69,10 @@ pub(crate) fn select_candidates<'a>(
     spec: &ChainSpec,
     policy: &Policy,
     queues: impl ExactSizeIterator<Item = &'a VecDeque<Entry>>,
-    filter: impl Fn(&Entry) -> bool,
     byte_budget: usize,
 ) -> Vec<Arc<VerifiedTransaction>> {
     let mut is_sender_selected = vec![false; queues.len()];
-    let ranked = rank_entries(queues, filter);
+    let ranked = rank_entries(queues);
     let mut orders = [(); 2].map(|()| Vec::from_iter(0..ranked.len()));
     orders[COST_ORDER].sort_by_key(|&index| ranked[index].class);
     let mut orders = orders.map(Vec::into_iter);

@@ -135,8 +135,7 @@ pub fn mutate_message(
                 chunk.header.body_hash = chunk.body.compute_hash();
             }
         }
-        Message::Transactions { transactions, .. }
-        | Message::Backlog { copies: transactions, .. } => mutate_list(rng, transactions),
+        Message::Transactions { transactions, .. } => mutate_list(rng, transactions),
         Message::Receipts(deliveries) => mutate_list(rng, deliveries),
         Message::Blocks(blocks) => mutate_list(rng, blocks),
         Message::ChunkHeaders(headers) => mutate_list(rng, headers),

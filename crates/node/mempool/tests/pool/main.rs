@@ -3,7 +3,6 @@
 mod counted_credits;
 mod currencies;
 mod fairness;
-mod owners;
 mod payments;
 mod retries;
 
@@ -245,7 +244,7 @@ fn transfers_without_a_grant_do_not_use_the_byte_budget() {
     });
     assert_eq!(accepted.count(), 9 * 2, "a replica may forward 9 grants, here over 4 byte budgets");
     assert_eq!(producer.submit_transfer(499, get_account(2, 0), 1), Ok(()));
-    assert_eq!(producer.advance(), [(0, 0), (499, 1), (1, 0)]);
+    assert_eq!(producer.advance(), [(0, 0), (1, 0), (499, 1)]);
 }
 
 #[test]

@@ -199,11 +199,6 @@ impl Node {
                     );
                 })
             }
-            (Message::Backlog { shard, report, copies }, Some(from)) => {
-                self.visit_replica(shard, |context, replica| {
-                    replica.ingress.handle_backlog(context, from, *report, copies);
-                })
-            }
             (Message::Multicast { multicast, signature }, Some(from)) => {
                 if context.accept_multicast(from, &multicast, signature) {
                     let origin = multicast.origin.into();

@@ -281,12 +281,6 @@ pub enum Message {
     },
     /// Answers a [`Request::HistoryReports`].
     HistoryReports(crate::HistoryReports),
-    /// Owner to replicas: what waits at it. Its standby also gets `copies`, as in `Transactions`.
-    Backlog {
-        shard: ShardId,
-        report: Box<basalt_mempool::BacklogReport>,
-        copies: Vec<(SignedTransaction, basalt_types::PublicKey)>,
-    },
 }
 
 impl Message {
@@ -337,10 +331,7 @@ impl Message {
             | Self::Ping { .. }
             | Self::Pong { .. }
             | Self::Request(_) => Priority::Consensus,
-            // A delayed report makes a standby take over.
-            Self::Backlog { copies, .. } if copies.is_empty() => Priority::Consensus,
             Self::Transactions { .. }
-            | Self::Backlog { .. }
             | Self::Receipts(_)
             | Self::Chunks(_)
             | Self::SliceShare { .. }

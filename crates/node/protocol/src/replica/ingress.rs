@@ -1,39 +1,76 @@
-//! Admission of transactions to a shard's mempool, from clients, other replicas and absent owners.
+//! Admission of transactions to a shard's mempool, and their forwarding to chunk producers.
+//!
+//! The replica that accepts a transaction sends it to the next two producers. If the first of
+//! those chunks lacks it, the replica sends it to all replicas once. It sends it to the next pair of
+//! producers again only when it has waited for more chunks than the backlog explains, so a backlog
+//! that drains, or a shard without chunks, causes no further copies.
 //!
 //! A replica forwards each transaction with the key that verified it, and is banned if the
 //! signature is invalid under that key.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::{sync::Arc, task::Poll, time::Duration};
 
 use basalt_kernel::Timers;
-use basalt_mempool::{AdmissionError, BacklogReport, CheckedTransaction, Mempool, Origin};
-use basalt_types::{Chunk, Hash, PublicKey, ShardId, SignedTransaction, ValidatorId};
+use basalt_mempool::{AdmissionError, CheckedTransaction, Mempool, Origin};
+use basalt_runtime::VerifiedTransaction;
+use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
-use super::forwarding::Forwarder;
-use super::standby::StandbyCopies;
 use super::verification::{ClientRequest, Sender, Verification, Verifier, has_recent_state};
-
-use crate::{RequestId, context::Context};
+use crate::{Message, MulticastContent, RequestId, context::Context};
 
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;
 pub(super) const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
+/// The resend timeout without a backlog.
+const MIN_RESEND_TIMEOUT_CHUNKS: usize = 2;
+/// Within this time before a chunk is built, batching would make transactions miss it.
+const URGENT_WINDOW_MS: u32 = 130;
+/// The least time between two batches within that window.
+const URGENT_BATCH_INTERVAL_MS: u32 = 8;
+const BATCH_DELAY_MS: u32 = 200;
 
 pub(crate) struct Ingress {
     shard: ShardId,
     pub mempool: Mempool,
     verifier: Verifier,
     recent_hashes: VecDeque<Arc<[Hash]>>,
-    forwarder: Forwarder,
-    standby: StandbyCopies,
+    applied_chunk_count: usize,
+    unsent: Vec<Arc<VerifiedTransaction>>,
+    unsent_since: Duration,
+    forwarded_at: Duration,
+    /// Transactions accepted here, by the height after which they are broadcast.
+    broadcasts: Schedule<Height>,
+    /// Broadcast transactions, by the `applied_chunk_count` at which they were last sent.
+    resends: Schedule<usize>,
+    /// The highest key of `resends` whose timeout has passed.
+    due_resend_key: Option<usize>,
 }
 
-/// Returns whether `id` is a replica of `shard` and a member. A removed validator stays a replica while
-/// no other has room.
-pub(super) fn is_replica(context: &Context, shard: ShardId, id: ValidatorId) -> bool {
-    let head = &context.chain.head;
-    head.placement().get_replicas(shard).contains(&id) && head.validators().config().is_member(id)
+type Schedule<K> = BTreeMap<K, Vec<Arc<VerifiedTransaction>>>;
+
+/// Removes the entries of `schedule` through `key`, and returns those that `mempool` still holds.
+fn take_due_transactions<K: Ord>(
+    schedule: &mut Schedule<K>,
+    key: K,
+    mempool: &Mempool,
+) -> Vec<Arc<VerifiedTransaction>> {
+    let due = schedule.extract_if(..=key, |_, _| true).flat_map(|(_, pending)| pending);
+    due.filter(|verified| mempool.contains(&verified.hash)).collect()
+}
+
+/// Adds `pending` to `schedule` at `key`, and returns it in message-sized lists.
+fn schedule_transactions<K: Ord + Copy>(
+    schedule: &mut Schedule<K>,
+    key: K,
+    pending: &[Arc<VerifiedTransaction>],
+) -> Vec<Vec<(SignedTransaction, PublicKey)>> {
+    let schedule_batch = |batch: &[Arc<VerifiedTransaction>]| {
+        schedule.entry(key).or_default().extend_from_slice(batch);
+        batch.iter().map(|verified| (verified.signed.clone(), verified.public_key)).collect()
+    };
+    pending.chunks(MAX_MESSAGE_TRANSACTIONS).map(schedule_batch).collect()
 }
 
 impl Ingress {
@@ -43,8 +80,13 @@ impl Ingress {
             mempool: Mempool::new(context.chain.spec.clone(), shard),
             verifier: Verifier::new(shard),
             recent_hashes: VecDeque::new(),
-            forwarder: Forwarder::new(shard),
-            standby: StandbyCopies::default(),
+            applied_chunk_count: 0,
+            unsent: Vec::new(),
+            unsent_since: context.timers.now(),
+            forwarded_at: Duration::ZERO,
+            broadcasts: Schedule::new(),
+            resends: Schedule::new(),
+            due_resend_key: None,
         }
     }
 
@@ -63,8 +105,7 @@ impl Ingress {
             let refusal = result.and_then(Result::err);
             request.early_refusals.push_mut(refusal).is_none()
         });
-        let (sender, chunk_count) =
-            (Sender::Client(request.clone()), self.forwarder.applied_chunk_count);
+        let (sender, chunk_count) = (Sender::Client(request.clone()), self.applied_chunk_count);
         if let Err(error) =
             self.verifier.start_batch(context, follower, sender, transactions, chunk_count)
         {
@@ -89,28 +130,18 @@ impl Ingress {
             !self.mempool.contains(&signed.transaction.compute_hash(spec.chain_id()))
         });
         let (transactions, public_keys) = transactions.into_iter().unzip();
-        let sender = if is_replica(context, self.shard, from) {
-            Sender::Replica { id: from, public_keys, is_absent: false }
+        let head = &context.chain.head;
+        // A removed validator stays a replica while no other has room.
+        let is_replica = head.placement().get_replicas(self.shard).contains(&from)
+            && head.validators().config().is_member(from);
+        let sender = if is_replica {
+            Sender::Replica { id: from, public_keys }
         } else {
             Sender::OtherValidator
         };
-        let chunk_count = self.forwarder.applied_chunk_count;
+        let chunk_count = self.applied_chunk_count;
         // The accepting replica keeps its copy, so a refusal loses nothing.
         _ = self.verifier.start_batch(context, follower, sender, transactions, chunk_count);
-    }
-
-    /// Handles the `report` of the owner `from`, and the `copies` that it gives to its standby.
-    pub fn handle_backlog(
-        &mut self,
-        context: &Context,
-        from: ValidatorId,
-        report: BacklogReport,
-        copies: Vec<(SignedTransaction, PublicKey)>,
-    ) {
-        if is_replica(context, self.shard, from) && copies.len() <= MAX_MESSAGE_TRANSACTIONS {
-            self.mempool.observe_report(from, report);
-            self.standby.handle_report(context, from, copies);
-        }
     }
 
     pub(super) fn remove_executed(
@@ -119,9 +150,7 @@ impl Ingress {
         chunk: &Chunk,
         transaction_hashes: Arc<[Hash]>,
     ) {
-        self.mempool.observe_executed(&transaction_hashes);
         self.mempool.remove(&transaction_hashes);
-        self.standby.remove_executed(&transaction_hashes);
         for signed in &chunk.body.transactions {
             self.mempool.remove_conflicting(&signed.transaction);
         }
@@ -130,17 +159,36 @@ impl Ingress {
         }
         self.recent_hashes.truncate(RECENT_CHUNK_COUNT - 1);
         self.recent_hashes.push_front(transaction_hashes);
-        self.forwarder.observe_chunk(&chunk.header, &self.mempool);
+        self.applied_chunk_count += 1;
+        let timeout_chunks = MIN_RESEND_TIMEOUT_CHUNKS + self.mempool.estimate_max_wait_chunks();
+        self.due_resend_key = self.applied_chunk_count.checked_sub(timeout_chunks);
     }
 
     pub(super) fn poll(&mut self, context: &mut Context, follower: &Follower, lead_time: Duration) {
-        self.forwarder.poll(context, follower, &self.mempool, lead_time);
-        let chunk_count = self.forwarder.applied_chunk_count;
-        self.standby.take_over_copies(context, |context, id, copies| {
-            let (transactions, public_keys) = copies.into_iter().unzip();
-            let sender = Sender::Replica { id, public_keys, is_absent: true };
-            self.verifier.start_batch(context, follower, sender, transactions, chunk_count).is_ok()
-        });
+        let chunk_time = context.chain.height_start.saturating_sub(lead_time);
+        let (open_height, build_time) = if context.timers.now() < chunk_time {
+            (context.chain.height(), chunk_time)
+        } else {
+            (context.chain.height().next(), chunk_time + context.timers.scale_ms(1000))
+        };
+        if !self.unsent.is_empty() && self.poll_batch(&mut context.timers, build_time).is_ready() {
+            self.forwarded_at = context.timers.now();
+            let pending = std::mem::take(&mut self.unsent);
+            for transactions in schedule_transactions(&mut self.broadcasts, open_height, &pending) {
+                self.send_to_producers(context, open_height, transactions);
+            }
+        }
+        let Some(view_height) = follower.get_view_height() else { return };
+        let chunk_count = self.applied_chunk_count;
+        let pending = take_due_transactions(&mut self.broadcasts, view_height, &self.mempool);
+        for transactions in schedule_transactions(&mut self.resends, chunk_count, &pending) {
+            context.send_multicast(self.shard, MulticastContent::Transactions(transactions));
+        }
+        let Some(due_key) = self.due_resend_key.take() else { return };
+        let pending = take_due_transactions(&mut self.resends, due_key, &self.mempool);
+        for transactions in schedule_transactions(&mut self.resends, chunk_count, &pending) {
+            self.send_to_producers(context, open_height, transactions);
+        }
     }
 
     pub(super) fn finish_verification(&mut self, context: &mut Context, output: Verification) {
@@ -149,21 +197,15 @@ impl Ingress {
         else {
             return;
         };
-        let results = batch.into_results();
-        if let Sender::Replica { is_absent: true, .. } = sender {
-            let verified = results.iter().flatten().map(|checked| checked.transaction.clone());
-            self.forwarder.broadcast_transactions(context, verified.collect());
-        }
-        let results =
-            Vec::from_iter(results.into_iter().map(|result| {
-                self.accept_transaction(&context.timers, result?, sender.get_origin())
-            }));
+        let results = batch
+            .into_results()
+            .into_iter()
+            .map(|result| self.accept_transaction(&context.timers, result?, sender.get_origin()));
+        let results = Vec::from_iter(results);
         if let Sender::Client(request) = sender {
             context.outbox.push_action(request.build_response(results));
         }
-        for hashes in
-            self.recent_hashes.iter().take(self.forwarder.applied_chunk_count - start_chunk_count)
-        {
+        for hashes in self.recent_hashes.iter().take(self.applied_chunk_count - start_chunk_count) {
             self.mempool.remove(hashes);
         }
     }
@@ -178,8 +220,33 @@ impl Ingress {
         let is_new = !self.mempool.contains(&verified.hash);
         self.mempool.insert(checked, origin)?;
         if is_new && origin == Origin::Client {
-            self.forwarder.add_transaction(timers, verified);
+            if self.unsent.is_empty() {
+                self.unsent_since = timers.now();
+            }
+            self.unsent.push(verified);
         }
         Ok(())
+    }
+
+    /// Awaits the time at which the unsent transactions must leave for a chunk at `build_time`.
+    fn poll_batch(&self, timers: &mut Timers, build_time: Duration) -> Poll<()> {
+        let urgent_from = build_time.saturating_sub(timers.scale_ms(URGENT_WINDOW_MS));
+        let earliest = self.forwarded_at + timers.scale_ms(URGENT_BATCH_INTERVAL_MS);
+        let latest = self.unsent_since + timers.scale_ms(BATCH_DELAY_MS);
+        timers.poll_deadline(urgent_from.clamp(earliest, latest))
+    }
+
+    /// Sends `transactions` to the producers of `height` and of the height after it.
+    fn send_to_producers(
+        &self,
+        context: &mut Context,
+        height: Height,
+        transactions: Vec<(SignedTransaction, PublicKey)>,
+    ) {
+        let producers = [height, height.next()]
+            .map(|height| context.chain.head.predict_chunk_producer(self.shard, height));
+        let own_id = context.chain.validator_id();
+        let others = producers.into_iter().filter(|&id| Some(id) != own_id);
+        context.send(others, Message::Transactions { shard: self.shard, transactions });
     }
 }

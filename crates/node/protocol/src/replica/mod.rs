@@ -8,7 +8,6 @@ mod credit_check;
 mod credit_details;
 mod cycle_snapshot;
 mod follower;
-mod forwarding;
 pub(crate) mod handoff;
 mod header_chain;
 mod holder_sources;
@@ -16,7 +15,6 @@ mod ingress;
 pub(crate) mod job;
 mod receipts;
 mod snapshots;
-mod standby;
 mod verification;
 
 use basalt_runtime::ShardState;
@@ -95,14 +93,10 @@ impl Replica {
 
     /// Takes note of `block`, which has just become the head.
     pub fn observe_block(&mut self, context: &mut Context, block: &Block) {
-        let chunk = block.body.find_chunk(self.shard);
-        self.follower.observe_chunk(&context.chain, chunk.map(|chunk| &chunk.header));
-        if let Some(chunk) = chunk {
-            let transaction_count = chunk.header.transaction_count as usize;
-            self.ingress
-                .mempool
-                .observe_chunk_size(transaction_count, chunk.witness_bytes as usize);
-        }
+        self.follower.observe_chunk(
+            &context.chain,
+            block.body.find_chunk(self.shard).map(|chunk| &chunk.header),
+        );
         self.observe_head(context);
     }
 

@@ -61,8 +61,6 @@ pub(super) enum Sender {
     Replica {
         id: ValidatorId,
         public_keys: Vec<PublicKey>,
-        /// Whether these are the [standby's copies](super::standby) for an absent owner.
-        is_absent: bool,
     },
 }
 

@@ -138,8 +138,7 @@ pub(crate) fn count_weighted_bytes(message: &Message) -> usize {
         Message::Multicast { multicast, .. } => {
             multicast.clone().into_messages().iter().map(count_weighted_bytes).sum()
         }
-        Message::Transactions { transactions, .. }
-        | Message::Backlog { copies: transactions, .. } => count_encoded_bytes(transactions),
+        Message::Transactions { transactions, .. } => count_encoded_bytes(transactions),
         Message::Chunks(chunks) => {
             chunks.iter().map(|chunk| count_encoded_bytes(&chunk.body.transactions)).sum()
         }
