@@ -92,7 +92,7 @@ fn next_producer_waits_for_a_chunk_that_misses_its_block() -> TestResult {
     simulation.set_interceptor(build_filter(move |_, _, message| {
         let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
         assert_ne!(manifest.as_ref().map(|manifest| manifest.height), Some(height.next()));
-        // A witness leaves up to 200 ms early, so a shorter delay can still meet the timeout.
+        // This witness leaves up to 200 ms early, so a shorter delay can still meet the timeout.
         Some(SECOND * 8 / 10 * manifest.is_some_and(|manifest| manifest.height == height).into())
     }));
     assert_eq!(list_execution_offsets(&mut simulation, height)?, [None, Some(0), Some(2), Some(3)]);
