@@ -31,6 +31,10 @@ pub enum StoreError {
     )]
     ReplacedData { stored_height: Height, restart_height: Height },
     #[error(
+        "data/ may end with the losing block of a fork at height {height}; run `basalt recovery join`, or move data/ aside"
+    )]
+    ReplacedBlock { height: Height },
+    #[error(
         "data/ follows a restart at height {restart_height} that the trust file lacks; install the current genesis.epochs.json"
     )]
     LaterIncarnation { restart_height: Height },

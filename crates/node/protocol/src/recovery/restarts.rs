@@ -30,6 +30,7 @@ pub fn adopt_restarts(spec: &ChainSpec, store: &Store) -> Result<(), StoreError>
     if stored_height > restart_height {
         return Err(StoreError::ReplacedData { stored_height, restart_height });
     }
+    check_last_block(spec, store, stored_height)?;
     // These may be about the next heights. The first block restarts the snapshot cycles.
     store.endorsed_chunks().clear()?;
     store.slice_parts().clear()?;
@@ -37,6 +38,21 @@ pub fn adopt_restarts(spec: &ChainSpec, store: &Store) -> Result<(), StoreError>
     discard_vote_record(store)?;
     store.remove_halt_records()?;
     store.write_restarts(spec.restarts())
+}
+
+/// Fails if `height` is that of a restart, and `store` may have another block there. A node leaves only
+/// the heads below a restart to the head check.
+fn check_last_block(spec: &ChainSpec, store: &Store, height: Height) -> Result<(), StoreError> {
+    let restart = spec.find_restart(height.next());
+    let Some(restart) = restart.filter(|one| one.height == height && height > Height(0)) else {
+        return Ok(());
+    };
+    let is_kept = match store.blocks().get(&height)? {
+        Some(stored) => stored.block.header.compute_hash() == restart.block_hash,
+        // The block may be readable later, and the other records may be of the losing branch.
+        None => !restart.follows_fork,
+    };
+    is_kept.then_some(()).ok_or(StoreError::ReplacedBlock { height })
 }
 
 /// Returns whether the last stored block is signed in the latest incarnation of `spec`.

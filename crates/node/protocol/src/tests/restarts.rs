@@ -208,6 +208,19 @@ fn opens_the_data_of_an_earlier_incarnation_only_through_the_lowest_diverging_he
 }
 
 #[test]
+fn refuses_data_that_ends_with_the_losing_block_at_the_restart_height() {
+    let [kept, losing] =
+        [2000, 2001].map(|time| Branch::from_genesis(ProtocolVersion::V5, &[1000, time]));
+    let new = kept.apply_restart(Restart { follows_fork: true, ..kept.build_restart(2, 1) });
+    let store = losing.build_store(1);
+    store.write_conflicting_commits(&[]).unwrap();
+    let error = adopt_restarts(new.spec(), &store).unwrap_err();
+    assert!(error.to_string().contains("losing block of a fork at height 2"), "{error}");
+    assert!(store.read_restarts().unwrap().is_empty() && store.has_conflicting_commits().unwrap());
+    assert_eq!(adopt_restarts(new.spec(), &kept.build_store(1)), Ok(()));
+}
+
+#[test]
 fn never_overwrites_unreadable_restarts_and_repairs_corrupt_ones_only_from_a_signed_block() {
     let old = build_old_branch();
     let new = old.restart(2, 1).extend(&[3000]);
