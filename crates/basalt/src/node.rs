@@ -31,6 +31,7 @@ impl NodeArguments {
         crate::epochs_repair::repair_epochs_file(&home)?;
         let loaded_home = home.load_for_node(&self.config.overrides)?;
         let _lock = ProcessLock::acquire(&home.lock_path())?;
+        crate::recovery::check_finished_join(&home, &loaded_home.spec)?;
         revoke_public_access(home.path());
         revoke_public_access(&home.data_directory());
         let log_writer = LogWriter::start()?;

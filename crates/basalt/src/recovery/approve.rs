@@ -1,11 +1,11 @@
 //! `basalt recovery approve`.
 
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use basalt_config::Home;
 use basalt_files::{RestartFile, WithPath, lock_parent, read_genesis, read_spec, write_json};
-use basalt_types::{BlsSecretKey, ChainSpec, Restart, ValidatorSet};
+use basalt_types::{BlsSecretKey, ChainSpec, Restart, RestartList, ValidatorSet};
 use clap::Args;
 
 use crate::home_setup::{get_unix_ms, open_read_only_store};
@@ -44,12 +44,13 @@ pub fn approve_restart(ApproveArguments { path, homes, copies }: &ApproveArgumen
         file.approvals.merge_signatures(copy.approvals);
     }
     let genesis = read_genesis(&Home::new(&homes[0]).genesis_path())?;
-    let validators: Arc<ValidatorSet> = file.find_validators(&genesis).with_path(path)?;
+    let ancestors = file.verify_ancestors(&genesis).with_path(path)?;
+    let validators = ancestors.get_validator_set(restart.height.next());
     for home in homes.iter().map(Home::new) {
         let find_key = || {
             let spec = read_spec(&home.genesis_path())?;
             ensure!(*spec.genesis() == genesis, "it belongs to another chain, {}", spec.chain_id());
-            check_home(&home, &spec, &restart)?;
+            check_home(&home, &spec, &restart, ancestors.restarts())?;
             find_consensus_key(&home, &validators)
         };
         let key =
@@ -82,7 +83,8 @@ fn find_consensus_key(home: &Home, validators: &ValidatorSet) -> Result<BlsSecre
 }
 
 /// Compares `restart` with what the home knows, and prints which of its blocks would be undone.
-fn check_home(home: &Home, spec: &ChainSpec, restart: &Restart) -> Result<()> {
+/// `kept` has the restarts that precede it.
+fn check_home(home: &Home, spec: &ChainSpec, restart: &Restart, kept: &RestartList) -> Result<()> {
     if spec.restarts().last().is_some_and(|last| last.restart == *restart) {
         return Ok(());
     }
@@ -93,6 +95,13 @@ fn check_home(home: &Home, spec: &ChainSpec, restart: &Restart) -> Result<()> {
             spec.incarnation_id()
         );
     }
+    // After a join, only the trust file still shows the fork.
+    let is_replaced = |one: &Restart| kept.iter().all(|signed| signed.restart != *one);
+    let mut known = spec.restarts().iter().map(|signed| &signed.restart);
+    ensure!(
+        restart.follows_fork || !known.any(|one| one.follows_fork && is_replaced(one)),
+        "the restart replaces one that has ended a fork, whose losing blocks would verify again; propose a new restart with --after-fork"
+    );
     // The approval must also be possible with a lost or unreadable disk.
     let Ok(store) = open_read_only_store(&home.data_directory(), spec) else { return Ok(()) };
     let height = restart.height;

@@ -2,7 +2,7 @@
 //!
 //! The new `data/` is built beside the old one, so a refusal changes nothing. Once it is complete, the
 //! command writes the trust file, from which on the node refuses the old one, and then exchanges the two.
-//! A repeat after a crash continues with the complete directory.
+//! A repeat after a crash continues with the complete directory, and the node does not start before that.
 //!
 //! An empty vote record states that the validator has not signed in the new incarnation. It cannot have
 //! while its trust file lacked the restart, so only then does the new directory get one.
@@ -82,24 +82,41 @@ struct Directories {
 }
 
 impl Directories {
-    fn new(home: &Home, spec: &ChainSpec) -> Result<Self> {
+    fn new(home: &Home, spec: &ChainSpec) -> Self {
         let link = home.data_directory();
         // The target of a link may be missing, after a lost disk or an interrupted join.
         let data = fs::read_link(&link).map_or(link, |target| home.path().join(target));
+        let id = &spec.incarnation_id().to_string()[..ID_DIGIT_COUNT];
+        let [partial, complete, replaced] = ["partial", "joining", "before"]
+            .map(|state| data.with_added_extension(format!("{state}-{id}")));
+        Self { data, partial, complete, replaced }
+    }
+
+    fn check_mount_point(&self) -> Result<()> {
+        let data = &self.data;
         let get_device = |path: &Path| fs::metadata(path).map(|metadata| metadata.dev());
-        if let Ok(device) = get_device(&data) {
+        if let Ok(device) = get_device(data) {
             ensure!(
-                device == get_device(&data.join("..")).with_path(&data)?,
+                device == get_device(&data.join("..")).with_path(data)?,
                 "{} is a mount point, which cannot be moved aside; mount the volume elsewhere, and \
                  make data/ a symbolic link to a directory on it",
                 data.display()
             );
         }
-        let id = &spec.incarnation_id().to_string()[..ID_DIGIT_COUNT];
-        let [partial, complete, replaced] = ["partial", "joining", "before"]
-            .map(|state| data.with_added_extension(format!("{state}-{id}")));
-        Ok(Self { data, partial, complete, replaced })
+        Ok(())
     }
+}
+
+/// Fails if a join has written the trust file, but has not installed its directory. A repeat would
+/// install an empty vote record, so the node must not vote before it.
+pub fn check_finished_join(home: &Home, spec: &ChainSpec) -> Result<()> {
+    let path = Directories::new(home, spec).complete;
+    ensure!(
+        !path.exists(),
+        "{} is from an interrupted `basalt recovery join`; repeat that command",
+        path.display()
+    );
+    Ok(())
 }
 
 fn remove_directory(path: &Path) -> Result<()> {
@@ -117,21 +134,25 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
     let spec = file.apply_to_spec(&known, arguments.restart.discard_later_validators);
     let spec = Arc::new(spec.with_path(path)?);
     let (is_known, directories) =
-        (known.incarnation_id() == spec.incarnation_id(), Directories::new(&home, &spec)?);
+        (known.incarnation_id() == spec.incarnation_id(), Directories::new(&home, &spec));
+    directories.check_mount_point()?;
 
     let old_store = open_read_only_store(&directories.data, &spec).ok();
     let old_restarts = old_store.as_ref().and_then(|store| store.read_restarts().ok());
     let old_first_height = old_store.as_ref().and_then(|store| store.blocks().get_first_key());
+    let old_last_height = old_store.as_ref().and_then(|store| store.blocks().get_last_key());
     let is_archive = old_store.is_some_and(|store| store.is_archive().unwrap_or(true));
-    let has_joined = old_restarts
+    // A node also writes the restarts, into an empty data/ or one that ends below the restart.
+    let has_restarts = old_restarts
         .as_ref()
         .is_some_and(|old| old.find_divergence_height(spec.restarts()).is_none());
+    let has_joined = has_restarts && old_last_height.unwrap_or_default() >= file.restart.height;
     ensure!(
         !old_restarts.is_some_and(|old| old.is_later_than(spec.restarts())),
         "{} belongs to a later restart; join that one",
         directories.data.display()
     );
-    if !has_joined && !directories.complete.exists() {
+    if !has_joined && (has_restarts || !directories.complete.exists()) {
         ensure!(
             !(directories.data.exists() && directories.replaced.exists()),
             "{} exists, so data/ cannot be moved there; move one of them away",
@@ -147,13 +168,14 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
             member: &member,
             protocol,
             archived_height,
-            has_never_voted: !is_known,
+            has_never_voted: !is_known && !has_restarts,
         };
         remove_directory(&directories.partial)?;
         if let Err(error) = copy.write_directory(&directories.partial, &arguments.directories).await
         {
             return remove_directory(&directories.partial).and(Err(error));
         }
+        remove_directory(&directories.complete)?;
         rename_synced(&directories.partial, &directories.complete)?;
     }
 

@@ -13,6 +13,7 @@ use basalt_files::{NetworkFile, RestartFile, accept_restart, read_genesis, read_
 use basalt_types::Restart;
 use clap::{Args, Subcommand};
 
+pub use self::join::check_finished_join;
 use crate::{home_setup::confirm_trust, output::print_line};
 
 #[derive(Subcommand)]

@@ -452,6 +452,7 @@ async fn each_step_refuses_wrong_input_without_a_change_and_is_safe_to_repeat() 
     assert_eq!(describe_home(&network, &home), before);
 
     join_validators(&network, "first.json", "shard-0 --dir shard-1");
+    copy_directory(&network, &format!("{home}/data"), "restored");
     for _ in 0..2 {
         accept_restart(&mut network, "first.json");
     }
@@ -463,6 +464,24 @@ async fn each_step_refuses_wrong_input_without_a_change_and_is_safe_to_repeat() 
     assert!(workspace.run_command(&format!("{join} {both}")).contains("has already joined"));
     delete_data(&network, &home);
     assert!(workspace.run_command(&format!("{join} {both}")).contains("may have voted"));
+
+    // A node writes the restart into an empty data/, and a join ends before its last rename.
+    let id = &network.ledger.spec.incarnation_id().to_string()[..12];
+    let [joining, replaced] = ["joining", "before"]
+        .map(|state| workspace.resolve_path(&format!("{home}/data.{state}-{id}")));
+    fs::remove_dir_all(replaced).unwrap();
+    delete_data(&network, &home);
+    network.spawn_node(0);
+    wait_until("the node runs", async || network.ledger.nodes[0].get_node_status().await.is_ok())
+        .await;
+    network.stop_node(0).await;
+    fs::rename(network.workspace.resolve_path("restored"), &joining).unwrap();
+    network.workspace.assert_failure(&format!("node --home {home}"), "repeat that command");
+    let output = network.workspace.run_command(&format!("{join} {both}"));
+    assert!(output.contains("has joined") && output.contains("may have voted"), "{output}");
+    assert!(!joining.exists());
+    let output = network.workspace.run_command(&format!("{join} {both}"));
+    assert!(output.contains("has already joined"), "{output}");
 
     // The older backup does not know the first restart, which must not return after the second.
     restart_validators(&mut network, "older");
@@ -506,6 +525,8 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     network.ledger.send_transfer(2, 3, 5).await;
     network.ledger.wait_for_height(losing_height.saturating_add(8)).await;
     export_backup(&network, "winning");
+    network.ledger.wait_for_blocks(2).await;
+    export_backup(&network, "longer");
     network.stop_all_nodes().await;
 
     let home = network.get_home(0);
@@ -519,6 +540,13 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
         "losing branch",
     );
     join_validators(&network, "restart.json", "winning");
+    // A restart that replaces this one must also end the fork, which data/ no longer shows.
+    for backup in ["winning", "longer"] {
+        let propose = format!("recovery propose --dir {backup} --output {backup}.json");
+        network.workspace.run_command(&propose);
+        let approve = format!("recovery approve {backup}.json --home {home}");
+        network.workspace.assert_failure(&approve, "--after-fork");
+    }
     let verify = format!("receipt verify losing-receipt.json {NETWORK}");
     network.workspace.run_command(&verify);
     accept_restart(&mut network, "restart.json");

@@ -1,11 +1,9 @@
 //! The file that carries a restart from its proposer to the validators, and on to nodes and clients.
 
-use std::{path::Path, sync::Arc};
+use std::path::Path;
 
 use basalt_types::encoding::encode;
-use basalt_types::{
-    ChainSpec, Genesis, Hash, Restart, RestartError, RestartProof, SignedRestart, ValidatorSet,
-};
+use basalt_types::{ChainSpec, Genesis, Hash, Restart, RestartError, RestartProof, SignedRestart};
 use serde::{Deserialize, Serialize};
 
 use crate::epochs::decode_digits;
@@ -54,7 +52,7 @@ impl RestartFile {
     }
 
     /// Verifies the ancestors of the restart from `genesis`, and returns the chain that they describe.
-    fn verify_ancestors(&self, genesis: &Genesis) -> Result<ChainSpec, FileErrorKind> {
+    pub fn verify_ancestors(&self, genesis: &Genesis) -> Result<ChainSpec, FileErrorKind> {
         let first = ChainSpec::new(genesis.clone())?;
         if self.chain_id != *first.chain_id() {
             let (chain_id, expected) = (self.chain_id, *first.chain_id());
@@ -72,11 +70,6 @@ impl RestartFile {
             return Err(RestartError::Parent { height, parent, expected }.into());
         }
         Ok(spec)
-    }
-
-    /// Returns the validators that must approve the restart of the chain of `genesis`.
-    pub fn find_validators(&self, genesis: &Genesis) -> Result<Arc<ValidatorSet>, FileErrorKind> {
-        Ok(self.verify_ancestors(genesis)?.get_validator_set(self.restart.height.next()))
     }
 
     /// Verifies the approvals, and returns `known` after the restart, which it may have already.
