@@ -79,6 +79,7 @@ impl Client {
     ) -> Result<Vec<Receipt>, ClientError> {
         let (mut unsigned, mut attempts) = (VecDeque::new(), Vec::new());
         let (mut opening_ids, mut payment_ids) = (Vec::new(), HashSet::new());
+        let mut lowered_attempts = Vec::new();
         for (index, entry) in entries.iter().enumerate() {
             self.validate_operation(sender.account(), entry.get_operation())?;
             sender.find_key_proof(entry.get_operation())?;
@@ -97,19 +98,25 @@ impl Client {
                 }
                 BatchEntry::Attempted(attempt) => match self.lower_attempt(attempt).await {
                     Ok(None) => attempts.push((index, attempt.clone())),
-                    Ok(Some(_)) => unsigned.push_back((index, entry.get_payment_id())),
+                    Ok(Some(lowered)) => lowered_attempts.push((index, lowered)),
                     Err(error) => return Err(self.build_interruption(error.into())),
                 },
             }
         }
         self.check_opening_ids(sender.account(), &opening_ids).await?;
         unsigned.make_contiguous().sort_by_cached_key(|&(_, id)| compute_sort_key(sender, id));
+        attempts.extend(lowered_attempts.iter().cloned());
+        let open = OpenAttempts::new(self, sender.account(), &attempts)?;
+        if !lowered_attempts.is_empty() {
+            let result = journal.record_attempts(&lowered_attempts);
+            result.map_err(|error| self.build_interruption(error.into()))?;
+        }
         let run = BatchRun {
             client: self,
             sender,
             entries,
             journal,
-            open: OpenAttempts::new(self, sender.account(), &attempts)?,
+            open,
             unsigned,
             resumed: attempts.into(),
             outbox: Outbox::new(self, self.spec.get_shard(sender.account())),

@@ -1,17 +1,19 @@
 //! Restarts: nodes that have missed one, forged notices, and the trust file.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use axum::{Json, Router, http::StatusCode};
 use basalt_api::testing::restart_spec;
 use basalt_api::{Encoded, ErrorCode, Problem, TransactionState};
-use basalt_client::{BatchEntry, Client, ClientError, ClientOptions};
+use basalt_client::{
+    Attempt, BatchEntry, BatchJournal, Client, ClientError, ClientOptions, Receipt,
+};
 use basalt_files::{
     FileErrorKind, RestartFile, accept_restart, format_epochs, parse_epochs, read_spec,
     read_trust_confirmation, save_epochs, write_json, write_trust_confirmation,
 };
 use basalt_runtime::testing::derive_consensus_key;
-use basalt_types::{ChainSpec, Height, Restart, RestartNotice};
+use basalt_types::{ChainSpec, Height, ReplayKey, Restart, RestartNotice};
 
 use crate::batches::MockJournal;
 use crate::epochs::{rotate_keys, start_epoch};
@@ -101,6 +103,39 @@ async fn nonce_attempt_of_a_replaced_branch_is_paid_once_below_its_creation_heig
     network.chain.lock().finalize_blocks(20);
     let repeated = client.submit_attempt(&create_sender(), &attempt).await.unwrap();
     assert_eq!((repeated.id, repeated.status), (receipts[0].id, receipts[0].status));
+}
+
+#[derive(Default)]
+struct RecordingJournal(Vec<Attempt>);
+
+impl BatchJournal for RecordingJournal {
+    fn record_attempts(&mut self, attempts: &[(usize, Attempt)]) -> io::Result<()> {
+        self.0.extend(attempts.iter().map(|(_, attempt)| attempt.clone()));
+        Ok(())
+    }
+
+    fn record_receipts(&mut self, _: &[(usize, Receipt)]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Another process may take the expiry of the original as proof that the payment has failed.
+#[tokio::test]
+async fn batch_substitute_for_an_attempt_of_a_replaced_branch_expires_no_later() {
+    let (network, _) = create_restarted_network();
+    let mut attempt = network.build_nonce_attempt(1, 1);
+    attempt.transaction.replay_key = ReplayKey::Payment(network.create_payment_id(1));
+    (attempt.created_after, attempt.transaction.expiry_height) = (Height(4), Height(5));
+    let spec = network.chain.lock().ledger.spec().clone();
+    let client = create_client(&spec, &network.start_nodes(&[Honest]).await);
+    let (sender, entries) = (create_sender(), [BatchEntry::Attempted(attempt.clone())]);
+    let mut journal = RecordingJournal::default();
+    let receipts = client.execute_batch(&sender, &entries, &mut journal).await.unwrap();
+    let [lowered] = &journal.0[..] else { panic!("expected one attempt: {:?}", journal.0) };
+    assert_eq!(lowered.transaction, attempt.transaction);
+    assert!(lowered.created_after < attempt.created_after);
+    assert_eq!(receipts[0].id, lowered.transaction.compute_id(spec.chain_id()));
+    assert_eq!(network.get_received_amount(), 1);
 }
 
 /// Writes `restart` with the approvals of all genesis validators.
