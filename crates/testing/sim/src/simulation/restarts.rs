@@ -143,8 +143,12 @@ impl Simulation {
     /// Acts as the operator of a node that refuses its disk with `error`. Returns whether that was right.
     pub(super) fn remove_replaced_data(&mut self, node: PeerId, error: &StoreError) -> bool {
         let machine = &mut self.machines[node.as_index()];
-        let is_refused =
-            matches!(error, StoreError::ReplacedData { .. } | StoreError::CorruptRestarts { .. });
+        let is_refused = matches!(
+            error,
+            StoreError::ReplacedData { .. }
+                | StoreError::ReplacedBlock { .. }
+                | StoreError::CorruptRestarts { .. }
+        );
         if !is_refused || machine.data_loss_height.is_none() {
             return false;
         }
