@@ -36,6 +36,23 @@ replica, which multicasts after at most 20 ms.
 The *read wait* is the time from a node's commit until it has every counted batch. A replica needs all batches, so the slowest one decides.
 Requests ask for the transfers too. Sums alone would be smaller only for a hot account, and statements need the transfers at the same time.
 
+### Forgeries through an honest forwarder
+
+A forwarder cannot verify a batch, and accepts one from the source's producer and one from its backup. A review found two ways in which
+forgeries then displaced the real batch, so that replicas had to request it. Neither gave a wrong answer. The tests in
+`batch_forwarding.rs` of the protocol crate reproduced both.
+
+| Cause | Change |
+|---|---|
+| A replica kept one copy for each id and sender, so the backup's forgery made the real batch a duplicate | It keeps two different copies. The forwarder still passes on only each producer's first, or the backup could fill both |
+| 16 forgeries of 256 KiB filled the forwarder's 4 MiB at each replica | Batches of at most 16 KiB have a quota of 8 MiB. Filling the rest takes about 240 more forgeries, and a height of 64 shards has 126 producers and backups for a destination (calculated) |
+
+A cap on the bytes that a forwarder passes on for each producer was not built: 16 producers with one forgery each would pass it.
+A coalition of that size can still make replicas request batches above 16 KiB, as a faulty forwarder can for any batch.
+
+Honest traffic changes only where a replica used to drop a copy: when both a producer and its backup send a batch, and when a peer's
+quota is full. The output of `basalt-sim --load CASE --hosts 12 --seconds 10 --seed 1` is identical before and after for `healthy` and `hot-shard`.
+
 ## Against the exchange
 
 | | Exchange | Overlay |

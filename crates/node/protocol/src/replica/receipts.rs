@@ -21,6 +21,9 @@ use crate::{Event, context::Context};
 
 /// Further unverified batches of a peer are dropped while its earlier ones have this size.
 const MAX_UNVERIFIED_BYTES_PER_PEER: usize = 4 << 20;
+/// Batches up to this size have twice that quota. A forwarder cannot verify what it passes on, so
+/// 16 forgeries of [`MAX_PUSHED_BATCH_BYTES`] would otherwise exclude all of its later batches.
+const MAX_SMALL_BATCH_BYTES: usize = 16 << 10;
 /// A batch that has left the inbox stays this long, for the chunk that applies it.
 const APPLIED_RETENTION_BLOCKS: u64 = 32;
 /// A replica that lags keeps the batches that the others forward for this many blocks above its head.
@@ -33,8 +36,9 @@ pub(crate) struct ReceiptPool {
     verified: BTreeMap<BatchId, Arc<VerifiedBatch>>,
     /// The batches that the latest proposal adds to the inbox, each with its `receipts_root`.
     proposed: BTreeMap<BatchId, (Hash, Option<Arc<VerifiedBatch>>)>,
-    /// Batches of chunks that are not finalized yet, by id and sender, with their sizes.
-    unverified: BTreeMap<(BatchId, PeerId), (ReceiptDelivery, usize)>,
+    /// Batches of chunks that are not finalized yet, with their sizes, by id, sender and whether
+    /// it is that sender's second copy. A forwarder sends one of the producer and one of its backup.
+    unverified: BTreeMap<(BatchId, PeerId, bool), (ReceiptDelivery, usize)>,
     unverified_bytes: BTreeMap<PeerId, usize>,
     requests: BatchRequests,
     /// The height of the shard's latest chunk.
@@ -94,6 +98,12 @@ impl ReceiptPool {
         self.verified.get(&id).map(Arc::as_ref)
     }
 
+    /// Returns all peers' copies of the batch `id`, whose chunk is not final yet.
+    pub fn iter_unverified(&self, id: BatchId) -> impl Iterator<Item = &ReceiptDelivery> {
+        let copies = self.unverified.range((id, PeerId(0), false)..=(id, PeerId(u16::MAX), true));
+        copies.map(|(_, (delivery, _))| delivery)
+    }
+
     /// Returns the transfers of a batch that the chunk with `header` applied, and removes the batch
     /// unless later chunks apply the rest.
     pub(super) fn take_transfers(
@@ -108,7 +118,7 @@ impl ReceiptPool {
         batch.map(|batch| batch.delivery().transfers.clone())
     }
 
-    /// Returns `delivery` if it is new and its chunk is not final yet.
+    /// Returns `delivery` if it is the first copy of `from` and its chunk is not final yet.
     pub(super) fn handle_delivery(
         &mut self,
         context: &mut Context,
@@ -126,17 +136,24 @@ impl ReceiptPool {
             || (replicas.contains(&ValidatorId(from.0))
                 && id.height <= chain.head.height().saturating_add(MAX_LEAD_BLOCKS));
         let byte_count = count_encoded_bytes(&delivery);
+        let first_copy = self.unverified.get(&(id, from, false)).map(|(copy, _)| copy);
+        let is_second_copy = first_copy.is_some();
         if !is_trusted
             || byte_count > MAX_PUSHED_BATCH_BYTES
-            || self.unverified.contains_key(&(id, from))
+            || first_copy == Some(&delivery)
+            || self.unverified.contains_key(&(id, from, true))
         {
             return None;
         }
         let total_bytes = self.unverified_bytes.entry(from).or_default();
-        (*total_bytes < MAX_UNVERIFIED_BYTES_PER_PEER).then(|| {
-            *total_bytes += byte_count;
-            &self.unverified.entry((id, from)).or_insert((delivery, byte_count)).0
-        })
+        let quota_factor = if byte_count <= MAX_SMALL_BATCH_BYTES { 2 } else { 1 };
+        if *total_bytes >= quota_factor * MAX_UNVERIFIED_BYTES_PER_PEER {
+            return None;
+        }
+        *total_bytes += byte_count;
+        let (copy, _) =
+            self.unverified.entry((id, from, is_second_copy)).or_insert((delivery, byte_count));
+        (!is_second_copy).then_some(copy)
     }
 
     /// Starts to collect the batches of `block`, a proposal whose certificates are verified.
@@ -157,8 +174,7 @@ impl ReceiptPool {
             let (id, receipts_root) = (header.get_batch_id(self.shard), header.receipts_root);
             let known = previous.remove(&id).filter(|&(root, _)| root == receipts_root);
             let batch = known.and_then(|(_, batch)| batch).or_else(|| {
-                let copies = self.unverified.range((id, PeerId(0))..=(id, PeerId(u16::MAX)));
-                copies.map(|(_, (delivery, _))| delivery.clone()).find_map(|delivery| {
+                self.iter_unverified(id).cloned().find_map(|delivery| {
                     VerifiedBatch::new(&chain.spec, delivery, &receipts_root).ok().map(Arc::new)
                 })
             });
@@ -185,13 +201,13 @@ impl ReceiptPool {
                 || head_height.count_blocks_since(id.height) < APPLIED_RETENTION_BLOCKS
         });
         let decided =
-            Vec::from_iter(self.unverified.extract_if(.., |&(id, _), _| is_decided(chain, id)));
+            Vec::from_iter(self.unverified.extract_if(.., |&(id, ..), _| is_decided(chain, id)));
         for (id, (receipts_root, batch)) in std::mem::take(&mut self.proposed) {
             if let Some(batch) = batch.filter(|_| self.inbox.get(&id) == Some(&receipts_root)) {
                 self.insert_batch(context, batch);
             }
         }
-        for ((_, from), (delivery, byte_count)) in decided {
+        for ((_, from, _), (delivery, byte_count)) in decided {
             self.unverified_bytes.entry(from).and_modify(|total_bytes| *total_bytes -= byte_count);
             self.verify_finalized(context, delivery);
         }

@@ -1,5 +1,6 @@
 //! Tables of inputs and expected outputs for single components.
 
+mod batch_forwarding;
 mod consensus;
 mod endorser;
 mod fixture;
