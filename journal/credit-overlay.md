@@ -53,6 +53,9 @@ A coalition of that size can still make replicas request batches above 16 KiB, a
 Honest traffic changes only where a replica used to drop a copy: when both a producer and its backup send a batch, and when a peer's
 quota is full. The output of `basalt-sim --load CASE --hosts 12 --seconds 10 --seed 1` is identical before and after for `healthy` and `hot-shard`.
 
+The simulator's `overlay`, `read_waits`, `delivery` and `attacks` tests pass on seeds 1 to 5, with one exception that predates the change. On seed 3,
+the read wait p99 with a third of stake withholding is 158.5 ms both with and without it, against a limit of 150 ms. It is a known issue.
+
 ## Against the exchange
 
 | | Exchange | Overlay |

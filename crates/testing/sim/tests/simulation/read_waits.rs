@@ -12,28 +12,40 @@ const MAX_READ_WAIT: Duration = Duration::from_millis(150);
 const MEASURED_SECONDS: u32 = 10;
 
 /// Returns the p99 of the read waits on the scaled reference network, after `start_fault`.
-fn measure_p99(start_fault: impl Fn(&mut LoadGenerator, Duration)) -> Result<Duration, Violation> {
-    let mut generator =
-        LoadGenerator::start(Scenario::from_reference_hosts(get_seed(), 12), 25_000.0)?;
+fn measure_p99(
+    seed: u64,
+    start_fault: impl Fn(&mut LoadGenerator, Duration),
+) -> Result<Duration, Violation> {
+    let mut generator = LoadGenerator::start(Scenario::from_reference_hosts(seed, 12), 25_000.0)?;
     generator.run_for(2)?;
     start_fault(&mut generator, MEASURED_SECONDS * SECOND);
     let waits = generator.run_for(MEASURED_SECONDS)?.read_waits;
     Ok(waits[(waits.len() - 1) * 99 / 100])
 }
 
+fn start_withholding(generator: &mut LoadGenerator, duration: Duration) {
+    generator.start_coalition(33, &[Attack::WithheldBatches], duration);
+}
+
 #[test]
 fn a_third_of_stake_that_withholds_batches_hardly_delays_reads() -> TestResult {
-    let p99 = measure_p99(|generator, duration| {
-        generator.start_coalition(33, &[Attack::WithheldBatches], duration);
-    })?;
+    let p99 = measure_p99(get_seed(), start_withholding)?;
     assert!(p99 <= MAX_READ_WAIT, "p99={p99:?}");
     Ok(())
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_third_of_stake_that_withholds_batches_hardly_delays_reads_on_seed_3() {
+    let p99 = measure_p99(3, start_withholding).unwrap();
+    assert!(p99 <= MAX_READ_WAIT, "known issue: p99={p99:?}");
+}
+
+#[test]
 fn a_saturated_host_gets_its_batches_in_time() -> TestResult {
-    let p99 =
-        measure_p99(|generator, duration| LoadCase::Stragglers.start_fault(generator, duration))?;
+    let p99 = measure_p99(get_seed(), |generator, duration| {
+        LoadCase::Stragglers.start_fault(generator, duration)
+    })?;
     assert!(p99 <= MAX_READ_WAIT, "p99={p99:?}");
     Ok(())
 }
