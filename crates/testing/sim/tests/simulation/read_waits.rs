@@ -35,13 +35,6 @@ fn a_third_of_stake_that_withholds_batches_hardly_delays_reads() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_third_of_stake_that_withholds_batches_hardly_delays_reads_on_seed_3() {
-    let p99 = measure_p99(3, start_withholding).unwrap();
-    assert!(p99 <= MAX_READ_WAIT, "known issue: p99={p99:?}");
-}
-
-#[test]
 fn a_saturated_host_gets_its_batches_in_time() -> TestResult {
     let p99 = measure_p99(get_seed(), |generator, duration| {
         LoadCase::Stragglers.start_fault(generator, duration)
