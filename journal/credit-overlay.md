@@ -33,7 +33,8 @@ replica, which multicasts after at most 20 ms.
 | Two signers, and six more after 50 ms | 37, 51 and 30 ms at 5%, and 167, 152 and 172 ms at 33%, with 7% more messages there |
 | The 60 ms start when the proposal arrives, and not after its verification, which takes 117 ms | 119, 136 and 123 ms at 33%, but 159 ms on a further seed. Kept |
 | Two signers, and six more after 25 ms | 60 to 197 ms at 33% on six seeds |
-| Three signers, six more after 30 ms, and two more after another 100 ms | 81 to 136 ms on those seeds. Kept; we did not count its further messages |
+| Three signers, six more after 30 ms, and two more after another 100 ms | 81 to 136 ms on those seeds, but the further replies raised a saturated host's wait to 181 ms |
+| Two signers, and nine more after 50 ms | 57 to 141 ms at 33%, and at most 138 ms on the saturated host, on eight seeds. Kept, as the smallest change that passed, of about twelve that we tried on such seeds. We did not count its further messages |
 
 The *read wait* is the time from a node's commit until it has every counted batch. A replica needs all batches, so the slowest one decides.
 Requests ask for the transfers too. Sums alone would be smaller only for a hot account, and statements need the transfers at the same time.

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Self
 
 NAMESPACE_VARIABLE = "PROMISE_CHECK_NAMESPACE"
-ROUTER_ADDRESS = "10.77.1.1"
+ROUTER_ADDRESS = "10.213.1.1"
 
 
 def enter_private_namespace() -> None:
@@ -67,7 +67,7 @@ class Links:
             time.sleep(0.01)
         else:
             raise TimeoutError(f"process {holder.pid} has no network namespace")
-        address, device = f"10.77.0.{index + 1}", f"node{index}"
+        address, device = f"10.213.0.{index + 1}", f"node{index}"
         run_script(
             f"ip link add name {device} type veth peer name eth0 netns {holder.pid}; "
             f"ip link set {device} up; "
@@ -84,7 +84,7 @@ class Links:
         return address
 
     def get_address(self, node: int) -> str:
-        return f"10.77.0.{self.node_indexes[node] + 1}"
+        return f"10.213.0.{self.node_indexes[node] + 1}"
 
     def wrap_command(self, node: int, command: list) -> list:
         return [

@@ -21,7 +21,7 @@ const PROPOSAL_DELAY_MS: u32 = 60;
 const COMMIT_DELAY_MS: u32 = 10;
 /// The timeout of each attempt before its backoff, and the number of signers that it asks. The last
 /// repeats. A replica needs every batch, so the second must nearly never fail with a third of them faulty.
-const ATTEMPTS: [(u32, usize); 3] = [(30, 3), (100, 6), (400, 2)];
+const ATTEMPTS: [(u32, usize); 3] = [(50, 2), (150, 9), (400, 2)];
 /// A chunk with more transactions can have a batch that is too large for early or many requests.
 const MAX_HEDGED_TRANSACTIONS: u32 = 4096;
 const LARGE_CHUNK_ATTEMPT: (u32, usize) = (200, 2);
