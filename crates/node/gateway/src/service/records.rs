@@ -202,12 +202,20 @@ impl RecordReader<'_> {
         {
             return Ok(None);
         }
-        let known_hashes =
-            Vec::from_iter(evidence.details.iter().map(|details| details.compute_hash(spec)));
-        let lacks_details =
-            iter_credits(height, &evidence.proof.record).any(|(credit_height, hash)| {
-                self.listed_heights.contains(&credit_height) && !known_hashes.contains(&hash)
-            });
+        let (mut unmatched_hashes, mut listed_hashes) = (BTreeSet::new(), BTreeSet::new());
+        for (credit_height, hash) in iter_credits(height, &evidence.proof.record) {
+            unmatched_hashes.insert(hash);
+            if self.listed_heights.contains(&credit_height) {
+                listed_hashes.insert(hash);
+            }
+        }
+        // No proof covers surplus `details`, so they and their capacity must not stay in memory.
+        // An honest replica sends each credit's batch once, or none if no credit is listed.
+        evidence.details.retain(|details| {
+            !listed_hashes.is_empty() && unmatched_hashes.remove(&details.compute_hash(spec))
+        });
+        evidence.details.shrink_to_fit();
+        let lacks_details = !listed_hashes.is_disjoint(&unmatched_hashes);
         if lacks_details {
             let cached =
                 Box::pin(gateway.fetch_event_chunk(&route.repeat_source(), height, Some(account)))

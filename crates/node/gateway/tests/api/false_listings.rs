@@ -19,7 +19,7 @@ use crate::retention::{finalize_debits, open_and_credit_account, prune_replicas}
 use crate::{Cluster, OBSERVER, VERSIONS, get_error_code, start_gateways, start_gateways_at};
 
 /// The encoding of a reply with records.
-type Records = (Vec<(Height, RecordEvidence)>, Height);
+pub type Records = (Vec<(Height, RecordEvidence)>, Height);
 
 /// Replaces each of the balances that the debits of heights 2 to 12 lead through by a higher one.
 fn raise_balances() -> ReplyFault {

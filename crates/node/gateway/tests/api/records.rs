@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_api::{
-    AccountHistoryProof, AccountHistoryQuery, AccountResponse, Direction, ErrorCode, LockQuery,
-    Problem, ShardHistoryQuery, StatementOrder, StatementResponse, TransactionState, routes,
+    AccountHistoryProof, AccountHistoryQuery, AccountResponse, BatchDetails, BatchTransfer,
+    Direction, ErrorCode, LockQuery, Problem, ShardHistoryQuery, StatementOrder, StatementResponse,
+    TransactionState, routes,
 };
 use basalt_runtime::testing::{OPENING_BALANCE, TestConfig};
-use basalt_types::encoding::decode;
+use basalt_types::encoding::{decode, encode};
 use basalt_types::{
     AccountId, Amount, Height, Operation, Outcome, ProtocolVersion, SecretKey, ShardId,
     TransactionId,
@@ -16,6 +17,7 @@ use basalt_verify::ProofVerifier;
 use borsh::BorshDeserialize;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
+use crate::false_listings::Records;
 use crate::history::{ACCOUNT, get_statement, read_events, request_events};
 use crate::pruned_blocks::prune_blocks;
 use crate::retention::{finalize_debits, get_gap, prune_replicas};
@@ -495,6 +497,43 @@ async fn proves_the_locks_of_a_sender_without_its_other_records() {
             (ErrorCode::NotRetained, 1..=4)
         );
     }
+}
+
+/// Appends to each record a copy of its details, and details that match no credit.
+fn pad_details(reply: Vec<u8>) -> Option<Vec<u8>> {
+    let Ok(Ok(mut records)) = decode::<Result<Records, Problem>>(&reply) else {
+        return Some(reply);
+    };
+    for (_, evidence) in &mut records.0 {
+        evidence.details.extend_from_within(..);
+        let transfers = vec![BatchTransfer::Omitted(Default::default()); 100];
+        evidence.details.push(BatchDetails { transfers });
+    }
+    Some(encode(&Ok::<_, Problem>(records)))
+}
+
+#[tokio::test]
+async fn routing_node_discards_surplus_details_of_a_record() {
+    let mut cluster = build_random_chain(3, 1);
+    let (account, lock_account) =
+        (ACCOUNTS[0], AccountId::from_leaf_index(ShardId(0), u32::MAX, SHARD_COUNT));
+    cluster.finalize_block(&[cluster.ledger.sign_transfer(account, lock_account, 1, 41_000)], &[]);
+    let fetch_proofs = async |node| {
+        let mut pages = Vec::new();
+        for height in 1..=40 {
+            let path = routes::format_account_history_path(account);
+            let path = format!("{path}?from_height={height}&to_height={height}");
+            pages.push(get_binary::<AccountHistoryProof>(&cluster, node, &path).await.unwrap());
+        }
+        let path = format!("{}?from_height=1", routes::format_locks_path(account));
+        (pages, get_binary::<basalt_api::LockHistoryProof>(&cluster, node, &path).await.unwrap())
+    };
+    // Node 0 stores the account, and node 2 does not.
+    let expected = fetch_proofs(0).await;
+    assert_eq!(expected.1.records.len(), 1);
+    cluster.network.lock().reply_faults =
+        (0..cluster.nodes.len()).map(|node| (node, Arc::new(pad_details) as _)).collect();
+    assert!(fetch_proofs(2).await == expected, "the routed proofs differ from the replica's own");
 }
 
 #[tokio::test]
