@@ -55,3 +55,8 @@ members on the reference network, and would leave the fetch path nearly unused i
 A producer copied its witness once for the first payload and once for each growth. The data parts are now slices of one buffer.
 The simulator does not charge for that copy, and we did not time it. Three copies of each part remain outside the transport:
 its encoding at the sender, its decoding at the receiver, and its concatenation in `decode_witness`.
+
+## A test whose overload was no longer one
+
+On seed 3, 80,000/s for 6 s no longer kept the included share below 75%, so `shards_leave_the_two_block_cycle_within_five_seconds_of_a_backlog` failed in its set-up.
+It now continues the same load, for up to 6 s more, until a window of 2 s is below that share. Its other limits are unchanged, and so are the runs of the other seeds.
