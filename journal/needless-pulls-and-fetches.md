@@ -59,4 +59,4 @@ its encoding at the sender, its decoding at the receiver, and its concatenation 
 ## A test whose overload was no longer one
 
 On seed 3, 80,000/s for 6 s no longer kept the included share below 75%, so `shards_leave_the_two_block_cycle_within_five_seconds_of_a_backlog` failed in its set-up.
-It now continues the same load, for up to 6 s more, until a window of 2 s is below that share. Its other limits are unchanged, and so are the runs of the other seeds.
+It now continues the same load for 6 s more in that case, and requires that share of those. Its other limits are unchanged, and so are the runs of the other seeds.

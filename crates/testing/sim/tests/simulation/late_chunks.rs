@@ -526,12 +526,9 @@ fn false_certificate_of_a_backup_does_not_lower_the_budget() -> TestResult {
 fn shards_leave_the_two_block_cycle_within_five_seconds_of_a_backlog() -> TestResult {
     let mut generator =
         LoadGenerator::start(Scenario::from_reference_hosts(get_seed(), 12), 80_000.0)?;
-    // A network that carries this load for longer gets more of it, until it is in the cycle.
-    let (mut share, mut extension_count) = (generator.run_for(6)?.compute_included_share(), 0);
-    while share >= 0.75 {
-        assert!(extension_count < 3, "the included share is {share} under overload");
-        (share, extension_count) =
-            (generator.run_for(2)?.compute_included_share(), extension_count + 1);
+    // A network that carries this load for longer gets more of it, so that it enters the cycle.
+    if generator.run_for(6)?.compute_included_share() >= 0.75 {
+        assert!(generator.run_for(6)?.compute_included_share() < 0.75);
     }
     generator.transfers_per_second = 25_000.0;
     // Without a backlog, a transfer waits for at most one chunk of two blocks and its inclusion.
