@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use basalt_ledger::TransactionRules;
 use basalt_types::{
@@ -80,6 +80,8 @@ pub struct LoadGenerator {
     pending: Vec<PendingTransfer>,
     /// The batch and the scheduled time of each transfer that is only debited.
     uncredited: Vec<(Height, (BatchId, CreditKey), Duration)>,
+    /// The scheduled time and the credit latency of each finished transfer.
+    credited: Vec<(Duration, Duration)>,
 }
 
 /// The measurements of one interval.
@@ -114,6 +116,7 @@ impl LoadGenerator {
             next_nonces: BTreeMap::new(),
             pending: Vec::new(),
             uncredited: Vec::new(),
+            credited: Vec::new(),
         })
     }
 
@@ -127,7 +130,7 @@ impl LoadGenerator {
         let first_index = self.simulation.blocks().len();
         self.simulation.take_traffic();
         self.simulation.take_read_waits();
-        let (mut debit_latencies, mut credit_latencies) = (Vec::new(), Vec::new());
+        let (mut debit_latencies, credited_count) = (Vec::new(), self.credited.len());
         for _ in 0..second_count * STEPS_PER_SECOND {
             self.due_count += total_count / f64::from(STEPS_PER_SECOND);
             while self.due_count >= 1.0 {
@@ -136,14 +139,13 @@ impl LoadGenerator {
             }
             self.simulation.run_for(Duration::from_secs(1) / STEPS_PER_SECOND)?;
             self.poll_transfers(&mut debit_latencies);
-            self.poll_credits(&mut credit_latencies);
+            self.poll_credits();
         }
         let finalized_count = debit_latencies.len() as f64;
         let now = self.simulation.now();
         debit_latencies.extend(self.pending.iter().map(|transfer| now - transfer.scheduled_at));
-        credit_latencies.extend(&debit_latencies[finalized_count as usize..]);
-        credit_latencies
-            .extend(self.uncredited.iter().map(|&(_, _, scheduled_at)| now - scheduled_at));
+        let samples = self.iter_credit_samples().skip(credited_count);
+        let mut credit_latencies = Vec::from_iter(samples.map(|(_, latency)| latency));
         credit_latencies.sort();
         debit_latencies.sort();
         let factor = ratio / f64::from(second_count);
@@ -161,6 +163,23 @@ impl LoadGenerator {
             read_waits: self.simulation.take_read_waits(),
             traffic,
         })
+    }
+
+    /// Iterates over the scheduled time and the credit latency of every transfer so far. Unfinished
+    /// ones come last, with their age.
+    fn iter_credit_samples(&self) -> impl Iterator<Item = (Duration, Duration)> {
+        let pending = self.pending.iter().map(|transfer| transfer.scheduled_at);
+        let unfinished = pending.chain(self.uncredited.iter().map(|&(.., time)| time));
+        let ages = unfinished.map(|time| (time, self.simulation.now() - time));
+        self.credited.iter().copied().chain(ages)
+    }
+
+    /// Returns a percentile of the credit latencies of the transfers that were scheduled in `interval`.
+    pub fn compute_credit_latency(&self, interval: Range<Duration>, percent: usize) -> Duration {
+        let samples = self.iter_credit_samples().filter(|(time, _)| interval.contains(time));
+        let mut latencies = Vec::from_iter(samples.map(|(_, latency)| latency));
+        latencies.sort();
+        get_percentile(&latencies, percent)
     }
 
     fn start_transfer(&mut self, hot_probability: f64) {
@@ -203,7 +222,7 @@ impl LoadGenerator {
         (self.simulation.submit_transaction(node, transaction.clone()), node)
     }
 
-    fn poll_credits(&mut self, credit_latencies: &mut Vec<Duration>) {
+    fn poll_credits(&mut self) {
         self.uncredited.retain(|&(debit_height, (batch, key), scheduled_at)| {
             let record =
                 self.simulation.blocks()[debit_height.0 as usize - 1..].iter().find(|record| {
@@ -213,7 +232,8 @@ impl LoadGenerator {
                                 || chunk.header.counts_batch(batch.destination, debit_height)
                         })
                 });
-            credit_latencies.extend(record.map(|record| record.finalized_at - scheduled_at));
+            self.credited
+                .extend(record.map(|record| (scheduled_at, record.finalized_at - scheduled_at)));
             record.is_none()
         });
     }

@@ -22,6 +22,10 @@ pub enum LoadCase {
     LossyRegions,
     /// A tenth of the hosts lose power.
     PowerLoss,
+    /// Every fourth validator is paused.
+    Pause,
+    /// A fifth of the hosts send everything 300 ms late, and lose 2% of their packets.
+    DelayedHosts,
     /// A fifth of the hosts are slow: by 300 ms of delay, 10% loss, CPU or disk, in rotation.
     Stragglers,
     /// The first region is cut off.
@@ -133,6 +137,21 @@ impl LoadCase {
             Self::PowerLoss => {
                 let nodes = list_host_nodes(&scenario, 9, 10);
                 simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), nodes, duration);
+            }
+            Self::Pause => {
+                simulation.inject_fault(
+                    FaultKind::Pause,
+                    scenario.iter_nodes().step_by(4),
+                    duration,
+                );
+            }
+            Self::DelayedHosts => {
+                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _| {
+                    match scenario.get_host_index(from) % 5 {
+                        0 => (Duration::from_millis(300), 0.02),
+                        _ => (Duration::ZERO, 0.0),
+                    }
+                }));
             }
             Self::RegionLoss | Self::RegionOneWay => {
                 let blocks_inbound = self == Self::RegionLoss;

@@ -1,14 +1,16 @@
 //! The command line's load measurements.
 
 use std::error::Error;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use basalt_genesis::draw_stakes;
 use basalt_sim::{Attack, LoadCase, LoadGenerator, LoadReport, Scenario};
 use serde_json::{Map, Value};
 
-/// The length of the intervals before and after the fault.
-const MARGIN_SECONDS: u32 = 5;
+/// The length of the interval before the fault. The load starts with it.
+const BEFORE_SECONDS: u32 = 5;
+/// The length of the interval after the fault.
+const AFTER_SECONDS: u32 = 8;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Load measurement")]
@@ -34,6 +36,9 @@ pub struct LoadArguments {
     /// Duration of the fault.
     #[arg(long, default_value_t = 15, requires = "case", value_parser = clap::value_parser!(u32).range(1..=3600))]
     seconds: u32,
+    /// Starts the load and the fault this long after a block is final.
+    #[arg(long, default_value_t = 0, requires = "case")]
+    phase_ms: u16,
     /// Adds a coalition with this percentage of the stake to the fault. It crashes unless it attacks.
     #[arg(long, value_name = "PERCENT", requires = "case", value_parser = clap::value_parser!(u8).range(1..=33))]
     coalition: Option<u8>,
@@ -49,9 +54,11 @@ fn log_details(report: &LoadReport) {
     for record in &report.blocks {
         let chunks = || record.finalized.block.body.chunks.iter();
         tracing::warn!(
-            "{:.2?} block {}: {} transactions, {} witness bytes, seats {:?}, times {:?}",
+            "{:.2?} block {} round {} proposer {}: {} transactions, {} witness bytes, seats {:?}, times {:?}",
             record.finalized_at,
             record.head.height(),
+            record.finalized.commit.round.0,
+            record.finalized.block.header.proposer,
             chunks().map(|chunk| chunk.header.transaction_count).sum::<u32>(),
             chunks().map(|chunk| chunk.witness_bytes).sum::<u32>(),
             Vec::from_iter(chunks().map(|chunk| chunk.seat_count)),
@@ -62,6 +69,25 @@ fn log_details(report: &LoadReport) {
     for ((kind, is_crossing), traffic) in &report.traffic {
         tracing::warn!("{kind}, is_crossing {is_crossing}: {traffic:?}");
     }
+}
+
+/// Prints the credit latencies of the transfers that were scheduled in `interval`, and its blocks.
+fn print_interval(generator: &LoadGenerator, name: &str, interval: Range<Duration>) {
+    let compute_seconds =
+        |interval, percent| generator.compute_credit_latency(interval, percent).as_secs_f64();
+    let [p50, p99, max] = [50, 99, 100].map(|percent| compute_seconds(interval.clone(), percent));
+    println!("scheduled {name}: credit p50 {p50:.2} p99 {p99:.2} max {max:.2} s");
+    let second = Duration::from_secs(1);
+    let starts = (0..).map(|index| interval.start + index * second);
+    let latencies = (starts.take_while(|start| interval.contains(start)))
+        .map(|start| format!("{:.1}", compute_seconds(start..start + second, 99)));
+    println!("  p99 of each second: {}", Vec::from_iter(latencies).join(" "));
+    let blocks = generator.simulation.blocks().iter();
+    let counts = blocks.filter(|record| interval.contains(&record.finalized_at)).map(|record| {
+        let round = record.finalized.commit.round.0 as usize;
+        format!("{}{}", record.chunks.len(), "*".repeat(round))
+    });
+    println!("  chunks of each block, * for a failed round: {}", Vec::from_iter(counts).join(" "));
 }
 
 impl LoadArguments {
@@ -81,11 +107,14 @@ impl LoadArguments {
         scenario.config = serde_json::from_value(config)?;
         case.limit_links(&mut scenario);
         let mut generator = LoadGenerator::start(scenario, self.rate.into())?;
+        generator.simulation.run_for(Duration::from_millis(self.phase_ms.into()))?;
         let print_report = |name: &str, report: LoadReport| {
             log_details(&report);
             println!("{name}: {report}");
         };
-        print_report("before", generator.run_for(MARGIN_SECONDS)?);
+        let load_start = generator.simulation.now();
+        print_report("before", generator.run_for(BEFORE_SECONDS)?);
+        let fault_start = generator.simulation.now();
         let duration = Duration::from_secs(self.seconds.into());
         case.start_fault(&mut generator, duration);
         if let Some(stake_percent) = self.coalition {
@@ -103,7 +132,13 @@ impl LoadArguments {
         // Attacks do not end.
         if self.coalition.is_none() {
             generator.simulation.set_interceptor(None);
-            print_report("after", generator.run_for(MARGIN_SECONDS)?);
+            print_report("after", generator.run_for(AFTER_SECONDS)?);
+        }
+        let times = [load_start, fault_start, fault_start + duration, generator.simulation.now()];
+        for (name, pair) in ["before", "during", "after"].into_iter().zip(times.windows(2)) {
+            if pair[0] < pair[1] {
+                print_interval(&generator, name, pair[0]..pair[1]);
+            }
         }
         Ok(())
     }
