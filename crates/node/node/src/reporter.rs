@@ -102,8 +102,12 @@ fn log_event(event: &Event) {
                 debug!(height, chunk_count, hash = %head.hash(), "block finalized");
             }
         }
-        Event::StepReached { step, elapsed } => {
+        Event::ChunkApplied { chunk, .. } => {
+            debug!(height = chunk.header.height.0, step = "chunk_applied", "step reached")
+        }
+        Event::StepReached { height, step, elapsed } => {
             debug!(
+                height = height.0,
                 step = <&str>::from(step),
                 elapsed_ms = elapsed.as_millis() as u64,
                 "step reached"

@@ -111,7 +111,7 @@ impl ProtocolMetrics {
             | Event::ShardOpened { .. } => return,
             Event::ShardClosed { shard } => return self.remove_shard(*shard),
             Event::Status(status) => return self.record_status(status),
-            Event::StepReached { step, elapsed } => {
+            Event::StepReached { step, elapsed, .. } => {
                 let histogram = self.height_step_seconds.get_or_create(&[("step", step.into())]);
                 return histogram.observe(elapsed.as_secs_f64());
             }
@@ -263,8 +263,11 @@ mod tests {
     fn records_steps_with_25_ms_resolution() {
         let mut registry = Registry::default();
         let elapsed = Duration::from_millis(1190);
-        ProtocolMetrics::register(&mut registry)
-            .record_event(&Event::StepReached { step: HeightStep::Finalized, elapsed });
+        ProtocolMetrics::register(&mut registry).record_event(&Event::StepReached {
+            height: basalt_types::Height(1),
+            step: HeightStep::Finalized,
+            elapsed,
+        });
         let counts = ["1.175", "1.2"].map(|bound| {
             let series = format!(r#"height_step_seconds_bucket{{le="{bound}",step="finalized"}}"#);
             find_sample(&registry, &series)

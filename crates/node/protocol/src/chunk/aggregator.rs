@@ -214,7 +214,7 @@ impl Aggregator {
             inbox: None,
         };
         if tally.weight() >= committee.size.quorum.into() {
-            context.report_step(HeightStep::ChunkCertified);
+            context.report_step_at(chunk.header.height, HeightStep::ChunkCertified);
             self.sender = Some(CertificateSender::new(chunk));
         } else {
             self.partial = Some(chunk);

@@ -76,7 +76,7 @@ impl EndorsementWriter {
                     duties.list_aggregators(shard, is_backup),
                     Message::AtHeight(pointer.height, message),
                 );
-                context.report_step(HeightStep::EndorsementSent);
+                context.report_step_at(pointer.height, HeightStep::EndorsementSent);
             }
         }
     }

@@ -79,9 +79,15 @@ impl Context {
                     self.send_chunk_message(height, recipients, message.into())
                 }
                 Output::Ban { peer, reason } => self.ban_peer(peer, reason),
-                Output::FirstPartReceived => self.report_step(HeightStep::FirstPartReceived),
-                Output::WitnessReceived => self.report_step(HeightStep::WitnessReceived),
-                Output::PartRelayed => self.report_step(HeightStep::PartRelayed),
+                Output::FirstPartReceived => {
+                    self.report_step_at(height.height(), HeightStep::FirstPartReceived)
+                }
+                Output::WitnessReceived => {
+                    self.report_step_at(height.height(), HeightStep::WitnessReceived)
+                }
+                Output::PartRelayed => {
+                    self.report_step_at(height.height(), HeightStep::PartRelayed)
+                }
                 Output::PartResent { is_producer } => {
                     self.outbox.report_event(Event::PartResent { is_producer })
                 }

@@ -153,7 +153,7 @@ impl ChunkPipeline {
             }
             ChunkJobResult::WitnessValidated { is_backup, result } => match result {
                 Ok(validated) => {
-                    context.report_step(HeightStep::WitnessValidated);
+                    context.report_step_at(height.height(), HeightStep::WitnessValidated);
                     return Some(validated);
                 }
                 Err(reason) => {

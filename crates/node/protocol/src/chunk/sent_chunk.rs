@@ -84,7 +84,7 @@ impl SentChunk {
         let aggregators = height.duties().list_aggregators(shard, setup.is_backup);
         context.send_chunk_message(height, aggregators, announcement);
         send_batches(context, height, built.deliveries);
-        context.report_step(HeightStep::ChunkBuilt);
+        context.report_step_at(height.height(), HeightStep::ChunkBuilt);
         context.outbox.report_event(Event::ChunkProduced {
             shard,
             witness_bytes,

@@ -361,7 +361,7 @@ impl Simulation {
             self.adversary.set_validators(self.checker.head().validators());
             return Ok(());
         }
-        if let Event::StepReached { step, elapsed } = event {
+        if let Event::StepReached { step, elapsed, .. } = event {
             let total = self.machines[node.as_index()].step_times.entry(step.into()).or_default();
             *total = (total.0 + elapsed, total.1 + 1);
         } else {
