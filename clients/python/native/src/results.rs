@@ -59,7 +59,7 @@ pub fn format_attempt(chain_id: &Hash, signed: &SignedAttempt) -> Value {
         "expiry_height": transaction.expiry_height,
         "created_after": signed.attempt.created_after,
         "transaction_hex": hex::encode(encode(transaction)),
-        "signature_hex": signed.signature,
+        "signature_hex": signed.signatures.find_single().map_or_else(|| hex::encode(encode(&signed.signatures)), |single| single.to_string()),
     });
     if let Some(proof) = signed.key_proof {
         fields["key_proof_hex"] = json!(proof);

@@ -4,7 +4,7 @@ use basalt_api::OperationJson;
 use basalt_client::{Attempt, SignedAttempt};
 use basalt_types::{
     Hash, Height, Nonce, Operation, ProvenKey, PublicKey, Reference, ReplayKey, Signature,
-    SigningDomain, Transaction,
+    Signatures, SigningDomain, Transaction,
     ed25519::build_message,
     encoding::{decode, encode},
 };
@@ -80,9 +80,18 @@ impl AttemptArgument {
         let key_proof = self.key_proof_hex.as_ref().map(|text| parse_text("key_proof_hex", text));
         Ok(SignedAttempt {
             attempt: Attempt { transaction, created_after: Height(self.created_after) },
-            signature: parse_text("signature_hex", &self.signature_hex)?,
+            signatures: parse_signatures(&self.signature_hex)?,
             key_proof: key_proof.transpose()?,
         })
+    }
+}
+
+/// Parses one signature, or the encoding of a list, which never has the length of one.
+fn parse_signatures(text: &str) -> Result<Signatures> {
+    let list = hex::decode(text).ok().and_then(|bytes| decode(&bytes).ok());
+    match list.filter(|list: &Signatures| !list.as_slice().is_empty()) {
+        Some(list) => Ok(list),
+        None => Ok(parse_text::<Signature>("signature_hex", text)?.into()),
     }
 }
 
@@ -195,7 +204,11 @@ impl DraftAttempt {
         }
         let key_proof =
             key_proof.map(|bytes| parse_bytes("proof", bytes)).transpose()?.map(Signature);
-        let signed = SignedAttempt { attempt: self.attempt.clone(), signature, key_proof };
+        let signed = SignedAttempt {
+            attempt: self.attempt.clone(),
+            signatures: signature.into(),
+            key_proof,
+        };
         Ok(format_attempt(&self.chain_id, &signed).to_string())
     }
 }

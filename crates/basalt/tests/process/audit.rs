@@ -24,7 +24,7 @@ async fn start_tampering_proxy(node: &NetworkNode) -> NetworkNode {
             && let Ok(mut chunk) = decode::<Chunk>(&body)
         {
             match chunk.body.transactions.last_mut() {
-                Some(signed) => signed.signature.0[0] ^= 1,
+                Some(signed) => signed.signatures.iter_mut().next().unwrap().0[0] ^= 1,
                 None => chunk.header.state_root.0[0] ^= 1,
             }
             body = encode(&chunk);

@@ -1,8 +1,10 @@
 //! Signed transactions in JSON, and the bodies that submit them.
 
+use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Nonce, Operation, PaymentId, PublicKey,
-    Reference, ReplayKey, Signature, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, KeySignature, MAX_KEY_COUNT,
+    MAX_SIGNER_COUNT, Nonce, Operation, PaymentId, PublicKey, Reference, ReplayKey, Signature,
+    Signatures, SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -81,6 +83,61 @@ impl OperationJson {
     }
 }
 
+/// The signature of one key of a signing account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignatureJson {
+    /// The sender or a co-signer.
+    #[schema(value_type = schema::AccountId)]
+    pub account: AccountId,
+    /// The index of the key among the account's keys.
+    #[serde(default)]
+    pub key_index: u8,
+    /// The signature of the account's digest.
+    #[schema(value_type = schema::Signature)]
+    pub signature: Signature,
+}
+
+impl SignatureJson {
+    /// Describes the signatures of `signed` that belong to one of its signers.
+    pub fn from_signed(signed: &SignedTransaction) -> Vec<Self> {
+        let signers = signed.transaction.list_signers();
+        let describe = |&KeySignature { signer_index, key_index, signature }| {
+            Some(Self { account: *signers.get(usize::from(signer_index))?, key_index, signature })
+        };
+        signed.signatures.as_slice().iter().filter_map(describe).collect()
+    }
+
+    /// Converts `entries`. Fails unless each belongs to another key of a signer of `transaction`.
+    pub fn to_signatures(
+        entries: &[Self],
+        transaction: &Transaction,
+    ) -> Result<Signatures, Problem> {
+        let (signers, mut signatures) = (transaction.list_signers(), Signatures::default());
+        for &Self { account, key_index, signature } in entries {
+            let mut indexes = 0..MAX_SIGNER_COUNT;
+            let detail =
+                match indexes.find(|&index| signers.get(usize::from(index)) == Some(&account)) {
+                    None => format!("account {account} is not a signer of the transaction"),
+                    Some(_) if key_index >= MAX_KEY_COUNT => {
+                        format!("key_index {key_index} must be below {MAX_KEY_COUNT}")
+                    }
+                    Some(signer_index) => {
+                        if signatures
+                            .insert(KeySignature { signer_index, key_index, signature })
+                            .is_none()
+                        {
+                            continue;
+                        }
+                        format!("key_index {key_index} of account {account} has two signatures")
+                    }
+                };
+            return Err(Problem::new(ErrorCode::MalformedRequest, detail));
+        }
+        Ok(signatures)
+    }
+}
+
 /// A signed transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -101,9 +158,13 @@ pub struct TransactionJson {
     pub expiry_height: Height,
     /// What the transaction does.
     pub operation: OperationJson,
-    /// The sender's signature of the transaction hash.
-    #[schema(value_type = schema::Signature)]
-    pub signature: Signature,
+    /// The signature of a sender that has one key and no co-signer. Required unless there are `signatures`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Signature>)]
+    pub signature: Option<Signature>,
+    /// The signatures of every signing account, in any order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signatures: Vec<SignatureJson>,
     /// For `open_account` and `rotate_key`: the new key's proof of possession, which is the part of
     /// its text after the period. Required from protocol version 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -117,13 +178,19 @@ impl TransactionJson {
         let Transaction { from, replay_key, expiry_height, ref operation } = signed.transaction;
         let operation = OperationJson::from_operation(spec, operation);
         let (payment_id, nonce) = (replay_key.get_payment_id(), replay_key.get_nonce());
+        let signature = signed.signatures.find_single();
         Self {
             from,
             payment_id,
             nonce,
             expiry_height,
             operation,
-            signature: signed.signature,
+            signature,
+            signatures: if signature.is_some() {
+                Vec::new()
+            } else {
+                SignatureJson::from_signed(signed)
+            },
             key_proof: None,
         }
     }
@@ -141,7 +208,15 @@ impl TransactionJson {
         };
         let operation = self.operation.to_operation(spec)?;
         let transaction = Transaction { from, replay_key, expiry_height, operation };
-        Ok(SignedTransaction { transaction, signature })
+        let signatures = match (signature, &self.signatures[..]) {
+            (Some(signature), []) => signature.into(),
+            (None, entries @ [_, ..]) => SignatureJson::to_signatures(entries, &transaction)?,
+            _ => {
+                let detail = "a transaction must have exactly one of signature and signatures";
+                return Err(Problem::new(ErrorCode::MalformedRequest, detail));
+            }
+        };
+        Ok(SignedTransaction { transaction, signatures })
     }
 }
 

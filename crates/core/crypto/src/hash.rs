@@ -36,8 +36,12 @@ pub enum HashDomain {
     WitnessManifest = 15,
     AccountLeaf = 16,
     AccountAuthority = 17,
-    /// 101 is reserved for authorities with several keys, and 102 for held totals.
     AccountRecord = 100,
+    /// 102 is reserved for held totals.
+    ExtendedAuthority = 101,
+    CoSignature = 103,
+    KeySet = 104,
+    SigningKeys = 109,
     DerivedKey = 18,
     Proposal = 19,
     PaymentKey = 40,

@@ -43,6 +43,12 @@ impl<Ranges: RangeList> Authority<Ranges> {
         Self { public_key, nonces, last_lock_height: Height(0) }
     }
 
+    /// Returns how many keys must sign, and the keys.
+    #[inline]
+    pub fn get_keys(&self) -> (u8, &[PublicKey]) {
+        (1, std::slice::from_ref(&self.public_key))
+    }
+
     /// Returns a copy with another storage of the nonce ranges.
     pub fn convert_storage<Other: RangeList>(&self) -> Authority<Other> {
         let Self { public_key, ref nonces, last_lock_height } = *self;

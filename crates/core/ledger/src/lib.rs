@@ -13,6 +13,7 @@
 
 mod account;
 mod apply;
+mod authorization;
 pub mod hashing;
 mod nonces;
 mod operations;
@@ -25,6 +26,10 @@ pub use account::{
     hash_leaves, validate_state_root, verify_leaves,
 };
 pub use apply::{AccountMut, AccountStore, apply_posting, apply_record, use_nonce};
+pub use authorization::{
+    SigningKeys, VerifiedTransaction, resolve_signing_keys, verify_signatures,
+    visit_signature_claims,
+};
 pub use nonces::{HeapRanges, InlineRanges, MAX_NONCE_RANGES, NonceError, NonceSet, RangeList};
 pub use operations::{AccountAccess, LOCK_LEAF_INDEX, LedgerView, TransactionRules};
 pub use posting::{Debit, Effect, Posting};
@@ -33,7 +38,7 @@ pub use record::{
     compute_records_root, derive_records,
 };
 pub use validation::{
-    TransactionError, VerifiedTransaction, validate_expiry, validate_sender, validate_transaction,
+    TransactionError, validate_expiry, validate_feature, validate_sender, validate_transaction,
 };
 
 /// Appends the canonical encoding of `value` to `buffer`.

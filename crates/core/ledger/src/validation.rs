@@ -1,21 +1,12 @@
 //! Validity rules of a single transaction.
 
 use basalt_types::{
-    AccountId, ChainSpec, CurrencyId, Hash, Height, PaymentId, PublicKey, SignedTransaction,
+    AccountId, ChainSpec, CurrencyId, Feature, Height, PaymentId, ProtocolVersion, PublicKey,
     Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{NonceError, operations::validate_operation};
-
-/// A transaction whose signature of `hash` is valid under `public_key`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub struct VerifiedTransaction {
-    pub signed: SignedTransaction,
-    pub hash: Hash,
-    pub public_key: PublicKey,
-}
 
 /// A transaction that a chunk must not include.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -51,6 +42,14 @@ pub enum TransactionError {
         "the chain has restarted, and executes only the registrars' transactions below resume_height {resume_height}"
     )]
     Restricted { resume_height: Height },
+    #[error("co-signer {account} does not exist in the sender's shard")]
+    UnknownCoSigner { account: AccountId },
+    #[error("a signature is not valid for the keys of co-signer {account}")]
+    InvalidCoSignature { account: AccountId },
+    #[error("account {account} has {signature_count} signatures, expected exactly {threshold}")]
+    SignatureCount { account: AccountId, signature_count: u8, threshold: u8 },
+    #[error("the transaction requires protocol version {required_version}, which is not active")]
+    InactiveFeature { required_version: u16 },
 }
 
 /// Checks the rules that depend only on `transaction`, the genesis and the known currencies.
@@ -59,6 +58,20 @@ pub fn validate_transaction(
     transaction: &Transaction,
 ) -> Result<(), TransactionError> {
     validate_operation(spec, transaction)
+}
+
+/// Checks that `version` has the `feature` that a transaction needs, if it needs one.
+#[inline]
+pub fn validate_feature(
+    feature: Option<Feature>,
+    version: ProtocolVersion,
+) -> Result<(), TransactionError> {
+    match feature {
+        Some(feature) if !version.has(feature) => Err(TransactionError::InactiveFeature {
+            required_version: feature.get_first_version().into(),
+        }),
+        _ => Ok(()),
+    }
 }
 
 pub(crate) fn validate_key(public_key: PublicKey) -> Result<(), TransactionError> {

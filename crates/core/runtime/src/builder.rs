@@ -23,8 +23,8 @@ use crate::signatures::compute_signature_hints;
 use crate::witness::{apply_proved_chunk, prepend_hints, validate_witness_bytes, write_witness};
 use crate::witness_size::{HASH_BYTES, WitnessSizeCounter, estimate_credit_bytes};
 use crate::{
-    Authority, ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError,
-    ShardState, TransactionError, TransactionRules, VerifiedBatch, VerifiedTransaction,
+    ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError, ShardState,
+    TransactionError, TransactionRules, VerifiedBatch, VerifiedTransaction,
 };
 
 /// Batches leave up to `byte_budget / TRANSACTION_RESERVE_DIVISOR` to transactions, so that a flood
@@ -68,7 +68,7 @@ pub enum BuildError {
 /// mandatory in some block that may include the chunk, or else the oldest available segment, and a due
 /// pruning are always applied and do not reduce the transactions' reserve. The first transaction may
 /// exceed that reserve.
-/// With `has_hints`, it spends 64 bytes per transaction on a
+/// With `has_hints`, it spends 64 bytes per signature on a
 /// [`basalt_types::ed25519::SignatureHint`].
 pub fn build_chunk(
     context: &ChunkContext,
@@ -353,7 +353,14 @@ impl<'a> Selector<'a> {
         let height = self.input.get_last_inclusion_height();
         let (transaction, parameters) = (&candidate.signed.transaction, spec.parameters());
         self.input.validate_transaction(transaction).ok()?;
-        let sender_index = self.state.find_leaf_index(spec, transaction.from)?;
+        let find_authority = |account| self.draft.find_authority(account);
+        if !candidate.is_authorized(find_authority) {
+            return None;
+        }
+        if let Some(nonce) = transaction.replay_key.get_nonce() {
+            let nonces = &find_authority(transaction.from)?.nonces;
+            nonces.validate(nonce, height, parameters.max_expiry_blocks).ok()?;
+        }
         let outcome = transaction.decide_outcome(&self.draft);
         if let Outcome::Declined(reason) = outcome
             && self.is_decline_deferred(transaction, reason)
@@ -366,19 +373,10 @@ impl<'a> Selector<'a> {
         let payment_key = payment_key.filter(|_| has_grants);
         let proof_bytes = payment_key.map_or(Some(0), |key| self.measure_payment(&key))?;
 
-        let changed_authority = self.draft.find_authority(sender_index);
-        let authority = changed_authority.unwrap_or(&self.state.get_leaf(sender_index).authority);
-        if authority.public_key != candidate.public_key {
-            return None;
-        }
-        if let Some(nonce) = transaction.replay_key.get_nonce() {
-            authority.nonces.validate(nonce, height, parameters.max_expiry_blocks).ok()?;
-        }
         let is_selected = has_grants
             && self.size.try_add_transaction(
                 &candidate.signed,
-                sender_index,
-                changed_authority.is_none(),
+                |index| self.draft.has_authority(index),
                 proof_bytes,
                 max_bytes,
             );
@@ -387,7 +385,7 @@ impl<'a> Selector<'a> {
             return None;
         }
 
-        let authority = self.draft.load_authority(sender_index);
+        let authority = self.draft.load_authorities(transaction);
         use_nonce(authority, transaction, height, parameters).expect("the nonce is valid");
         if let Some(key) = payment_key {
             self.payment_keys.insert(key);
@@ -411,11 +409,11 @@ impl<'a> Selector<'a> {
         let (spec, height) = (self.input.spec, self.input.get_last_inclusion_height());
         let transaction = &candidate.signed.transaction;
         let Some(account) = self.state.get_account(spec, transaction.from) else { return true };
-        let Authority { public_key, nonces, .. } = &account.authority;
+        let nonces = &account.authority.nonces;
         let validate_nonce =
             |nonce| nonces.validate(nonce, height, spec.parameters().max_expiry_blocks);
         let nonce = transaction.replay_key.get_nonce().map(validate_nonce);
-        *public_key != candidate.public_key
+        !candidate.is_authorized(|account| self.state.find_authority(spec, account))
             || matches!(nonce, Some(Err(NonceError::Used { .. })))
             || payment_key.is_some_and(|key| self.payments.has_unpacked_record(&key))
             || !matches!(

@@ -1,14 +1,16 @@
 //! The accounts of a shard after what a producer has selected so far, copied on first write.
 
-use basalt_ledger::{AccountMut, AccountStore, HeapRanges, LedgerView};
-use basalt_types::{AccountId, Amount, Balances, CurrencyId, Height};
+use basalt_ledger::{
+    AccountAccess, AccountMut, AccountStore, HeapRanges, LedgerView, TransactionRules,
+};
+use basalt_types::{AccountId, Amount, Balances, CurrencyId, Height, Transaction};
 use foldhash::{HashMap, HashMapExt};
 
 use crate::execution::ChunkInput;
 use crate::{Authority, ChunkContext, ShardState};
 
 struct DraftAccount {
-    /// Present for the sender of a selected transaction.
+    /// Present if a selected transaction accesses it.
     authority: Option<Authority>,
     balances: Balances,
     last_record_height: Height,
@@ -36,13 +38,33 @@ impl<'a> DraftState<'a> {
         Self { context, input, state, accounts, account_count }
     }
 
-    /// Returns the authority of leaf `index` if [`Self::load_authority`] has copied it.
-    pub fn find_authority(&self, index: u32) -> Option<&Authority> {
-        self.accounts.get(&index)?.authority.as_ref()
+    /// Returns whether [`Self::load_authorities`] has copied the authority of leaf `index`.
+    pub fn has_authority(&self, index: u32) -> bool {
+        self.accounts.get(&index).is_some_and(|account| account.authority.is_some())
     }
 
-    /// Returns the draft's copy of the authority of leaf `index`.
-    pub fn load_authority(&mut self, index: u32) -> &mut Authority {
+    /// Returns the current authority of `account`, if it existed in this shard before the chunk.
+    pub fn find_authority(&self, account: AccountId) -> Option<&Authority> {
+        let index = self.input.find_leaf_index(account)?;
+        let changed = self.accounts.get(&index).and_then(|account| account.authority.as_ref());
+        Some(changed.unwrap_or_else(|| &self.state.get_leaf(index).authority))
+    }
+
+    /// Copies the authorities that the authorized `transaction` accesses, and returns its sender's.
+    pub fn load_authorities(&mut self, transaction: &Transaction) -> &mut Authority {
+        transaction.visit_accesses(|access| {
+            if let AccountAccess::CoSigner(account) | AccountAccess::Target(account) = access
+                && let Some(index) = self.input.find_leaf_index(account)
+            {
+                self.load_authority(index);
+            }
+        });
+        self.load_authority(
+            self.input.find_leaf_index(transaction.from).expect("the sender exists"),
+        )
+    }
+
+    fn load_authority(&mut self, index: u32) -> &mut Authority {
         let stored = &self.state.get_leaf(index).authority;
         self.load_account(index).authority.get_or_insert_with(|| stored.clone())
     }

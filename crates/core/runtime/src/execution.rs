@@ -8,8 +8,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{
-    AccountStore, ChunkItems, LedgerView, RecordError, apply_posting, apply_record, use_nonce,
-    validate_sender,
+    AccountStore, ChunkItems, LedgerView, RecordError, apply_posting, apply_record,
+    resolve_signing_keys, use_nonce, validate_feature, validate_sender, visit_signature_claims,
 };
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
@@ -164,6 +164,7 @@ impl<'a> ChunkInput<'a> {
 
     /// Checks the rules of `transaction` that depend on neither an account nor the payment set.
     pub fn validate_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
+        validate_feature(transaction.find_feature(), self.version)?;
         validate_transaction(self.spec, transaction)?;
         for Credit { currency, .. } in transaction.list_credits() {
             if currency.as_index() >= self.spec.genesis().currencies.len()
@@ -255,7 +256,7 @@ pub(crate) struct Execution {
     pub credit_heights: Vec<Height>,
     pub records: Vec<StoredRecord>,
     pub transaction_hashes: Vec<Hash>,
-    /// The unverified signature of each transaction, with the key that its sender had at the time.
+    /// Every signature, unverified, with the key that its account had at the time.
     pub signature_claims: Vec<SignatureClaim>,
     pub outgoing: OutgoingReceipts,
     pub state: PartialState,
@@ -497,20 +498,21 @@ impl Executor<'_> {
         if is_applied { Ok(outcome) } else { Err(ExecutionError::Posting { index }) }
     }
 
-    /// Checks `signed` apart from its signature, which it claims, and uses its nonce.
+    /// Checks `signed` apart from its signatures, which it claims, and uses its nonce.
     fn authorize_transaction(
         &mut self,
-        SignedTransaction { transaction, signature }: &SignedTransaction,
+        signed: &SignedTransaction,
         hash: Hash,
     ) -> Result<(), TransactionError> {
-        let (input, from) = (self.input, transaction.from);
+        let (input, transaction) = (self.input, &signed.transaction);
         input.validate_transaction(transaction)?;
-        let sender =
-            self.store.find_account_mut(from).ok_or(TransactionError::UnknownSender { from })?;
-        let authority = sender.authority.expect("every sender has its authority");
-        let public_key = authority.public_key;
-        let digest = input.spec.get_signing_domain(input.height).compute_transaction_digest(&hash);
-        self.signature_claims.push(SignatureClaim { public_key, digest, signature: *signature });
+        let keys = resolve_signing_keys(signed, |account| self.store.find_authority(account))?;
+        let domain = input.spec.get_signing_domain(input.height);
+        visit_signature_claims(signed, &hash, &keys, domain, |claim| {
+            self.signature_claims.push(claim)
+        });
+        let sender = self.store.find_account_mut(transaction.from).and_then(|one| one.authority);
+        let authority = sender.expect("a resolved sender has its authority");
         let height = input.get_last_inclusion_height();
         Ok(use_nonce(authority, transaction, height, input.spec.parameters())?)
     }

@@ -26,13 +26,13 @@ pub(crate) fn find_leaf_index(
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LeafAccess {
     pub index: u32,
-    pub is_sender: bool,
+    pub has_authority: bool,
 }
 
 /// Returns the existing leaves that `input` names, in index order. The list does not depend on
 /// outcomes, so a validator derives it before it decodes any leaf.
 pub(crate) fn list_leaf_accesses(input: &ChunkInput) -> Vec<LeafAccess> {
-    // The low bit is 0 for a sender, so that deduplication keeps the access as a sender.
+    // The low bit is 0 for an access to the authority, so that deduplication keeps that one.
     let mut keys = Vec::with_capacity(2 * input.transactions.len());
     let build_key = |account, low_bit: u32| Some(input.find_leaf_index(account)? << 1 | low_bit);
     for batch in input.incoming {
@@ -40,7 +40,9 @@ pub(crate) fn list_leaf_accesses(input: &ChunkInput) -> Vec<LeafAccess> {
     }
     for signed in input.transactions {
         signed.transaction.visit_accesses(|access| match access {
-            AccountAccess::Sender(account) => keys.extend(build_key(account, 0)),
+            AccountAccess::Sender(account)
+            | AccountAccess::CoSigner(account)
+            | AccountAccess::Target(account) => keys.extend(build_key(account, 0)),
             AccountAccess::Recipient(account) => keys.extend(build_key(account, 1)),
             // The path of the last leaf has every sibling that appended leaves need.
             AccountAccess::LastAccount => keys.push((input.before.account_count - 1) << 1 | 1),
@@ -48,7 +50,7 @@ pub(crate) fn list_leaf_accesses(input: &ChunkInput) -> Vec<LeafAccess> {
     }
     keys.sort_unstable();
     keys.dedup_by_key(|key| *key >> 1);
-    keys.iter().map(|key| LeafAccess { index: key >> 1, is_sender: key & 1 == 0 }).collect()
+    keys.iter().map(|key| LeafAccess { index: key >> 1, has_authority: key & 1 == 0 }).collect()
 }
 
 /// A touched account.
@@ -68,14 +70,14 @@ pub(crate) struct Leaf {
 pub(crate) struct PartialState {
     /// In index order.
     pub leaves: Vec<Leaf>,
-    /// For each sender and opened account, its position in `leaves`, and its key and nonces.
+    /// For each signer, target and opened account, its position in `leaves`, and its key and nonces.
     pub authorities: Vec<(usize, Authority<InlineRanges>)>,
 }
 
 impl PartialState {
     /// Creates a state with capacity for `accesses`.
     pub fn with_capacity(accesses: &[LeafAccess]) -> Self {
-        let sender_count = accesses.iter().filter(|access| access.is_sender).count();
+        let sender_count = accesses.iter().filter(|access| access.has_authority).count();
         Self {
             leaves: Vec::with_capacity(accesses.len()),
             authorities: Vec::with_capacity(sender_count),
@@ -164,6 +166,12 @@ impl<'a> LeafStore<'a> {
     pub fn find_position(&self, account: AccountId) -> Option<usize> {
         let index = find_leaf_index(self.spec, self.shard, self.account_count, account)?;
         self.positions.get(&index).map(|&position| position as usize)
+    }
+
+    /// Returns the authority of `account`, if the chunk accesses it and it existed before the chunk.
+    #[inline]
+    pub fn find_authority(&self, account: AccountId) -> Option<&Authority<InlineRanges>> {
+        self.state.get_authority(&self.state.leaves[self.find_position(account)?])
     }
 
     /// Adds `credit` of an incoming batch.

@@ -113,6 +113,11 @@ impl ShardState {
         self.find_leaf_index(spec, id).map(|index| self.get_leaf(index))
     }
 
+    /// Returns the authority of [`Self::get_account`].
+    pub fn find_authority(&self, spec: &ChainSpec, id: AccountId) -> Option<&Authority> {
+        self.get_account(spec, id).map(|account| &account.authority)
+    }
+
     /// Like [`Self::get_account`], with the proof against the current state root.
     pub fn prove_account(&self, spec: &ChainSpec, id: AccountId) -> Option<AccountProof> {
         let index = self.find_leaf_index(spec, id)?;
@@ -155,13 +160,13 @@ impl ShardState {
     }
 
     pub(crate) fn extract_leaves(&self, accesses: Vec<LeafAccess>) -> PartialState {
-        let recipients = accesses.iter().filter(|access| !access.is_sender);
+        let recipients = accesses.iter().filter(|access| !access.has_authority);
         let authorities = recipients.map(|access| &self.get_leaf(access.index).authority);
         let mut recipient_hashes = hash_authorities(authorities).into_iter();
         let mut state = PartialState::with_capacity(&accesses);
         for access in accesses {
             let account = self.get_leaf(access.index);
-            let leaf = if access.is_sender {
+            let leaf = if access.has_authority {
                 state.push_account(access.index, account.authority.convert_storage())
             } else {
                 let hash = recipient_hashes.next().expect("each recipient has a hash");

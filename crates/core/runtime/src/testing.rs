@@ -243,7 +243,7 @@ impl TestLedger {
     ) -> Arc<VerifiedTransaction> {
         let hash = transaction.compute_hash(self.spec().chain_id());
         let signed = transaction.sign(self.spec().signing_domain(), key);
-        Arc::new(VerifiedTransaction { signed, hash, public_key: key.get_public_key() })
+        Arc::new(VerifiedTransaction { signed, hash, keys: key.get_public_key().into() })
     }
 
     /// Signs `operation` with the genesis key of `from`.

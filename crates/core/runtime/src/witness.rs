@@ -8,7 +8,7 @@
 //! The notation is that of `docs/ledger.md`:
 //!
 //! ```text
-//! optionally: ff || v(hint count) || (x of R || x of the key) for each transaction
+//! optionally: ff || v(hint count) || (x of R || x of the key) for each signature
 //! 01 || v(height) || v(shard) || v(demand) for each shard
 //! v(batch count) || for each batch, in inbox order:
 //!     v(index in the inbox) || (v(leaf index) || v(currency) || v(amount)) for each credit
@@ -27,7 +27,7 @@
 //! chunk hash
 //! ```
 //!
-//! The touched leaves are the credited accounts, the senders, the existing same-shard recipients,
+//! The touched leaves are the credited accounts, the signers, the existing same-shard recipients,
 //! and the last leaf if the chunk has an opening. The validator derives their indexes, the credit
 //! count of each whole batch, the outcomes and the header. A missing, surplus or altered byte after
 //! the hints makes the witness invalid, as does a size above [`get_max_witness_bytes`].
@@ -35,7 +35,7 @@
 //!
 //! A signature hint is two 32-byte little-endian coordinates. It saves a validator without AVX-512
 //! IFMA two square roots for each signature. A wrong or absent hint is ignored, but more hints than
-//! transactions make the witness invalid.
+//! signatures make the witness invalid.
 
 use std::{cmp::Ordering, convert::identity, io};
 
@@ -73,8 +73,8 @@ pub enum WitnessError {
     Version { version: u8 },
     #[error("inbox index {index} is out of order or not below batch_count {batch_count}")]
     InboxIndex { index: u32, batch_count: usize },
-    #[error("hint_count {hint_count} exceeds transaction_count {transaction_count}")]
-    SurplusHints { hint_count: usize, transaction_count: u32 },
+    #[error("hint_count {hint_count} exceeds signature_count {signature_count}")]
+    SurplusHints { hint_count: usize, signature_count: usize },
     #[error(transparent)]
     Batch(#[from] BatchError),
     #[error("invalid state proof: {0}")]
@@ -301,11 +301,12 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     let credit_demands = demands.collect::<io::Result<Vec<u16>>>()?;
     let (incoming, partial_batch) = reader.read_incoming(shard, &ledger.get_inbox(shard))?;
     let Varint(transaction_count) = reader.read()?;
-    if hints.len() > transaction_count as usize {
-        return Err(WitnessError::SurplusHints { hint_count: hints.len(), transaction_count });
-    }
     let transactions: Vec<SignedTransaction> =
         reader.read_list(transaction_count as usize, identity)?;
+    let signature_count = transactions.iter().map(|one| one.signatures.as_slice().len()).sum();
+    if hints.len() > signature_count {
+        return Err(WitnessError::SurplusHints { hint_count: hints.len(), signature_count });
+    }
 
     let mut input = ChunkInput::new(context, shard, &credit_demands, &incoming, &transactions);
     input.partial_batch = partial_batch;

@@ -150,7 +150,7 @@ impl<'a> WitnessReader<'a> {
     ) -> io::Result<PartialState> {
         let mut state = PartialState::with_capacity(&accesses);
         for access in accesses {
-            let leaf = if access.is_sender {
+            let leaf = if access.has_authority {
                 let (public_key, nonces) = self.read()?;
                 let last_lock_height = record_height.map_or(Ok(Height(0)), |_| self.read())?;
                 state.push_account(access.index, Authority { public_key, nonces, last_lock_height })

@@ -8,6 +8,7 @@ use basalt_types::{
     ChainSpec, Credit, Currency, Feature, Genesis, Height, MAX_ACCOUNTS_PER_SHARD, ProtocolVersion,
     SignedTransaction,
 };
+use smallvec::SmallVec;
 
 use crate::segments::{SEGMENT_CREDITS, count_max_part_bytes};
 use crate::witness::{count_receipt_proof_hashes, pack_credit, pack_pointer};
@@ -58,7 +59,7 @@ pub(crate) struct WitnessSizeCounter<'a> {
     state: &'a ShardState,
     /// The size of everything except the state proof.
     item_bytes: usize,
-    /// The size of the signature hint of one transaction, or 0 without hints.
+    /// The size of the hint of one signature, or 0 without hints.
     hint_bytes: usize,
     /// The execution height, if leaves have record pointers.
     record_height: Option<Height>,
@@ -127,31 +128,37 @@ impl<'a> WitnessSizeCounter<'a> {
     }
 
     /// Adds `signed` if the witness stays within `max_bytes`, and returns whether it did.
+    /// `has_authority` tells whether the witness already has the authority of a leaf index.
     pub fn try_add_transaction(
         &mut self,
         signed: &SignedTransaction,
-        sender_index: u32,
-        is_new_sender: bool,
+        has_authority: impl Fn(u32) -> bool,
         payment_proof_bytes: usize,
         max_bytes: usize,
     ) -> bool {
-        let mut item_bytes = count_encoded_bytes(signed) + self.hint_bytes + payment_proof_bytes;
-        if is_new_sender {
-            // The full authority replaces its hash.
-            let Authority { public_key, nonces, last_lock_height } =
-                &self.state.get_leaf(sender_index).authority;
-            item_bytes += count_encoded_bytes(&(public_key, nonces))
-                + self.record_height.map_or(0, |_| count_encoded_bytes(last_lock_height));
-            item_bytes -= HASH_BYTES;
-        }
-        let (spec, state) = (self.spec, self.state);
-        let indexes =
-            signed.transaction.list_accessed_accounts().filter_map(|access| match access {
-                AccountAccess::Sender(_) => is_new_sender.then_some(sender_index),
-                AccountAccess::Recipient(account) => state.find_leaf_index(spec, account),
-                AccountAccess::LastAccount => Some(state.trie.leaf_count() - 1),
-            });
-        self.try_add_item(item_bytes, indexes, max_bytes)
+        let hint_bytes = self.hint_bytes * signed.signatures.as_slice().len();
+        let mut item_bytes = count_encoded_bytes(signed) + hint_bytes + payment_proof_bytes;
+        let (spec, state, mut indexes) = (self.spec, self.state, SmallVec::<[u32; 2]>::new());
+        signed.transaction.visit_accesses(|access| match access {
+            AccountAccess::Sender(account)
+            | AccountAccess::CoSigner(account)
+            | AccountAccess::Target(account) => {
+                let index = state.find_leaf_index(spec, account);
+                let Some(index) = index.filter(|&index| !has_authority(index)) else { return };
+                // The full authority replaces its hash.
+                let Authority { public_key, nonces, last_lock_height } =
+                    &state.get_leaf(index).authority;
+                item_bytes += count_encoded_bytes(&(public_key, nonces))
+                    + self.record_height.map_or(0, |_| count_encoded_bytes(last_lock_height));
+                item_bytes -= HASH_BYTES;
+                indexes.push(index);
+            }
+            AccountAccess::Recipient(account) => {
+                indexes.extend(state.find_leaf_index(spec, account))
+            }
+            AccountAccess::LastAccount => indexes.push(state.trie.leaf_count() - 1),
+        });
+        self.try_add_item(item_bytes, indexes.into_iter(), max_bytes)
     }
 
     fn try_add_item(

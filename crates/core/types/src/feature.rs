@@ -50,6 +50,8 @@ pub enum Feature {
     DelayedOpenings,
     /// A restart can replace the blocks above a height, and gives signatures a new domain.
     Restarts,
+    /// An account can require several of its keys, and a transaction can have several signatures.
+    KeySets,
     /// The API accepts a new key only with its proof of possession.
     KeyProofs,
 }
@@ -78,6 +80,7 @@ impl Feature {
             | Self::AccountRecords
             | Self::DelayedOpenings
             | Self::Restarts
+            | Self::KeySets
             | Self::KeyProofs => ProtocolVersion::V5,
         }
     }

@@ -22,6 +22,7 @@ mod genesis;
 mod history;
 mod ids;
 mod inbox;
+mod key_set;
 mod late;
 mod payment_id;
 mod placement;
@@ -31,6 +32,7 @@ mod redaction;
 mod restart;
 mod rules;
 mod same_block;
+mod signatures;
 mod signing_domain;
 mod slice;
 mod transaction;
@@ -74,6 +76,7 @@ pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
 pub use inbox::{CountedBatch, InboxSummary, ShardLeaf, compute_inbox_root};
+pub use key_set::{KeySet, KeySetError};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use placement::{Placement, Readiness, ShardPlacement};
@@ -91,6 +94,7 @@ pub use restart::{
 };
 pub use rules::{ChainPosition, ProtocolRules, ProtocolVersion, UnsupportedVersion};
 pub use same_block::{CreditedSources, DroppedCredits, SameBlockCredits};
+pub use signatures::{KeySignature, MAX_KEY_COUNT, MAX_SIGNER_COUNT, Signatures};
 pub use signing_domain::SigningDomain;
 pub use slice::{SliceCertificate, SliceId};
 pub use transaction::{

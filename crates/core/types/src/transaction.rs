@@ -7,9 +7,9 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, CurrencyId, Hash, HashDomain, Height, Nonce, ParseError, PaymentId,
-    PublicKey, ReplayKey, SecretKey, Signature, SigningDomain, encoding::build_invalid_data,
-    ids::parse_hex,
+    AccountId, Amount, CurrencyId, Feature, Hash, HashDomain, Height, Nonce, ParseError, PaymentId,
+    PublicKey, ReplayKey, SecretKey, Signature, Signatures, SigningDomain,
+    encoding::build_invalid_data, ids::parse_hex,
 };
 
 /// Maximum length of a [`Reference`] in UTF-8 bytes.
@@ -97,24 +97,49 @@ pub struct Transaction {
 
 /// Precedes a payment id, in the position of the operation's tag. The nonce field is then 0.
 const PAYMENT_ID_TAG: u8 = 0x80;
+/// Precedes any other tag of a signed transaction whose [`Signatures`] are not a single one.
+const SIGNATURES_TAG: u8 = 0x82;
+
+/// The sender, the nonce field, the expiry height and the first tag.
+type Prefix = (AccountId, Nonce, Height, u8);
 
 impl BorshSerialize for Transaction {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let nonce = self.replay_key.get_nonce().unwrap_or_default();
-        BorshSerialize::serialize(&(self.from, nonce, self.expiry_height), writer)?;
-        if let ReplayKey::Payment(payment_id) = self.replay_key {
-            BorshSerialize::serialize(&(PAYMENT_ID_TAG, payment_id), writer)?;
-        }
-        self.operation.serialize(writer)
+        self.write_fields(false, writer)
     }
 }
 
 impl BorshDeserialize for Transaction {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (from, nonce, expiry_height, mut tag) =
-            <(_, Nonce, _, u8)>::deserialize_reader(reader)?;
+        Self::read_after_prefix(Prefix::deserialize_reader(reader)?, reader)
+    }
+}
+
+impl Transaction {
+    #[inline]
+    fn write_fields<W: io::Write>(
+        &self,
+        has_signatures_tag: bool,
+        writer: &mut W,
+    ) -> io::Result<()> {
+        let nonce = self.replay_key.get_nonce().unwrap_or_default();
+        BorshSerialize::serialize(&(self.from, nonce, self.expiry_height), writer)?;
+        if has_signatures_tag {
+            writer.write_all(&[SIGNATURES_TAG])?;
+        }
+        if let ReplayKey::Payment(payment_id) = self.replay_key {
+            BorshSerialize::serialize(&(PAYMENT_ID_TAG, payment_id), writer)?;
+        }
+        self.operation.serialize(writer)
+    }
+
+    #[inline]
+    fn read_after_prefix<R: io::Read>(
+        (from, nonce, expiry_height, mut tag): Prefix,
+        reader: &mut R,
+    ) -> io::Result<Self> {
         let mut replay_key = ReplayKey::Nonce(nonce);
         if (nonce, tag) == (Nonce(0), PAYMENT_ID_TAG) {
             replay_key = PaymentId::deserialize_reader(reader)?.into();
@@ -123,9 +148,27 @@ impl BorshDeserialize for Transaction {
         let operation = <Operation as borsh::de::EnumExt>::deserialize_variant(reader, tag)?;
         Ok(Self { from, replay_key, expiry_height, operation })
     }
-}
 
-impl Transaction {
+    /// Returns the digest that the keys of the account `signer` sign, given the transaction's `hash`.
+    /// That of a co-signer names its account, because several accounts can have one key.
+    #[inline]
+    pub fn compute_digest(&self, domain: &SigningDomain, hash: &Hash, signer: AccountId) -> Hash {
+        if signer == self.from {
+            return domain.compute_transaction_digest(hash);
+        }
+        Hash::from_value(HashDomain::CoSignature, &(domain, hash, signer))
+    }
+
+    /// Returns the rule that introduced the operation, unless every version has it.
+    #[inline]
+    pub fn find_feature(&self) -> Option<Feature> {
+        match self.operation {
+            Operation::Transfer { .. }
+            | Operation::OpenAccount { .. }
+            | Operation::RotateKey { .. } => None,
+        }
+    }
+
     /// Returns the hash that identifies the transaction in every incarnation of `chain_id`.
     pub fn compute_hash(&self, chain_id: &Hash) -> Hash {
         Hash::from_value(HashDomain::Transaction, &(chain_id, self))
@@ -140,17 +183,52 @@ impl Transaction {
     /// Signs the transaction for the incarnation of `domain`.
     pub fn sign(self, domain: &SigningDomain, secret_key: &SecretKey) -> SignedTransaction {
         let hash = self.compute_hash(domain.chain_id());
-        let signature = secret_key.sign(&domain.compute_transaction_digest(&hash));
-        SignedTransaction { transaction: self, signature }
+        let signature = secret_key.sign(&self.compute_digest(domain, &hash, self.from));
+        SignedTransaction { transaction: self, signatures: signature.into() }
     }
 }
 
-/// A transaction with its sender's signature.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// A transaction with the signatures of its sender and of any co-signers.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs)]
 pub struct SignedTransaction {
     pub transaction: Transaction,
-    pub signature: Signature,
+    pub signatures: Signatures,
+}
+
+impl BorshSerialize for SignedTransaction {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let single = self.signatures.find_single();
+        self.transaction.write_fields(single.is_none(), writer)?;
+        match single {
+            Some(signature) => BorshSerialize::serialize(&signature, writer),
+            None => self.signatures.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for SignedTransaction {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut prefix = Prefix::deserialize_reader(reader)?;
+        let is_single = prefix.3 != SIGNATURES_TAG;
+        if !is_single {
+            prefix.3 = u8::deserialize_reader(reader)?;
+        }
+        let transaction = Transaction::read_after_prefix(prefix, reader)?;
+        if is_single {
+            return Ok(Self {
+                transaction,
+                signatures: Signature::deserialize_reader(reader)?.into(),
+            });
+        }
+        let signatures = Signatures::deserialize_reader(reader)?;
+        if signatures.find_single().is_some() {
+            return Err(build_invalid_data("a single signature must not have a list's encoding"));
+        }
+        Ok(Self { transaction, signatures })
+    }
 }
 
 /// Identifies a transaction. The sender routes a lookup to its shard, and the expiry height bounds
@@ -286,6 +364,45 @@ mod tests {
         assert_eq!(decode(&bytes), Ok(transaction));
         bytes[1] = 1;
         assert!(decode::<Transaction>(&bytes).is_err());
+    }
+
+    #[test]
+    fn gives_each_list_of_signatures_one_encoding() {
+        let sign = |indexes: &[(u8, u8)]| {
+            let entries = indexes.iter().map(|&(signer_index, key_index)| crate::KeySignature {
+                signer_index,
+                key_index,
+                signature: Signature([0xee; 64]),
+            });
+            SignedTransaction { transaction: build_transfer(), signatures: entries.collect() }
+        };
+        let (prefix, suffix, signature) = ("01078001", "00ac020205026869", "ee".repeat(64));
+        let cases = [
+            (sign(&[(0, 0)]), format!("{prefix}{suffix}{signature}")),
+            (sign(&[(0, 7)]), format!("{prefix}82{suffix}0180{signature}")),
+            (
+                sign(&[(2, 0), (0, 2), (0, 0)]),
+                format!("{prefix}82{suffix}0305{signature}{signature}0001{signature}"),
+            ),
+        ];
+        for (signed, text) in cases {
+            assert_eq!(hex::encode(encode(&signed)), text);
+            assert_eq!(decode(&encode(&signed)), Ok(signed));
+        }
+        let surplus = format!("12{}01{signature}", "00".repeat(17));
+        for list in [format!("0101{signature}"), format!("0201{signature}00"), surplus] {
+            let bytes = hex::decode(format!("{prefix}82{suffix}{list}")).unwrap();
+            assert!(decode::<SignedTransaction>(&bytes).is_err(), "{list}");
+        }
+    }
+
+    #[test]
+    fn binds_a_co_signature_to_its_account() {
+        let (domain, hash) = (SigningDomain::from_chain_id(Hash([1; 32])), Hash([2; 32]));
+        let [sender, first, second] =
+            [1, 2, 3].map(|id| build_transfer().compute_digest(&domain, &hash, AccountId(id)));
+        assert_eq!(sender, hash);
+        assert!(first != sender && second != sender && first != second);
     }
 
     #[test]

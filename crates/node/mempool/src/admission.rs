@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_ledger::{Debit, TransactionRules, validate_sender};
+use basalt_ledger::{Debit, TransactionRules, resolve_signing_keys, validate_sender};
 use basalt_runtime::{
     MAX_NONCE_RANGES, NonceError, NonceSet, PaymentRecord, PaymentSetError, ProofEstimate,
     ShardState, TransactionError, VerifiedTransaction, validate_expiry, validate_payment_time,
@@ -52,6 +52,7 @@ impl AdmissionError {
                     TransactionError::Nonce(NonceError::TooManyGaps { .. })
                         | TransactionError::PaymentTooEarly { .. }
                         | TransactionError::Restricted { .. }
+                        | TransactionError::InactiveFeature { .. }
                 )
             }
             _ => true,
@@ -62,7 +63,7 @@ impl AdmissionError {
 /// A transaction with what the pool needs to know about its sender.
 #[derive(Clone, Debug)]
 pub struct CheckedTransaction {
-    /// Its signature is valid once it has left its [`CheckedBatch`].
+    /// Its signatures are valid once it has left its [`CheckedBatch`].
     pub transaction: Arc<VerifiedTransaction>,
     /// The witness bytes of the transaction and its payment id's proof, without the leaves of its accounts.
     pub witness_bytes: usize,
@@ -119,16 +120,13 @@ pub fn check_transactions(
                     .map_or(Amount(0), |debited| debited.balances.get_unmasked(spec, id, currency))
             });
         let hash = signed.transaction.compute_hash(spec.chain_id());
+        let keys = resolve_signing_keys(&signed, |id| state.find_authority(spec, id))?;
         Ok(CheckedTransaction {
             witness_bytes: count_encoded_bytes(&signed) + proof.count_bytes(0),
             proof,
             leaf_bytes: *leaf_sizes.entry(from).or_insert_with(|| count_encoded_bytes(account)),
             balances: balances.collect(),
-            transaction: Arc::new(VerifiedTransaction {
-                signed,
-                hash,
-                public_key: account.public_key(),
-            }),
+            transaction: Arc::new(VerifiedTransaction { signed, hash, keys }),
         })
     };
     let results = transactions.into_iter().map(check_transaction).collect();

@@ -2,9 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use basalt_ledger::validate_feature;
 use basalt_runtime::{TransactionError, VerifiedTransaction};
 use basalt_types::ed25519::{SignatureClaim, find_invalid_indexes, verify_batch};
-use basalt_types::{Height, SigningDomain};
+use basalt_types::{Height, ProtocolVersion, SigningDomain};
 
 use crate::{AdmissionError, CheckedTransaction};
 
@@ -33,7 +34,7 @@ impl CheckedBatch {
         Self { results, unverified_indexes, chunk_height, domain }
     }
 
-    /// Returns the number of signatures that remain to be verified.
+    /// Returns the number of transactions that remain to be verified.
     pub fn count_unverified(&self) -> usize {
         self.unverified_indexes.len()
     }
@@ -51,10 +52,18 @@ impl CheckedBatch {
         });
     }
 
-    /// Refuses the transactions whose sender's key differs from that in `public_keys`.
+    /// Refuses the transactions that need a later protocol version than `version`.
+    pub fn require_version(&mut self, version: ProtocolVersion) {
+        self.filter_unverified(|_, checked| {
+            validate_feature(checked.transaction.signed.transaction.find_feature(), version)?;
+            Ok(true)
+        });
+    }
+
+    /// Refuses the transactions whose keys have another fingerprint than that in `public_keys`.
     pub fn require_keys(&mut self, public_keys: &[basalt_types::PublicKey]) {
         self.filter_unverified(|index, checked| {
-            let is_equal = checked.transaction.public_key == public_keys[index];
+            let is_equal = checked.transaction.keys.compute_fingerprint() == public_keys[index];
             is_equal.then_some(true).ok_or(TransactionError::InvalidSignature.into())
         });
     }
@@ -69,23 +78,23 @@ impl CheckedBatch {
     /// Verifies signatures up to the first group that has an invalid one, without searching it.
     pub fn verify_valid_prefix(&mut self) {
         let mut group_count = FIRST_GROUP_COUNT;
-        while let claims = self.list_claims(group_count)
-            && !claims.is_empty()
+        while let (claims, positions) = self.list_claims(group_count)
+            && let Some(&last_position) = positions.last()
             && verify_batch(&claims)
         {
-            self.unverified_indexes.drain(..claims.len());
+            self.unverified_indexes.drain(..=last_position);
             group_count *= 4;
         }
     }
 
     /// Decides the next `max_count` signatures. Finding the invalid ones takes a bisection.
     pub fn verify_next(&mut self, max_count: usize) {
-        let claims = self.list_claims(max_count);
+        let (claims, positions) = self.list_claims(max_count);
         for claim_index in find_invalid_indexes(&claims, &verify_batch) {
-            self.results[self.unverified_indexes[claim_index]] =
+            self.results[self.unverified_indexes[positions[claim_index]]] =
                 Err(TransactionError::InvalidSignature.into());
         }
-        self.unverified_indexes.drain(..claims.len());
+        self.unverified_indexes.drain(..positions.last().map_or(0, |position| position + 1));
     }
 
     /// Returns the result of each transaction, in order. Unverified ones are refused retryably.
@@ -100,13 +109,18 @@ impl CheckedBatch {
         self.into_results().into_iter().map(|result| Ok(result?.transaction)).collect()
     }
 
-    fn list_claims(&self, max_count: usize) -> Vec<SignatureClaim> {
-        let indexes = self.unverified_indexes.iter().take(max_count);
-        let claims = indexes.flat_map(|&index| &self.results[index]).map(|checked| {
-            let VerifiedTransaction { ref signed, hash, public_key } = *checked.transaction;
-            let digest = self.domain.compute_transaction_digest(&hash);
-            SignatureClaim { public_key, digest, signature: signed.signature }
-        });
-        claims.collect()
+    /// Returns the claims of the next transactions until they reach `max_count`, and for each claim
+    /// the position of its transaction in `unverified_indexes`.
+    fn list_claims(&self, max_count: usize) -> (Vec<SignatureClaim>, Vec<usize>) {
+        let (mut claims, mut positions) = (Vec::new(), Vec::new());
+        let unverified = self.unverified_indexes.iter().flat_map(|&index| &self.results[index]);
+        for (position, checked) in unverified.enumerate() {
+            if claims.len() >= max_count {
+                break;
+            }
+            checked.transaction.visit_claims(&self.domain, |claim| claims.push(claim));
+            positions.resize(claims.len(), position);
+        }
+        (claims, positions)
     }
 }

@@ -160,7 +160,7 @@ impl Mempool {
     ) -> Result<(), AdmissionError> {
         let hash = checked.transaction.hash;
         if let Some(pooled) = self.find_entry(&hash) {
-            if pooled.transaction.public_key != checked.transaction.public_key {
+            if pooled.transaction.keys != checked.transaction.keys {
                 pooled.transaction = checked.transaction;
             }
             return Ok(());
@@ -325,7 +325,7 @@ impl Mempool {
             let mut nonces = account.authority.nonces.clone();
             let unusable = self.queues[&from].iter().filter(|entry| {
                 let insert_nonce = |nonce| nonces.insert(nonce, height, max_expiry_blocks);
-                entry.transaction.public_key != account.public_key()
+                !entry.transaction.is_authorized(|id| state.find_authority(&self.spec, id))
                     || matches!(
                         entry.key.0.map(insert_nonce),
                         Some(Err(NonceError::TooManyGaps { .. }))

@@ -98,7 +98,7 @@ impl Client {
         sender: &Sender,
         attempts: &[Attempt],
     ) -> Result<(), ClientError> {
-        let (own_key, mut suspensions) = (sender.signer.get_public_key(), BTreeMap::new());
+        let (own_key, mut suspensions) = (sender.public_key, BTreeMap::new());
         for transaction in attempts.iter().map(|attempt| &attempt.transaction) {
             let (from, operation) = (transaction.from, &transaction.operation);
             if !may_be_suspended(&self.spec, operation) || find_new_key(operation) == Some(own_key)

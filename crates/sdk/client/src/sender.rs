@@ -13,7 +13,7 @@ use basalt_api::{
 };
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Block, Feature, Height, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProvenKey,
+    AccountId, Block, Feature, Height, KeySet, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProvenKey,
     PublicKey, ReplayKey, ShardId, Signature, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,17 +32,21 @@ const MAX_CLOCK_LEAD_MS: u64 = 5000;
 /// [`KeyChecks`] forgets all accounts when it has this many.
 const MAX_CHECKED_KEYS: usize = 65_536;
 
-/// An account with its signing key. Any number of tasks and processes may send from one account.
+/// An account with its signing keys. Any number of tasks and processes may send from one account.
 #[derive(Clone)]
 pub struct Sender {
     account: AccountId,
-    pub(crate) signer: Arc<dyn Signer>,
+    /// The account's `public_key` if `signers` belong to it.
+    pub(crate) public_key: PublicKey,
+    /// Each with its `key_index`.
+    pub(crate) signers: Arc<[(u8, Arc<dyn Signer>)]>,
+    pub(crate) cosigners: Arc<[Sender]>,
     key_proofs: Arc<HashMap<PublicKey, Signature>>,
 }
 
 impl fmt::Debug for Sender {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Sender({}, public_key={})", self.account, self.signer.get_public_key())
+        write!(formatter, "Sender({}, public_key={})", self.account, self.public_key)
     }
 }
 
@@ -57,8 +61,7 @@ pub(crate) struct KeyChecks {
 
 impl KeyChecks {
     fn start_check(&self, sender: &Sender, interval: Duration) -> bool {
-        let is_known =
-            self.keys.lock().get(&sender.account) == Some(&sender.signer.get_public_key());
+        let is_known = self.keys.lock().get(&sender.account) == Some(&sender.public_key);
         let mut repeated_at = self.repeated_at.lock();
         let is_due = !is_known || repeated_at.is_none_or(|time| time.elapsed() >= interval);
         // Concurrent payments do not wait for the repeated check of a key that was right.
@@ -73,7 +76,7 @@ impl KeyChecks {
         if keys.len() >= MAX_CHECKED_KEYS {
             keys.clear();
         }
-        keys.insert(sender.account, sender.signer.get_public_key());
+        keys.insert(sender.account, sender.public_key);
     }
 
     /// Makes the next payment of `account` read it before signing.
@@ -95,7 +98,46 @@ pub struct Attempt {
 impl Sender {
     /// Creates a sender. `signer` is a [`basalt_types::SecretKey`] or any other [`Signer`].
     pub fn new(account: AccountId, signer: impl Signer + 'static) -> Self {
-        Self { account, signer: Arc::new(signer), key_proofs: Arc::default() }
+        let keys = KeySet::from(signer.get_public_key());
+        Self::from_key_set(account, &keys, [Arc::new(signer) as Arc<dyn Signer>])
+            .expect("the set has exactly that key")
+    }
+
+    /// Creates the sender of an account with several `keys`. It signs with the first `signers` that
+    /// reach the threshold, and fails if there are too few or one is not in the set.
+    pub fn from_key_set(
+        account: AccountId,
+        keys: &KeySet,
+        signers: impl IntoIterator<Item = Arc<dyn Signer>>,
+    ) -> Result<Self, Rejection> {
+        let (mut indexed, threshold) = (Vec::<(u8, Arc<dyn Signer>)>::new(), keys.threshold());
+        for signer in signers {
+            let public_key = signer.get_public_key();
+            let wrong_key =
+                Rejection::WrongKey { account, public_key, expected: keys.compute_id() };
+            let key_index = keys.find_key_index(public_key).ok_or(wrong_key)?;
+            if indexed.len() < threshold.into() && indexed.iter().all(|other| other.0 != key_index)
+            {
+                indexed.push((key_index, signer));
+            }
+        }
+        if indexed.len() < threshold.into() {
+            return Err(Rejection::TooFewKeys { account, key_count: indexed.len(), threshold });
+        }
+        let (cosigners, key_proofs) = Default::default();
+        Ok(Self {
+            account,
+            public_key: keys.compute_id(),
+            signers: indexed.into(),
+            cosigners,
+            key_proofs,
+        })
+    }
+
+    /// Returns a copy that also signs for each of `cosigners` that a transaction debits. A co-signer
+    /// whose keys are elsewhere uses [`Client::cosign_attempt`].
+    pub fn with_cosigners(&self, cosigners: impl IntoIterator<Item = Sender>) -> Self {
+        Self { cosigners: cosigners.into_iter().collect(), ..self.clone() }
     }
 
     /// Returns a copy that can open accounts with `keys`, or rotate to one of them. It cannot with any other.
@@ -124,7 +166,7 @@ impl Sender {
     fn check_account(&self, state: Option<AccountResponse>) -> Result<AccountResponse, Rejection> {
         let account = self.account;
         let state = state.ok_or(Rejection::UnknownSender { account })?;
-        let (public_key, expected) = (self.signer.get_public_key(), state.public_key);
+        let (public_key, expected) = (self.public_key, state.public_key);
         if public_key != expected {
             return Err(Rejection::WrongKey { account, public_key, expected });
         }

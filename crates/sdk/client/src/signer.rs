@@ -3,8 +3,10 @@
 use std::{error::Error, num::NonZero, sync::Arc, thread};
 
 use basalt_api::{TransactionJson, requires_key_proofs};
+use basalt_runtime::TransactionRules;
 use basalt_types::{
-    ChainSpec, Hash, ProvenKey, PublicKey, SecretKey, Signature, SignedTransaction, Transaction,
+    AccountId, ChainSpec, Hash, KeySignature, MAX_SIGNER_COUNT, ProvenKey, PublicKey, SecretKey,
+    Signature, Signatures, SignedTransaction, Transaction,
     ed25519::{SignatureClaim, build_message, verify_batch},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -80,7 +82,8 @@ pub async fn prove_key(signer: &(impl Signer + ?Sized)) -> Result<ProvenKey, Cli
 #[allow(missing_docs)]
 pub struct SignedAttempt {
     pub attempt: Attempt,
-    pub signature: Signature,
+    /// Complete once every co-signer has added its own.
+    pub signatures: Signatures,
     /// The proof of possession of the key that the operation gives to an account.
     pub key_proof: Option<Signature>,
 }
@@ -88,7 +91,7 @@ pub struct SignedAttempt {
 impl SignedAttempt {
     pub(crate) fn to_signed_transaction(&self) -> SignedTransaction {
         let transaction = self.attempt.transaction.clone();
-        SignedTransaction { transaction, signature: self.signature }
+        SignedTransaction { transaction, signatures: self.signatures.clone() }
     }
 
     pub(crate) fn to_json(&self, spec: &ChainSpec) -> TransactionJson {
@@ -120,30 +123,95 @@ async fn map_slices<T: Clone + Send + 'static, U: Send + 'static>(
 }
 
 impl Client {
-    /// Returns the digest that the sender of `transaction` signs.
-    pub(crate) fn compute_signed_digest(&self, transaction: &Transaction) -> Hash {
+    /// Returns the digest that the keys of the account `signer` sign for `transaction`.
+    pub(crate) fn compute_signed_digest(
+        &self,
+        transaction: &Transaction,
+        signer: AccountId,
+    ) -> Hash {
         let hash = transaction.compute_hash(self.spec.chain_id());
-        self.spec.signing_domain().compute_transaction_digest(&hash)
+        transaction.compute_digest(self.spec.signing_domain(), &hash, signer)
     }
 
-    /// Signs `attempts` with one call of the sender's [`Signer`], and verifies the signatures.
-    /// It asks a node only about an opening after a restart of the chain.
+    /// Signs `attempts` with one call of each [`Signer`] of the sender and of its co-signers, and
+    /// verifies the signatures. It asks a node only about an opening after a restart of the chain.
     pub async fn sign_attempts(
         &self,
         sender: &Sender,
         attempts: Vec<Attempt>,
     ) -> Result<Vec<SignedAttempt>, ClientError> {
-        if attempts.is_empty() {
-            return Ok(Vec::new());
-        }
-        let transactions = attempts.iter().map(|attempt| &attempt.transaction);
-        let key_proofs = transactions.clone().map(|one| sender.find_key_proof(&one.operation));
+        let key_proofs =
+            attempts.iter().map(|one| sender.find_key_proof(&one.transaction.operation));
         let key_proofs = key_proofs.collect::<Result<Vec<_>, _>>()?;
         self.check_openings(sender, &attempts).await?;
-        let digests = Vec::from_iter(transactions.map(|one| self.compute_signed_digest(one)));
+        let mut signed =
+            Vec::from_iter(attempts.into_iter().zip(key_proofs).map(|(attempt, key_proof)| {
+                SignedAttempt { attempt, signatures: Signatures::default(), key_proof }
+            }));
+        self.add_signatures(sender, &mut signed, |_| Some(0)).await?;
+        for cosigner in sender.cosigners.iter() {
+            let find_index = |transaction: &_| find_cosigner_index(transaction, cosigner.account());
+            self.add_signatures(cosigner, &mut signed, find_index).await?;
+        }
+        Ok(signed)
+    }
+
+    /// Adds the signatures of `cosigner`, an account other than the sender that the attempt debits.
+    ///
+    /// A co-signer has no replay protection of its own. It must check every term, and may sign another
+    /// attempt for the same order only with the same sender and payment id.
+    pub async fn cosign_attempt(
+        &self,
+        cosigner: &Sender,
+        mut signed: SignedAttempt,
+    ) -> Result<SignedAttempt, ClientError> {
+        let account = cosigner.account();
+        let index = find_cosigner_index(&signed.attempt.transaction, account).ok_or_else(|| {
+            Rejection::InvalidOperation(format!(
+                "account {account} is not a co-signer of the attempt"
+            ))
+        })?;
+        self.add_signatures(cosigner, std::slice::from_mut(&mut signed), |_| Some(index)).await?;
+        Ok(signed)
+    }
+
+    /// Signs with the keys of `party` each of `attempts` for which `find_signer_index` has a result.
+    async fn add_signatures(
+        &self,
+        party: &Sender,
+        attempts: &mut [SignedAttempt],
+        find_signer_index: impl Fn(&Transaction) -> Option<u8>,
+    ) -> Result<(), ClientError> {
+        let (mut targets, mut digests) = (Vec::new(), Vec::new());
+        for SignedAttempt { attempt: Attempt { transaction, .. }, signatures, .. } in attempts {
+            let Some(signer_index) = find_signer_index(transaction) else { continue };
+            // The sender of an opening can be another registrar account with the same keys.
+            let account = if signer_index == 0 { transaction.from } else { party.account() };
+            digests.push(self.compute_signed_digest(transaction, account));
+            targets.push((signer_index, signatures));
+        }
+        for &(key_index, ref signer) in party.signers.iter().filter(|_| !digests.is_empty()) {
+            let results = self.sign_digests(signer.as_ref(), &digests).await?;
+            for ((signer_index, signatures), signature) in targets.iter_mut().zip(results) {
+                signatures.insert(KeySignature {
+                    signer_index: *signer_index,
+                    key_index,
+                    signature,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the verified signature of each of `digests`, from one call of `signer`.
+    async fn sign_digests(
+        &self,
+        signer: &dyn Signer,
+        digests: &[Hash],
+    ) -> Result<Vec<Signature>, ClientError> {
         let messages = Vec::from_iter(digests.iter().map(build_message));
         let deadline = compute_deadline(self.options.transaction_timeout);
-        let signatures = timeout_at(deadline, sender.signer.sign_messages(&messages))
+        let signatures = timeout_at(deadline, signer.sign_messages(&messages))
             .await
             .unwrap_or_else(|_| Err("no signature before the timeout".into()))
             .map_err(ClientError::Signer)?;
@@ -152,19 +220,18 @@ impl Client {
                 format!("signature count is {}, expected {}", signatures.len(), messages.len());
             return Err(ClientError::Signer(cause.into()));
         }
-        let public_key = sender.signer.get_public_key();
-        let build_claim = |(digest, &signature)| SignatureClaim { public_key, digest, signature };
-        let claims = Vec::from_iter(digests.into_iter().zip(&signatures).map(build_claim));
+        let public_key = signer.get_public_key();
+        let build_claim = |(&digest, &signature)| SignatureClaim { public_key, digest, signature };
+        let claims = Vec::from_iter(digests.iter().zip(&signatures).map(build_claim));
         if map_slices(&claims, verify_batch).await.contains(&false) {
             return Err(Rejection::InvalidSignature { public_key }.into());
         }
-        let pairs = attempts.into_iter().zip(signatures).zip(key_proofs);
-        Ok(pairs
-            .map(|((attempt, signature), key_proof)| SignedAttempt {
-                attempt,
-                signature,
-                key_proof,
-            })
-            .collect())
+        Ok(signatures)
     }
+}
+
+/// Returns the `signer_index` of `account`, if it is a co-signer of `transaction`.
+fn find_cosigner_index(transaction: &Transaction, account: AccountId) -> Option<u8> {
+    let signers = transaction.list_signers();
+    (1..MAX_SIGNER_COUNT).find(|&index| signers.get(usize::from(index)) == Some(&account))
 }

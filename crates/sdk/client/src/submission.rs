@@ -3,6 +3,7 @@
 use basalt_api::{
     ErrorCode, Problem, SubmitRequest, TransactionQuery, TransactionState, WaitStage,
 };
+use basalt_runtime::{TransactionError, TransactionRules, verify_signatures};
 use basalt_types::{Operation, PaymentId, TransactionId};
 use tokio::{sync::Mutex, time::Instant};
 
@@ -165,8 +166,10 @@ impl Client {
         signed: &SignedAttempt,
     ) -> Result<Receipt, ClientError> {
         self.submit_signed_attempt(signed).await.map_err(|failure| match failure.error {
-            ClientError::Rejected(Rejection::KeyMismatch { account, expected }) => {
-                let public_key = sender.signer.get_public_key();
+            ClientError::Rejected(Rejection::KeyMismatch { account, expected })
+                if account == sender.account() =>
+            {
+                let public_key = sender.public_key;
                 Rejection::WrongKey { account, public_key, expected }.into()
             }
             error => error,
@@ -253,26 +256,30 @@ impl Client {
         if !is_key_refusal(refusal) {
             return None;
         }
-        let account = signed.attempt.transaction.from;
-        let hash = signed.attempt.transaction.compute_hash(self.spec.chain_id());
+        let signed = signed.to_signed_transaction();
+        let mut authorities = Vec::new();
+        for account in signed.transaction.list_signers() {
+            self.key_checks.remove_account(account);
+            let Some(state) = self.get_authority(account).await.ok()? else {
+                return Some(Rejection::UnknownSender { account });
+            };
+            authorities.push((account, state.proof?.account.0.authority));
+        }
+        let find_authority = |id| authorities.iter().find(|one| one.0 == id).map(|one| &one.1);
         // The signature of an earlier incarnation is refused too, and needs only a new attempt.
         let restart_heights = self.spec.restarts().iter().map(|signed| signed.restart.height);
         let domains = restart_heights.map(|height| self.spec.get_signing_domain(height));
-        let digests = Vec::from_iter(
-            domains
-                .chain([self.spec.signing_domain()])
-                .map(|one| one.compute_transaction_digest(&hash)),
-        );
-        self.key_checks.remove_account(account);
-        match self.get_authority(account).await.ok()? {
-            None => Some(Rejection::UnknownSender { account }),
-            Some(state)
-                if digests.iter().any(|one| state.public_key.verify(one, &signed.signature)) =>
-            {
-                None
-            }
-            Some(state) => Some(Rejection::KeyMismatch { account, expected: state.public_key }),
+        let mut verdicts = domains.map(|domain| verify_signatures(&signed, domain, find_authority));
+        if verdicts.any(|verdict| verdict.is_ok()) {
+            return None;
         }
+        let account =
+            match verify_signatures(&signed, self.spec.signing_domain(), find_authority).err()? {
+                TransactionError::SignatureCount { account, .. }
+                | TransactionError::InvalidCoSignature { account } => account,
+                _ => signed.transaction.from,
+            };
+        Some(Rejection::KeyMismatch { account, expected: find_authority(account)?.public_key })
     }
 
     /// Checks a node's `refusal` of an attempt as invalid in every state of the ledger. A transfer

@@ -109,7 +109,11 @@ pub fn sign_transfer(
     let id = transaction.compute_id(domain.chain_id());
     let digest = domain.compute_transaction_digest(&id.hash);
     let signature = sign_digest(keys.derive_account_seed(from), &digest);
-    SignedTransfer { scheduled, id, signed: SignedTransaction { transaction, signature } }
+    SignedTransfer {
+        scheduled,
+        id,
+        signed: SignedTransaction { transaction, signatures: signature.into() },
+    }
 }
 
 /// Equals `seed.to_secret_key().sign(digest)` in less than half the time.

@@ -23,6 +23,10 @@ pub const LOCK_LEAF_INDEX: u32 = u32::MAX;
 pub enum AccountAccess {
     /// The authority and the balances of the sender.
     Sender(AccountId),
+    /// The same of another account that must sign. An operation visits each once, in ascending order.
+    CoSigner(AccountId),
+    /// The same of an account that does not sign, and may be unopened.
+    Target(AccountId),
     /// The balances of an account, which may be unopened or belong to another shard.
     Recipient(AccountId),
     /// The last account of the sender's shard, after which a new one is appended.
@@ -106,6 +110,18 @@ pub trait TransactionRules {
         let mut accesses = SmallVec::new();
         self.visit_accesses(|access| accesses.push(access));
         accesses.into_iter()
+    }
+
+    /// Lists the accounts that must sign: the sender, then the co-signers.
+    #[inline]
+    fn list_signers(&self) -> SmallVec<[AccountId; 2]> {
+        let mut signers = SmallVec::new();
+        self.visit_accesses(|access| {
+            if let AccountAccess::Sender(account) | AccountAccess::CoSigner(account) = access {
+                signers.push(account);
+            }
+        });
+        signers
     }
 
     /// Lists the postings of [`Self::visit_postings`].

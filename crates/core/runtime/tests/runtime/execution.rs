@@ -121,7 +121,7 @@ fn the_builder_skips_and_execution_rejects_each_invalid_transaction() {
             TransactionError::UnusableKey { public_key },
         ),
         (
-            with_operation(Operation::OpenAccount { public_key: valid.public_key }),
+            with_operation(Operation::OpenAccount { public_key: valid.keys.as_slice()[0] }),
             TransactionError::NotRegistrar { from: SENDER, registrar: REGISTRAR },
         ),
         (with_expiry(0), TransactionError::Expired { expiry_height: Height(0), height: Height(1) }),
@@ -188,7 +188,9 @@ fn a_replica_rejects_a_body_or_header_that_execution_does_not_yield() {
     let expected =
         ExecutionError::StateRoot { actual: Hash([1; 32]), expected: valid.header.state_root };
     assert_eq!(execute_altered(|chunk| chunk.header.state_root = Hash([1; 32])), expected);
-    let error = execute_altered(|chunk| chunk.body.transactions[0].signature.0[0] ^= 1);
+    let error = execute_altered(|chunk| {
+        chunk.body.transactions[0].signatures.iter_mut().next().unwrap().0[0] ^= 1
+    });
     assert!(matches!(error, ExecutionError::ChunkHash { .. }), "{error}");
     let expected = HeaderError::WrongShard { actual: ShardId(1), expected: ShardId(0) };
     assert_eq!(execute_altered(|chunk| chunk.header.shard = ShardId(1)), expected.into());

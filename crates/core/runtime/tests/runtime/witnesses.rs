@@ -98,7 +98,8 @@ fn signature_hints_never_change_the_verdict() {
     let mut transfers = Vec::from_iter((0..20).map(sign_transfer));
     let hint_offsets = 2..2 + 64 * transfers.len();
     for is_forged in [false, true] {
-        Arc::make_mut(&mut transfers[7]).signed.signature.0[32] ^= u8::from(is_forged);
+        Arc::make_mut(&mut transfers[7]).signed.signatures.iter_mut().next().unwrap().0[32] ^=
+            u8::from(is_forged);
         let plain = fixture.build_chunk(ShardId(0), &transfers, usize::MAX);
         let mut witness =
             build_chunk(context, state, &[], &transfers, usize::MAX, true).unwrap().witness;
@@ -119,7 +120,7 @@ fn rejects_more_hints_than_transactions() {
     let fixture = TestLedger::default();
     let transfer = fixture.sign_transfer(AccountId(0), AccountId(1), 1, 0);
     let built = fixture.build_chunk(ShardId(0), &[transfer], usize::MAX);
-    let error = WitnessError::SurplusHints { hint_count: 2, transaction_count: 1 };
+    let error = WitnessError::SurplusHints { hint_count: 2, signature_count: 1 };
     for (hint_count, expected) in [(1, Ok(built.chunk)), (2, Err(error))] {
         let hints = vec![0; 64 * usize::from(hint_count)];
         let witness = [&[0xff, hint_count], &hints[..], &built.witness].concat();

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use basalt_api::{
     Disposition, ErrorCode, Problem, TransactionState, TransactionStatus, check_suspension,
 };
-use basalt_runtime::{Account, NonceError, TransactionError, validate_sender};
+use basalt_runtime::{Account, NonceError, TransactionRules, validate_sender, verify_signatures};
 use basalt_types::{AccountId, Height, SignedTransaction, Transaction};
 use futures::{StreamExt, stream};
 
@@ -41,8 +41,9 @@ impl Gateway {
         let Ok(head) = self.chain.wait_for_head(Height(0), Duration::ZERO).await else {
             return false;
         };
-        let account = self.read_sender(sender, &head.view).await;
-        self.check_authority(first, &account).is_err_and(|problem| {
+        let signers = first.transaction.list_signers().into_iter().collect();
+        let accounts = self.read_senders(signers, &head.view).await;
+        self.check_authority(first, &accounts).is_err_and(|problem| {
             problem.disposition == Disposition::NotAccepted && !problem.retryable
         })
     }
@@ -108,7 +109,7 @@ impl Gateway {
         let pending = unsigned.iter().zip(&explanations).filter(|(_, status)| {
             status.as_ref().is_ok_and(|status| status.state == TransactionState::Pending)
         });
-        let senders = pending.map(|(transaction, _)| transaction.from).collect();
+        let senders = pending.flat_map(|(transaction, _)| transaction.list_signers()).collect();
         let senders = self.read_senders(senders, &view).await;
         // An account rules a transaction out only if that is absent through the account's height.
         let account_height = senders.values().flatten().map(|(height, _)| *height).max();
@@ -119,18 +120,23 @@ impl Gateway {
         }
         let mut invalid = Vec::new();
         for (index, (transaction, status)) in unsigned.iter().zip(&mut explanations).enumerate() {
-            match (status.as_ref().map(|status| status.state), senders.get(&transaction.from)) {
-                (Ok(TransactionState::Expired), _) => {
+            match status.as_ref().map(|status| status.state) {
+                Ok(TransactionState::Expired) => {
                     let detail = format!(
                         "the transaction did not execute through expiry_height {}",
                         transaction.expiry_height
                     );
                     *status = Err(Problem::new(ErrorCode::Expired, detail));
                 }
-                (Ok(TransactionState::Pending), Some(sender)) => {
+                Ok(TransactionState::Pending)
+                    if transaction
+                        .list_signers()
+                        .iter()
+                        .all(|signer| senders.contains_key(signer)) =>
+                {
                     let result = (self.check_expiry(transaction, self.chain.get_head_height()))
                         .and_then(|()| self.check_restriction(transaction))
-                        .and_then(|()| self.check_authority(transactions[index], sender));
+                        .and_then(|()| self.check_authority(transactions[index], &senders));
                     match result.and_then(|()| self.check_registrar(transaction)) {
                         Err(problem) if problem.retryable => *status = Err(problem),
                         result => invalid.extend(result.err().map(|problem| (index, problem))),
@@ -183,16 +189,20 @@ impl Gateway {
             .map_err(|error| Problem::new(ErrorCode::Congested, error))
     }
 
-    /// Checks the nonce, the signature and any suspension of `signed` against the account of its sender.
+    /// Checks the nonce, the signatures and any suspension of `signed` against `accounts`, which has its signers.
     fn check_authority(
         &self,
         signed: &SignedTransaction,
-        sender: &SenderRead,
+        accounts: &BTreeMap<AccountId, SenderRead>,
     ) -> Result<(), Problem> {
-        let (height, account) = sender.as_ref().map_err(Problem::clone)?;
+        let read_account = |signer| accounts[&signer].as_ref().map_err(Problem::clone);
+        let (height, account) = read_account(signed.transaction.from)?;
+        for signer in signed.transaction.list_signers() {
+            read_account(signer)?;
+        }
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks;
-        let hash = signed.transaction.compute_hash(self.spec.chain_id());
-        let digest = self.spec.signing_domain().compute_transaction_digest(&hash);
+        let find_authority = |signer| Some(&accounts[&signer].as_ref().ok()?.1.authority);
+        let verify = || verify_signatures(signed, self.spec.signing_domain(), find_authority);
         let validate_nonce =
             |nonce| account.authority.nonces.validate(nonce, height.next(), max_expiry_blocks);
         match signed.transaction.replay_key.get_nonce().map_or(Ok(()), validate_nonce) {
@@ -200,9 +210,7 @@ impl Gateway {
             Err(error @ NonceError::TooHigh { .. }) => {
                 Err(Problem::new(ErrorCode::NonceTooHigh, error))
             }
-            _ if !account.public_key().verify(&digest, &signed.signature) => {
-                Err(Problem::new(ErrorCode::InvalidSignature, TransactionError::InvalidSignature))
-            }
+            _ if let Err(error) = verify() => Err(Problem::new(ErrorCode::InvalidSignature, error)),
             Err(error @ NonceError::TooManyGaps { .. }) => {
                 Err(Problem::new(ErrorCode::Congested, error))
             }

@@ -13,10 +13,12 @@ use basalt_api::{
     TransactionState, TransactionStatus, find_new_key, may_be_suspended, requires_key_proofs,
 };
 use basalt_runtime::{
-    MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_payment_time,
-    validate_transaction,
+    MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_feature,
+    validate_payment_time, validate_transaction,
 };
-use basalt_types::{Height, ProvenKey, Signature, SignedTransaction, Transaction};
+use basalt_types::{
+    Feature, Height, ProtocolVersion, ProvenKey, Signature, SignedTransaction, Transaction,
+};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -57,6 +59,16 @@ struct ShardSubmission<'a> {
 fn build_query(min_height: Height, submissions: &[&mut Submission]) -> SubmitQuery {
     let transactions = submissions.iter().map(|submission| submission.signed.clone()).collect();
     SubmitQuery { min_height, transactions }
+}
+
+/// Fails if `version` is too early for `signed`, which a replica of the previous release cannot decode.
+fn check_version(signed: &SignedTransaction, version: ProtocolVersion) -> Result<(), Problem> {
+    let has_signature_list = signed.signatures.find_single().is_none();
+    let list_feature = has_signature_list.then_some(Feature::KeySets);
+    [signed.transaction.find_feature(), list_feature]
+        .into_iter()
+        .try_for_each(|feature| validate_feature(feature, version))
+        .map_err(|error| Problem::new(ErrorCode::NodeBehind, error))
 }
 
 impl ShardSubmission<'_> {
@@ -197,13 +209,17 @@ impl Gateway {
         let admission_height =
             known_height.saturating_sub(MAX_ADMISSION_LAG_BLOCKS).max(client_height);
         let head = self.chain.wait_for_head(admission_height, Duration::ZERO).await;
-        let timestamp_ms = head.ok().map(|head| head.view.finalized.block.header.timestamp_ms);
+        let header = head.as_ref().ok().map(|head| &head.view.finalized.block.header);
+        let timestamp_ms = header.map(|header| header.timestamp_ms);
+        let version = header.map_or(self.spec.genesis().version, |header| header.version);
         let is_suspect = Box::pin(self.is_sender_suspect(&transactions)).await;
         let groups = self
             .group_by_shard(transactions.iter().map(|signed| signed.transaction.from).enumerate());
         let prepare_submission = |index: usize| {
             let signed = transactions[index].clone();
-            let verdict = match self.check_stateless_rules(&signed, known_height, timestamp_ms) {
+            let verdict = match check_version(&signed, version)
+                .and_then(|()| self.check_stateless_rules(&signed, known_height, timestamp_ms))
+            {
                 Err(problem) => Verdict::Refused(problem),
                 // If it has executed, or its payment id is used, the answer is that outcome.
                 Ok(())

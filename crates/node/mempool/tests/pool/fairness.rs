@@ -135,7 +135,7 @@ fn screening_counts_its_own_batch_and_reserves_nothing() {
             0,
             build_transfer(AccountId(1), 1),
         );
-        SignedTransaction { transaction, signature: Signature([1; 64]) }
+        SignedTransaction { transaction, signatures: Signature([1; 64]).into() }
     };
     let forged = (0..1024).map(forge_transfer).collect();
     let mut batch = producer.screen_batch(forged, Origin::Client);

@@ -314,9 +314,9 @@ fn fill_pool(heavy_sender_count: u64) -> usize {
         let transaction =
             fixture.build_transaction(from, nonce as u64, build_transfer(AccountId(1), 1));
         let hash = transaction.compute_hash(fixture.spec().chain_id());
-        let signed = SignedTransaction { transaction, signature: Signature([0; 64]) };
+        let signed = SignedTransaction { transaction, signatures: Signature([0; 64]).into() };
         let transaction =
-            Arc::new(VerifiedTransaction { signed, hash, public_key: PublicKey([0; 32]) });
+            Arc::new(VerifiedTransaction { signed, hash, keys: PublicKey([0; 32]).into() });
         let checked = CheckedTransaction {
             transaction,
             witness_bytes: 80,

@@ -40,7 +40,7 @@ impl MempoolHandoff {
             let recipient = replicas.choose(&mut context.rng).copied();
             let transactions = batch
                 .iter()
-                .map(|verified| (verified.signed.clone(), verified.public_key))
+                .map(|verified| (verified.signed.clone(), verified.keys.compute_fingerprint()))
                 .collect();
             context.send(recipient, Message::Transactions { shard, transactions });
             self.batches.push_back((shard, batch));

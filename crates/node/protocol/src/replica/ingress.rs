@@ -68,7 +68,10 @@ fn schedule_transactions<K: Ord + Copy>(
 ) -> Vec<Vec<(SignedTransaction, PublicKey)>> {
     let schedule_batch = |batch: &[Arc<VerifiedTransaction>]| {
         schedule.entry(key).or_default().extend_from_slice(batch);
-        batch.iter().map(|verified| (verified.signed.clone(), verified.public_key)).collect()
+        batch
+            .iter()
+            .map(|verified| (verified.signed.clone(), verified.keys.compute_fingerprint()))
+            .collect()
     };
     pending.chunks(MAX_MESSAGE_TRANSACTIONS).map(schedule_batch).collect()
 }

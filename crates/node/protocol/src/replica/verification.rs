@@ -124,11 +124,13 @@ impl Verifier {
         }
         *verifying_count += transaction_count;
         let (spec, view) = (context.chain.spec.clone(), follower.view.clone());
+        let version = context.chain.head.ledger().rules().version;
         self.spawn_step(context, "check_transactions", move || {
             let guard = view.read();
             let state = &guard.as_ref().expect("a state is never removed").state;
             let mut batch = check_transactions(&spec, state, head_height, transactions);
             drop(guard);
+            batch.require_version(version);
             if let Sender::Replica { public_keys, .. } = &sender {
                 // Around a key rotation, an honest replica may have used another key.
                 batch.require_keys(public_keys);

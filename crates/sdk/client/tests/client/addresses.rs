@@ -35,7 +35,13 @@ async fn lists_the_records_of_upgraded_nodes_after_nodes_that_lack_the_route() {
         validator: ValidatorId(0),
         sequence: 1,
         address: "127.0.0.1:1".into(),
-        signature: MockChain::new().ledger.sign_transfer(SENDER, RECIPIENT, 1, 0).signed.signature,
+        signature: MockChain::new()
+            .ledger
+            .sign_transfer(SENDER, RECIPIENT, 1, 0)
+            .signed
+            .signatures
+            .find_single()
+            .unwrap(),
     };
     let response = Json(AddressListResponse { records: vec![record.clone()] });
     let upgraded = start_server(Router::new().fallback(move || async move { response })).await;

@@ -194,10 +194,10 @@ impl MockChain {
             return Err(ErrorCode::NonceUsed);
         }
         let digest = spec.signing_domain().compute_transaction_digest(&hash);
-        if !public_key.verify(&digest, &signed.signature) {
+        if !public_key.verify(&digest, &signed.signatures.find_single().unwrap()) {
             return Err(ErrorCode::InvalidSignature);
         }
-        self.mempool.push(Arc::new(VerifiedTransaction { signed, hash, public_key }));
+        self.mempool.push(Arc::new(VerifiedTransaction { signed, hash, keys: public_key.into() }));
         Ok(())
     }
 

@@ -30,7 +30,7 @@ async fn batch_of_several_senders_gives_each_attempt_its_own_result() {
         let paid = client.submit_signed_attempt(&sign_transfer(&client, SENDER, id, 1).await).await;
         let repeated = sign_transfer(&client, AccountId(6), None, 10).await;
         let mut wrong_key = sign_transfer(&client, SENDER, None, 10_000).await;
-        wrong_key.signature = repeated.signature;
+        wrong_key.signatures = repeated.signatures.clone();
         let with_nonce = vec![network.build_nonce_attempt(1000, 5)];
         let attempts = [
             repeated.clone(),

@@ -22,7 +22,9 @@ fn stored_attempts_of_both_releases_open_whole() {
             let signature = attempt
                 .transaction
                 .sign(&basalt_types::SigningDomain::from_chain_id(chain_id), &key)
-                .signature;
+                .signatures
+                .find_single()
+                .unwrap();
             assert_eq!(expected["signature_hex"], signature.to_string());
         }
     }

@@ -134,7 +134,11 @@ impl Forger<'_> {
         let mark_verified = |signed: &SignedTransaction| {
             let public_key = self.state.get_account(spec, signed.transaction.from)?.public_key();
             let hash = signed.transaction.compute_hash(spec.chain_id());
-            Some(Arc::new(VerifiedTransaction { signed: signed.clone(), hash, public_key }))
+            Some(Arc::new(VerifiedTransaction {
+                signed: signed.clone(),
+                hash,
+                keys: public_key.into(),
+            }))
         };
         self.transactions.iter().filter_map(mark_verified).collect()
     }

@@ -346,12 +346,15 @@ impl Model {
             execution_height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
         let sender = self.find_account(from, height);
         let digest = self.spec.get_signing_domain(height).compute_transaction_digest(&hash);
-        if !sender.is_some_and(|sender| sender.public_key.verify(&digest, &signed.signature))
-            || matches!(
-                signed.transaction.operation,
-                Operation::Transfer { currency, .. } if currency.0 >= self.currency_count
-            )
-            || !(height..=max_expiry_height).contains(&expiry_height)
+        if !sender.is_some_and(|sender| {
+            signed
+                .signatures
+                .find_single()
+                .is_some_and(|one| sender.public_key.verify(&digest, &one))
+        }) || matches!(
+            signed.transaction.operation,
+            Operation::Transfer { currency, .. } if currency.0 >= self.currency_count
+        ) || !(height..=max_expiry_height).contains(&expiry_height)
             || replay_key.get_payment_id().is_some_and(|id| {
                 [execution_height, height].into_iter().any(|height| {
                     !is_in_window(self.spec.parameters(), id, self.get_parent_timestamp_ms(height))

@@ -151,7 +151,7 @@ async fn detects_a_finalized_block_with_a_forged_chunk_certificate() {
 async fn detects_a_certified_transfer_with_a_forged_signature() {
     let mut chain = TestChain::with_blocks(2);
     let mut transfers = chain.sign_transfers();
-    Arc::make_mut(&mut transfers[1]).signed.signature = transfers[0].signed.signature;
+    Arc::make_mut(&mut transfers[1]).signed.signatures = transfers[0].signed.signatures.clone();
     chain.advance(&[], &transfers);
     let expected =
         "finalized chunk 3 of shard 1 is invalid: a transaction has an invalid signature";
@@ -240,7 +240,7 @@ async fn executes_a_shard_in_a_later_pass_once_the_states_outgrow_the_budget() {
     assert_eq!((result.unwrap(), download_count), (audit_chain(chain.clone()).await.unwrap(), 2));
 
     let mut transfers = chain.sign_transfers();
-    Arc::make_mut(&mut transfers[3]).signed.signature = transfers[0].signed.signature;
+    Arc::make_mut(&mut transfers[3]).signed.signatures = transfers[0].signed.signatures.clone();
     chain.advance(&[], &transfers);
     let expected =
         "finalized chunk 6 of shard 3 is invalid: a transaction has an invalid signature";

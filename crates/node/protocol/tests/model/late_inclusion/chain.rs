@@ -115,8 +115,8 @@ impl Chain {
     fn to_candidate(&self, transaction: Transaction) -> Arc<VerifiedTransaction> {
         Arc::new(VerifiedTransaction {
             hash: transaction.compute_hash(self.head.spec().chain_id()),
-            public_key: self.shards.get_account(transaction.from).public_key(),
-            signed: SignedTransaction { transaction, signature: Signature([0; 64]) },
+            keys: self.shards.get_account(transaction.from).public_key().into(),
+            signed: SignedTransaction { transaction, signatures: Signature([0; 64]).into() },
         })
     }
 
