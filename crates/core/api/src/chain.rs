@@ -210,6 +210,9 @@ pub struct ExecutedTransaction {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::DeclineReason>)]
     pub decline_reason: Option<DeclineReason>,
+    /// The index, from 0, of the leg that caused the decline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub declined_leg: Option<u8>,
     /// The account that the transaction opened.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::AccountId>)]

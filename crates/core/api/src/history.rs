@@ -94,6 +94,9 @@ pub struct StatementEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::PaymentId>)]
     pub payment_id: Option<PaymentId>,
+    /// The index, from 0, of the leg of a payment that moved the money.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leg: Option<u8>,
     /// Whether money left or entered the account.
     pub direction: Direction,
     /// The recipient of a debit, or the sender of a credit.
@@ -150,9 +153,9 @@ pub struct StatementResponse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
-    /// A transfer debited the account.
+    /// A transfer or a leg debited the account.
     Debit,
-    /// A transfer credited the account.
+    /// A transfer or a leg credited the account.
     Credit,
     /// A transaction of the account was declined.
     Declined,
@@ -160,6 +163,8 @@ pub enum EventKind {
     AccountOpened,
     /// The account's key was replaced.
     KeyRotated,
+    /// A transaction of the account was applied, and changed only other accounts.
+    Applied,
 }
 
 /// The data of a server-sent event named `transaction`.
@@ -176,7 +181,7 @@ pub struct LedgerEvent {
     pub timestamp_ms: Option<u64>,
     /// What happened.
     pub kind: EventKind,
-    /// The recipient for a credit, otherwise the sender.
+    /// The account that changed, or else the sender.
     #[schema(value_type = schema::AccountId)]
     pub account: AccountId,
     /// The transaction.
@@ -191,10 +196,16 @@ pub struct LedgerEvent {
     pub from: AccountId,
     /// What the transaction requested.
     pub operation: OperationJson,
+    /// The index, from 0, of the leg of a payment that moved the money.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leg: Option<u8>,
     /// Present if `kind` is `declined`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::DeclineReason>)]
     pub decline_reason: Option<DeclineReason>,
+    /// The index, from 0, of the leg that caused the decline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub declined_leg: Option<u8>,
     /// Present if `kind` is `account_opened`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::AccountId>)]

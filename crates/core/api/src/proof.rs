@@ -104,6 +104,21 @@ pub struct TransactionProof {
     /// For a credited cross-shard transfer, the destination's chunk that counts or covers its batch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credit: Option<ChunkProof>,
+    /// The same for each further destination of a payment.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub further_credits: Vec<ChunkProof>,
+}
+
+impl TransactionProof {
+    /// Iterates over the destinations' chunks.
+    pub fn iter_credits(&self) -> impl Iterator<Item = &ChunkProof> {
+        self.credit.iter().chain(&self.further_credits)
+    }
+
+    /// Iterates over the destinations' chunks, and then the sender's.
+    pub fn iter_chunks(&self) -> impl Iterator<Item = &ChunkProof> {
+        self.iter_credits().chain([&self.debit])
+    }
 }
 
 /// An executed transaction at its position in a chunk.

@@ -1,5 +1,7 @@
 //! The status of transactions.
 
+use std::io::{self, Read, Write};
+
 use basalt_types::{AccountId, DeclineReason, Height, Outcome, PaymentId, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -28,9 +30,9 @@ pub enum TransactionState {
     Refused,
     /// Not executed through the response's height, and not expired. A node may or may not have it.
     Pending,
-    /// The debit is final, and the credit will follow.
+    /// The debits are final, and every credit will follow.
     Debited,
-    /// Final: the debit and the credit are both in finalized blocks.
+    /// Final: the debits and the credits are all in finalized blocks.
     Credited,
     /// Final: the account was opened or the key was replaced.
     Applied,
@@ -60,18 +62,7 @@ impl TransactionState {
 }
 
 /// The state of a transaction with its recorded outcome.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    ToSchema,
-    BorshSerialize,
-    BorshDeserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TransactionStatus {
     /// How far the transaction has progressed.
     pub state: TransactionState,
@@ -79,7 +70,7 @@ pub struct TransactionStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub debit_height: Option<Height>,
-    /// Height of the chunk that credited the recipient.
+    /// Height of the chunk that credited the recipient, or the last of several.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub credit_height: Option<Height>,
@@ -87,6 +78,9 @@ pub struct TransactionStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::DeclineReason>)]
     pub decline_reason: Option<DeclineReason>,
+    /// The index, from 0, of the leg that caused the decline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub declined_leg: Option<u8>,
     /// The account that the transaction opened.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::AccountId>)]
@@ -96,6 +90,48 @@ pub struct TransactionStatus {
     pub timestamp_ms: Option<u64>,
 }
 
+/// The binary form of `decline_reason` and `declined_leg`. Without a leg it is that of an `Option`.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum EncodedDecline {
+    Absent,
+    Reason(DeclineReason),
+    Leg(DeclineReason, u8),
+}
+
+impl BorshSerialize for TransactionStatus {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let decline = match (self.decline_reason, self.declined_leg) {
+            (None, _) => EncodedDecline::Absent,
+            (Some(reason), None) => EncodedDecline::Reason(reason),
+            (Some(reason), Some(leg)) => EncodedDecline::Leg(reason, leg),
+        };
+        let Self { state, debit_height, credit_height, opened_account, timestamp_ms, .. } = *self;
+        let fields = (state, debit_height, credit_height, decline, opened_account, timestamp_ms);
+        BorshSerialize::serialize(&fields, writer)
+    }
+}
+
+impl BorshDeserialize for TransactionStatus {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (state, debit_height, credit_height, decline, opened_account, timestamp_ms) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (decline_reason, declined_leg) = match decline {
+            EncodedDecline::Absent => (None, None),
+            EncodedDecline::Reason(reason) => (Some(reason), None),
+            EncodedDecline::Leg(reason, leg) => (Some(reason), Some(leg)),
+        };
+        Ok(Self {
+            state,
+            debit_height,
+            credit_height,
+            decline_reason,
+            declined_leg,
+            opened_account,
+            timestamp_ms,
+        })
+    }
+}
+
 impl From<TransactionState> for TransactionStatus {
     fn from(state: TransactionState) -> Self {
         Self {
@@ -103,6 +139,7 @@ impl From<TransactionState> for TransactionStatus {
             debit_height: None,
             credit_height: None,
             decline_reason: None,
+            declined_leg: None,
             opened_account: None,
             timestamp_ms: None,
         }
@@ -111,22 +148,24 @@ impl From<TransactionState> for TransactionStatus {
 
 impl TransactionStatus {
     /// Builds the status of a transaction that executed at `debit_height`. `credit_height` applies
-    /// only to a transfer that was not declined.
+    /// only to one that `has_credits` and was not declined.
     pub fn from_outcome(
         outcome: Outcome,
-        is_transfer: bool,
+        has_credits: bool,
         debit_height: Height,
         credit_height: Option<Height>,
     ) -> Self {
         let build_status = |state| Self { debit_height: Some(debit_height), ..Self::from(state) };
         match outcome {
-            Outcome::Declined(reason) => {
-                Self { decline_reason: Some(reason), ..build_status(TransactionState::Declined) }
-            }
+            Outcome::Declined(reason) | Outcome::LegDeclined { reason, .. } => Self {
+                decline_reason: Some(reason),
+                declined_leg: outcome.get_declined_leg(),
+                ..build_status(TransactionState::Declined)
+            },
             Outcome::Opened(account) => {
                 Self { opened_account: Some(account), ..build_status(TransactionState::Applied) }
             }
-            Outcome::Applied if !is_transfer => build_status(TransactionState::Applied),
+            Outcome::Applied if !has_credits => build_status(TransactionState::Applied),
             Outcome::Applied if credit_height.is_none() => build_status(TransactionState::Debited),
             Outcome::Applied => Self { credit_height, ..build_status(TransactionState::Credited) },
         }

@@ -45,7 +45,7 @@ pub fn use_nonce<Ranges: RangeList>(
 pub fn apply_posting(
     spec: &ChainSpec,
     store: &mut impl AccountStore,
-    Posting { account, effect }: Posting,
+    Posting { account, effect, .. }: Posting,
 ) -> Option<()> {
     match effect {
         Effect::Debit(currency, amount) => {

@@ -8,6 +8,16 @@ use basalt_types::{AccountId, Amount, Credit, CurrencyId, PublicKey};
 pub struct Posting {
     pub account: AccountId,
     pub effect: Effect,
+    /// The index of the leg that causes it, if the operation has a list of legs.
+    pub leg: Option<u8>,
+}
+
+impl Posting {
+    /// Creates a posting that belongs to no leg.
+    #[inline]
+    pub fn new(account: AccountId, effect: Effect) -> Self {
+        Self { account, effect, leg: None }
+    }
 }
 
 /// How a [`Posting`] changes its account.
@@ -48,6 +58,6 @@ impl Effect {
 impl From<Credit> for Posting {
     #[inline]
     fn from(Credit { account, currency, amount }: Credit) -> Self {
-        Self { account, effect: Effect::Credit(currency, amount) }
+        Self::new(account, Effect::Credit(currency, amount))
     }
 }

@@ -362,7 +362,7 @@ impl<'a> Selector<'a> {
             nonces.validate(nonce, height, parameters.max_expiry_blocks).ok()?;
         }
         let outcome = transaction.decide_outcome(&self.draft);
-        if let Outcome::Declined(reason) = outcome
+        if let Some(reason) = outcome.get_decline_reason()
             && self.is_decline_deferred(transaction, reason)
         {
             return None;

@@ -331,7 +331,9 @@ pub(crate) fn apply_chunk(
     executor.apply_same_block_batches(same_block_batches)?;
     let InboxProgress { credit_heights, unapplied_batch } = input.compute_inbox_progress();
     if let Some(id) = unapplied_batch
-        && outcomes.contains(&Outcome::Declined(DeclineReason::InsufficientFunds))
+        && outcomes
+            .iter()
+            .any(|outcome| outcome.get_decline_reason() == Some(DeclineReason::InsufficientFunds))
     {
         return Err(ExecutionError::PrematureDecline { id });
     }

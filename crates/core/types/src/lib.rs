@@ -24,6 +24,8 @@ mod ids;
 mod inbox;
 mod key_set;
 mod late;
+mod leg;
+mod outcome;
 mod payment_id;
 mod placement;
 mod proven_key;
@@ -78,6 +80,8 @@ pub use ids::{
 pub use inbox::{CountedBatch, InboxSummary, ShardLeaf, compute_inbox_root};
 pub use key_set::{KeySet, KeySetError};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
+pub use leg::Leg;
+pub use outcome::{DeclineReason, Outcome};
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use placement::{Placement, Readiness, ShardPlacement};
 pub use proven_key::ProvenKey;
@@ -98,8 +102,7 @@ pub use signatures::{KeySignature, MAX_KEY_COUNT, MAX_SIGNER_COUNT, Signatures};
 pub use signing_domain::SigningDomain;
 pub use slice::{SliceCertificate, SliceId};
 pub use transaction::{
-    DeclineReason, MAX_REFERENCE_BYTES, Operation, Outcome, Reference, SignedTransaction,
-    Transaction, TransactionId,
+    MAX_REFERENCE_BYTES, Operation, Reference, SignedTransaction, Transaction, TransactionId,
 };
 pub use validator_set::{CertificateError, ValidatorSet};
 pub use vote::{SigningPayload, Vote, VoteCertificate, VoteKind};

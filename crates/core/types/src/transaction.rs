@@ -4,7 +4,6 @@ use std::{fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, CurrencyId, Feature, Hash, HashDomain, Height, Nonce, ParseError, PaymentId,
@@ -286,47 +285,6 @@ impl FromStr for TransactionId {
 }
 
 impl_serde_as_text!(TransactionId);
-
-/// Why an executed transaction had no effect other than using its replay key.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum DeclineReason {
-    /// The sender's balance is below the amount.
-    InsufficientFunds,
-    /// The recipient account has not been opened.
-    UnknownRecipient,
-    /// The shard already has the maximum number of accounts.
-    ShardFull,
-}
-
-/// The final result of an executed transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Outcome {
-    /// The sender was debited, or its key was replaced.
-    Applied,
-    /// The given account was opened.
-    Opened(AccountId),
-    /// Only the replay key was used.
-    Declined(DeclineReason),
-}
-
-impl Outcome {
-    /// Returns the leaf of a chunk's `outcomes_root` for the transaction with `transaction_hash`.
-    pub fn compute_leaf_hash(&self, transaction_hash: &Hash) -> Hash {
-        Hash::from_value(HashDomain::TransactionOutcome, &(transaction_hash, self))
-    }
-}
 
 #[cfg(test)]
 mod tests {

@@ -5,14 +5,13 @@
 //! next index. Credits from other chunks of the same block follow, from `3 * 2^30`.
 
 use basalt_api::Cursor;
-use basalt_ledger::TransactionRules;
 use basalt_runtime::compute_details_hash;
 use basalt_types::{
     AccountId, ChainSpec, Chunk, CreditDetails, Outcome, ReceiptBatch, Transaction,
 };
 
 use crate::error::{ProofError, check_field};
-use crate::event::{AccountEvent, Scope};
+use crate::event::{AccountEvent, IndexedPosting, Scope, iter_credit_postings};
 
 const FIRST_TRANSACTION_INDEX: u32 = 1 << 31;
 const FIRST_SAME_BLOCK_INDEX: u32 = 3 << 30;
@@ -46,41 +45,46 @@ pub fn list_chunk_events(
     account: Option<AccountId>,
 ) -> Vec<AccountEvent> {
     let (height, scope) = (chunk.header.height, Scope { shard: chunk.header.shard, account });
-    let build_event = |index, transaction: &Transaction, outcome, recipient| {
+    let build_event = |index, transaction: &Transaction, outcome, posting| {
         let hashed = (transaction.compute_hash(spec.chain_id()), transaction);
-        AccountEvent::new(Cursor { height, index }, hashed, outcome, recipient)
+        AccountEvent::new(Cursor { height, index }, hashed, outcome, posting)
     };
     let list_credits = |first_index, batches: &[ReceiptBatch], skipped_count| {
         let transfers = details.batches.iter().skip(skipped_count);
-        let credits = (first_index..).zip(iter_recipients(batches.iter().zip(transfers)));
-        let own_credits = credits.filter(|&(_, (recipient, _))| scope.contains(spec, recipient));
-        Vec::from_iter(own_credits.map(|(index, (recipient, transfer))| {
-            build_event(index, transfer, Outcome::Applied, Some(recipient))
+        let credits = (first_index..).zip(iter_applied_credits(batches.iter().zip(transfers)));
+        let own_credits =
+            credits.filter(|&(_, ((_, posting), _))| scope.contains(spec, posting.account));
+        Vec::from_iter(own_credits.map(|(index, (posting, transfer))| {
+            build_event(index, transfer, Outcome::Applied, Some(posting))
         }))
     };
     let (inbox_batches, same_block_batches) = chunk.split_incoming();
     let mut events = list_credits(1, inbox_batches, 0);
     let executions = chunk.body.transactions.iter().zip(&chunk.body.outcomes);
     for (index, (signed, &outcome)) in (FIRST_TRANSACTION_INDEX..).step_by(2).zip(executions) {
-        events.extend(scope.iter_parties(spec, &signed.transaction, outcome).map(|recipient| {
-            let index = index + u32::from(recipient.is_some());
-            build_event(index, &signed.transaction, outcome, recipient)
-        }));
+        events.extend(scope.iter_event_postings(spec, &signed.transaction, outcome).map(
+            |posting| {
+                // The operations of those versions have at most two postings.
+                let index =
+                    index + posting.map_or(0, |(posting_index, _)| u32::from(posting_index));
+                build_event(index, &signed.transaction, outcome, posting)
+            },
+        ));
     }
     events.extend(list_credits(FIRST_SAME_BLOCK_INDEX, same_block_batches, inbox_batches.len()));
     events
 }
 
-/// Iterates over the transfers that `batches` apply, each with its recipient. Each batch comes with
+/// Iterates over the transfers that `batches` apply, each with its credit. Each batch comes with
 /// all its transfers, including those that other chunks apply.
-fn iter_recipients<'a>(
+fn iter_applied_credits<'a>(
     batches: impl Iterator<Item = (&'a ReceiptBatch, &'a Vec<Transaction>)>,
-) -> impl Iterator<Item = (AccountId, &'a Transaction)> {
+) -> impl Iterator<Item = (IndexedPosting, &'a Transaction)> {
     batches.flat_map(|(batch, transfers)| {
         transfers.iter().flat_map(move |transfer| {
-            let credits = transfer.list_credits();
-            let applied = credits.filter(move |credit| batch.contains_key(credit.get_key()));
-            applied.map(move |credit| (credit.account, transfer))
+            let credits = iter_credit_postings(transfer);
+            let applied = credits.filter(move |(_, credit)| batch.contains_key(credit.get_key()));
+            applied.map(move |(posting, _)| (posting, transfer))
         })
     })
 }

@@ -3,24 +3,26 @@
 use basalt_api::{
     Cursor, Direction, EventKind, LedgerEvent, OperationJson, StatementEntry, get_currency_code,
 };
-use basalt_ledger::TransactionRules;
+use basalt_ledger::{Effect, Posting, TransactionRules};
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Hash, Operation, Outcome, ShardId, Transaction,
+    AccountId, Amount, ChainSpec, Credit, CurrencyId, Hash, Leg, Outcome, ShardId, Transaction,
     TransactionId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A transaction that an account sent, with any outcome, or a transfer that credited it.
+/// One posting of a transaction, or a transaction that has none for its sender.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountEvent {
     /// The position in the listing. Its height is that of the block in which the event became final.
     pub cursor: Cursor,
     /// Unix time of that block. A chunk alone does not show it.
     pub timestamp_ms: Option<u64>,
-    /// The recipient if `is_credit`, otherwise the sender.
+    /// The account of the posting, or else the sender.
     pub account: AccountId,
-    /// Whether this is the recipient's side of a transfer.
+    /// Whether the posting is a credit.
     pub is_credit: bool,
+    /// The index of the posting in [`TransactionRules::list_postings`].
+    pub posting_index: Option<u8>,
     /// The id of `transaction`.
     pub id: TransactionId,
     /// The signed fields.
@@ -31,20 +33,25 @@ pub struct AccountEvent {
     pub balance: Option<Amount>,
 }
 
+/// A posting with its index among those of its transaction.
+pub(crate) type IndexedPosting = (u8, Posting);
+
 impl AccountEvent {
-    /// Returns the event of the sender, or of `recipient`, without a time and a balance.
+    /// Returns the event of `posting`, or of the sender, without a time and a balance.
     pub(crate) fn new(
         cursor: Cursor,
         (hash, transaction): (Hash, &Transaction),
         outcome: Outcome,
-        recipient: Option<AccountId>,
+        posting: Option<IndexedPosting>,
     ) -> Self {
         let Transaction { from, expiry_height, .. } = *transaction;
+        let (posting_index, posting) = posting.unzip();
         Self {
             cursor,
             timestamp_ms: None,
-            account: recipient.unwrap_or(from),
-            is_credit: recipient.is_some(),
+            account: posting.map_or(from, |posting| posting.account),
+            is_credit: posting.is_some_and(|posting| matches!(posting.effect, Effect::Credit(..))),
+            posting_index,
             id: TransactionId { expiry_height, from, hash },
             transaction: transaction.clone(),
             outcome,
@@ -52,23 +59,21 @@ impl AccountEvent {
         }
     }
 
+    /// Returns the posting that `posting_index` names.
+    pub fn get_posting(&self) -> Option<Posting> {
+        self.transaction.list_postings(self.outcome).nth(self.posting_index?.into())
+    }
+
     /// Returns the signed change of a balance of `account`, if this is a debit or a credit.
     pub fn get_balance_change(&self) -> Option<(CurrencyId, i64)> {
-        let postings = self.transaction.list_postings(self.outcome);
-        let own_postings = postings.filter(|posting| posting.account == self.account);
-        let mut changes = own_postings.filter_map(|posting| posting.effect.get_balance_change());
-        changes.find(|&(_, change)| (change > 0) == self.is_credit)
+        self.get_posting()?.effect.get_balance_change()
     }
 
     /// Returns the entry of a debit or a credit whose balance is known.
     pub fn to_statement_entry(&self, spec: &ChainSpec) -> Option<StatementEntry> {
-        let Transaction { from, replay_key, ref operation, .. } = self.transaction;
-        let (to, currency, amount, reference) = match *operation {
-            Operation::Transfer { to, currency, amount, ref reference } => {
-                (to, currency, amount, reference)
-            }
-            Operation::OpenAccount { .. } | Operation::RotateKey { .. } => return None,
-        };
+        let Posting { effect, leg, .. } = self.get_posting()?;
+        let (currency, change) = effect.get_balance_change()?;
+        let Leg { from, to, .. } = self.transaction.find_leg(leg)?;
         let (direction, counterparty) =
             if self.is_credit { (Direction::Credit, from) } else { (Direction::Debit, to) };
         Some(StatementEntry {
@@ -77,24 +82,27 @@ impl AccountEvent {
             height: self.cursor.height,
             timestamp_ms: self.timestamp_ms,
             id: self.id,
-            payment_id: replay_key.get_payment_id(),
+            payment_id: self.transaction.replay_key.get_payment_id(),
+            leg,
             direction,
             counterparty,
             currency: get_currency_code(spec, currency),
-            amount,
-            reference: reference.to_string(),
+            amount: Amount(change.unsigned_abs()),
+            reference: self.transaction.operation.find_reference()?.to_string(),
         })
     }
 
     /// Returns the event as a stream delivers it.
     pub fn to_ledger_event(&self, spec: &ChainSpec) -> LedgerEvent {
         let Transaction { from, replay_key, ref operation, .. } = self.transaction;
-        let (kind, decline_reason, opened_account) = match (self.outcome, operation) {
-            (Outcome::Declined(reason), _) => (EventKind::Declined, Some(reason), None),
-            (Outcome::Opened(account), _) => (EventKind::AccountOpened, None, Some(account)),
-            (Outcome::Applied, Operation::RotateKey { .. }) => (EventKind::KeyRotated, None, None),
-            (Outcome::Applied, _) if self.is_credit => (EventKind::Credit, None, None),
-            (Outcome::Applied, _) => (EventKind::Debit, None, None),
+        let posting = self.get_posting();
+        let (kind, opened_account) = match (self.outcome, posting.map(|posting| posting.effect)) {
+            (Outcome::Declined(_) | Outcome::LegDeclined { .. }, _) => (EventKind::Declined, None),
+            (Outcome::Opened(account), _) => (EventKind::AccountOpened, Some(account)),
+            (_, Some(Effect::Debit(..))) => (EventKind::Debit, None),
+            (_, Some(Effect::Credit(..))) => (EventKind::Credit, None),
+            (_, Some(Effect::KeyRotation(_))) => (EventKind::KeyRotated, None),
+            (_, Some(Effect::Opening(_)) | None) => (EventKind::Applied, None),
         };
         LedgerEvent {
             cursor: self.cursor,
@@ -106,11 +114,23 @@ impl AccountEvent {
             payment_id: replay_key.get_payment_id(),
             from,
             operation: OperationJson::from_operation(spec, operation),
-            decline_reason,
+            leg: posting.and_then(|posting| posting.leg),
+            decline_reason: self.outcome.get_decline_reason(),
+            declined_leg: self.outcome.get_declined_leg(),
             opened_account,
             balance: self.balance,
         }
     }
+}
+
+/// Iterates over the credits of the applied `transaction`.
+pub(crate) fn iter_credit_postings(
+    transaction: &Transaction,
+) -> impl Iterator<Item = (IndexedPosting, Credit)> {
+    (0..).zip(transaction.list_postings(Outcome::Applied)).filter_map(|(index, posting)| {
+        let Effect::Credit(currency, amount) = posting.effect else { return None };
+        Some(((index, posting), Credit { account: posting.account, currency, amount }))
+    })
 }
 
 /// The accounts whose events a listing has.
@@ -127,16 +147,24 @@ impl Scope {
     }
 
     /// Iterates over the events that a chunk of the shard yields for its `transaction`, as the
-    /// `recipient` of [`AccountEvent::new`]: first the sender's, then those of the credits.
-    pub fn iter_parties(
+    /// `posting` of [`AccountEvent::new`]. Each posting has one, except that an opening is an event of
+    /// the registrar. A sender with no posting other than credits has a further one, which comes first.
+    pub fn iter_event_postings(
         self,
         spec: &ChainSpec,
         transaction: &Transaction,
         outcome: Outcome,
-    ) -> impl Iterator<Item = Option<AccountId>> {
-        let credits = transaction.list_credits().filter(move |_| outcome == Outcome::Applied);
-        let from = transaction.from;
-        let parties = std::iter::once(None).chain(credits.map(|credit| Some(credit.account)));
-        parties.filter(move |recipient| self.contains(spec, recipient.unwrap_or(from)))
+    ) -> impl Iterator<Item = Option<IndexedPosting>> {
+        let (from, postings) = (transaction.from, transaction.list_postings(outcome));
+        let has_sender_event = postings.as_slice().iter().any(|posting| {
+            posting.account == from && !matches!(posting.effect, Effect::Credit(..))
+        });
+        let postings = (0..)
+            .zip(postings)
+            .filter(|(_, posting)| !matches!(posting.effect, Effect::Opening(_)));
+        let events = (!has_sender_event).then_some(None).into_iter().chain(postings.map(Some));
+        events.filter(move |event| {
+            self.contains(spec, event.map_or(from, |(_, posting)| posting.account))
+        })
     }
 }

@@ -18,7 +18,7 @@ use basalt_types::{
 };
 
 use crate::error::{ProofError, check_field};
-use crate::event::{AccountEvent, Scope};
+use crate::event::{AccountEvent, IndexedPosting, Scope, iter_credit_postings};
 use crate::history::find_block;
 
 /// A transfer with its index in its batch and its hash.
@@ -52,18 +52,18 @@ impl<'a> HashedTransfers<'a> {
         Self { details_hash: Hash::from_value(HashDomain::ReceiptDetails, &hashes), transfers }
     }
 
-    /// Returns the transfer and the recipient of each part of `credits`, which must be sorted.
+    /// Returns the transfer and the posting of each part of `credits`, which must be sorted.
     /// Amounts are positive, so the sums show that no part is omitted.
     pub fn split_credits(
         &self,
         credits: &[Credit],
-    ) -> Result<Vec<(&IndexedTransfer<'a>, AccountId)>, ProofError> {
+    ) -> Result<Vec<(&IndexedTransfer<'a>, IndexedPosting)>, ProofError> {
         let (mut parts, mut sums) = (Vec::new(), vec![0_u128; credits.len()]);
         for transfer in &self.transfers {
-            for part in transfer.2.list_credits() {
+            for (posting, part) in iter_credit_postings(transfer.2) {
                 if let Ok(index) = credits.binary_search_by_key(&part.get_key(), Credit::get_key) {
                     sums[index] += u128::from(part.amount.0);
-                    parts.push((transfer, part.account));
+                    parts.push((transfer, posting));
                 }
             }
         }
@@ -133,9 +133,9 @@ impl<'a> Listing<'a> {
     ) {
         if self.contains(height) {
             let cursor = Cursor::from_height_start(height);
-            let parties = self.scope.iter_parties(self.spec, transaction, outcome);
-            self.events.extend(parties.map(|recipient| {
-                let event = AccountEvent::new(cursor, (hash, transaction), outcome, recipient);
+            let postings = self.scope.iter_event_postings(self.spec, transaction, outcome);
+            self.events.extend(postings.map(|posting| {
+                let event = AccountEvent::new(cursor, (hash, transaction), outcome, posting);
                 (Position::Transaction, event)
             }));
         } else if height > self.to_height {
@@ -169,13 +169,13 @@ impl<'a> Listing<'a> {
         let transfers = transfers.borrow();
         check_field("details_hash", transfers.details_hash == details_hash)?;
         let cursor = Cursor::from_height_start(credit_height);
-        for (&(index, hash, transfer), recipient) in transfers.split_credits(credits)? {
+        for (&(index, hash, transfer), posting) in transfers.split_credits(credits)? {
             let position = match applied_height == Some(credit_height) {
                 true => Position::AppliedCredit(batch, index),
                 false => Position::OtherCredit(batch, index),
             };
             let event =
-                AccountEvent::new(cursor, (hash, transfer), Outcome::Applied, Some(recipient));
+                AccountEvent::new(cursor, (hash, transfer), Outcome::Applied, Some(posting));
             self.events.push((position, event));
         }
         Ok(())

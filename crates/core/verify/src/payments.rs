@@ -10,7 +10,9 @@ use basalt_runtime::verify_payment_records;
 use basalt_types::{ChainSpec, Height, PaymentId};
 
 use crate::{
-    ProofError, ProofVerifier, check_outcomes, error::check_field, verifier::check_status,
+    ProofError, ProofVerifier, check_outcomes,
+    error::check_field,
+    verifier::{CreditChunks, check_status},
 };
 
 /// Returns whether the set of `proof` has the record of `payment_id` if any block ever executes it.
@@ -79,10 +81,9 @@ impl ProofVerifier {
     ) -> Result<(), ProofError> {
         let proof = proof.ok_or(ProofError::Missing)?;
         check_field("payments", payments.len() == keys.len())?;
-        let mut credits = HashMap::new();
+        let mut credits = CreditChunks::new();
         for credit in &proof.credits {
-            let header = self.verify_chunk(credit.chunk_header.0.shard, credit)?;
-            credits.insert((header.shard, Some(header.height)), header);
+            self.add_credit_chunk(&mut credits, credit)?;
         }
         let mut executions = HashMap::new();
         for OutcomesProof { chunk, leaves, path } in &proof.chunks {
@@ -116,10 +117,14 @@ impl ProofVerifier {
                 continue;
             }
             let &(id, leaf, chunk) = executions.get(&Some(*key)).ok_or(ProofError::Missing)?;
-            let find_credit =
-                |shard| Ok(credits.get(&(shard, payment.status.credit_height)).copied());
-            let status =
-                self.derive_status(&leaf.transaction.0, leaf.outcome.0, chunk, find_credit)?;
+            let max_credit_height = payment.status.credit_height.unwrap_or_default();
+            let status = self.derive_status(
+                &leaf.transaction.0,
+                leaf.outcome.0,
+                chunk,
+                &credits,
+                max_credit_height,
+            );
             check_status(payment.status, status, Some(height))?;
             check_field("id", payment.id == Some(id))?;
             let operation =

@@ -79,6 +79,7 @@ struct Fields(Vec<(String, Field)>);
 #[serde(untagged)]
 enum Field {
     Object(Fields),
+    List(Vec<Field>),
     Other(Value),
 }
 
@@ -88,11 +89,23 @@ impl Fields {
         let mut names = HashSet::new();
         self.0.iter().find_map(|(name, field)| match (field, decoded.get(name)) {
             _ if !names.insert(name) => Some(name.as_str()),
-            (Field::Object(fields), Some(decoded)) => fields.find_added_field(decoded),
-            (Field::Other(_), Some(_)) => None,
-            (Field::Other(value), None) if [Value::Null, json!([])].contains(value) => None,
+            (_, Some(decoded)) => field.find_added_field(decoded),
+            (Field::Other(Value::Null), None) => None,
+            (Field::List(items), None) if items.is_empty() => None,
             (_, None) => Some(name.as_str()),
         })
+    }
+}
+
+impl Field {
+    fn find_added_field(&self, decoded: &Value) -> Option<&str> {
+        match self {
+            Self::Object(fields) => fields.find_added_field(decoded),
+            Self::List(items) => (0..)
+                .zip(items)
+                .find_map(|(index, item): (usize, _)| item.find_added_field(&decoded[index])),
+            Self::Other(_) => None,
+        }
     }
 }
 
@@ -138,7 +151,7 @@ pub fn verify_saved_receipt(
             spec.add_epoch(proof)?;
         }
     }
-    for shard in proof.credit.iter().chain([&proof.debit]).map(|chunk| &chunk.shard) {
+    for shard in proof.iter_chunks().map(|chunk| &chunk.shard) {
         if let Some(restart) = find_replacement(&shard.header.0, &shard.commit.0) {
             let height = shard.header.0.height;
             return Err(ReceiptError::Undone { height, restart_height: restart.height });
@@ -148,7 +161,7 @@ pub fn verify_saved_receipt(
     let spec = Arc::new(spec);
     let proofs = ProofVerifier::new(spec.clone());
     if descendants.is_empty() {
-        for chunk in proof.credit.iter().chain([&proof.debit]) {
+        for chunk in proof.iter_chunks() {
             proofs.link_legacy_header(&chunk.shard.header.0, &chunk.shard.commit.0);
         }
     }

@@ -1,6 +1,6 @@
 //! Verification of responses from the genesis and the known epochs.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_api::{
     ChunkProof, HeadResponse, OperationJson, ShardProof, TransactionResponse, TransactionStatus,
@@ -16,6 +16,9 @@ use parking_lot::Mutex;
 
 use crate::error::{ProofError, check_field, check_path};
 use crate::finality::VerifiedHeaders;
+
+/// Verified headers of the chunks that may prove credits, by shard and height.
+pub(crate) type CreditChunks<'a> = BTreeMap<(ShardId, Height), &'a ChunkHeader>;
 
 /// Checks `stated`, from a response at `height`, against the `proved` status.
 pub(crate) fn check_status(
@@ -134,9 +137,12 @@ impl ProofVerifier {
 
         let payment_id = transaction.replay_key.get_payment_id();
         check_field("payment_id", response.payment_id == payment_id)?;
-        let status = self.derive_status(transaction, outcome, &proof.debit, |destination| {
-            proof.credit.as_ref().map(|credit| self.verify_chunk(destination, credit)).transpose()
-        })?;
+        let mut credits = CreditChunks::new();
+        for credit in proof.iter_credits() {
+            self.add_credit_chunk(&mut credits, credit)?;
+        }
+        let status =
+            self.derive_status(transaction, outcome, &proof.debit, &credits, Height(u64::MAX));
         check_status(response.status, status, response.height)?;
         let operation = OperationJson::from_operation(&self.spec, &transaction.operation);
         check_field(
@@ -145,32 +151,48 @@ impl ProofVerifier {
         )
     }
 
-    /// Returns the status of a transaction of the verified chunk `debit`. `find_credit` returns a
-    /// verified chunk header of the given shard, if the proof has one.
-    pub(crate) fn derive_status<'a>(
+    /// Verifies `proof`, and adds its header to `credits`.
+    pub(crate) fn add_credit_chunk<'a>(
+        &self,
+        credits: &mut CreditChunks<'a>,
+        proof: &'a ChunkProof,
+    ) -> Result<(), ProofError> {
+        let header = self.verify_chunk(proof.chunk_header.0.shard, proof)?;
+        credits.insert((header.shard, header.height), header);
+        Ok(())
+    }
+
+    /// Returns the status of a transaction of the verified chunk `debit`, as far as those of `credits`
+    /// through `max_credit_height` show it. It is credited once each of its credits is.
+    pub(crate) fn derive_status(
         &self,
         transaction: &Transaction,
         outcome: Outcome,
         debit: &ChunkProof,
-        find_credit: impl Fn(ShardId) -> Result<Option<&'a ChunkHeader>, ProofError>,
-    ) -> Result<TransactionStatus, ProofError> {
+        credits: &CreditChunks,
+        max_credit_height: Height,
+    ) -> TransactionStatus {
         let source = &debit.chunk_header.0;
         let (height, mut credit_height) = (source.height, Some(source.height));
         for credit in transaction.list_credits() {
             let destination = self.spec.get_shard(credit.account);
             if destination != source.shard {
-                let header = find_credit(destination)?;
-                let header =
-                    header.filter(|header| proves_credit(source, header, credit.get_key()));
+                let headers =
+                    credits.range((destination, Height(0))..=(destination, max_credit_height));
+                let mut headers = headers
+                    .rev()
+                    .map(|(_, header)| header)
+                    .take_while(|header| header.height >= height);
+                let header = headers.find(|header| proves_credit(source, header, credit.get_key()));
                 credit_height = credit_height.zip(header).map(|(one, other)| one.max(other.height));
             }
         }
-        let is_transfer = transaction.list_credits().next().is_some();
-        let status = TransactionStatus::from_outcome(outcome, is_transfer, height, credit_height);
+        let has_credits = transaction.list_credits().next().is_some();
+        let status = TransactionStatus::from_outcome(outcome, has_credits, height, credit_height);
         let block = &debit.shard.header.0;
         // A later block, whose shard has no newer chunk, proves the chunk but not its time.
         let timestamp_ms = (block.height == height).then_some(block.timestamp_ms);
-        Ok(TransactionStatus { timestamp_ms, ..status })
+        TransactionStatus { timestamp_ms, ..status }
     }
 
     /// Returns the summary of `shard` as of the block of `proof`.

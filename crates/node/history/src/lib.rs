@@ -27,7 +27,7 @@ pub use departure::{Confirmations, HistoryCopy, Inquiry};
 #[cfg(feature = "fuzzing")]
 pub use index::fuzzing;
 pub use index::{
-    Activity, Execution, INDEX_WINDOW_HEIGHTS, Lookup, Revision, ShardIndex,
+    Activity, Destination, Execution, INDEX_WINDOW_HEIGHTS, Lookup, Revision, ShardIndex,
     compute_transaction_hashes, truncate_indexes,
 };
 pub use paths::{BlockDigest, PathNode, list_path_nodes};

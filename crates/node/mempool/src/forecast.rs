@@ -4,9 +4,7 @@
 //! any funds can as well send transfers that apply, so overestimating its funds costs nothing.
 
 use basalt_ledger::{LedgerView, TransactionRules};
-use basalt_types::{
-    AccountId, Amount, ChainSpec, Credit, CreditKey, CurrencyId, Outcome, Transaction,
-};
+use basalt_types::{AccountId, Amount, ChainSpec, Credit, CreditKey, CurrencyId, Transaction};
 use foldhash::HashMap;
 
 use crate::policy::Policy;
@@ -52,7 +50,7 @@ pub(crate) struct Forecast<'a> {
 
 impl Forecast<'_> {
     pub fn is_decline(&self) -> bool {
-        matches!(self.transaction.decide_outcome(self), Outcome::Declined(_))
+        self.transaction.decide_outcome(self).get_decline_reason().is_some()
     }
 }
 

@@ -302,7 +302,7 @@ impl Mempool {
         let mut has_rotation =
             HashMap::from_iter(self.heavy_senders.iter().map(|&from| (from, false)));
         for SignedTransaction { transaction, .. } in executed {
-            transaction.visit_postings(Outcome::Applied, |Posting { account, effect }| {
+            transaction.visit_postings(Outcome::Applied, |Posting { account, effect, .. }| {
                 if matches!(effect, Effect::KeyRotation(_)) && self.queues.contains_key(&account) {
                     has_rotation.insert(account, true);
                 }

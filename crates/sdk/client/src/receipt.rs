@@ -69,7 +69,7 @@ impl Client {
             descendants.lock().extend(descendant.map(Encoded));
             Ok::<_, ClientError>(())
         };
-        let chunks = response.proof.iter().flat_map(|one| one.credit.iter().chain([&one.debit]));
+        let chunks = response.proof.iter().flat_map(|proof| proof.iter_chunks());
         let headers = Vec::from_iter(chunks.map(|chunk| chunk.shard.header.0.clone()));
         for header in &headers {
             let link = proofs.link_height(header.height, &fetch_descendant);

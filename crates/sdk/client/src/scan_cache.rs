@@ -12,7 +12,7 @@ use basalt_verify::AccountEvent;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Changes with the encoding of a window, so that older files are ignored.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// A smaller window is not worth a file.
 const MIN_STORED_HEIGHTS: u64 = 64;
 

@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use basalt_api::{TransactionState, TransactionStatus};
+use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, BatchId, Block, ChainSpec, Chunk, CreditKey, Height, Nonce, Operation, Outcome,
-    ReplayKey, TransactionId,
+    AccountId, BatchId, Block, ChainSpec, Chunk, CreditKey, Height, Nonce, Outcome, ReplayKey,
+    TransactionId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -33,14 +34,15 @@ pub(crate) struct Tracker {
     pending: BTreeMap<TransactionId, Option<Nonce>>,
     pending_by_nonce: HashMap<Nonce, TransactionId>,
     uncredited: BTreeMap<BatchId, DebitedTransfers>,
+    /// The number of credits that each debited transaction has in `uncredited`.
+    uncredited_counts: HashMap<TransactionId, usize>,
     statuses: Vec<(TransactionId, TransactionStatus)>,
 }
 
 impl Tracker {
     /// Creates a tracker of transactions that cannot have executed at or below `height`.
     pub fn new(sender: AccountId, height: Height) -> Self {
-        let (pending, pending_by_nonce, uncredited, statuses) = Default::default();
-        Self { sender, height, pending, pending_by_nonce, uncredited, statuses }
+        Self { sender, height, ..Self::default() }
     }
 
     /// Adds a transaction that has not executed through the tracker's height. With its `nonce`, a
@@ -103,25 +105,24 @@ impl Tracker {
                 }
                 continue;
             }
-            // A status has one credit height, so an operation with several credits needs more state.
-            let credit_key = match transaction.operation {
-                Operation::Transfer { to, currency, .. } => Some((to, currency)),
-                Operation::OpenAccount { .. } | Operation::RotateKey { .. } => None,
-            };
-            let destination = credit_key.map(|(account, _)| spec.get_shard(account));
-            let credit_height = (destination == Some(source)).then_some(height);
+            let credits = Vec::from_iter(transaction.list_credits().map(|credit| credit.get_key()));
+            let is_local = |key: &CreditKey| spec.get_shard(key.0) == source;
+            let credit_height = credits.iter().all(is_local).then_some(height);
             let status = TransactionStatus::from_outcome(
                 outcome,
-                destination.is_some(),
+                !credits.is_empty(),
                 height,
                 credit_height,
             );
-            if let (TransactionState::Debited, Some(key)) = (status.state, credit_key) {
-                let batch = chunk.header.get_batch_id(spec.get_shard(key.0));
-                let create_entry =
-                    || DebitedTransfers { debit_height: height, transfers: Vec::new() };
-                let debited = self.uncredited.entry(batch).or_insert_with(create_entry);
-                debited.transfers.push((key, id));
+            if status.state == TransactionState::Debited {
+                for key in credits.into_iter().filter(|key| !is_local(key)) {
+                    let batch = chunk.header.get_batch_id(spec.get_shard(key.0));
+                    let create_entry =
+                        || DebitedTransfers { debit_height: height, transfers: Vec::new() };
+                    let debited = self.uncredited.entry(batch).or_insert_with(create_entry);
+                    debited.transfers.push((key, id));
+                    *self.uncredited_counts.entry(id).or_default() += 1;
+                }
             }
             self.statuses.push((id, status));
         }
@@ -140,7 +141,14 @@ impl Tracker {
             let is_counted = chunk.header.counts_batch(batch.destination, *debit_height);
             let credited = transfers
                 .extract_if(.., |(key, _)| is_counted || chunk.header.covers_credit(batch, *key));
-            self.statuses.extend(credited.map(|(_, id)| (id, status)));
+            for (_, id) in credited {
+                let count = self.uncredited_counts.get_mut(&id).expect("each credit is counted");
+                *count -= 1;
+                if *count == 0 {
+                    self.uncredited_counts.remove(&id);
+                    self.statuses.push((id, status));
+                }
+            }
             !transfers.is_empty()
         });
         while let Some(&id) = self.pending.keys().next().filter(|id| id.expiry_height <= height) {

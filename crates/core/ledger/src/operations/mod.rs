@@ -136,7 +136,7 @@ pub trait TransactionRules {
     #[inline]
     fn list_credits(&self) -> smallvec::IntoIter<[Credit; 1]> {
         let mut credits = SmallVec::new();
-        self.visit_postings(Outcome::Applied, |Posting { account, effect }| {
+        self.visit_postings(Outcome::Applied, |Posting { account, effect, .. }| {
             if let Effect::Credit(currency, amount) = effect {
                 credits.push(Credit { account, currency, amount });
             }
@@ -148,7 +148,7 @@ pub trait TransactionRules {
     #[inline]
     fn list_debits(&self) -> smallvec::IntoIter<[Debit; 1]> {
         let mut debits = SmallVec::new();
-        self.visit_postings(Outcome::Applied, |Posting { account, effect }| {
+        self.visit_postings(Outcome::Applied, |Posting { account, effect, .. }| {
             if let Effect::Debit(currency, amount) = effect {
                 debits.push(Debit { account, currency, amount });
             }

@@ -31,7 +31,7 @@ impl OperationRules for OpenAccount {
 
     fn visit_postings(&self, outcome: Outcome, mut visit: impl FnMut(Posting)) {
         if let Outcome::Opened(account) = outcome {
-            visit(Posting { account, effect: Effect::Opening(self.public_key) });
+            visit(Posting::new(account, Effect::Opening(self.public_key)));
         }
     }
 }

@@ -23,7 +23,7 @@ impl OperationRules for RotateKey {
 
     fn visit_postings(&self, outcome: Outcome, mut visit: impl FnMut(Posting)) {
         if outcome == Outcome::Applied {
-            visit(Posting { account: self.from, effect: Effect::KeyRotation(self.public_key) });
+            visit(Posting::new(self.from, Effect::KeyRotation(self.public_key)));
         }
     }
 }

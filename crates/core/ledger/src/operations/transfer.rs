@@ -41,8 +41,8 @@ impl OperationRules for Transfer {
     fn visit_postings(&self, outcome: Outcome, mut visit: impl FnMut(Posting)) {
         let Self { from, to, currency, amount } = *self;
         if outcome == Outcome::Applied {
-            visit(Posting { account: from, effect: Effect::Debit(currency, amount) });
-            visit(Posting { account: to, effect: Effect::Credit(currency, amount) });
+            visit(Posting::new(from, Effect::Debit(currency, amount)));
+            visit(Posting::new(to, Effect::Credit(currency, amount)));
         }
     }
 }

@@ -112,6 +112,7 @@ fn describe_chunk(
             id: signed.transaction.compute_id(spec.chain_id()),
             transaction: TransactionJson::from_signed(spec, signed),
             decline_reason: status.decline_reason,
+            declined_leg: status.declined_leg,
             opened_account: status.opened_account,
         }
     });

@@ -39,7 +39,19 @@ impl ChunkEvent {
     pub fn into_account_event(self, spec: &ChainSpec) -> AccountEvent {
         let Self { cursor, account, is_credit, transaction, outcome } = self;
         let (id, timestamp_ms, balance) = (transaction.compute_id(spec.chain_id()), None, None);
-        AccountEvent { cursor, timestamp_ms, account, is_credit, id, transaction, outcome, balance }
+        // Before version 5, an applied transaction has the sender's posting and at most one credit.
+        let posting_index = (outcome == Outcome::Applied).then_some(is_credit.into());
+        AccountEvent {
+            cursor,
+            timestamp_ms,
+            account,
+            is_credit,
+            posting_index,
+            id,
+            transaction,
+            outcome,
+            balance,
+        }
     }
 }
 

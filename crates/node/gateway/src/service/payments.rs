@@ -286,10 +286,10 @@ impl Gateway {
                 self.spec.shard_count(),
             );
             let key = PaymentKey::from_transaction(transaction);
-            let payment = builder.build_status(shard, execution).await.map(|status| {
-                let destination = execution.destination.filter(|destination| *destination != shard);
-                if let Some(chunk) = status.credit_height.zip(destination) {
-                    findings.credits.entry(chunk).or_default().extend(key);
+            let status = builder.build_status(shard, execution, Some(transaction)).await;
+            let payment = status.map(|(status, credit_chunks)| {
+                for (destination, height) in credit_chunks {
+                    findings.credits.entry((height, destination)).or_default().extend(key);
                 }
                 let id = transaction.compute_id(self.spec.chain_id());
                 let operation = OperationJson::from_operation(&self.spec, &transaction.operation);

@@ -10,12 +10,13 @@ use basalt_api::{
     Encoded, OperationJson, Problem, TransactionProof, TransactionResponse, TransactionState,
     TransactionStatus, WaitStage, compute_opening_report_height,
 };
-use basalt_history::Execution;
+use basalt_history::{Destination, Execution};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    Chunk, Credit, CreditKey, Height, MAX_CREDIT_KEY, Outcome, ShardId, TransactionId,
+    Chunk, CreditKey, Height, MAX_CREDIT_KEY, Outcome, ShardId, Transaction, TransactionId,
 };
 use futures::future::join_all;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::Confirmation;
@@ -25,6 +26,7 @@ use crate::{Gateway, chain_view::BlockView, replica::ProvedChunk, routing::Route
 pub(crate) type Wait = Option<(WaitStage, Instant)>;
 
 type ChunkKey = (ShardId, Height);
+type CreditChunks = SmallVec<[ChunkKey; 1]>;
 type CreditSteps = Arc<[(Height, CreditKey)]>;
 
 /// Converts executions into statuses as of one block, with one search for each credit batch.
@@ -33,7 +35,8 @@ pub(super) struct StatusBuilder<'a> {
     view: &'a BlockView,
     /// By the debits' chunk and the destination.
     credit_steps: HashMap<(ChunkKey, ShardId), Result<CreditSteps, Problem>>,
-    /// The chunks with a batch that applies in parts. The index lacks their recipients.
+    /// The chunks with a batch that applies in parts, or a payment to several shards. The index lacks
+    /// their recipients.
     debit_chunks: HashMap<ChunkKey, Result<Arc<Chunk>, Problem>>,
     timestamps: HashMap<Height, Option<u64>>,
 }
@@ -44,60 +47,89 @@ impl<'a> StatusBuilder<'a> {
         Self { gateway, view, credit_steps, debit_chunks, timestamps }
     }
 
-    /// Returns the height that credited transaction `index` of the chunk `debit`, unless it is above
-    /// the view.
-    async fn find_credit_height(
+    async fn list_steps(
         &mut self,
         debit: ChunkKey,
-        index: u32,
         destination: ShardId,
-    ) -> Result<Option<Height>, Problem> {
-        let steps = match self.credit_steps.entry((debit, destination)) {
-            Entry::Occupied(entry) => entry.get().clone()?,
+    ) -> Result<CreditSteps, Problem> {
+        match self.credit_steps.entry((debit, destination)) {
+            Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => {
                 let steps = self.gateway.list_credit_steps(debit, destination, self.view).await;
-                entry.insert(steps.map(Arc::from)).clone()?
+                entry.insert(steps.map(Arc::from)).clone()
             }
-        };
-        if let [] | [(_, MAX_CREDIT_KEY)] = steps[..] {
-            return Ok(steps.first().map(|&(height, _)| height));
         }
-        let chunk = match self.debit_chunks.entry(debit) {
-            Entry::Occupied(entry) => entry.get().clone()?,
-            Entry::Vacant(entry) => {
-                entry.insert(self.gateway.load_chunk(debit.0, debit.1).await).clone()?
-            }
-        };
-        let signed = chunk.body.transactions.get(index as usize);
-        let credits = signed.into_iter().flat_map(|signed| signed.transaction.list_credits());
-        let is_local = |credit: &Credit| self.gateway.spec.get_shard(credit.account) == destination;
-        let credit = credits.filter(is_local).max_by_key(Credit::get_key);
-        let step = credit.and_then(|credit| steps.iter().find(|step| credit.get_key() <= step.1));
-        Ok(step.map(|&(height, _)| height))
     }
 
+    /// Returns the chunks that made the credits of transaction `index` of the chunk `debit` final, or
+    /// none if one is above the view. Without `transaction`, it may have to load that chunk.
+    async fn find_credit_chunks(
+        &mut self,
+        (debit, index): (ChunkKey, u32),
+        destination: Destination,
+        transaction: Option<&Transaction>,
+    ) -> Result<CreditChunks, Problem> {
+        if let Destination::One(shard) = destination
+            && let steps @ ([] | [(_, MAX_CREDIT_KEY)]) = &self.list_steps(debit, shard).await?[..]
+        {
+            return Ok(steps.iter().map(|&(height, _)| (shard, height)).collect());
+        }
+        let credits = match transaction {
+            Some(transaction) => Some(transaction.list_credits()),
+            None => {
+                let chunk = match self.debit_chunks.entry(debit) {
+                    Entry::Occupied(entry) => entry.get().clone()?,
+                    Entry::Vacant(entry) => {
+                        entry.insert(self.gateway.load_chunk(debit.0, debit.1).await).clone()?
+                    }
+                };
+                chunk
+                    .body
+                    .transactions
+                    .get(index as usize)
+                    .map(|signed| signed.transaction.list_credits())
+            }
+        };
+        let mut chunks = CreditChunks::new();
+        for credit in credits.into_iter().flatten() {
+            let shard = self.gateway.spec.get_shard(credit.account);
+            let steps = self.list_steps(debit, shard).await?;
+            let Some(&(height, _)) = steps.iter().find(|step| credit.get_key() <= step.1) else {
+                return Ok(CreditChunks::new());
+            };
+            if !chunks.contains(&(shard, height)) {
+                chunks.push((shard, height));
+            }
+        }
+        Ok(chunks)
+    }
+
+    /// Returns the status, and the chunks of other shards that its proof needs.
     pub async fn build_status(
         &mut self,
         source: ShardId,
         Execution { height, index, outcome, destination }: Execution,
-    ) -> Result<TransactionStatus, Problem> {
+        transaction: Option<&Transaction>,
+    ) -> Result<(TransactionStatus, CreditChunks), Problem> {
         if matches!(outcome, Outcome::Opened(_)) {
             let version = self.view.finalized.block.header.version;
             self.gateway.select_head(Some(compute_opening_report_height(version, height))).await?;
         }
-        let credit_height = match destination {
+        let mut credit_chunks = match destination {
             Some(destination) => {
-                self.find_credit_height((source, height), index, destination).await?
+                self.find_credit_chunks(((source, height), index), destination, transaction).await?
             }
-            None => None,
+            None => CreditChunks::new(),
         };
+        let credit_height = credit_chunks.iter().map(|&(_, height)| height).max();
+        credit_chunks.retain(|(shard, _)| *shard != source);
         let timestamp_ms = match self.timestamps.entry(height) {
             Entry::Occupied(entry) => *entry.get(),
             Entry::Vacant(entry) => *entry.insert(self.gateway.find_timestamp_ms(height).await?),
         };
         let status =
             TransactionStatus::from_outcome(outcome, destination.is_some(), height, credit_height);
-        Ok(TransactionStatus { timestamp_ms, ..status })
+        Ok((TransactionStatus { timestamp_ms, ..status }, credit_chunks))
     }
 }
 
@@ -123,9 +155,10 @@ impl Gateway {
         let mut statuses = Vec::with_capacity(ids.len());
         for (id, lookup) in ids.iter().zip(lookups) {
             statuses.push(match lookup {
-                Ok(Some(execution)) => {
-                    builder.build_status(self.spec.get_shard(id.from), execution).await
-                }
+                Ok(Some(execution)) => builder
+                    .build_status(self.spec.get_shard(id.from), execution, None)
+                    .await
+                    .map(|(status, _)| status),
                 Ok(None) => Ok(get_absent_status(id.expiry_height, view)),
                 Err(problem) => Err(problem),
             });
@@ -161,15 +194,20 @@ impl Gateway {
         let shard = self.spec.get_shard(id.from);
         let mut found =
             self.search_replicas(Route::new(self, shard), vec![id], &view, confirmation).await;
-        let status = loop {
+        let (status, credit_chunks) = loop {
             let status = match found.get_execution(&id) {
                 Ok(Some(execution)) => {
-                    StatusBuilder::new(self, &view).build_status(shard, execution).await
+                    let transaction = &found.proved_chunks[0].transactions[0].1;
+                    StatusBuilder::new(self, &view)
+                        .build_status(shard, execution, Some(transaction))
+                        .await
                 }
-                Ok(None) => Ok(get_absent_status(id.expiry_height, &view)),
+                Ok(None) => Ok((get_absent_status(id.expiry_height, &view), CreditChunks::new())),
                 Err(problem) => Err(problem),
             };
-            match self.continue_wait(wait, status.as_ref().map(|status| status.state), &view).await
+            match self
+                .continue_wait(wait, status.as_ref().map(|(status, _)| status.state), &view)
+                .await
             {
                 Some(next_view) => view = next_view,
                 None => break status?,
@@ -188,7 +226,9 @@ impl Gateway {
             operation: None,
             proof: None,
         };
-        let Some(execution) = found.get_execution(&id)? else { return Ok(response) };
+        if found.get_execution(&id)?.is_none() {
+            return Ok(response);
+        }
 
         let ProvedChunk { height, mut transactions, proof: path } = found.proved_chunks.remove(0);
         let (index, transaction, outcome) = transactions.remove(0);
@@ -196,17 +236,23 @@ impl Gateway {
         response.operation =
             Some(OperationJson::from_operation(&self.spec, &transaction.operation));
         if includes_proof {
-            let destination = execution.destination.filter(|destination| *destination != shard);
-            let credit = match destination.zip(status.credit_height) {
-                Some((destination, credit_height)) => {
-                    Some(self.prove_chunk(destination, credit_height).await?)
-                }
-                None => None,
-            };
+            let mut credits = Vec::with_capacity(credit_chunks.len());
+            for (destination, credit_height) in credit_chunks {
+                credits.push(self.prove_chunk(destination, credit_height).await?);
+            }
+            let mut credits = credits.into_iter();
+            let (credit, further_credits) = (credits.next(), credits.collect());
             let (transaction, outcome) = (Encoded(transaction), Encoded(outcome));
             let debit = self.prove_chunk(shard, height).await?;
-            response.proof =
-                Some(TransactionProof { debit, transaction, outcome, index, path, credit });
+            response.proof = Some(TransactionProof {
+                debit,
+                transaction,
+                outcome,
+                index,
+                path,
+                credit,
+                further_credits,
+            });
         }
         Ok(response)
     }

@@ -28,7 +28,7 @@ use rustix::io::Errno;
 
 pub(crate) use directory::Directory;
 use payments::PaymentKey;
-pub use record::{Activity, Execution};
+pub use record::{Activity, Destination, Execution};
 use segment::{MAX_SEGMENT_CHUNKS, OpenSegment, SealedSegment};
 use spans::{ReadError, Span, SpanList};
 pub use windows::INDEX_WINDOW_HEIGHTS;
@@ -311,7 +311,10 @@ impl ShardIndex {
         let ranges = merge_ranges(&sealed, open_heights);
         let lookups = ids.iter().zip(executions).map(|(id, packed)| {
             match packed.map(|packed| packed.unpack(id, self.spec.shard_count())) {
-                Some(execution) if execution.height <= chunk_height => Lookup::Executed(execution),
+                Some(None) => Lookup::Unknown,
+                Some(Some(execution)) if execution.height <= chunk_height => {
+                    Lookup::Executed(execution)
+                }
                 // A transaction executes at most once, so it is in no earlier chunk.
                 Some(_) => Lookup::Absent,
                 None if is_covered(&ranges, &get_window(id)) => Lookup::Absent,

@@ -1,9 +1,9 @@
 //! The fixed-size records of the history index, and their derivation from a chunk.
 
-use basalt_runtime::{Posting, TransactionRules};
+use basalt_runtime::{Effect, Posting, TransactionRules};
 use basalt_types::{
-    AccountId, Chunk, CurrencyId, DeclineReason, Height, Operation, Outcome, PaymentId, ShardId,
-    Transaction, TransactionId,
+    AccountId, Chunk, CurrencyId, DeclineReason, Height, Outcome, PaymentId, ShardId, Transaction,
+    TransactionId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::SipHasher13;
@@ -53,8 +53,17 @@ pub struct Execution {
     pub index: u32,
     /// The recorded outcome.
     pub outcome: Outcome,
-    /// The recipient's shard, if the transaction debited the sender.
-    pub destination: Option<ShardId>,
+    /// Present if the transaction has credits and was applied.
+    pub destination: Option<Destination>,
+}
+
+/// The shards whose chunks decide when the credits of a transaction are final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Destination {
+    /// The only other shard with credits, or else the sender's own.
+    One(ShardId),
+    /// Two or more other shards, which only the transaction names.
+    Several,
 }
 
 impl Execution {
@@ -66,12 +75,22 @@ impl Execution {
         outcome: Outcome,
         shard_count: u16,
     ) -> Self {
-        // The index stores one destination, so an operation with several needs a new format.
-        let recipient = match transaction.operation {
-            Operation::Transfer { to, .. } => (outcome == Outcome::Applied).then_some(to),
-            Operation::OpenAccount { .. } | Operation::RotateKey { .. } => None,
-        };
-        let destination = recipient.map(|account| account.get_shard(shard_count));
+        let (source, mut destination) = (transaction.from.get_shard(shard_count), None);
+        transaction.visit_postings(outcome, |Posting { account, effect, .. }| {
+            if let Effect::Credit(..) = effect {
+                let shard = account.get_shard(shard_count);
+                destination = match destination {
+                    None => Some(Destination::One(shard)),
+                    Some(Destination::One(other)) if other == source => {
+                        Some(Destination::One(shard))
+                    }
+                    Some(Destination::One(other)) if shard == other || shard == source => {
+                        destination
+                    }
+                    Some(_) => Some(Destination::Several),
+                };
+            }
+        });
         Self { height, index, outcome, destination }
     }
 }
@@ -80,17 +99,21 @@ impl Execution {
 enum OutcomeKind {
     Debited,
     Opened,
-    Rotated,
+    AppliedWithoutCredits,
+    /// This kind and the next two are only read, from the files of release 0.4.0.
     InsufficientFunds,
     UnknownRecipient,
     ShardFull,
+    DebitedForSeveralShards,
+    Declined,
 }
 
 /// An [`Execution`] without the parts that follow from the transaction's id.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct PackedExecution {
     index: u32,
-    /// The destination shard if `kind` is `Debited`, and the new leaf index if it is `Opened`.
+    /// The destination shard if `kind` is `Debited`, the new leaf index if it is `Opened`, and the
+    /// encoded outcome if it is `Declined`.
     argument: u32,
     blocks_before_expiry: u16,
     kind: OutcomeKind,
@@ -99,18 +122,21 @@ pub(super) struct PackedExecution {
 impl PackedExecution {
     pub fn pack(execution: Execution, id: &TransactionId, shard_count: u16) -> Self {
         let (kind, argument) = match (execution.outcome, execution.destination) {
-            (Outcome::Applied, Some(destination)) => (OutcomeKind::Debited, destination.0.into()),
-            (Outcome::Applied, None) => (OutcomeKind::Rotated, 0),
+            (Outcome::Applied, Some(Destination::One(shard))) => {
+                (OutcomeKind::Debited, shard.0.into())
+            }
+            (Outcome::Applied, Some(Destination::Several)) => {
+                (OutcomeKind::DebitedForSeveralShards, 0)
+            }
+            (Outcome::Applied, None) => (OutcomeKind::AppliedWithoutCredits, 0),
             (Outcome::Opened(account), _) => {
                 (OutcomeKind::Opened, account.get_leaf_index(shard_count) as u32)
             }
-            (Outcome::Declined(DeclineReason::InsufficientFunds), _) => {
-                (OutcomeKind::InsufficientFunds, 0)
+            (decline @ (Outcome::Declined(_) | Outcome::LegDeclined { .. }), _) => {
+                let mut bytes = [0; 4];
+                decline.serialize(&mut &mut bytes[..]).expect("a decline has at most 3 bytes");
+                (OutcomeKind::Declined, u32::from_le_bytes(bytes))
             }
-            (Outcome::Declined(DeclineReason::UnknownRecipient), _) => {
-                (OutcomeKind::UnknownRecipient, 0)
-            }
-            (Outcome::Declined(DeclineReason::ShardFull), _) => (OutcomeKind::ShardFull, 0),
         };
         let blocks_before_expiry = u16::try_from(
             id.expiry_height.count_blocks_since(execution.height),
@@ -119,9 +145,20 @@ impl PackedExecution {
         Self { index: execution.index, argument, blocks_before_expiry, kind }
     }
 
-    pub fn unpack(self, id: &TransactionId, shard_count: u16) -> Execution {
+    /// Returns `None` if `argument` is not that of any outcome.
+    pub fn unpack(self, id: &TransactionId, shard_count: u16) -> Option<Execution> {
+        let destination = match self.kind {
+            OutcomeKind::Debited => Some(Destination::One(ShardId(self.argument as u16))),
+            OutcomeKind::DebitedForSeveralShards => Some(Destination::Several),
+            _ => None,
+        };
         let outcome = match self.kind {
-            OutcomeKind::Debited | OutcomeKind::Rotated => Outcome::Applied,
+            OutcomeKind::Debited
+            | OutcomeKind::DebitedForSeveralShards
+            | OutcomeKind::AppliedWithoutCredits => Outcome::Applied,
+            OutcomeKind::Declined => {
+                Outcome::deserialize(&mut &self.argument.to_le_bytes()[..]).ok()?
+            }
             OutcomeKind::Opened => {
                 let shard = id.from.get_shard(shard_count);
                 Outcome::Opened(AccountId::from_leaf_index(shard, self.argument, shard_count))
@@ -130,13 +167,8 @@ impl PackedExecution {
             OutcomeKind::UnknownRecipient => Outcome::Declined(DeclineReason::UnknownRecipient),
             OutcomeKind::ShardFull => Outcome::Declined(DeclineReason::ShardFull),
         };
-        Execution {
-            height: id.expiry_height.saturating_sub(self.blocks_before_expiry.into()),
-            index: self.index,
-            outcome,
-            destination: matches!(self.kind, OutcomeKind::Debited)
-                .then_some(ShardId(self.argument as u16)),
-        }
+        let height = id.expiry_height.saturating_sub(self.blocks_before_expiry.into());
+        Some(Execution { height, index: self.index, outcome, destination })
     }
 }
 
@@ -218,7 +250,7 @@ pub(super) fn derive_activity(
     }
     for (signed, outcome) in chunk.body.transactions.iter().zip(&chunk.body.outcomes) {
         let mut has_sender_record = false;
-        for Posting { account, effect } in signed.transaction.list_postings(*outcome) {
+        for Posting { account, effect, .. } in signed.transaction.list_postings(*outcome) {
             if let Some((currency, change)) = effect.get_balance_change()
                 && account.get_shard(shard_count) == chunk.header.shard
             {

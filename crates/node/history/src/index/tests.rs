@@ -80,7 +80,7 @@ impl Fixture {
                 height: Height(height),
                 index: 0,
                 outcome: Outcome::Applied,
-                destination: Some(ShardId(1)),
+                destination: Some(Destination::One(ShardId(1))),
             };
             assert!(
                 [Lookup::Unknown, Lookup::Executed(expected)].contains(&lookup),

@@ -292,7 +292,7 @@ impl MockChain {
             };
             let TransactionResponse { status, operation, proof: execution, .. } =
                 self.get_transaction(id);
-            let TransactionProof { debit, transaction, outcome, index, path, credit } =
+            let TransactionProof { debit, transaction, outcome, index, path, credit, .. } =
                 execution.unwrap();
             let leaves = vec![OutcomeLeaf { index, transaction, outcome }];
             proof.chunks.push(OutcomesProof { chunk: debit, leaves, path });
@@ -344,6 +344,7 @@ impl MockChain {
             })
         });
         Some(TransactionProof {
+            further_credits: Vec::new(),
             debit: at.prove_chunk(source),
             transaction: Encoded(transaction),
             outcome: Encoded(outcome),

@@ -198,7 +198,7 @@ impl Model {
             let name = match outcome {
                 Outcome::Applied => "outcome.applied",
                 Outcome::Opened(_) => "outcome.opened",
-                Outcome::Declined(_) => "outcome.declined",
+                Outcome::Declined(_) | Outcome::LegDeclined { .. } => "outcome.declined",
             };
             counters.add(name, 1);
         }
