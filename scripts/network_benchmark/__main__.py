@@ -30,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     init = steps.add_parser("init", parents=[local], help="write the genesis and the homes")
     init.add_argument("--validators", type=int, default=800)
     init.add_argument("--shards", type=int, default=64)
-    init.add_argument("--accounts", type=int, default=40_000_000)
+    init.add_argument("--accounts", type=int, default=200_000_000)
     init.add_argument("--genesis", type=Path, help="genesis.json of an equal network; saves time")
     steps.add_parser("start", parents=[timed], help="start the nodes and time their start")
     run = steps.add_parser("run", parents=[timed], help="run the cases; repeat it after a boot")

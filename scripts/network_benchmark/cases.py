@@ -2,7 +2,9 @@
 
 from dataclasses import dataclass, replace
 
-PEAK_RATE = 25_000
+PEAK_RATE = 100_000
+FAULT_RATE = 50_000
+FAULT_SECONDS = 40
 #: The load generator connects to every node and reads opening balances in this time.
 SETUP_SECONDS = 16
 #: Time from the start of a case's load to the start of its fault.
@@ -16,33 +18,37 @@ class Case:
     name: str
     seconds: int = 60
     rate: int = PEAK_RATE
-    reads_per_second: int = 5000
+    reads_per_second: int = 20_000
     workload: str = "skewed"
-    drain_seconds: int = 6
+    drain_seconds: int = 10
     fault: str | None = None
     #: With `None`, the fault covers the whole case.
     fault_seconds: int | None = None
 
 
+def create_fault_case(name: str, fault: str, workload: str = "skewed") -> Case:
+    return Case(name, rate=FAULT_RATE, workload=workload, fault=fault, fault_seconds=FAULT_SECONDS)
+
+
 CASES = {
     case.name: case
     for case in [
-        Case("healthy", seconds=600),
-        Case("lossy", fault="lossy-regions"),
-        Case("power-loss", seconds=120, fault="power-loss", fault_seconds=35),
-        Case("stragglers", fault="stragglers", fault_seconds=45),
-        Case("hot-stragglers", workload="hot-shard", fault="stragglers", fault_seconds=45),
-        Case("region-cut", fault="region-cut", fault_seconds=30),
-        Case("region-one-way", fault="region-one-way", fault_seconds=30),
-        Case("region-bandwidth", fault="region-bandwidth"),
-        Case("hot-receiver", workload="hot-receiver"),
-        Case("hot-sender", workload="hot-sender"),
-        Case("hot-shard", workload="hot-shard"),
+        Case("healthy", seconds=300),
+        Case("cold", seconds=300, workload="uniform"),
+        Case("hot-receiver", rate=40_000, workload="hot-receiver"),
+        Case("hot-sender", rate=60_000, workload="hot-sender"),
+        Case("hot-shard", rate=FAULT_RATE, workload="hot-shard"),
         Case("receipt-flood", rate=42_000, workload="receipt-flood"),
-        Case("stalled-shard", fault="stalled-shard", fault_seconds=25, drain_seconds=15),
+        Case("lossy", rate=FAULT_RATE, fault="lossy-regions"),
+        create_fault_case("stragglers", "stragglers"),
+        create_fault_case("hot-stragglers", "stragglers", "hot-shard"),
+        create_fault_case("region-cut", "region-cut"),
+        create_fault_case("region-one-way", "region-one-way"),
+        replace(create_fault_case("power-loss", "power-loss"), seconds=120),
+        replace(create_fault_case("stalled-shard", "stalled-shard"), drain_seconds=15),
+        Case("region-bandwidth", rate=25_000, fault="region-bandwidth"),
         Case("machine-bandwidth", rate=4000, reads_per_second=0, fault="machine-bandwidth"),
-        Case("capacity", seconds=120, rate=75_000, reads_per_second=0),
-        Case("overload", seconds=20, rate=150_000, reads_per_second=0, drain_seconds=40),
+        Case("overload", seconds=30, rate=250_000, reads_per_second=0, drain_seconds=40),
     ]
 }
 

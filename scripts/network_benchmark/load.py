@@ -44,6 +44,8 @@ def run_case(machine: Machine, scheduled: ScheduledCase, fault_command: str) -> 
         f"--history={get_history_path(machine, label)}",
     )
     if index == 0 and case.fault:
+        offsets = [unix_time - scheduled.load_start for unix_time in scheduled.sampled_interval]
+        machine.write_result(label, "fault-seconds", [*map(round, offsets)])
         for phase, unix_time in zip(["begin", "end"], scheduled.fault_interval, strict=True):
             sleep_until(unix_time)
             subprocess.run([fault_command, case.fault, phase], check=True)

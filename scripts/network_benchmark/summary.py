@@ -2,12 +2,15 @@
 
 import gzip
 import json
-import re
+import math
 import statistics
 import subprocess
-from collections import defaultdict
+from collections import Counter, defaultdict
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
+
+from .phases import compute_quantile, print_phases
 
 
 def read_results(directory: Path, label: str, kind: str) -> list[Any]:
@@ -23,19 +26,15 @@ def sum_counters(machines: list[Any]) -> dict[str, float]:
     return counters
 
 
-def format_steps(counters: dict[str, float]) -> str:
-    """Formats the median and p99 of each step of a height, as upper bounds of buckets."""
-    buckets = defaultdict(list)
-    for series, count in counters.items():
-        if series.startswith("basalt_height_step_seconds_bucket"):
-            labels = dict(re.findall(r'(\w+)="([^"]*)"', series))
-            buckets[labels["step"]].append((float(labels["le"]) * 1000, count))
-    rows = []
-    for step, cumulative in buckets.items():
-        if total := max(count for _, count in cumulative):
-            bounds = [min(b for b, count in cumulative if count >= q * total) for q in (0.5, 0.99)]
-            rows.append((bounds, step))
-    return ", ".join(f"{step} {p50:.0f}/{p99:.0f}" for (p50, p99), step in sorted(rows))
+def print_fault_latency(report: dict[str, Any], start: int, end: int) -> None:
+    """Prints the credit latency of the transfers that were scheduled in the seconds of a fault."""
+    counts: Counter[float] = Counter()
+    for second in report["run"]["measurements"]["seconds"][start:end]:
+        _, bound_differences, bucket_counts = second["finished_ms"]
+        counts.update(dict(zip(accumulate(bound_differences), bucket_counts, strict=True)))
+        counts[math.inf] += second["unfinished"]
+    values = (compute_quantile(counts.elements(), share) for share in (0.5, 0.99, 1))
+    print(f"  during the fault, seconds {start} to {end}: credit_ms", "/".join(map(str, values)))
 
 
 def print_report(report: dict[str, Any]) -> None:
@@ -53,6 +52,7 @@ def print_report(report: dict[str, Any]) -> None:
     for name in ("same_block_credit_rate", "incomplete_block_rate", "late_chunk_rate"):
         print(f"  {name}:", "unknown" if report.get(name) is None else f"{report[name]:.3%}")
     print(f"  worst 10 s: {report['worst_10s_credit_p99_ms']} ms")
+    print("  credit p99 of each second:", *report["timeline"]["credit_p99_ms"][:90])
     if (report.get("hot") or {}).get("scheduled"):
         print("  unrelated credit_ms", format_percentiles(report["unrelated"]["credit_ms"]))
 
@@ -79,7 +79,6 @@ def print_metrics(machines: list[Any], transfers_per_second: float) -> None:
         f" most {max(busy_shares):.0%};"
         f" {crossing_bytes / max(1, transfer_count):.0f} B per transfer between regions"
     )
-    print("  steps p50/p99 ms:", format_steps(counters))
 
 
 def print_summary(directory: Path, binary_directory: Path) -> bool:
@@ -97,9 +96,12 @@ def print_summary(directory: Path, binary_directory: Path) -> bool:
             has_passed &= merge.returncode == 0
             report = json.loads(merged_path.read_text())
             print_report(report)
+            for start, end in read_results(directory, label, "fault-seconds"):
+                print_fault_latency(report, start, end)
             transfers_per_second = report["finalized_per_second"]
         if machines := read_results(directory, label, "metrics"):
             print_metrics(machines, transfers_per_second)
+        print_phases(read_results(directory, label, "timeline"))
         if starts := read_results(directory, label, "start"):
             for state in ("ready", "connected"):
                 seconds = max(start.get(state, float("inf")) for start in starts)

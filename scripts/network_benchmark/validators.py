@@ -4,9 +4,11 @@ import json
 import os
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -14,8 +16,9 @@ from typing import Any
 from .cases import ScheduledCase
 from .machine import Machine, fetch_text, sleep_until
 from .metrics import compare_samples, take_sample
+from .timeline import LOG_SETTINGS, build_timeline, sample_threads
 
-START_TIMEOUT_SECONDS = 45
+START_TIMEOUT_SECONDS = 90
 BUSY_PROCESS_COUNT = 16
 PAUSED_SECONDS, RUNNING_SECONDS = 0.33, 0.04
 STALLED_SHARD = 0
@@ -23,7 +26,7 @@ STALLED_SHARD = 0
 
 def start_nodes(machine: Machine) -> None:
     """Starts the machine's stopped nodes. They outlive this program."""
-    settings = [f"--set={setting}" for setting in machine.settings]
+    settings = [f"--set={setting}" for setting in [*LOG_SETTINGS, *machine.settings]]
     directory = f"--dir={machine.network_directory}"
     machine.spawn_command("nodes", "basalt", "testnet", "start", directory, *settings)
 
@@ -78,10 +81,22 @@ def run_case(machine: Machine, scheduled: ScheduledCase) -> None:
         start, end = scheduled.sampled_interval
         sleep_until(start)
         before = take_sample(machine)
-        apply_process_fault(machine, scheduled)
+        with ThreadPoolExecutor(1) as pool:
+            threads = pool.submit(sample_threads, machine, scheduled.load_start, end)
+            apply_process_fault(machine, scheduled)
         sleep_until(end)
         metrics = compare_samples(before, take_sample(machine))
         machine.write_result(scheduled.label, "metrics", metrics)
+        sleep_until(scheduled.load_end)
+        offsets = [series["basalt_clock_offset_seconds"] for series in before.nodes.values()]
+        timeline = build_timeline(
+            machine,
+            scheduled.load_start,
+            scheduled.load_end,
+            threads.result(),
+            statistics.median(offsets or [0]),
+        )
+        machine.write_result(scheduled.label, "timeline", timeline)
     elif time.time() < scheduled.end and scheduled.case.fault == "power-loss":
         for node in machine.local_nodes if machine.host.role == "wipe" else []:
             shutil.rmtree(Path(node["home"], "data"))
