@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use basalt_types::{PeerId, ValidatorId, ValidatorSet};
 
-use crate::{Pings, Quotas, Timers};
+use crate::{Pings, Quotas, Reachability, Timers};
 
 const BAN_MS: u32 = 600_000;
 
@@ -13,6 +13,8 @@ const BAN_MS: u32 = 600_000;
 pub struct PeerTable {
     /// Round trips and clocks.
     pub pings: Pings,
+    /// Which regions and validators answer right now.
+    pub reachability: Reachability,
     /// The cost of each peer's requests.
     pub quotas: Quotas,
     banned_until: BTreeMap<PeerId, Duration>,
@@ -29,6 +31,7 @@ impl PeerTable {
         pings.add_validators(validators);
         Self {
             pings,
+            reachability: Reachability::default(),
             quotas: Quotas::default(),
             banned_until: BTreeMap::new(),
             invalid_signers: BTreeSet::new(),

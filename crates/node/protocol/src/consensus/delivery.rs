@@ -158,7 +158,7 @@ impl Consensus {
         if self.pinged_round.replace(expected_round) != Some(expected_round) {
             let collectors = context.chain.head.duties().get_collectors(expected_round);
             if collectors[0] == context.chain.identity().id {
-                collectors[1..].iter().for_each(|&collector| context.send_ping(collector));
+                collectors[1..].iter().for_each(|&collector| context.probe_peer(collector));
             }
         }
     }
@@ -188,8 +188,12 @@ impl Consensus {
         let (covered, mut remaining): (Vec<_>, Vec<_>) = others
             .into_iter()
             .partition(|&id| own_id == proposer || is_in_region_of(id, &[proposer]));
-        let responsive =
-            Vec::from_iter(collectors.iter().copied().filter(|&id| context.is_responsive(id)));
+        // Only the proposer has probed the collectors.
+        let is_responsive = |&id: &ValidatorId| {
+            context.peers.reachability.is_timely(id)
+                && (own_id == proposer || context.is_responsive(id))
+        };
+        let responsive = Vec::from_iter(collectors.iter().copied().filter(is_responsive));
         let (mut spare, mut needed): (Vec<_>, Vec<_>) =
             covered.into_iter().partition(|&id| is_in_region_of(id, &responsive));
         if !collectors.iter().take(2).any(|&id| id == own_id) {

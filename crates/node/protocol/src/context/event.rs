@@ -139,6 +139,8 @@ pub struct NodeStatus {
     pub is_stalling: bool,
     /// Whether the node refuses transactions because the validators that finalize blocks do not answer it.
     pub is_isolated: bool,
+    /// The validators that, or whose regions, do not answer this node. It is empty on an observer.
+    pub silent_validators: basalt_types::Bitmap,
     /// Whether a write of blocks or votes has not ended for 10 block intervals, and at least 5 s.
     pub has_hung_write: bool,
     /// The local wall clock minus the stake-weighted median of all. It is 0 on an observer.

@@ -14,7 +14,12 @@ impl Node {
     pub(crate) fn dispatch_input(&mut self, input: Input) {
         let context = &mut self.context;
         match input {
-            Input::Message { from, message } => self.dispatch_message(from, message),
+            Input::Message { from, message } => {
+                if !self.recovery.is_halted && !context.is_ignored(from, &message) {
+                    context.observe_message(ValidatorId(from.0), &message);
+                }
+                self.dispatch_message(from, message)
+            }
             Input::RestartNotice { from, notice } => {
                 self.recovery.handle_restart_notice(context, from, notice)
             }

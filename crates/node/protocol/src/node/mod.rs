@@ -9,10 +9,11 @@ pub(crate) mod shards;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_chain::ChainHead;
-use basalt_kernel::StallDetector;
+use basalt_kernel::{Probe, StallDetector};
 use basalt_store::{Store, StoreError};
 use basalt_types::{
     FinalizedBlock, Height, RestartNotice, Round, ShardId, SignatureShare, SigningPayload,
+    ValidatorId,
 };
 
 use crate::chunk::{ChunkPipelines, ProposalState};
@@ -91,7 +92,7 @@ pub struct Node {
     closing_shards: Vec<ShardId>,
     mempool_handoff: MempoolHandoff,
     /// The parts of the last reported status whose change triggers a new report.
-    reported_status: Option<(Height, VotingState, [bool; 3], u64)>,
+    reported_status: Option<(Height, VotingState, [bool; 3], u64, u64)>,
 }
 
 impl Node {
@@ -168,8 +169,9 @@ impl Node {
     pub fn handle(&mut self, now: Now, input: Input) {
         self.context.timers.set_time(now);
         let is_self_contained = self.is_self_contained(&input);
+        let change_count = self.context.peers.reachability.count_changes();
         self.dispatch_input(input);
-        if is_self_contained {
+        if is_self_contained && change_count == self.context.peers.reachability.count_changes() {
             return;
         }
         loop {
@@ -205,6 +207,10 @@ impl Node {
             Input::Message {
                 message: Message::Ping { .. } | Message::HeadQuery { .. }, ..
             } => true,
+            Input::Message { from, message: Message::Pong { nonce, .. } } => {
+                let probe = Probe { peer: ValidatorId(from.0), nonce: *nonce };
+                self.context.peers.reachability.is_pending(probe)
+            }
             Input::Message { message: Message::AtHeight(height, message), .. } => {
                 let is_late = *height < self.context.chain.height();
                 let is_share = matches!(
@@ -392,6 +398,7 @@ impl Node {
         let is_voting =
             self.recovery.may_vote() && context.chain.height() >= self.write_ahead.record().height;
         context.poll_pings();
+        context.poll_reachability();
         let expected_round = if is_voting {
             self.proposer_monitor.poll(
                 context,
@@ -488,6 +495,7 @@ impl Node {
             voting_state,
             [is_caught_up, is_isolated, has_hung_write],
             view_heights.map(|height| height.next().0).sum(),
+            self.context.peers.reachability.count_changes(),
         ));
         if std::mem::replace(&mut self.reported_status, summary) != summary {
             let replicas = self.replicas.values().filter(|one| one.has_duties(&self.context.chain));
@@ -499,6 +507,7 @@ impl Node {
                 is_awaiting_time_step: self.context.is_awaiting_time_step(),
                 is_stalling: self.stall_detector.is_stalling(&self.context.timers),
                 is_isolated,
+                silent_validators: self.context.peers.reachability.build_silent_set(),
                 has_hung_write,
                 clock_offset_ms: self.context.estimate_clock_offset_ms(),
                 shards,

@@ -1,8 +1,11 @@
-//! Detects that this validator receives blocks, but that what it sends is lost.
+//! Detects that a quorum may be finalizing blocks while what this validator sends is lost.
 //!
-//! Such a validator looks current, and would accept transactions that it cannot forward. If a block
-//! has the acknowledgements of a quorum but not its own, it pings a few of those signers, and then
-//! all of them. It is *isolated* if none answers, until one does or a block has its acknowledgement.
+//! Such a validator would accept transactions that it cannot forward. It is *isolated* while silent
+//! regions hold a quorum, which takes about half a second to show.
+//!
+//! A second rule needs no other region, but needs blocks to arrive. If a block has the
+//! acknowledgements of a quorum but not its own, the validator pings a few of those signers, and then
+//! all of them. It is isolated if none answers, until one does or a block has its acknowledgement.
 //! That outlasts the blocks, which stop arriving once the peers close their connections.
 //!
 //! A quorum includes honest validators that have just been running, so a faulty proposer causes only
@@ -43,6 +46,7 @@ pub(crate) struct IsolationDetector {
     /// The nonce of that probe's pings.
     nonce: u64,
     checked_height: Height,
+    is_quorum_silent: bool,
 }
 
 /// Returns the deadline of the replies. These pings are not recorded as measurements, because a
@@ -56,7 +60,7 @@ fn send_pings(context: &mut Context, peers: &[ValidatorId], nonce: u64) -> Durat
 
 impl IsolationDetector {
     pub fn is_isolated(&self) -> bool {
-        self.state == State::Isolated
+        self.state == State::Isolated || self.is_quorum_silent
     }
 
     /// Must precede [`Context::handle_pong`], which forgets the ping.
@@ -72,6 +76,9 @@ impl IsolationDetector {
     /// Only a node that `is_voting` acknowledges blocks.
     pub fn poll(&mut self, context: &mut Context, is_voting: bool) {
         let height = context.chain.head.height();
+        let silent_stake = context.peers.reachability.sum_silent_region_stake();
+        self.is_quorum_silent =
+            is_voting && silent_stake >= context.chain.head.validators().quorum_stake();
         if !is_voting {
             self.state = State::Connected;
         } else if std::mem::replace(&mut self.checked_height, height) != height {

@@ -6,6 +6,7 @@ pub(crate) mod message;
 pub(crate) mod multicast;
 pub(crate) mod peers;
 pub(crate) mod pings;
+mod probes;
 pub(crate) mod quota;
 mod sources;
 pub(crate) mod time_guard;

@@ -10,8 +10,6 @@ use crate::{Message, context::Context};
 const INTERVAL_MS: u32 = 1000;
 /// Time from the start of a height to its pings, which then do not queue behind witness parts.
 const PHASE_MS: u32 = 700;
-/// A peer whose head is further behind cannot propose.
-const MAX_READY_LAG_BLOCKS: u64 = 2;
 
 impl Context {
     /// Sends the pings of this interval, if they are due. They continue while the chain is halted.
@@ -47,9 +45,7 @@ impl Context {
         unix_ms: u64,
         ready_height: Option<Height>,
     ) {
-        let can_propose = ready_height.is_some_and(|height| {
-            height.saturating_add(MAX_READY_LAG_BLOCKS) >= self.chain.head.height()
-        });
+        let can_propose = self.is_ready(ready_height);
         self.peers.pings.record_reply(&self.timers, from, nonce, unix_ms, can_propose);
     }
 

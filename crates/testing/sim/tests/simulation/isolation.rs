@@ -1,4 +1,4 @@
-//! Validators that receive blocks but cannot send.
+//! Validators and regions whose messages are lost.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -11,12 +11,12 @@ use crate::support::*;
 const VALIDATOR_COUNT: u16 = 16;
 const SHARD_COUNT: u16 = 2;
 
-/// Returns a network, and the nodes of its first region.
-fn start_network() -> Result<(Simulation, Vec<PeerId>), Violation> {
+/// Returns a network, and every fourth node. With four regions, those are the first region.
+fn start_network(region_count: usize) -> Result<(Simulation, Vec<PeerId>), Violation> {
     let mut scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT);
     scenario.workload.requests_per_second = 0;
-    let nodes = scenario.iter_nodes().filter(|&node| scenario.get_region_index(node) == 0);
-    let nodes = nodes.collect();
+    scenario.region_count = region_count;
+    let nodes = scenario.iter_nodes().step_by(4).collect();
     Ok((start_simulation(scenario)?, nodes))
 }
 
@@ -53,8 +53,23 @@ fn submit_transfer(
 }
 
 #[test]
-fn region_that_cannot_send_refuses_transactions_until_it_can() -> TestResult {
-    let (mut simulation, nodes) = start_network()?;
+fn cut_region_refuses_transactions_within_a_second() -> TestResult {
+    for blocks_inbound in [false, true] {
+        let (mut simulation, nodes) = start_network(4)?;
+        let kind = FaultKind::Partition { blocks_inbound, blocks_outbound: true };
+        simulation.inject_fault(kind, nodes.clone(), 5 * SECOND);
+        simulation.run_for(SECOND)?;
+        assert_isolated(&mut simulation, &nodes, 3)?;
+        assert!(!submit_transfer(&mut simulation, &nodes, 0)?);
+        simulation.run_for(2 * SECOND)?;
+        assert_isolated(&mut simulation, &[], 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn part_of_a_region_that_cannot_send_refuses_transactions_until_it_can() -> TestResult {
+    let (mut simulation, nodes) = start_network(1)?;
     let kind = FaultKind::Partition { blocks_inbound: false, blocks_outbound: true };
     simulation.inject_fault(kind, nodes.clone(), 20 * SECOND);
     let end = simulation.now() + 20 * SECOND;
@@ -76,7 +91,7 @@ fn region_that_cannot_send_refuses_transactions_until_it_can() -> TestResult {
 
 #[test]
 fn omitted_acknowledgements_and_ignored_pings_isolate_nobody() -> TestResult {
-    let (mut simulation, nodes) = start_network()?;
+    let (mut simulation, nodes) = start_network(1)?;
     let targets = nodes.clone();
     // Every proposer omits the targets, and only one signer answers them.
     simulation.set_interceptor(build_filter(move |from, to, message| {
@@ -93,18 +108,20 @@ fn omitted_acknowledgements_and_ignored_pings_isolate_nobody() -> TestResult {
 }
 
 #[test]
-fn halt_isolates_nobody() -> TestResult {
-    let (mut simulation, nodes) = start_network()?;
-    let others = (0..VALIDATOR_COUNT).map(PeerId).filter(|node| !nodes.contains(node));
-    simulation.inject_fault(FaultKind::Pause, others, 20 * SECOND);
-    assert_isolated(&mut simulation, &[], 15)?;
-    assert!(submit_transfer(&mut simulation, &nodes, 0)?);
+fn halt_without_a_quorum_of_silent_regions_isolates_nobody() -> TestResult {
+    for (region_count, paused_indexes) in [(1, 1..4), (4, 2..4)] {
+        let (mut simulation, nodes) = start_network(region_count)?;
+        let paused = (0..VALIDATOR_COUNT).filter(|id| paused_indexes.contains(&(id % 4)));
+        simulation.inject_fault(FaultKind::Pause, paused.map(PeerId), 20 * SECOND);
+        assert_isolated(&mut simulation, &[], 15)?;
+        assert!(submit_transfer(&mut simulation, &nodes, 0)?);
+    }
     Ok(())
 }
 
 #[test]
 fn unsolicited_pongs_hide_no_isolation() -> TestResult {
-    let (mut simulation, nodes) = start_network()?;
+    let (mut simulation, nodes) = start_network(4)?;
     // Each validator of the second region repeats its first pong to each target for 40 s.
     let (scenario, targets) = (simulation.scenario().clone(), nodes.clone());
     let mut links = BTreeSet::new();
@@ -122,4 +139,29 @@ fn unsolicited_pongs_hide_no_isolation() -> TestResult {
     finalize_blocks(&mut simulation, 2)?;
     simulation.run_for(SECOND)?;
     assert_isolated(&mut simulation, &nodes, 2)
+}
+
+#[test]
+fn region_is_silent_within_a_second_of_a_cut_in_any_direction_and_only_until_its_end() -> TestResult
+{
+    for (blocks_inbound, blocks_outbound) in [(true, true), (true, false), (false, true)] {
+        let (mut simulation, nodes) = start_network(4)?;
+        let assert_silent = |simulation: &Simulation, expected: &[PeerId]| {
+            for node in simulation.scenario().iter_nodes().filter(|node| !nodes.contains(node)) {
+                let silent = &simulation.get_status(node).unwrap().silent_validators;
+                let silent = Vec::from_iter(silent.iter().map(|index| PeerId(index as u16)));
+                assert_eq!(silent, expected, "node {node} at {:?}", simulation.now());
+            }
+        };
+        assert_silent(&simulation, &[]);
+        let kind = FaultKind::Partition { blocks_inbound, blocks_outbound };
+        simulation.inject_fault(kind, nodes.clone(), 5 * SECOND);
+        for _ in 0..4 {
+            simulation.run_for(SECOND)?;
+            assert_silent(&simulation, &nodes);
+        }
+        simulation.run_for(2 * SECOND)?;
+        assert_silent(&simulation, &[]);
+    }
+    Ok(())
 }
