@@ -75,12 +75,15 @@ async fn asks_former_replicas_and_waits_for_those_that_are_not_released() {
     let nodes = [0, 1, OBSERVER];
     cluster.network.lock().disconnected_nodes.insert(FORMER);
     assert_results(&cluster, &nodes, &paths, Err(ErrorCode::HistoryUnavailable)).await;
+    // The former replica receives no chunks, so only reads of its last six displace the others from its cache.
+    let last_paths =
+        Vec::from_iter((7..=12).map(|h| routes::format_chunk_path(ShardId(0), Height(h))));
+    assert_results(&cluster, &[FORMER], &last_paths, Ok(())).await;
     cluster.network.lock().disconnected_nodes.clear();
     prune_chunks(&mut cluster, &[FORMER]);
-    // The former replica receives no chunks, so its cache still has the lowest ones that it has read.
     let paths = [
         format!("{}?height=4", routes::format_account_path(ACCOUNT)),
-        routes::format_chunk_path(ShardId(0), Height(8)),
+        routes::format_chunk_path(ShardId(0), Height(6)),
     ];
     assert_results(&cluster, &nodes, &paths, Err(ErrorCode::NotRetained)).await;
 
