@@ -4,3 +4,51 @@
 
 Version 5 has never run on separate machines, and nothing has run with 200 million accounts. One machine cannot show how 800 validators with committees of 62 share
 400 cores and wide-area delays. At 25,000, 50,000 and 100,000/s, which step of a height takes the time, and are the machines computing, sending or waiting in it?
+
+## Method
+
+`scripts/network_benchmark` on the reference network: 800 validators, 64 shards, 200 million accounts, 100 machines of 4 cores, MTU 1500, skewed load and 20,000 reads/s.
+Every node logs each step of each height. Every machine reads its threads' `schedstat` each 25 ms. A machine has finished a step once the last of its validators has, and a
+figure is the median over the heights. *Sending* is the network thread and all time outside the nodes' threads, which is the kernel's and the tunnel's. It includes about
+100 ms a second of the virtual disk's threads. Each case is one run.
+
+## The limits
+
+- **Latency.** A transfer waits for the next chunk, 500 ms at the median and 990 ms at the p99. It travels 45 ms to the producer on average. From the close, the regions' delays
+  allow finality after [385 ms](reference-network.md#steps-of-a-height). That gives **0.93 s at the median and 1.42 s at the p99**, with free computation.
+- **Rate.** At 100,000/s with 62 members, a machine must move 42 MB each way (14 ms a megabyte with plain UDP), validate 62,000 transfers and apply 12,000 (7 µs each), and
+  verify the block 8 times (27 ms each). That is 1,370 of its 4,000 ms with 50 for small messages, and the cores are full at **about 335,000/s**.
+
+## Before the speed work (commit 56244733)
+
+| Offered | Finalized | Credit p50, p99 | Against the limit | Median machine busy |
+|---|---|---|---|---|
+| 25,000/s | All | 1.27 s, 1.90 s | 1.4, 1.3 times | |
+| 50,000/s | All | 1.57 s, 2.56 s | 1.7, 1.8 times | 51% |
+| 100,000/s | 68,800/s | 9.8 s; 12% unfinished | A fifth of the rate | 63% |
+| 50,000/s, a region cut off | About 31,000/s during the cut | 13.6 s; a fifth unfinished | | 67% |
+| The same in one direction | About the same | 15.2 s; a fifth unfinished | | 70% |
+
+At 50,000/s, in ms after the chunks close. The shares are of all cores, from the previous row's 90% to this row's. *Queued* counts threads that wait for a core.
+
+| Step | Half of the machines | 90% | Last | Worst height | Computing | Sending | Disk | Stolen | Idle | Queued |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Chunk built | 23 | 27 | 138 | 655 | 15% | 48% | 1% | 5% | 32% | 128% |
+| Witnesses received | 470 | 556 | 764 | 1,293 | 23% | 36% | 1% | 5% | 35% | 144% |
+| Witnesses validated | 484 | 598 | 877 | 1,440 | 8% | 16% | 1% | 4% | 71% | 29% |
+| Chunks certified | 487 | 546 | 682 | 1,534 | | | | | | |
+| Block proposed | 581 | | | 825 | | | | | | |
+| Proposal received | 660 | 698 | 926 | 1,362 | 29% | 18% | 1% | 4% | 48% | 63% |
+| Block verified, prevotes certified | 728 | 768 | 961 | 1,513 | 29% | 18% | 1% | 4% | 48% | 74% |
+| Final | 851 | 886 | 1,145 | 1,578 | 17% | 29% | 2% | 4% | 47% | 121% |
+| Chunk applied | 871 | 912 | 1,296 | 1,986 | 21% | 40% | 2% | 5% | 32% | 186% |
+
+- **The witnesses take 550 ms, against 100 ms of delay.** For their first 250 ms, 3.1 of 4 cores are busy, and two network threads wait for a core. Then the machines wait for
+  the last parts. A member spends 29 µs on a transfer's 700 bytes, half in the network thread and half in the tunnel, and 11 µs to validate it.
+- **From the proposal to finality the machines mostly wait for the network:** 300 ms, against 150 ms of delay.
+- **The last machines are slower, not busier.** Two machines were last in 20 of 22 heights. Their hosts stole 54 and 46% of their time, against 2% at the median, and they had
+  31 and 40 witnesses a height, against 45. The quorums do not wait for them, but their relays and producers delay others.
+- **The rate is lost to lock-step.** Under overload a burst of witnesses and a wait for the slowest alternate, and the median machine is idle for a third of the time.
+- **A lost region is a problem of capacity.** No chunk was timely, because committees double on three quarters of the machines. A chunk of 800 kB took 1.1 s to its certificate.
+
+So the work goes to spreading bytes and signature checks over the block, to fewer members and cheaper bytes, and only then to hedges.
