@@ -64,6 +64,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns whether the node has halted on a conflict, or the validators have yet to confirm its head.
     fn may_have_replaced_blocks(&self) -> bool;
 
+    /// Gives the calling thread the CPU priority of work that no client waits for.
+    fn lower_thread_priority(&self) {}
+
     /// Returns all metrics in the OpenMetrics text format.
     fn encode_metrics(&self) -> String;
 }

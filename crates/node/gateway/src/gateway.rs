@@ -81,7 +81,7 @@ impl Gateway {
         let GatewaySetup { spec, backend, store, validator, region, .. } = setup;
         let metrics = Metrics::default();
         Ok(Arc::new(Self {
-            indexer: Indexer::start(&replicas)?,
+            indexer: Indexer::start(&replicas, &backend)?,
             barrier: ReadBarrier::new(backend.clone()),
             chain: ChainView::default(),
             committee_rules: Mutex::default(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::{io, thread, time::Duration};
 
-use crate::replica::ReplicaTable;
+use crate::{Backend, replica::ReplicaTable};
 
 /// Queue capacity per shard. A chunk that does not fit is indexed later, from the store.
 const QUEUED_CHUNKS_PER_SHARD: usize = 32;
@@ -21,8 +21,9 @@ pub(crate) struct Indexer {
 
 impl Indexer {
     /// Starts one thread for new chunks and another for rebuilding and pruning, so that a long
-    /// rebuild does not delay the status of recent transactions.
-    pub fn start(replicas: &Arc<ReplicaTable>) -> io::Result<Self> {
+    /// rebuild does not delay the status of recent transactions. Only the first keeps the caller's
+    /// CPU priority.
+    pub fn start(replicas: &Arc<ReplicaTable>, backend: &Arc<dyn Backend>) -> io::Result<Self> {
         // A validator may gain one shard.
         let shard_count = replicas.iter_stored().count() + 1;
         let (jobs, job_receiver) = mpsc::sync_channel::<Job>(QUEUED_CHUNKS_PER_SHARD * shard_count);
@@ -32,13 +33,13 @@ impl Indexer {
         let shutdown = [
             spawn_synchronizer(
                 "index-rebuild",
-                replicas,
+                (replicas, backend.clone()),
                 SYNCHRONIZATION_INTERVAL,
                 synchronize_indexes,
             )?,
             spawn_synchronizer(
                 "record-tables",
-                replicas,
+                (replicas, backend.clone()),
                 RECORD_TABLE_INTERVAL,
                 synchronize_tables,
             )?,
@@ -58,13 +59,15 @@ impl Indexer {
 /// call that returns false.
 fn spawn_synchronizer(
     name: &str,
-    replicas: &Arc<ReplicaTable>,
+    (replicas, backend): (&Arc<ReplicaTable>, Arc<dyn Backend>),
     interval: Duration,
     synchronize: fn(&ReplicaTable) -> bool,
 ) -> io::Result<mpsc::Sender<()>> {
     let replicas = Arc::downgrade(replicas);
     let (shutdown, shutdown_receiver) = mpsc::channel();
     thread::Builder::new().name(name.into()).spawn(move || {
+        backend.lower_thread_priority();
+        drop(backend);
         let mut delay = Duration::ZERO;
         while shutdown_receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout)
             && let Some(replicas) = replicas.upgrade()

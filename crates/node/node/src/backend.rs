@@ -185,6 +185,10 @@ impl Backend for NodeBackend {
         self.may_have_replaced_blocks.load(Ordering::Acquire)
     }
 
+    fn lower_thread_priority(&self) {
+        crate::scheduling::SchedulingClass::Background.apply_to_current_thread();
+    }
+
     fn encode_metrics(&self) -> String {
         let mut output = String::new();
         if let Some(registry) = self.registry.get() {

@@ -80,7 +80,7 @@ pub fn run_filtered_node(
     // Serving the API is the purpose of an observer, and secondary for a validator.
     let max_api_count = if home.config.observer.is_some() { usize::MAX } else { 2 };
     let api_count = resolve_thread_count(threads.api_count, max_api_count);
-    let api_runtime = SchedulingClass::Background
+    let api_runtime = SchedulingClass::Validation
         .build_runtime("api", api_count, MAX_API_BLOCKING_THREADS)
         .map_err(NodeError::Threads)?;
 
@@ -285,7 +285,7 @@ async fn serve_last_block(revocation: ConfigError) -> NodeError {
     revocation.into()
 }
 
-/// Starts the gateway on a thread of `api_runtime`, whose niceness its own threads then inherit.
+/// Starts the gateway's tasks on `api_runtime`. Its own threads inherit the caller's niceness.
 fn start_gateway(
     home: &LoadedHome,
     spec: &Arc<ChainSpec>,
@@ -306,8 +306,8 @@ fn start_gateway(
             .map(|id| spec.get_latest_validators().get_validator(id).region.clone())
             .unwrap_or_default(),
     };
-    let result = api_runtime.block_on(api_runtime.spawn_blocking(|| Gateway::start(setup)));
-    result.expect("a panic aborts the process").map_err(|source| NodeError::Index { path, source })
+    let _context = api_runtime.enter();
+    Gateway::start(setup).map_err(|source| NodeError::Index { path, source })
 }
 
 fn build_node_setup(home: &LoadedHome) -> Result<NodeSetup, NodeError> {

@@ -4,6 +4,7 @@
 //! A thread can raise its niceness but not lower it again, so each class needs its own threads.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tokio::runtime::{Builder, Runtime};
 
@@ -17,7 +18,7 @@ const CRITICAL_EVENT_INTERVAL: u32 = 3;
 pub(crate) enum SchedulingClass {
     /// Work that other nodes wait for.
     Critical = 0,
-    /// Validation of witnesses and blocks, most of the CPU time of a height.
+    /// Validation of witnesses and blocks, most of the CPU time of a height, and the API's workers.
     Validation = 6,
     /// Work without a deadline in the current height.
     Background = 12,
@@ -40,10 +41,11 @@ impl SchedulingClass {
         }
     }
 
-    /// Builds a tokio runtime whose threads have this class.
+    /// Builds a tokio runtime whose workers have this class. Its blocking threads are `Background`,
+    /// because a flood of requests can keep all of them busy.
     pub fn build_runtime(
         self,
-        name: &str,
+        name: &'static str,
         thread_count: usize,
         max_blocking_threads: usize,
     ) -> io::Result<Runtime> {
@@ -51,11 +53,21 @@ impl SchedulingClass {
         if matches!(self, Self::Critical) {
             builder.event_interval(CRITICAL_EVENT_INTERVAL);
         }
+        // tokio names the workers during `build`, before any blocking thread can start.
+        let started_count = AtomicUsize::new(0);
+        let get_next_name = move || {
+            let is_worker = started_count.fetch_add(1, Ordering::Relaxed) < thread_count;
+            if is_worker { name.to_owned() } else { format!("{name}-io") }
+        };
+        let apply_class = move || {
+            let is_worker = std::thread::current().name() == Some(name);
+            (if is_worker { self } else { Self::Background }).apply_to_current_thread()
+        };
         builder
-            .thread_name(name)
+            .thread_name_fn(get_next_name)
             .worker_threads(thread_count)
             .max_blocking_threads(max_blocking_threads)
-            .on_thread_start(move || self.apply_to_current_thread())
+            .on_thread_start(apply_class)
             .enable_all()
             .build()
     }
@@ -64,7 +76,7 @@ impl SchedulingClass {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicU32, Ordering};
+    use std::sync::atomic::AtomicU32;
 
     use super::*;
 
@@ -90,11 +102,14 @@ mod tests {
     }
 
     #[test]
-    fn changes_niceness_of_runtime_threads_only() {
+    fn changes_niceness_of_workers_and_blocking_threads_only() {
         let get_niceness = || rustix::process::getpriority_process(None).unwrap();
         let base_niceness = get_niceness();
-        let runtime = SchedulingClass::Background.build_runtime("test", 1, 1).unwrap();
-        let niceness = runtime.block_on(runtime.spawn_blocking(get_niceness)).unwrap();
-        assert_eq!((get_niceness(), niceness), (base_niceness, (base_niceness + 12).min(19)));
+        let runtime = SchedulingClass::Validation.build_runtime("test", 2, 1).unwrap();
+        let tasks =
+            [runtime.spawn(async move { get_niceness() }), runtime.spawn_blocking(get_niceness)];
+        let actual = tasks.map(|task| runtime.block_on(task).unwrap());
+        assert_eq!(actual, [6, 12].map(|step| (base_niceness + step).min(19)));
+        assert_eq!(get_niceness(), base_niceness);
     }
 }

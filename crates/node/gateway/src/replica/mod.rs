@@ -33,7 +33,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 pub(crate) use account::{AccountQuery, PastStateCache};
 pub(crate) use archive::{
@@ -255,6 +255,7 @@ impl Replica {
         reader: impl Fn(&ShardState) -> T,
     ) -> Result<T, Problem> {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+        let mut indexed_height = self.indexed_height.subscribe();
         loop {
             let mut value = None;
             self.backend.read_shard_state(self.shard, &mut |_, state| {
@@ -266,7 +267,7 @@ impl Replica {
                     return Err(self.build_behind_problem(chunk_height));
                 }
                 // The state also advances through snapshot sync, which reports no chunk.
-                None => sleep(STATE_POLL_INTERVAL).await,
+                None => _ = timeout(STATE_POLL_INTERVAL, indexed_height.changed()).await,
             }
         }
     }

@@ -179,6 +179,9 @@ impl Gateway {
             return Ok(vec![Lookup::Unknown; ids.len()]);
         };
         replica.wait_for_index(chunk_height).await?;
+        if let Some(lookups) = replica.index.find_recent_transactions(&ids, chunk_height) {
+            return Ok(lookups);
+        }
         let index = replica.index.clone();
         self.limits
             .disk_reads

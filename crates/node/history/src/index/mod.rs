@@ -266,6 +266,24 @@ impl ShardIndex {
 
     /// Searches the chunks through `chunk_height` for each of `ids`. May read files.
     pub fn find_transactions(&self, ids: &[TransactionId], chunk_height: Height) -> Vec<Lookup> {
+        self.search_transactions(ids, chunk_height, true).expect("the search may read files")
+    }
+
+    /// Like [`Self::find_transactions`], but returns `None` instead of reading a file.
+    pub fn find_recent_transactions(
+        &self,
+        ids: &[TransactionId],
+        chunk_height: Height,
+    ) -> Option<Vec<Lookup>> {
+        self.search_transactions(ids, chunk_height, false)
+    }
+
+    fn search_transactions(
+        &self,
+        ids: &[TransactionId],
+        chunk_height: Height,
+        may_read_files: bool,
+    ) -> Option<Vec<Lookup>> {
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
         let get_window = |id: &TransactionId| {
             id.expiry_height.saturating_sub(max_expiry_blocks).max(Height(1))
@@ -293,8 +311,14 @@ impl ShardIndex {
                 slot.is_none() && heights.start() <= window.end() && window.start() <= heights.end()
             };
             let span = &sealed[index];
-            if !ids.iter().zip(&executions).any(|(id, slot)| is_searched(id, slot, &span.heights)) {
+            let may_be_in_span = |(id, slot): (&TransactionId, _)| {
+                id.expiry_height <= span.max_expiry_height && is_searched(id, slot, &span.heights)
+            };
+            if !ids.iter().zip(&executions).any(may_be_in_span) {
                 continue;
+            }
+            if !may_read_files && !span.is_cached() {
+                return None;
             }
             let is_read = self.visit_segments(span, |segment| {
                 let (searches, heights) =
@@ -321,7 +345,7 @@ impl ShardIndex {
                 None => Lookup::Unknown,
             }
         });
-        lookups.collect()
+        Some(lookups.collect())
     }
 
     /// Returns the height and the position in the chunk of each of `keys` that is indexed through

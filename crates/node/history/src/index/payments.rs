@@ -1,10 +1,11 @@
 //! The part of a segment that locates transactions by sender and payment id.
 
-use std::{collections::HashMap, io};
+use std::io;
 
 use basalt_store::File;
 use basalt_types::{AccountId, Chunk, PaymentId};
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 
 use super::record::{Fingerprint, PaymentRecord, compute_payment_fingerprint};
 use super::table::{CHECKSUM_BYTES, Table, append_page, append_table, read_page};

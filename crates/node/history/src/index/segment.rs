@@ -4,13 +4,13 @@
 //! is not synced, because a damaged segment fails its checksums and is rebuilt from the store.
 //! A segment with payment ids has format version 2, which appends a payment summary and table.
 
-use std::collections::HashMap;
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 use basalt_store::File;
 use basalt_types::encoding::build_invalid_data;
 use basalt_types::{Chunk, Hash, Height, TransactionId};
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 
 use super::directory::Directory;
 use super::payments::{OpenPayments, PaymentKey, PaymentSummary};
@@ -35,7 +35,7 @@ pub(super) struct SegmentHeader {
     pub fingerprint_key: [u8; 16],
     first_height: u64,
     last_height: u64,
-    max_expiry_height: u64,
+    pub max_expiry_height: u64,
     transaction_count: u32,
     activity_count: u32,
 }
@@ -87,7 +87,7 @@ impl OpenSegment {
         };
         Self {
             header,
-            transactions: HashMap::new(),
+            transactions: HashMap::default(),
             payments: OpenPayments::default(),
             activity_by_chunk: Vec::new(),
         }

@@ -23,6 +23,8 @@ pub(super) struct Span {
     pub heights: RangeInclusive<Height>,
     /// `None` without payment ids.
     pub creation_times: Option<CreationTimes>,
+    /// The highest `expiry_height` of any transaction, or 0 without one.
+    pub max_expiry_height: Height,
     segment_count: u64,
     /// The only segment, while status requests for it are frequent.
     cached: Option<Arc<SealedSegment>>,
@@ -39,6 +41,7 @@ impl Span {
         Self {
             heights: segment.header.get_heights(),
             creation_times: segment.payments.map(|summary| summary.creation_times),
+            max_expiry_height: Height(segment.header.max_expiry_height),
             segment_count: 1,
             cached: None,
         }
@@ -47,6 +50,11 @@ impl Span {
     pub fn new_cached(segment: SealedSegment) -> Self {
         let span = Self::new(&segment);
         Self { cached: Some(Arc::new(segment)), ..span }
+    }
+
+    /// Returns whether a search for transactions reads no file.
+    pub fn is_cached(&self) -> bool {
+        self.cached.is_some()
     }
 
     /// Calls `visit` with each segment in ascending order, until it returns false. Reads files.
@@ -116,6 +124,7 @@ impl SpanList {
         let higher = self.0.remove(index + 1);
         let lower = &mut self.0[index];
         lower.heights = *lower.heights.start()..=*higher.heights.end();
+        lower.max_expiry_height = lower.max_expiry_height.max(higher.max_expiry_height);
         lower.segment_count += higher.segment_count;
         lower.creation_times = lower
             .creation_times

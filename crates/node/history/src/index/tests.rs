@@ -112,6 +112,27 @@ fn list_activity(
 }
 
 #[test]
+fn finds_recent_and_pending_transactions_without_reading_a_file() {
+    let fixture = Fixture::new();
+    let index = fixture.build_index(&[]);
+    let pending_id = TransactionId { expiry_height: Height(520), ..fixture.ids[0] };
+    let [old_id, cached_id, open_id] = [100, 511, 599].map(|index| fixture.ids[index]);
+    let expected = index.find_transactions(&[pending_id, cached_id, open_id], LAST_HEIGHT);
+    assert!(matches!(expected[..], [Lookup::Absent, Lookup::Executed(_), Lookup::Executed(_)]));
+
+    // This evicts the first segment.
+    index.synchronize(fixture.chunks()).unwrap();
+    let find = |ids: &[_]| index.find_recent_transactions(ids, LAST_HEIGHT);
+    assert_eq!(find(&[pending_id, cached_id, open_id]), Some(expected));
+    assert_eq!(find(&[open_id, old_id]), None);
+
+    // The window of `pending_id` overlaps the second segment, whose transactions all expire earlier.
+    index.segments.write().sealed.evict_below(LAST_HEIGHT);
+    assert_eq!(find(&[pending_id]), Some(vec![Lookup::Absent]));
+    assert_eq!(find(&[cached_id]), None);
+}
+
+#[test]
 fn reports_absence_only_for_a_fully_covered_window() {
     let fixture = Fixture::new();
     let index = fixture.build_index(&[300]);
