@@ -50,7 +50,7 @@ pub struct Job<R> {
     pub lane: Lane,
     /// The kind of job, for metrics and cost models.
     pub name: &'static str,
-    /// Size of the witness that the job validates, or 0.
+    /// Size of the witness or the transactions that the job validates, or 0.
     pub input_bytes: usize,
     pub(crate) is_expired: Box<dyn Fn(Duration) -> bool + Send>,
     pub(crate) work: Work<R>,

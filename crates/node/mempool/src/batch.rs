@@ -77,13 +77,21 @@ impl CheckedBatch {
 
     /// Verifies signatures up to the first group that has an invalid one, without searching it.
     pub fn verify_valid_prefix(&mut self) {
-        let mut group_count = FIRST_GROUP_COUNT;
+        self.verify_groups(FIRST_GROUP_COUNT);
+    }
+
+    /// Verifies all signatures or none. It is the cheapest method if they are valid.
+    pub fn verify_together(&mut self) {
+        self.verify_groups(usize::MAX);
+    }
+
+    fn verify_groups(&mut self, mut group_count: usize) {
         while let (claims, positions) = self.list_claims(group_count)
             && let Some(&last_position) = positions.last()
             && verify_batch(&claims)
         {
             self.unverified_indexes.drain(..=last_position);
-            group_count *= 4;
+            group_count = group_count.saturating_mul(4);
         }
     }
 

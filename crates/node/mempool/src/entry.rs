@@ -28,6 +28,13 @@ pub enum Origin {
     Replica(ValidatorId),
 }
 
+/// When a transaction reached this replica.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    pub height: Height,
+    pub sequence_number: u64,
+}
+
 /// A credit for another shard. Transfers with equal keys are summed and use one unit of the grant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct CreditKey {

@@ -6,12 +6,15 @@
 //! The pool refuses work that it cannot serve within a few heights. A refusal precedes the debit,
 //! so the client may submit the same bytes again.
 //!
+//! Forwarded transactions wait unverified, and take those steps as a [`CopyBatch`] before a chunk.
+//!
 //! Half of each chunk goes to the senders that need the fewest witness bytes, and half to the
 //! transactions that arrived first. A transfer that will probably be declined ranks last.
 
 mod admission;
 mod backlog;
 mod batch;
+mod copies;
 mod entry;
 mod forecast;
 mod limits;
@@ -23,6 +26,7 @@ mod selection;
 pub use admission::{AdmissionError, CheckedTransaction, check_transactions};
 pub use basalt_runtime::{NonceError, TransactionError};
 pub use batch::CheckedBatch;
+pub use copies::{CopyBatch, MAX_ORIGIN_COPIES};
 pub use entry::Origin;
 pub use limits::{MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
 pub use pool::Mempool;

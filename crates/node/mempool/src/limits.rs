@@ -10,6 +10,8 @@ pub const MAX_SENDER_TRANSACTIONS: usize = 32_768;
 /// This many transactions count as a full height even if more fit the byte budget, so that the
 /// fair limits apply before [`MAX_POOL_TRANSACTIONS`] does.
 pub(crate) const MAX_TRANSACTIONS_PER_HEIGHT: usize = MAX_POOL_TRANSACTIONS / 10;
+/// Size of a recipient's leaf in a witness.
+pub(crate) const RECIPIENT_LEAF_BYTES: usize = 40;
 /// Typical witness bytes per touched leaf, used only to estimate how far the paths overlap.
 const TYPICAL_BYTES_PER_LEAF: usize = 384;
 
@@ -31,6 +33,8 @@ pub(crate) struct Limits {
     /// The grant when every source floods a destination with the smallest credit window.
     equal_grant: usize,
     pub byte_budget: usize,
+    /// What the credits of the inbox probably leave of it. It is at least half.
+    pub transaction_budget: usize,
     /// The estimated size of one leaf's Merkle path in a witness that fills `byte_budget`.
     pub path_bytes: usize,
     /// The estimated number of leaves in that witness, and of ids in its payment proof.
@@ -49,8 +53,13 @@ impl Limits {
             (account_counts[shard.as_index()] as usize / leaf_count).max(1).ilog2();
         let chunk_height = ledger.shards()[shard.as_index()].last_chunk.height;
         let counted_batches = ledger.list_counted_batches(shard);
+        let path_bytes = unshared_levels as usize * size_of::<basalt_types::Hash>();
+        let credit_count: usize =
+            ledger.get_inbox(shard).iter().map(|entry| usize::from(entry.credit_count)).sum();
+        let credit_bytes = credit_count * (RECIPIENT_LEAF_BYTES + path_bytes);
         Self {
             shard,
+            transaction_budget: byte_budget - credit_bytes.min(byte_budget / 2),
             defers_declines: counted_batches.iter().any(|batch| batch.credit_height < chunk_height),
             height: ledger.height(),
             account_counts,
@@ -59,9 +68,14 @@ impl Limits {
             max_batch_credits: credit_limits.max_batch_credits,
             equal_grant: equal_grant.min(credit_limits.max_batch_credits.into()).max(1) as usize,
             byte_budget,
-            path_bytes: unshared_levels as usize * size_of::<basalt_types::Hash>(),
+            path_bytes,
             leaf_count,
         }
+    }
+
+    /// Returns the number of typical transactions that fill `transaction_budget`.
+    pub fn estimate_transaction_count(&self) -> usize {
+        self.transaction_budget / TYPICAL_BYTES_PER_LEAF + 1
     }
 
     pub fn has_account(&self, spec: &ChainSpec, account: AccountId) -> bool {

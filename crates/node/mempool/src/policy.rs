@@ -5,6 +5,9 @@
 //! refusal. The cutoff advances as the backlog drains. Replicas have nearly the same backlog, so
 //! their cutoffs advance together without a message.
 //!
+//! Most of a shard's backlog is at other replicas, and only unverified copies of it are here. They
+//! count as if they resembled the pooled transactions, and for each origin as at most as many.
+//!
 //! The limits for retries and forwarded transactions count no forwarding replica above the
 //! transaction's own origin, so a faulty one cannot exclude the others. Expected declines may fill
 //! only one height of a full backlog. While the shard cannot decline for insufficient funds, they
@@ -14,6 +17,7 @@ use basalt_runtime::TransactionError;
 use basalt_types::{Hash, ShardId, Transaction};
 
 use crate::backlog::Backlog;
+use crate::copies::Copies;
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin, get_cost_class};
 use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
 use crate::refusals::{Refusals, Tick};
@@ -43,6 +47,7 @@ pub(crate) enum Stage {
 pub(crate) struct Policy {
     pub limits: Limits,
     pub backlog: Backlog,
+    pub copies: Copies,
     pub refusals: Refusals,
     /// The block intervals that have passed without a block, at this height and at earlier ones.
     pub missed_intervals: u64,
@@ -56,6 +61,7 @@ impl Policy {
     pub fn new(limits: Limits) -> Self {
         Self {
             backlog: Backlog::new(limits.grants.len() as u16),
+            copies: Copies::default(),
             refusals: Refusals::default(),
             missed_intervals: 0,
             earlier_missed_intervals: 0,
@@ -113,6 +119,7 @@ impl Policy {
     ) -> Result<(), AdmissionError> {
         let Some(first_tick) = self.refusals.find_first_tick(hash) else { return Ok(()) };
         if transaction.expiry_height <= self.limits.height
+            || self.copies.find_copy(hash).is_some()
             || !self.refusals.has_replay_key(transaction)
             || (first_tick < self.byte_cutoff
                 && self.count_byte_heights(Origin::Client) < RETRY_HEIGHTS)
@@ -120,7 +127,7 @@ impl Policy {
             return Ok(());
         }
         let (from, sender) = (transaction.from, self.backlog.get_sender(transaction.from));
-        let open_bytes = OPEN_HEIGHTS * self.backlog.estimate_bytes_per_height(&self.limits);
+        let open_bytes = OPEN_HEIGHTS * self.estimate_bytes_per_height(Origin::Client);
         let min_class = get_cost_class(sender.charged_bytes);
         if sender.byte_count >= open_bytes {
             let pending_count = sender.transaction_count as u32;
@@ -135,7 +142,7 @@ impl Policy {
     fn check_bytes(&self, entry: &Entry, stage: Stage) -> Result<(), AdmissionError> {
         let (Self { backlog, limits, .. }, from) = (self, entry.get_sender());
         let (sender, class_bytes) = (backlog.get_sender(from), &backlog.bytes.by_class);
-        let open_bytes = OPEN_HEIGHTS * backlog.estimate_bytes_per_height(limits);
+        let open_bytes = OPEN_HEIGHTS * self.estimate_bytes_per_height(entry.origin);
         let is_open = sender.byte_count.max(class_bytes[..=entry.class].iter().sum()) < open_bytes;
         let has_extra_capacity = || {
             (!entry.expects_decline() || class_bytes[DECLINE_CLASS] < open_bytes / OPEN_HEIGHTS)
@@ -170,7 +177,7 @@ impl Policy {
     ) -> Result<(), AdmissionError> {
         let destination = credit.destination;
         let backlog = self.backlog.get_destination(destination);
-        let grant = self.limits.get_credits_per_height(destination);
+        let grant = self.estimate_credits_per_height(destination, entry.origin);
         // Light senders have one more grant, so one sender's burst cannot close a destination.
         let open_credits = grant * (OPEN_HEIGHTS + usize::from(entry.has_light_sender));
         let cutoff = self.credit_cutoffs[destination.as_index()];
@@ -209,11 +216,29 @@ impl Policy {
     fn count_byte_heights(&self, origin: Origin) -> usize {
         let bytes = &self.backlog.bytes;
         let usage = if self.limits.defers_declines { &bytes.funded_usage } else { &bytes.usage };
-        usage.count_competing(origin) / self.backlog.estimate_bytes_per_height(&self.limits)
+        usage.count_competing(origin) / self.estimate_bytes_per_height(origin)
     }
 
     fn count_credit_heights(&self, destination: ShardId, origin: Origin) -> usize {
         self.backlog.get_destination(destination).estimate_competing_credits(origin)
-            / self.limits.get_credits_per_height(destination)
+            / self.estimate_credits_per_height(destination, origin)
+    }
+
+    fn estimate_bytes_per_height(&self, origin: Origin) -> usize {
+        self.compute_pool_share(self.backlog.estimate_bytes_per_height(&self.limits), origin)
+    }
+
+    fn estimate_credits_per_height(&self, destination: ShardId, origin: Origin) -> usize {
+        self.compute_pool_share(self.limits.get_credits_per_height(destination), origin)
+    }
+
+    /// Returns the part of `capacity` that the unverified copies leave to the pooled transactions.
+    /// A copy that enters the pool does not add to the backlog, so it may use all.
+    fn compute_pool_share(&self, capacity: usize, origin: Origin) -> usize {
+        let pooled_count = self.backlog.transaction_count;
+        if origin != Origin::Client || pooled_count == 0 {
+            return capacity;
+        }
+        (capacity * pooled_count).div_ceil(pooled_count + self.copies.count_copies(pooled_count))
     }
 }

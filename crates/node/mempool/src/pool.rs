@@ -14,17 +14,19 @@ use basalt_types::{
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
-use crate::entry::{CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms};
+use crate::entry::{
+    Arrival, CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms,
+};
 use crate::forecast::{CountedCredits, Forecast};
-use crate::limits::{Limits, clamp_byte_budget};
+use crate::limits::{Limits, RECIPIENT_LEAF_BYTES, clamp_byte_budget};
 use crate::policy::{Policy, Stage};
 use crate::selection::select_candidates;
 use crate::{AdmissionError, CheckedBatch, CheckedTransaction, Origin};
 
+mod copies;
+
 /// A sender with fewer pending transactions is light.
 const LIGHT_SENDER_TRANSACTIONS: usize = 16;
-/// Size of a recipient's leaf in a witness.
-const RECIPIENT_LEAF_BYTES: usize = 40;
 
 type PaymentKey = (PaymentId, AccountId, Hash);
 
@@ -57,6 +59,10 @@ impl Mempool {
     /// Creates an empty pool, with the limits of the genesis until the first [`Self::advance`].
     pub fn new(spec: Arc<ChainSpec>, shard: ShardId) -> Self {
         let limits = Limits::new(&spec, &LedgerState::from_genesis(&spec), shard, usize::MAX);
+        Self::from_limits(spec, limits)
+    }
+
+    fn from_limits(spec: Arc<ChainSpec>, limits: Limits) -> Self {
         Self {
             spec,
             policy: Policy::new(limits),
@@ -92,6 +98,12 @@ impl Mempool {
         self.locations.contains_key(hash)
     }
 
+    /// Returns where the transaction with `hash`, or else its unverified copy, has come from.
+    pub fn find_origin(&mut self, hash: &Hash) -> Option<Origin> {
+        let pooled = self.find_entry(hash).map(|entry| entry.origin);
+        pooled.or_else(|| Some(Origin::Replica(self.policy.copies.find_copy(hash)?.0)))
+    }
+
     /// Returns for how many chunks a client's transaction may wait although every producer has it.
     /// The oldest transactions get half of each chunk.
     pub fn estimate_max_wait_chunks(&self) -> usize {
@@ -122,7 +134,6 @@ impl Mempool {
     /// Refuses the transactions of `batch` that exceed a limit, counting the earlier ones of the
     /// batch. Neither they nor copies of pooled transactions need signature verification.
     pub fn screen_batch(&mut self, batch: &mut CheckedBatch, origin: Origin) {
-        let stage = if origin == Origin::Client { Stage::Submitted } else { Stage::Accepted };
         let has_outdated_state = batch.chunk_height < self.chunk_height;
         let mut admitted = Vec::with_capacity(batch.count_unverified());
         batch.filter_unverified(|_, checked| {
@@ -130,7 +141,12 @@ impl Mempool {
             if let Some(pooled) = self.find_entry(hash) {
                 return Ok(pooled.transaction != checked.transaction);
             }
-            let (entry, policy) = (self.build_entry(checked.clone(), origin), &mut self.policy);
+            let is_new = origin == Origin::Client && self.policy.copies.find_copy(hash).is_none();
+            let stage = if is_new { Stage::Submitted } else { Stage::Accepted };
+            let (entry, policy) = (
+                self.build_entry(checked.clone(), origin, self.get_next_arrival()),
+                &mut self.policy,
+            );
             if let Err(error) = policy.check_entry(&entry, stage) {
                 if stage == Stage::Submitted {
                     let transaction = &checked.transaction.signed.transaction;
@@ -152,22 +168,41 @@ impl Mempool {
     }
 
     /// Adds a transaction that has passed [`Self::screen_batch`] and verification. A duplicate
-    /// always succeeds, and replaces the pooled copy if another key signed it.
+    /// always succeeds, and replaces the pooled one if another key signed it. A client's duplicate
+    /// makes the pooled one a client's.
     pub fn insert(
         &mut self,
         checked: CheckedTransaction,
         origin: Origin,
+    ) -> Result<(), AdmissionError> {
+        let copy = self.policy.copies.find_copy(&checked.transaction.hash);
+        let arrival = copy.map_or(self.get_next_arrival(), |(_, copy)| copy.arrival);
+        self.insert_checked(checked, origin, arrival)
+    }
+
+    pub(crate) fn insert_checked(
+        &mut self,
+        checked: CheckedTransaction,
+        origin: Origin,
+        arrival: Arrival,
     ) -> Result<(), AdmissionError> {
         let hash = checked.transaction.hash;
         if let Some(pooled) = self.find_entry(&hash) {
             if pooled.transaction.keys != checked.transaction.keys {
                 pooled.transaction = checked.transaction;
             }
+            if origin == Origin::Client && pooled.origin != origin {
+                let forwarded = pooled.clone();
+                pooled.origin = origin;
+                self.policy.backlog.remove_entry(&forwarded);
+                self.policy.backlog.add_entry(&Entry { origin, ..forwarded });
+            }
             return Ok(());
         }
-        let entry = self.build_entry(checked, origin);
+        let entry = self.build_entry(checked, origin, arrival);
         self.policy.check_entry(&entry, Stage::Accepted)?;
         self.policy.refusals.remove_record(&hash);
+        self.policy.copies.remove_transaction(&hash);
         self.policy.backlog.add_entry(&entry);
         self.next_sequence_number += 1;
         let from = entry.get_sender();
@@ -181,7 +216,7 @@ impl Mempool {
         Ok(())
     }
 
-    fn build_entry(&self, checked: CheckedTransaction, origin: Origin) -> Entry {
+    fn build_entry(&self, checked: CheckedTransaction, origin: Origin, arrival: Arrival) -> Entry {
         let Policy { limits, backlog, .. } = &self.policy;
         let transaction = &checked.transaction.signed.transaction;
         let sender = backlog.get_sender(transaction.from);
@@ -203,9 +238,9 @@ impl Mempool {
         let expects_decline = self.forecast_decline(transaction, &checked.balances);
         let class = get_cost_class(sender_bytes + sender.charged_bytes + charged_bytes);
         Entry {
-            key: (transaction.replay_key.get_nonce(), self.next_sequence_number),
+            key: (transaction.replay_key.get_nonce(), arrival.sequence_number),
             origin,
-            arrival_height: limits.height,
+            arrival_height: arrival.height,
             expiry_height: transaction.expiry_height,
             created_ms: get_created_ms(transaction),
             byte_count,
@@ -217,6 +252,10 @@ impl Mempool {
             balances: checked.balances,
             transaction: checked.transaction,
         }
+    }
+
+    fn get_next_arrival(&self) -> Arrival {
+        Arrival { height: self.policy.limits.height, sequence_number: self.next_sequence_number }
     }
 
     fn forecast_decline(&self, transaction: &Transaction, balances: &[Amount]) -> bool {
@@ -249,12 +288,13 @@ impl Mempool {
         }
     }
 
-    /// Removes the transactions with `hashes`, or the records of their refusals.
+    /// Removes the transactions with `hashes`, or their copies and the records of their refusals.
     pub fn remove(&mut self, hashes: &[Hash]) {
         for hash in hashes {
             let Some((from, key)) = self.locations.remove(hash) else {
                 // Another replica has accepted it, and a retry should get its outcome.
                 self.policy.refusals.remove_record(hash);
+                self.policy.copies.remove_transaction(hash);
                 continue;
             };
             let (queue, position) = self.locate_entry(from, key);
@@ -356,6 +396,7 @@ impl Mempool {
             let expired = entries.filter(|entry| entry.expiry_height <= ledger.height());
             self.remove(&expired.map(|entry| entry.transaction.hash).collect::<Vec<_>>());
         }
+        self.policy.copies.remove_expired(ledger.height());
         let limits = Limits::new(&self.spec, ledger, self.policy.limits.shard, byte_budget);
         self.policy.advance_cutoffs(limits);
     }

@@ -46,5 +46,6 @@ pub use recovery::{
     HaltCause, HaltRequest, MAX_TRUST_AGE_MS, NON_VOTING_BLOCK_COUNT, ProcessId, SafetyMessage,
     VotingState, adopt_restarts,
 };
+pub use replica::TYPICAL_TRANSACTION_BYTES;
 pub use sync::handover::{HistoryReport, HistoryReports};
 pub use sync::large_part::{PartKey, PartRange};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use basalt_protocol::{Job, Lane};
+use basalt_protocol::{Job, Lane, TYPICAL_TRANSACTION_BYTES};
 
 use crate::Hardware;
 use crate::cpu::SchedulingClass;
@@ -40,16 +40,33 @@ fn get_lane_threads(lane: Lane) -> (usize, SchedulingClass) {
     }
 }
 
+/// Returns the time that a job of admission takes for each transaction, with its pooling and removal.
+fn find_transaction_nanoseconds(job_name: &str) -> Option<u64> {
+    match job_name {
+        "check_transactions" => Some(5000),
+        "verify_transactions" => Some(12_000),
+        "find_invalid_signatures" => Some(60_000),
+        _ => None,
+    }
+}
+
 fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
     let fixed_microseconds = match job.name {
         "verify_block" => return hardware.block_verification_time,
         "verify_synced_blocks" => 4000,
         "aggregate_shares" | "verify_certificates" | "build_chunk" => 1500,
-        "encode_growth" | "validate_witness" | "apply_chunks" | "verify_transactions" => 500,
+        "encode_growth" | "validate_witness" | "apply_chunks" => 500,
+        "verify_transactions" => 150,
         "write_snapshot" | "load_snapshot" | "store_snapshot_part" => 20_000,
         "store_slice_part" => 2000,
         _ => 50,
     };
+    if let Some(nanoseconds) = find_transaction_nanoseconds(job.name) {
+        let transaction_count = job.input_bytes / TYPICAL_TRANSACTION_BYTES;
+        let weighted_count = transaction_count as u32 * hardware.transaction_weight;
+        return Duration::from_micros(fixed_microseconds)
+            + Duration::from_nanos(nanoseconds) * weighted_count;
+    }
     Duration::from_micros(fixed_microseconds)
         + hardware.validation_byte_time * hardware.transaction_weight * job.input_bytes as u32
 }

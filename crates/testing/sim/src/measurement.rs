@@ -129,6 +129,13 @@ impl LoadArguments {
             "  committee growths: {}",
             generator.simulation.counters().get("node.committee_grown")
         );
+        let chunks = generator.simulation.blocks().iter().flat_map(|record| &record.chunks);
+        let executed_count: usize = chunks.map(|chunk| chunk.body.transactions.len()).sum();
+        let verified_count = generator.simulation.counters().get("node.transaction_verified");
+        println!(
+            "  verifications of a transfer in admission: {:.2}",
+            verified_count as f64 / executed_count as f64
+        );
         // Attacks do not end.
         if self.coalition.is_none() {
             generator.simulation.set_interceptor(None);

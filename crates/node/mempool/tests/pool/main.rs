@@ -1,5 +1,6 @@
 //! Limits and fairness of the pool, together with the chunk builder.
 
+mod copies;
 mod counted_credits;
 mod currencies;
 mod fairness;

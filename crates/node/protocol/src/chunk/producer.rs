@@ -91,7 +91,10 @@ impl Producer {
         } else {
             self.omission_cause = Some(OmissionCause::ProducerBehind);
             let may_wait = context.timers.poll_deadline(height.start).is_pending();
-            if source.is_current(&context.chain) && !(may_wait && source.is_awaiting_batch()) {
+            if source.is_current(&context.chain)
+                && source.poll_candidates(context).is_ready()
+                && !(may_wait && source.is_awaiting_batch())
+            {
                 self.stage = Stage::Idle;
                 start_build(context, height, source, self.shard, budget_divisor);
             }

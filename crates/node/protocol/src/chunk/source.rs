@@ -1,12 +1,13 @@
 //! What the production of chunks needs from a replica.
 
-use std::sync::Arc;
+use std::{sync::Arc, task::Poll};
 
 use basalt_runtime::{VerifiedBatch, VerifiedTransaction};
 use basalt_types::Hash;
 
 use super::Planner;
-use crate::{SharedShardView, context::height_context::HeightContext};
+use crate::SharedShardView;
+use crate::context::{Context, height_context::HeightContext};
 
 /// The material of one chunk.
 pub(crate) struct BuildInput {
@@ -26,6 +27,9 @@ pub(crate) trait ChunkSource {
     /// Returns whether a counted batch is missing, and will probably arrive soon. Without it, a chunk
     /// can neither spend its credits nor decline any transfer for insufficient funds.
     fn is_awaiting_batch(&self) -> bool;
+
+    /// Awaits the verification of the forwarded transactions that a chunk on the current state needs.
+    fn poll_candidates(&mut self, context: &mut Context) -> Poll<()>;
 
     /// Returns the material for a witness of about `byte_budget`.
     fn select_input(&self, byte_budget: usize) -> BuildInput;

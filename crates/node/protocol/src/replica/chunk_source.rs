@@ -1,10 +1,12 @@
 //! A replica as the source of its shard's chunks.
 
+use std::task::Poll;
+
 use basalt_types::Hash;
 
 use super::Replica;
 use crate::chunk::{BuildInput, ChunkSource, Planner};
-use crate::context::height_context::HeightContext;
+use crate::context::{Context, height_context::HeightContext};
 
 impl ChunkSource for Replica {
     fn planner(&mut self) -> &mut Planner {
@@ -17,6 +19,10 @@ impl ChunkSource for Replica {
 
     fn is_awaiting_batch(&self) -> bool {
         self.receipts.is_awaiting_batch()
+    }
+
+    fn poll_candidates(&mut self, context: &mut Context) -> Poll<()> {
+        self.ingress.poll_candidates(context, &self.follower)
     }
 
     fn select_input(&self, byte_budget: usize) -> BuildInput {

@@ -4,7 +4,7 @@
 //! sync. It is written once its block is on disk. See [`spawn_write_job`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use basalt_kernel::Retry;
 use basalt_runtime::{ExecutionError, FrozenState, ShardState};
@@ -114,6 +114,12 @@ impl Follower {
         self.position.is_some_and(|position| {
             position.chunk == self.headers.get_head_summary(chain).last_chunk
         })
+    }
+
+    /// Returns the latest includable chunk of `heights` whose body has arrived.
+    pub(super) fn find_pending_chunk(&self, heights: Range<Height>) -> Option<&Chunk> {
+        let mut chunks = self.unfinalized_chunks.values().map(|chunk| &**chunk);
+        chunks.rfind(|chunk| heights.contains(&chunk.header.height))
     }
 
     /// Returns whether every chunk below the head's block is on disk.

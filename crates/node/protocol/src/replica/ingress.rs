@@ -5,8 +5,8 @@
 //! producers again only when it has waited for more chunks than the backlog explains, so a backlog
 //! that drains, or a shard without chunks, causes no further copies.
 //!
-//! A replica forwards each transaction with the key that verified it, and is banned if the
-//! signature is invalid under that key.
+//! A recipient stores the copies unverified until its [turn](super::turn). Each has the key that
+//! verified it, and its origin is banned if the signature is invalid under that key.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, task::Poll, time::Duration};
@@ -17,6 +17,7 @@ use basalt_runtime::VerifiedTransaction;
 use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
+use super::turn::{Parent, Turn};
 use super::verification::{ClientRequest, Sender, Verification, Verifier, has_recent_state};
 use crate::{Message, MulticastContent, RequestId, context::Context};
 
@@ -29,12 +30,17 @@ const MIN_RESEND_TIMEOUT_CHUNKS: usize = 2;
 const URGENT_WINDOW_MS: u32 = 130;
 /// The least time between two batches within that window.
 const URGENT_BATCH_INTERVAL_MS: u32 = 8;
-const BATCH_DELAY_MS: u32 = 200;
+const BATCH_DELAY_MS: u32 = 100;
 
 pub(crate) struct Ingress {
     shard: ShardId,
     pub mempool: Mempool,
     verifier: Verifier,
+    turn: Turn,
+    /// The body hash of the last applied chunk, and whether that was late.
+    last_chunk: (Hash, bool),
+    /// The latest height at which this node has decided to build, and so not to follow a pending chunk.
+    build_height: Height,
     recent_hashes: VecDeque<Arc<[Hash]>>,
     applied_chunk_count: usize,
     unsent: Vec<Arc<VerifiedTransaction>>,
@@ -82,6 +88,9 @@ impl Ingress {
             shard,
             mempool: Mempool::new(context.chain.spec.clone(), shard),
             verifier: Verifier::new(shard),
+            turn: Turn::default(),
+            last_chunk: Default::default(),
+            build_height: Height(0),
             recent_hashes: VecDeque::new(),
             applied_chunk_count: 0,
             unsent: Vec::new(),
@@ -121,7 +130,7 @@ impl Ingress {
         context: &mut Context,
         follower: &Follower,
         from: ValidatorId,
-        mut transactions: Vec<(SignedTransaction, PublicKey)>,
+        transactions: Vec<(SignedTransaction, PublicKey)>,
     ) {
         let spec = &context.chain.spec;
         if transactions.len() > MAX_MESSAGE_TRANSACTIONS
@@ -129,22 +138,70 @@ impl Ingress {
         {
             return;
         }
-        transactions.retain(|(signed, _)| {
-            !self.mempool.contains(&signed.transaction.compute_hash(spec.chain_id()))
-        });
-        let (transactions, public_keys) = transactions.into_iter().unzip();
         let head = &context.chain.head;
         // A removed validator stays a replica while no other has room.
-        let is_replica = head.placement().get_replicas(self.shard).contains(&from)
-            && head.validators().config().is_member(from);
-        let sender = if is_replica {
-            Sender::Replica { id: from, public_keys }
-        } else {
-            Sender::OtherValidator
+        if head.placement().get_replicas(self.shard).contains(&from)
+            && head.validators().config().is_member(from)
+        {
+            return self.mempool.store_copies(from, transactions);
+        }
+        let transactions = transactions.into_iter().map(|(signed, _)| signed).filter(|signed| {
+            !self.mempool.contains(&signed.transaction.compute_hash(spec.chain_id()))
+        });
+        let (transactions, chunk_count) = (transactions.collect(), self.applied_chunk_count);
+        // The sender keeps its copy, so a refusal loses nothing.
+        _ = self.verifier.start_batch(
+            context,
+            follower,
+            Sender::OtherValidator,
+            transactions,
+            chunk_count,
+        );
+    }
+
+    /// Awaits the verification of the copies that a chunk needs. The state must be current.
+    pub(super) fn poll_candidates(
+        &mut self,
+        context: &mut Context,
+        follower: &Follower,
+    ) -> Poll<()> {
+        self.build_height = context.chain.height();
+        self.verify_copies(
+            context,
+            follower,
+            self.build_height,
+            Parent::Applied(self.last_chunk.0),
+        );
+        self.turn.poll_jobs(&mut context.timers)
+    }
+
+    /// Verifies copies in advance, if this node is the producer of `open_height`.
+    fn prepare_turn(&mut self, context: &mut Context, follower: &Follower, open_height: Height) {
+        let producer = context.chain.head.predict_chunk_producer(self.shard, open_height);
+        if Some(producer) != context.chain.validator_id() || !follower.is_current(&context.chain) {
+            return;
+        }
+        let (body_hash, was_late) = self.last_chunk;
+        let parent = match follower.find_pending_chunk(self.build_height..open_height) {
+            // That chunk will probably be late too, and take this turn.
+            Some(chunk) if was_late && chunk.header.height.next() == open_height => Parent::Unknown,
+            Some(chunk) => Parent::Pending(chunk),
+            None if open_height == context.chain.height() => Parent::Applied(body_hash),
+            None => Parent::Unknown,
         };
-        let chunk_count = self.applied_chunk_count;
-        // The accepting replica keeps its copy, so a refusal loses nothing.
-        _ = self.verifier.start_batch(context, follower, sender, transactions, chunk_count);
+        self.verify_copies(context, follower, open_height, parent);
+    }
+
+    fn verify_copies(
+        &mut self,
+        context: &mut Context,
+        follower: &Follower,
+        height: Height,
+        parent: Parent,
+    ) {
+        for job in self.turn.take_jobs(&self.mempool, height, parent) {
+            self.verifier.start_copies(context, follower, job, self.applied_chunk_count);
+        }
     }
 
     pub(super) fn remove_executed(
@@ -163,6 +220,7 @@ impl Ingress {
         self.recent_hashes.truncate(RECENT_CHUNK_COUNT - 1);
         self.recent_hashes.push_front(transaction_hashes);
         self.applied_chunk_count += 1;
+        self.last_chunk = (chunk.header.body_hash, chunk.header.delay_blocks > 0);
         let timeout_chunks = MIN_RESEND_TIMEOUT_CHUNKS + self.mempool.estimate_max_wait_chunks();
         self.due_resend_key = self.applied_chunk_count.checked_sub(timeout_chunks);
     }
@@ -174,6 +232,7 @@ impl Ingress {
         } else {
             (context.chain.height().next(), chunk_time + context.timers.scale_ms(1000))
         };
+        self.prepare_turn(context, follower, open_height);
         if !self.unsent.is_empty() && self.poll_batch(&mut context.timers, build_time).is_ready() {
             self.forwarded_at = context.timers.now();
             let pending = std::mem::take(&mut self.unsent);
@@ -205,8 +264,19 @@ impl Ingress {
             .into_iter()
             .map(|result| self.accept_transaction(&context.timers, result?, sender.get_origin()));
         let results = Vec::from_iter(results);
-        if let Sender::Client(request) = sender {
-            context.outbox.push_action(request.build_response(results));
+        match sender {
+            Sender::Client(request) => context.outbox.push_action(request.build_response(results)),
+            Sender::OtherValidator => {}
+            Sender::Replica { id, hashes, is_awaited, .. } => {
+                for (hash, result) in hashes.iter().zip(results) {
+                    if result.is_ok() || result.is_err_and(|error| !error.is_retryable()) {
+                        self.mempool.remove_copy(id, hash);
+                    }
+                }
+                if is_awaited {
+                    self.turn.finish_awaited_job();
+                }
+            }
         }
         for hashes in self.recent_hashes.iter().take(self.applied_chunk_count - start_chunk_count) {
             self.mempool.remove(hashes);
@@ -220,9 +290,17 @@ impl Ingress {
         origin: Origin,
     ) -> Result<(), AdmissionError> {
         let verified = checked.transaction.clone();
-        let is_new = !self.mempool.contains(&verified.hash);
+        let earlier_origin = self.mempool.find_origin(&verified.hash);
         self.mempool.insert(checked, origin)?;
-        if is_new && origin == Origin::Client {
+        if origin != Origin::Client || earlier_origin == Some(Origin::Client) {
+            return Ok(());
+        }
+        if earlier_origin.is_some()
+            && (self.mempool.has_copy_backlog() || self.mempool.estimate_max_wait_chunks() > 0)
+        {
+            // The backlog explains why the client repeats what another replica has sent.
+            self.resends.entry(self.applied_chunk_count).or_default().push(verified);
+        } else {
             if self.unsent.is_empty() {
                 self.unsent_since = timers.now();
             }

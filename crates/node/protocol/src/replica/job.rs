@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use basalt_kernel::HeightJob;
 use basalt_runtime::ShardState;
 use basalt_store::{ShardStore, Store, StoreError};
 use basalt_types::{CreditDetails, Height, PeerId, ShardId};
@@ -56,6 +57,17 @@ pub(super) fn spawn_replica_job(
 ) {
     *outbox.replica_job_counts.entry(shard).or_default() += 1;
     outbox.spawn_job(lane, name, move |store| Ok(JobResult::Replica(shard, work(store)?)));
+}
+
+/// Like [`spawn_replica_job`], for `work` that needs no store. `job` must have no deadline.
+pub(super) fn spawn_replica_computation(
+    outbox: &mut Outbox,
+    shard: ShardId,
+    job: HeightJob,
+    work: impl FnOnce() -> ReplicaJobResult + Send + 'static,
+) {
+    *outbox.replica_job_counts.entry(shard).or_default() += 1;
+    outbox.spawn_expiring_job(job, || false, move || Some(JobResult::Replica(shard, work())));
 }
 
 /// Like [`spawn_replica_job`], for `work` that writes records or the state of `height`. It waits until

@@ -15,12 +15,14 @@ mod ingress;
 pub(crate) mod job;
 mod receipts;
 mod snapshots;
+mod turn;
 mod verification;
 
 use basalt_runtime::ShardState;
 use basalt_store::Store;
 use basalt_types::{Block, Chunk, Height, PeerId, ReceiptDelivery, ShardId};
 
+pub use self::verification::TYPICAL_TRANSACTION_BYTES;
 use self::{
     batch_forwarder::BatchForwarder,
     chunk_search::{ChunkSearch, is_search_needed},

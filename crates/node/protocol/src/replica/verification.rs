@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use basalt_kernel::HeightJob;
 use basalt_mempool::{AdmissionError, CheckedBatch, Mempool, Origin, check_transactions};
-use basalt_store::Store;
-use basalt_types::{PublicKey, ShardId, SignedTransaction, ValidatorId};
+use basalt_types::{Hash, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
-use super::job::{ReplicaJobResult, spawn_replica_job};
+use super::job::{ReplicaJobResult, spawn_replica_computation};
+use super::turn::CopyJob;
 use crate::{Action, Lane, RequestId, context::Context};
 
 /// Limit of the transactions under verification, for clients together and for each replica. A batch
@@ -21,6 +22,8 @@ const MAX_VERIFYING_COUNT: usize = 32_768;
 const MAX_SEARCHED_COUNT: usize = 8192;
 /// The number of signatures of such a batch that one job decides.
 const SEARCH_STEP_COUNT: usize = 32;
+/// What a transaction adds to the `input_bytes` of a job.
+pub const TYPICAL_TRANSACTION_BYTES: usize = 150;
 /// A replica whose state is further behind its head refuses transactions.
 const MAX_LAG_BLOCKS: u64 = 3;
 
@@ -28,6 +31,23 @@ const MAX_LAG_BLOCKS: u64 = 3;
 pub(super) fn has_recent_state(context: &Context, follower: &Follower) -> bool {
     let lag = |height| context.chain.head.height().count_blocks_since(height);
     follower.get_view_height().is_some_and(|height| lag(height) <= MAX_LAG_BLOCKS)
+}
+
+/// Returns a function that checks transactions against the state of `follower`.
+fn prepare_check(
+    context: &Context,
+    follower: &Follower,
+) -> impl FnOnce(Vec<SignedTransaction>) -> CheckedBatch + use<> {
+    let (spec, view) = (context.chain.spec.clone(), follower.view.clone());
+    let (head_height, version) =
+        (context.chain.head.height(), context.chain.head.ledger().rules().version);
+    move |transactions| {
+        let guard = view.read();
+        let state = &guard.as_ref().expect("a state is never removed").state;
+        let mut batch = check_transactions(&spec, state, head_height, transactions);
+        batch.require_version(version);
+        batch
+    }
 }
 
 /// A submission whose early retries have been refused.
@@ -57,10 +77,12 @@ pub(super) enum Sender {
     Client(ClientRequest),
     /// A validator that is removed or no replica, such as a [former one](super::handoff). It counts as a client.
     OtherValidator,
-    /// `public_keys` has the key under which the replica verified each transaction.
+    /// `hashes` has that of each copy. The other fields are those of the [`CopyJob`].
     Replica {
         id: ValidatorId,
-        public_keys: Vec<PublicKey>,
+        hashes: Vec<Hash>,
+        lane: Lane,
+        is_awaited: bool,
     },
 }
 
@@ -70,6 +92,10 @@ impl Sender {
             Self::Client(_) | Self::OtherValidator => Origin::Client,
             Self::Replica { id, .. } => Origin::Replica(id),
         }
+    }
+
+    fn get_lane(&self) -> Lane {
+        if let Self::Replica { lane, .. } = *self { lane } else { Lane::Background }
     }
 }
 
@@ -113,32 +139,59 @@ impl Verifier {
         transactions: Vec<SignedTransaction>,
         start_chunk_count: usize,
     ) -> Result<(), AdmissionError> {
-        let (transaction_count, head_height) = (transactions.len(), context.chain.head.height());
         if !has_recent_state(context, follower) {
             return Err(AdmissionError::Unavailable);
         }
-        let verifying_count = self.verifying_counts.entry(sender.get_origin()).or_default();
-        if transaction_count == 0 || *verifying_count + 2 * transaction_count > MAX_VERIFYING_COUNT
-        {
+        if transactions.is_empty() || !self.has_capacity(Origin::Client, transactions.len()) {
             return Err(AdmissionError::Overloaded);
         }
-        *verifying_count += transaction_count;
-        let (spec, view) = (context.chain.spec.clone(), follower.view.clone());
-        let version = context.chain.head.ledger().rules().version;
-        self.spawn_step(context, "check_transactions", move || {
-            let guard = view.read();
-            let state = &guard.as_ref().expect("a state is never removed").state;
-            let mut batch = check_transactions(&spec, state, head_height, transactions);
-            drop(guard);
-            batch.require_version(version);
-            if let Sender::Replica { public_keys, .. } = &sender {
-                // Around a key rotation, an honest replica may have used another key.
-                batch.require_keys(public_keys);
-            }
-            let step = Step::CheckState;
-            Verification { sender, batch, start_chunk_count, transaction_count, step }
-        });
+        let (check, count) = (prepare_check(context, follower), transactions.len());
+        self.spawn_check(context, sender, count, start_chunk_count, move || check(transactions));
         Ok(())
+    }
+
+    /// Starts the first job for copies. `follower` must have a state. Copies that exceed the limit
+    /// wait for a later job.
+    pub fn start_copies(
+        &mut self,
+        context: &mut Context,
+        follower: &Follower,
+        CopyJob { batch, lane, is_awaited }: CopyJob,
+        start_chunk_count: usize,
+    ) {
+        let (id, count) = (batch.origin, batch.count_copies());
+        if is_awaited || self.has_capacity(Origin::Replica(id), count) {
+            let sender = Sender::Replica { id, hashes: batch.list_hashes(), lane, is_awaited };
+            let check = prepare_check(context, follower);
+            self.spawn_check(context, sender, count, start_chunk_count, move || {
+                batch.check_copies(check)
+            });
+        }
+    }
+
+    fn has_capacity(&self, origin: Origin, transaction_count: usize) -> bool {
+        self.verifying_counts.get(&origin).unwrap_or(&0) + 2 * transaction_count
+            <= MAX_VERIFYING_COUNT
+    }
+
+    fn spawn_check(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        transaction_count: usize,
+        start_chunk_count: usize,
+        check: impl FnOnce() -> CheckedBatch + Send + 'static,
+    ) {
+        *self.verifying_counts.entry(sender.get_origin()).or_default() += transaction_count;
+        self.spawn_step(
+            context,
+            (sender.get_lane(), "check_transactions"),
+            transaction_count,
+            move || {
+                let (batch, step) = (check(), Step::CheckState);
+                Verification { sender, batch, start_chunk_count, transaction_count, step }
+            },
+        );
     }
 
     /// Continues after a job. Returns `verification` once it needs no further job.
@@ -152,13 +205,21 @@ impl Verifier {
         match verification.step {
             Step::CheckState => {
                 mempool.observe_height_duration(context.get_time_since_height_start());
+                if let Sender::Replica { id, is_awaited: false, .. } = verification.sender {
+                    mempool.screen_new_copies(&mut verification.batch, id);
+                }
                 mempool.screen_batch(&mut verification.batch, origin);
                 verification.step = Step::VerifyPrefix;
-                if verification.batch.count_unverified() == 0 {
+                let (lane, count) =
+                    (verification.sender.get_lane(), verification.batch.count_unverified());
+                if count == 0 {
                     return self.finish_step(context, mempool, verification);
                 }
-                self.spawn_step(context, "verify_transactions", move || {
-                    verification.batch.verify_valid_prefix();
+                self.spawn_step(context, (lane, "verify_transactions"), count, move || {
+                    match origin {
+                        Origin::Client => verification.batch.verify_valid_prefix(),
+                        Origin::Replica(_) => verification.batch.verify_together(),
+                    }
                     verification
                 });
                 return None;
@@ -170,7 +231,8 @@ impl Verifier {
                 }
                 if let Origin::Replica(id) = origin {
                     context.ban_peer(id, "it forwarded a transaction with an invalid signature");
-                    return None;
+                    mempool.remove_origin_copies(id);
+                    return Some(verification);
                 }
                 let queued = self.search_queue.iter().map(|queued| queued.batch.count_unverified());
                 let used_count = self.searching_count + queued.sum::<usize>();
@@ -186,10 +248,16 @@ impl Verifier {
             && let Some(mut next) = self.search_queue.pop_front()
         {
             self.searching_count = next.batch.count_unverified();
-            self.spawn_step(context, "find_invalid_signatures", move || {
-                next.batch.verify_next(SEARCH_STEP_COUNT);
-                next
-            });
+            let count = self.searching_count.min(SEARCH_STEP_COUNT);
+            self.spawn_step(
+                context,
+                (Lane::Background, "find_invalid_signatures"),
+                count,
+                move || {
+                    next.batch.verify_next(SEARCH_STEP_COUNT);
+                    next
+                },
+            );
         }
         finished
     }
@@ -197,11 +265,14 @@ impl Verifier {
     fn spawn_step(
         &self,
         context: &mut Context,
-        name: &'static str,
+        (lane, name): (Lane, &'static str),
+        transaction_count: usize,
         step: impl FnOnce() -> Verification + Send + 'static,
     ) {
-        let work = move |_: &Store| Ok(ReplicaJobResult::TransactionsVerified(step()));
-        spawn_replica_job(&mut context.outbox, self.shard, Lane::Background, name, work);
+        let input_bytes = transaction_count * TYPICAL_TRANSACTION_BYTES;
+        let job = HeightJob { lane, input_bytes, ..HeightJob::new_urgent(name) };
+        let work = move || ReplicaJobResult::TransactionsVerified(step());
+        spawn_replica_computation(&mut context.outbox, self.shard, job, work);
     }
 }
 

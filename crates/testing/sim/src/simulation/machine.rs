@@ -296,6 +296,11 @@ impl Simulation {
                 }
             }
             Action::Run(job) => {
+                if job.name == "verify_transactions" {
+                    let transaction_count =
+                        job.input_bytes / basalt_protocol::TYPICAL_TRANSACTION_BYTES;
+                    self.counters.add("node.transaction_verified", transaction_count as u64);
+                }
                 let process = self.get_process(node);
                 process.lanes.push_job(job);
             }

@@ -1,11 +1,6 @@
 //! The copies that replicas send of transactions that wait in a backlog.
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use basalt_protocol::{Message, Multicast, MulticastContent};
 use basalt_sim::{Scenario, Simulation, Violation};
@@ -162,34 +157,72 @@ fn transaction_of_a_replica_that_is_evicted_during_an_outbound_cut_executes() ->
     Ok(())
 }
 
+/// Returns how often replicas verify an executed transfer, if one arrives every `interval`.
+fn measure_verifications(transfer_count: u64, interval: Duration) -> Result<f64, Violation> {
+    let mut simulation = start_small_chunk_simulation()?;
+    let replicas = list_replicas(&simulation, SHARD);
+    let mut hashes = Vec::new();
+    for (sender_index, &replica) in (0..transfer_count).zip(replicas.iter().cycle()) {
+        hashes.push(submit_transfer(&mut simulation, replica, sender_index));
+        simulation.run_for(interval - SECOND / 200)?;
+    }
+    hashes.retain(|hash| simulation.is_accepted(hash));
+    simulation.run_until(30 * SECOND, |state| {
+        hashes.iter().all(|hash| state.find_outcome(hash).is_some())
+    })?;
+    let verified_count = simulation.counters().get("node.transaction_verified");
+    println!("{verified_count} verifications of {} transfers", hashes.len());
+    Ok(verified_count as f64 / hashes.len() as f64)
+}
+
+#[test]
+fn timely_transfer_is_verified_by_two_replicas() -> TestResult {
+    assert!(measure_verifications(200, SECOND / 20)? < 2.1);
+    Ok(())
+}
+
 /// A transfer that costs more in a backlog lets some loads sustain that backlog.
 #[test]
-#[should_panic(expected = "known issue")]
-fn transfer_in_a_backlog_reaches_only_two_producers() {
-    let mut simulation = start_small_chunk_simulation().unwrap();
-    let recipients = Rc::new(RefCell::new(BTreeMap::<AccountId, BTreeSet<PeerId>>::new()));
+fn transfer_in_a_backlog_is_verified_about_as_often() -> TestResult {
+    assert!(measure_verifications(3000, SECOND / 200)? < 2.3);
+    Ok(())
+}
+
+#[test]
+fn second_producer_includes_its_copy_if_the_first_lacks_it() -> TestResult {
+    let mut scenario = Scenario { account_count: 1000, ..Scenario::new(get_seed(), 16, 2) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 3)?;
+    simulation.run_for(SECOND / 2)?;
+    let height = simulation.head().height().next();
+    let producers = [0, 1, 2, 3].map(|offset| {
+        PeerId::from(simulation.head().predict_chunk_producer(SHARD, height.saturating_add(offset)))
+    });
+    let replicas = list_replicas(&simulation, SHARD);
+    let origin = *replicas.iter().find(|id| !producers.contains(id)).expect("over 4 replicas");
+    let recipients = Rc::new(RefCell::new(Vec::new()));
     let shared_recipients = recipients.clone();
-    simulation.set_interceptor(build_filter(move |_, to, message| {
-        if let Message::Transactions { transactions, .. }
-        | Message::Multicast {
-            multicast: Multicast { content: MulticastContent::Transactions(transactions), .. },
-            ..
-        } = message
-        {
-            for (signed, _) in transactions {
-                shared_recipients
-                    .borrow_mut()
-                    .entry(signed.transaction.from)
-                    .or_default()
-                    .insert(to);
-            }
+    // Only the copy for the second producer arrives.
+    simulation.set_interceptor(build_filter(move |_, to, message| match message {
+        Message::Transactions { .. } => {
+            shared_recipients.borrow_mut().push(to);
+            (shared_recipients.borrow().len() == 2).then_some(Duration::ZERO)
         }
-        Some(Duration::ZERO)
+        Message::Multicast {
+            multicast: Multicast { content: MulticastContent::Transactions(_), .. },
+            ..
+        } => None,
+        _ => Some(Duration::ZERO),
     }));
-    let replica = list_replicas(&simulation, SHARD)[0];
-    (0..1000).for_each(|index| _ = submit_transfer(&mut simulation, replica, index));
-    let max_count = recipients.borrow().values().map(BTreeSet::len).max().unwrap();
-    assert!(max_count <= 2, "known issue: {max_count} replicas verify a transfer");
+    let hash = submit_transfer(&mut simulation, origin, 0);
+    simulation.run_until(5 * SECOND, |state| state.find_outcome(&hash).is_some())?;
+    let (included_height, _) = simulation.find_outcome(&hash).expect("it has executed");
+    assert_eq!(
+        producers[included_height.count_blocks_since(height) as usize],
+        recipients.borrow()[1]
+    );
+    Ok(())
 }
 
 #[test]

@@ -478,7 +478,7 @@ fn backup_does_not_replace_a_running_producer() -> TestResult {
 }
 
 /// Returns a replica's budget after an honest chunk that is one block late. If `is_forging`, the backup
-/// has sent a false certificate before it.
+/// has sent a false certificate before it. Otherwise that names another shard, and so is ignored.
 fn measure_budget_after_late_chunk(is_forging: bool) -> Result<usize, Violation> {
     let mut scenario = Scenario::new(get_seed(), 48, SHARD_COUNT);
     scenario.account_count = 20_000;
@@ -489,10 +489,12 @@ fn measure_budget_after_late_chunk(is_forging: bool) -> Result<usize, Violation>
     let height = duties.height();
     let backup = PeerId::from(duties.find_backup_producer(SHARD).expect("several replicas"));
     (forged.header.height, forged.header.delay_blocks) = (height, 0);
+    // Both runs send a message, because the random workload would otherwise differ.
+    forged.header.shard.0 += u16::from(!is_forging);
     let mut replicas = list_replicas(&simulation, SHARD);
     replicas.retain(|&id| id != backup);
     let observed = replicas[0];
-    let is_sent = Rc::new(Cell::new(!is_forging));
+    let is_sent = Rc::new(Cell::new(false));
     let shared_flag = is_sent.clone();
     simulation.set_interceptor(Some(Box::new(move |from, to, message| {
         let is_late = find_endorsed(message) == Some((height, SHARD));

@@ -1,0 +1,100 @@
+//! The methods of a pool for its [unverified copies](crate::copies).
+
+use std::sync::Arc;
+
+use basalt_types::{Hash, PublicKey, SignedTransaction, Transaction, ValidatorId};
+
+use crate::copies::TransactionCopy;
+use crate::policy::Policy;
+use crate::{AdmissionError, CheckedBatch, CopyBatch, Mempool, Origin};
+
+impl Mempool {
+    /// Stores `transactions` unverified, each with the key under which `origin` has verified it.
+    pub fn store_copies(
+        &mut self,
+        origin: ValidatorId,
+        transactions: Vec<(SignedTransaction, PublicKey)>,
+    ) {
+        for (signed, public_key) in transactions {
+            let hash = signed.transaction.compute_hash(self.spec.chain_id());
+            if !self.contains(&hash) {
+                let copy =
+                    TransactionCopy { signed, hash, public_key, arrival: self.get_next_arrival() };
+                self.policy.copies.insert_copy(origin, copy);
+                self.next_sequence_number += 1;
+            }
+        }
+    }
+
+    /// Returns the number of unverified copies.
+    pub fn count_copies(&self) -> usize {
+        self.policy.copies.count_copies(usize::MAX)
+    }
+
+    /// Returns whether the copies alone fill more than the next chunk.
+    pub fn has_copy_backlog(&self) -> bool {
+        self.count_copies() > self.policy.limits.estimate_transaction_count()
+    }
+
+    /// Returns a number above those of all transactions and copies so far.
+    pub fn get_next_sequence_number(&self) -> u64 {
+        self.next_sequence_number
+    }
+
+    /// Returns the copies from `first_sequence_number` on for which `is_needed` holds.
+    ///
+    /// An origin's share of the chunk is proportional to its copies, so that all wait equally long. It
+    /// is at least an equal share, so that a flood of copies displaces no others.
+    pub fn list_copy_batches(
+        &self,
+        first_sequence_number: u64,
+        is_needed: impl Fn(&Transaction) -> bool,
+    ) -> Vec<CopyBatch> {
+        let is_needed = |copy: &&Arc<TransactionCopy>| is_needed(&copy.signed.transaction);
+        let origins = self.policy.copies.iter_origins(first_sequence_number);
+        let mut batches = Vec::from_iter(origins.filter_map(|(origin, copies)| {
+            let copies = Vec::from_iter(copies.filter(is_needed).cloned());
+            (!copies.is_empty()).then_some(CopyBatch { origin, copies, selection: None })
+        }));
+        let total_count: usize = batches.iter().map(|batch| batch.copies.len()).sum();
+        let (origin_count, limits) = (batches.len(), &self.policy.limits);
+        for CopyBatch { copies, selection, .. } in &mut batches {
+            let compute_share =
+                |total: usize| (total * copies.len() / total_count).max(total / origin_count);
+            if copies.len() > compute_share(limits.estimate_transaction_count()) {
+                let mut pool = Self::from_limits(self.spec.clone(), limits.clone());
+                pool.counted_credits = self.counted_credits.clone();
+                *selection = Some((pool.into(), compute_share(limits.transaction_budget)));
+            }
+        }
+        batches
+    }
+
+    /// Refuses retryably the new copies in `batch` that would rank behind a full chunk of pooled transactions.
+    pub fn screen_new_copies(&self, batch: &mut CheckedBatch, origin: ValidatorId) {
+        let Policy { backlog, limits, .. } = &self.policy;
+        let chunk_bytes = backlog.estimate_bytes_per_height(limits);
+        if self.len() <= limits.estimate_transaction_count() {
+            return;
+        }
+        batch.filter_unverified(|_, checked| {
+            let class = self
+                .build_entry(checked.clone(), Origin::Replica(origin), self.get_next_arrival())
+                .class;
+            let preceding_bytes: usize = backlog.bytes.by_class[..=class].iter().sum();
+            (preceding_bytes < chunk_bytes + chunk_bytes / 4)
+                .then_some(true)
+                .ok_or(AdmissionError::Overloaded)
+        });
+    }
+
+    /// Removes the copy of `origin` with `hash`, which cannot execute.
+    pub fn remove_copy(&mut self, origin: ValidatorId, hash: &Hash) {
+        self.policy.copies.remove_copy(origin, hash);
+    }
+
+    /// Removes all copies of `origin`.
+    pub fn remove_origin_copies(&mut self, origin: ValidatorId) {
+        self.policy.copies.remove_origin(origin);
+    }
+}

@@ -1,0 +1,116 @@
+//! The selection of unverified copies, and their effect on admission.
+
+use basalt_mempool::MAX_ORIGIN_COPIES;
+
+use super::*;
+
+const BYTE_BUDGET: usize = 10_000;
+const ORIGINS: [ValidatorId; 2] = [ValidatorId(4), ValidatorId(5)];
+
+impl Producer {
+    /// Stores one transfer for each sender and nonce.
+    fn store_copies(&mut self, origin: ValidatorId, keys: impl Iterator<Item = (u64, u64)>) {
+        let copies = keys.map(|(sender, nonce)| {
+            let verified = self.sign_transfer(sender, get_account(1, sender), nonce);
+            (verified.signed.clone(), verified.keys.compute_fingerprint())
+        });
+        let copies = copies.collect();
+        self.pool.store_copies(origin, copies);
+    }
+
+    /// Pools the copies that the next chunk may need, and returns the verifications of each origin.
+    fn verify_copies(&mut self) -> Vec<usize> {
+        let Self { fixture, pool, .. } = self;
+        let batches = pool.list_copy_batches(0, |_| true).into_iter().map(|copies| {
+            let origin = Origin::Replica(copies.origin);
+            let mut batch = copies.check_copies(|signed| {
+                check_transactions(
+                    fixture.spec(),
+                    &fixture.states[0],
+                    fixture.ledger().height(),
+                    signed,
+                )
+            });
+            let verified_count = batch.count_unverified();
+            batch.verify_together();
+            for checked in batch.into_results().into_iter().flatten() {
+                pool.insert(checked, origin).unwrap();
+            }
+            verified_count
+        });
+        batches.collect()
+    }
+}
+
+#[test]
+fn producer_verifies_little_more_than_a_chunk_of_the_oldest_copies() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    producer.store_copies(ORIGINS[0], (10..310).map(|sender| (sender, 0)));
+    let verified_count = producer.verify_copies()[0];
+    let executed = producer.advance();
+    assert!(executed.len() > 20 && verified_count < 2 * executed.len(), "{verified_count}");
+    assert_eq!(executed, Vec::from_iter((10..).take(executed.len()).map(|sender| (sender, 0))));
+    assert_eq!(producer.pool.count_copies(), 300 - verified_count);
+}
+
+#[test]
+fn copy_of_a_light_sender_overtakes_the_older_ones_of_a_heavy_sender() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    producer.store_copies(ORIGINS[0], (0..400).map(|nonce| (10, nonce)).chain([(11, 0)]));
+    producer.verify_copies();
+    assert!(producer.advance().contains(&(11, 0)));
+}
+
+#[test]
+fn flood_of_one_origin_is_limited_and_leaves_another_an_equal_share() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    let valid = producer.sign_transfer(10, get_account(1, 0), 0);
+    let forged = (0..=MAX_ORIGIN_COPIES as u64).map(|nonce| {
+        let mut signed = valid.signed.clone();
+        signed.transaction.replay_key = basalt_types::Nonce(nonce).into();
+        (signed, valid.keys.compute_fingerprint())
+    });
+    producer.pool.store_copies(ORIGINS[0], forged.collect());
+    assert_eq!(producer.pool.count_copies(), MAX_ORIGIN_COPIES);
+    producer.store_copies(ORIGINS[1], (10..20).map(|sender| (sender, 0)));
+    assert_eq!(producer.verify_copies()[1], 10);
+    assert_eq!(producer.advance().len(), 10);
+}
+
+#[test]
+fn copies_of_an_origin_reduce_the_limit_of_clients_to_an_equal_share() {
+    let [alone_count, shared_count] = [0, 1000].map(|copy_count| {
+        let mut producer = Producer::new(2000, 512, BYTE_BUDGET);
+        producer.store_copies(ORIGINS[0], (1000..1000 + copy_count).map(|sender| (sender, 0)));
+        let is_accepted =
+            |&sender: &u64| producer.submit_transfer(sender, get_account(1, sender), 0).is_ok();
+        (10..1000).take_while(is_accepted).count()
+    });
+    assert!(shared_count.abs_diff(alone_count / 2) <= 2, "{shared_count} of {alone_count}");
+}
+
+#[test]
+fn repeat_of_a_copy_enters_a_full_pool_with_the_age_of_the_copy() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    producer.store_copies(ORIGINS[0], [(399, 0)].into_iter());
+    let mut results =
+        (10..399).map(|sender| producer.submit_transfer(sender, get_account(1, sender), 0));
+    assert!(results.any(|result| result.is_err()));
+    assert_eq!(producer.submit_transfer(399, get_account(1, 399), 0), Ok(()));
+    assert_eq!(producer.pool.count_copies(), 0);
+    assert_eq!(producer.advance()[0], (399, 0));
+}
+
+#[test]
+fn copies_are_removed_when_they_execute_or_expire() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    for origin in ORIGINS {
+        producer.store_copies(origin, [(10, 0), (11, 0)].into_iter());
+    }
+    let hash = producer.sign_transfer(10, get_account(1, 10), 0).hash;
+    producer.pool.remove(&[hash]);
+    (1..100).for_each(|_| _ = producer.advance());
+    assert_eq!(producer.pool.count_copies(), 2);
+    producer.advance();
+    assert_eq!(producer.pool.count_copies(), 0);
+}
