@@ -101,6 +101,11 @@ impl Fragment {
     pub fn as_slices(&self) -> [&[u8]; 2] {
         [&self.message.header, &self.message.payload[self.range.clone()]]
     }
+
+    /// Returns the second of [`Self::as_slices`], without a copy.
+    pub fn share_payload(&self) -> Bytes {
+        self.message.payload.slice(self.range.clone())
+    }
 }
 
 /// The unsent messages of one peer and priority.

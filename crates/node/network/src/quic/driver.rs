@@ -18,6 +18,9 @@ use super::{
 };
 use crate::network::Mesh;
 
+/// A full read of such datagrams is no larger than one that the kernel has coalesced.
+const MAX_SHARING_DATAGRAM_BYTES: usize = 2048;
+
 pub(crate) struct Driver {
     socket: Socket,
     shared: Arc<SharedEngine>,
@@ -62,12 +65,17 @@ impl Driver {
         let count = self.socket.read_batch(&mut self.read_buffer, &mut sources);
         let (mut engine, now) = (self.shared.engine.lock(), Instant::now());
         let mut requests = Vec::new();
-        let buffers = self.read_buffer.chunks(READ_BUFFER_BYTES);
-        for (source, buffer) in sources[..count].iter().zip(buffers) {
-            let mut datagrams = BytesMut::from(&buffer[..source.len]);
-            while !datagrams.is_empty() {
-                let datagram = datagrams.split_to(source.stride.min(datagrams.len()));
-                requests.extend(engine.handle_datagram(mesh, source, datagram, now));
+        let mut buffers = self.read_buffer.chunks(READ_BUFFER_BYTES);
+        // Consecutive datagrams of one sender share an allocation. A buffered one keeps all of it.
+        for run in sources[..count].chunk_by(|first, second| {
+            first.addr == second.addr && first.len.max(second.len) <= MAX_SHARING_DATAGRAM_BYTES
+        }) {
+            let mut shared = BytesMut::with_capacity(run.iter().map(|source| source.len).sum());
+            for (source, buffer) in run.iter().zip(&mut buffers) {
+                for datagram in buffer[..source.len].chunks(source.stride.max(1)) {
+                    shared.extend_from_slice(datagram);
+                    requests.extend(engine.handle_datagram(mesh, source, shared.split(), now));
+                }
             }
         }
         engine.poll_connections(mesh, &mut self.socket, Instant::now());

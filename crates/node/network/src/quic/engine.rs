@@ -24,7 +24,7 @@ use super::{
     loss::LossEstimator,
     output::{Output, OutputBuffers, PacketSink},
     pacer::{Destination, NodePacer, RegionPacer},
-    settings::Settings,
+    settings::{Settings, choose_datagram_bytes},
     wakeups::Wakeups,
     writer::RecordPolicy,
 };
@@ -145,7 +145,8 @@ impl Engine {
         now: Instant,
     ) -> io::Result<NewConnection> {
         let window = SharedWindow::default();
-        let config = self.settings.build_client_config(tls, route_mtu, &window)?;
+        let datagram_bytes = choose_datagram_bytes(address, route_mtu);
+        let config = self.settings.build_client_config(tls, datagram_bytes, &window)?;
         match self.endpoint.connect(now, config, address, &server_name) {
             Ok(connection) => Ok(self.insert_connection(connection, window)),
             Err(error) => Err(io::Error::new(io::ErrorKind::AddrNotAvailable, error)),
@@ -159,7 +160,8 @@ impl Engine {
         now: Instant,
     ) -> io::Result<NewConnection> {
         let (window, mut packet) = (SharedWindow::default(), Vec::new());
-        let config = self.settings.build_server_config(route_mtu, &window);
+        let datagram_bytes = choose_datagram_bytes(incoming.remote_address(), route_mtu);
+        let config = self.settings.build_server_config(datagram_bytes, &window);
         match self.endpoint.accept(incoming, now, &mut packet, Some(config)) {
             Ok(connection) => Ok(self.insert_connection(connection, window)),
             Err(error) => {

@@ -6,11 +6,17 @@ use std::{
 };
 
 use basalt_types::PeerId;
-use quinn_proto::{Connection, ReadError, StreamId};
+use quinn_proto::{Chunk, Connection, ReadError, StreamId};
 
-use super::{record::RecordAssembler, repair::RepairSymbol};
+use super::{
+    record::RecordAssembler,
+    repair::{RepairSymbol, is_repairable},
+};
 use crate::{
-    config::PRIORITY_COUNT, connection::ConnectionError, frame::FrameDecoder, network::Mesh,
+    config::{PRIORITY_COUNT, Priority},
+    connection::ConnectionError,
+    frame::FrameDecoder,
+    network::Mesh,
 };
 
 /// A connection may run the Reed-Solomon decoder once in this time, on average. Two short packets
@@ -24,6 +30,12 @@ struct InboundStream {
 }
 
 impl InboundStream {
+    fn add_data(&mut self, mesh: &Mesh, peer: PeerId, chunk: Chunk) -> Result<(), ConnectionError> {
+        self.assembler.add_data(chunk.offset, &chunk.bytes, |content| {
+            Ok(mesh.dispatch_frames(peer, &mut self.decoder, content)?)
+        })
+    }
+
     fn dispatch_records(&mut self, mesh: &Mesh, peer: PeerId) -> Result<(), ConnectionError> {
         self.assembler
             .deliver_records(|record| Ok(mesh.dispatch_frames(peer, &mut self.decoder, record)?))
@@ -41,8 +53,8 @@ pub(super) struct Reader {
 
 impl Reader {
     pub fn new(mesh: &Mesh, peer: PeerId, now: Instant) -> Self {
-        let streams = std::array::from_fn(|_| InboundStream {
-            assembler: RecordAssembler::default(),
+        let streams = Priority::ALL.map(|priority| InboundStream {
+            assembler: RecordAssembler::new(is_repairable(&mesh.peers[peer], priority)),
             decoder: FrameDecoder::new(mesh.max_message_bytes),
         });
         Self { peer, streams, reassembly_bytes: 0, decodings_refilled_at: now }
@@ -75,11 +87,10 @@ impl Reader {
                     break 'streams;
                 }
                 match chunks.next(usize::MAX) {
-                    Ok(Some(chunk)) => stream.assembler.add_data(chunk.offset, &chunk.bytes),
+                    Ok(Some(chunk)) => stream.add_data(mesh, peer, chunk)?,
                     Err(ReadError::Blocked) => break,
                     Ok(None) | Err(ReadError::Reset(_)) => return Err(ConnectionError::Closed),
                 }
-                stream.dispatch_records(mesh, peer)?;
             }
             unread_streams.remove(0);
         }
@@ -122,7 +133,7 @@ impl Reader {
 mod tests {
     use super::*;
     use crate::{
-        Priority, Transport,
+        Transport,
         frame::{FrameKind, Header},
         quic::repair::RecordLayout,
         tests::build_config,

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use rangemap::RangeSet;
 
 use super::{repair::RepairSymbol, settings::STREAM_WINDOW_BYTES};
@@ -13,6 +13,8 @@ use crate::outbound::Fragment;
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// Includes the length. It exceeds the longest write of the outbound queue.
 pub(super) const MAX_RECORD_BYTES: usize = 129 << 10;
+/// A shorter payload is copied, which costs less than tracking a further chunk.
+const MIN_SHARED_BYTES: usize = 2048;
 /// Stored symbols of the incomplete records of one stream. Further ones are ignored.
 const MAX_STORED_SYMBOLS: usize = 128;
 /// Repairs after which further ones wait until retransmissions have closed all gaps of the stream.
@@ -31,21 +33,50 @@ pub(crate) enum RecordError {
     UndecodableRepair(reed_solomon_simd::Error),
 }
 
-pub(super) fn encode_record(fragments: &[Fragment]) -> Bytes {
-    let slices = fragments.iter().flat_map(Fragment::as_slices);
-    let length = (slices.clone().map(<[u8]>::len).sum::<usize>() as u32).to_le_bytes();
-    Vec::from_iter([&length[..]].into_iter().chain(slices)).concat().into()
+/// Returns the record of `fragments` in chunks. Long payloads stay shared with all other recipients.
+pub(super) fn encode_record(fragments: &[Fragment]) -> Vec<Bytes> {
+    let lengths = fragments.iter().flat_map(Fragment::as_slices).map(<[u8]>::len);
+    let copied_bytes: usize = lengths.clone().filter(|&length| length < MIN_SHARED_BYTES).sum();
+    let (mut chunks, mut copied) =
+        (Vec::new(), BytesMut::with_capacity(LENGTH_BYTES + copied_bytes));
+    copied.put_u32_le(lengths.sum::<usize>() as u32);
+    for fragment in fragments {
+        let [header, payload] = fragment.as_slices();
+        copied.put_slice(header);
+        if payload.len() < MIN_SHARED_BYTES {
+            copied.put_slice(payload);
+        } else {
+            chunks.extend([copied.split().freeze(), fragment.share_payload()]);
+        }
+    }
+    chunks.extend((!copied.is_empty()).then(|| copied.freeze()));
+    chunks
+}
+
+/// Returns the number of bytes that follow `length` in its record.
+fn decode_length(length: [u8; LENGTH_BYTES]) -> Result<usize, RecordError> {
+    let content_bytes = u32::from_le_bytes(length);
+    let record_bytes = LENGTH_BYTES as u64 + u64::from(content_bytes);
+    if record_bytes > MAX_RECORD_BYTES as u64 {
+        return Err(RecordError::Oversized { record_bytes });
+    }
+    Ok(content_bytes as usize)
 }
 
 /// Reassembles the records of one stream from unordered data and repair symbols.
 #[derive(Default)]
 pub(super) struct RecordAssembler {
+    /// Whether repair symbols may follow, which need the received bytes of an incomplete record.
+    expects_repair: bool,
     /// The stream from `buffer_offset`, with zeros outside of `ranges`.
     buffer: Vec<u8>,
     buffer_offset: u64,
     /// The stream offsets that have been received or restored.
     ranges: RangeSet<u64>,
-    next_record_offset: u64,
+    /// The stream offset up to which the content has been delivered.
+    delivered_offset: u64,
+    /// The rest of a partly delivered record. If it is 0, a record starts at `delivered_offset`.
+    undelivered_bytes: usize,
     symbols: Vec<RepairSymbol>,
     /// The number of bytes that arrived in the stream itself, and their highest end offset.
     received_bytes: u64,
@@ -54,20 +85,46 @@ pub(super) struct RecordAssembler {
 }
 
 impl RecordAssembler {
-    /// Adds stream data that no earlier call has included.
-    pub fn add_data(&mut self, offset: u64, data: &[u8]) {
+    pub fn new(expects_repair: bool) -> Self {
+        Self { expects_repair, ..Self::default() }
+    }
+
+    /// Adds stream data that no earlier call has included, and passes the content that is now in order
+    /// to `deliver`. Data is buffered only after a gap, or while its record may need a repair.
+    pub fn add_data<E: From<RecordError>>(
+        &mut self,
+        mut offset: u64,
+        mut data: &[u8],
+        mut deliver: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         self.received_bytes += data.len() as u64;
         self.received_end = self.received_end.max(offset + data.len() as u64);
         if self.received_bytes == self.received_end {
             self.unconfirmed_repair_count = 0;
         }
+        while self.buffer.is_empty() && offset == self.delivered_offset && !data.is_empty() {
+            let (content_bytes, input) = match (self.undelivered_bytes, data.split_first_chunk()) {
+                (0, Some((&length, input))) => (decode_length(length)?, input),
+                (0, None) => break,
+                (content_bytes, _) => (content_bytes, data),
+            };
+            if self.expects_repair && input.len() < content_bytes {
+                break;
+            }
+            let (content, remainder) = input.split_at(content_bytes.min(input.len()));
+            deliver(content)?;
+            (offset, data) = (offset + (data.len() - remainder.len()) as u64, remainder);
+            self.undelivered_bytes = content_bytes - content.len();
+            self.discard_prefix(offset);
+        }
         self.store_bytes(offset, data);
+        self.deliver_records(deliver)
     }
 
     /// Returns the number of lost packets that `symbol` has restored.
     pub fn add_symbol(&mut self, symbol: RepairSymbol) -> Result<usize, RecordError> {
         let layout = symbol.layout;
-        let distance = layout.offset.checked_sub(self.next_record_offset);
+        let distance = layout.offset.checked_sub(self.delivered_offset);
         if distance.is_none_or(|distance| distance > STREAM_WINDOW_BYTES.into())
             || self.symbols.len() >= MAX_STORED_SYMBOLS
             || self.unconfirmed_repair_count >= MAX_UNCONFIRMED_REPAIRS
@@ -101,19 +158,22 @@ impl RecordAssembler {
         mut deliver: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         loop {
-            let start = self.next_record_offset + LENGTH_BYTES as u64;
-            let length = self.get_bytes(self.next_record_offset..start);
-            let Some(&length) = length.and_then(<[u8]>::first_chunk) else { return Ok(()) };
-            let end = start + u64::from(u32::from_le_bytes(length));
-            let record_bytes = end - self.next_record_offset;
-            if record_bytes > MAX_RECORD_BYTES as u64 {
-                return Err(RecordError::Oversized { record_bytes }.into());
+            let (mut start, mut content_bytes) = (self.delivered_offset, self.undelivered_bytes);
+            if content_bytes == 0 {
+                start += LENGTH_BYTES as u64;
+                let length = self.get_bytes(self.delivered_offset..start);
+                let Some(&length) = length.and_then(<[u8]>::first_chunk) else { return Ok(()) };
+                content_bytes = decode_length(length)?;
             }
-            let Some(record) = self.get_bytes(self.next_record_offset..end) else {
-                self.buffer.reserve(self.get_index(end).saturating_sub(self.buffer.len()));
+            let end = start + content_bytes as u64;
+            let Some(record) = self.get_bytes(self.delivered_offset..end) else {
+                if !self.buffer.is_empty() {
+                    self.buffer.reserve(self.get_index(end).saturating_sub(self.buffer.len()));
+                }
                 return Ok(());
             };
-            deliver(&record[LENGTH_BYTES..])?;
+            deliver(&record[record.len() - content_bytes..])?;
+            self.undelivered_bytes = 0;
             self.discard_prefix(end);
         }
     }
@@ -136,7 +196,7 @@ impl RecordAssembler {
     }
 
     fn store_bytes(&mut self, offset: u64, bytes: &[u8]) {
-        let range = offset.max(self.next_record_offset)..offset + bytes.len() as u64;
+        let range = offset.max(self.delivered_offset)..offset + bytes.len() as u64;
         if range.is_empty() {
             return;
         }
@@ -147,11 +207,13 @@ impl RecordAssembler {
     }
 
     fn discard_prefix(&mut self, end: u64) {
-        self.next_record_offset = end;
+        self.delivered_offset = end;
         self.symbols.retain(|symbol| symbol.layout.offset >= end);
         // Copying only the shorter half keeps the total work linear.
         let index = self.get_index(end);
-        if 2 * index >= self.buffer.len() {
+        if index >= self.buffer.len() {
+            (self.buffer, self.buffer_offset, self.ranges) = (Vec::new(), end, RangeSet::new());
+        } else if 2 * index >= self.buffer.len() {
             (self.buffer, self.buffer_offset) = (self.buffer[index..].to_vec(), end);
         }
     }
@@ -183,13 +245,18 @@ mod tests {
         layout.encode_packets(record).iter().map(add_packet).sum::<Result<_, _>>().unwrap()
     }
 
-    fn take_records(assembler: &mut RecordAssembler) -> Result<Vec<Vec<u8>>, RecordError> {
-        let mut records = Vec::new();
-        assembler.deliver_records::<RecordError>(|content| {
-            records.push(content.to_vec());
+    /// Returns the content that `data` releases.
+    fn add_data(
+        assembler: &mut RecordAssembler,
+        offset: u64,
+        data: &[u8],
+    ) -> Result<Vec<u8>, RecordError> {
+        let mut content = Vec::new();
+        assembler.add_data::<RecordError>(offset, data, |bytes| {
+            content.extend_from_slice(bytes);
             Ok(())
         })?;
-        Ok(records)
+        Ok(content)
     }
 
     proptest! {
@@ -197,39 +264,74 @@ mod tests {
         fn delivers_record_once_after_repair_or_retransmission(
             content_bytes in 0..5000u32,
             lost_indexes in prop::collection::btree_set(0..9usize, 0..5),
+            is_reversed: bool,
         ) {
-            let (mut assembler, record) = (RecordAssembler::default(), build_record(content_bytes));
-            let (lost, received): (Vec<_>, Vec<_>) = record
-                .chunks(SYMBOL_BYTES)
-                .enumerate()
-                .partition(|(index, _)| lost_indexes.contains(index));
+            let (mut assembler, record) = (RecordAssembler::new(true), build_record(content_bytes));
+            let mut packets = Vec::from_iter(record.chunks(SYMBOL_BYTES).enumerate());
+            if is_reversed {
+                packets.reverse();
+            }
+            let (lost, received): (Vec<_>, Vec<_>) =
+                packets.into_iter().partition(|(index, _)| lost_indexes.contains(index));
             for offset in [0, record.len() as u64] {
-                let mut deliveries = Vec::new();
-                for packets in [&received, &lost] {
-                    for &(index, data) in packets.iter().rev() {
-                        assembler.add_data(offset + (index * SYMBOL_BYTES) as u64, data);
+                let deliveries = [&received, &lost].map(|packets| {
+                    let mut content = Vec::new();
+                    for &(index, data) in packets {
+                        let offset = offset + (index * SYMBOL_BYTES) as u64;
+                        content.extend(add_data(&mut assembler, offset, data).unwrap());
                     }
                     add_symbols(&mut assembler, offset, &record);
-                    deliveries.push(take_records(&mut assembler).unwrap());
-                }
-                let mut expected = vec![Vec::new(); 2];
-                expected[usize::from(lost.len() > 2)].push(record[LENGTH_BYTES..].to_vec());
+                    [content, add_data(&mut assembler, 0, &[]).unwrap()].concat()
+                });
+                let mut expected = [Vec::new(), Vec::new()];
+                expected[usize::from(lost.len() > 2)] = record[LENGTH_BYTES..].to_vec();
                 prop_assert_eq!(deliveries, expected);
                 prop_assert_eq!(assembler.count_buffered_bytes(), 0);
             }
         }
+
+        #[test]
+        fn delivers_content_in_order_whatever_the_order_and_size_of_packets(
+            content_sizes in prop::collection::vec(0..40u32, 1..8),
+            packet_bytes in 1..60usize,
+            swaps in prop::collection::vec(any::<[prop::sample::Index; 2]>(), 0..3),
+            expects_repair: bool,
+        ) {
+            let records = Vec::from_iter(content_sizes.into_iter().map(build_record));
+            let (mut assembler, stream) = (RecordAssembler::new(expects_repair), records.concat());
+            let mut packets = Vec::from_iter((0..).step_by(packet_bytes).zip(stream.chunks(packet_bytes)));
+            for indexes in swaps {
+                let [first, second] = indexes.map(|index| index.index(packets.len()));
+                packets.swap(first, second);
+            }
+            let deliveries =
+                packets.iter().flat_map(|&(offset, data)| add_data(&mut assembler, offset, data).unwrap());
+            let expected = records.iter().flat_map(|record| &record[LENGTH_BYTES..]).copied();
+            prop_assert_eq!(Vec::from_iter(deliveries), Vec::from_iter(expected));
+            prop_assert_eq!(assembler.count_buffered_bytes(), 0);
+        }
+    }
+
+    #[test]
+    fn buffers_ordered_data_only_if_repair_may_follow() {
+        let results = [false, true].map(|expects_repair| {
+            let mut assembler = RecordAssembler::new(expects_repair);
+            let content = add_data(&mut assembler, 0, &build_record(5000)[..1004]).unwrap();
+            (content.len(), assembler.count_buffered_bytes())
+        });
+        assert_eq!(results, [(1000, 0), (0, 5004)]);
     }
 
     #[test]
     fn rejects_only_lengths_above_the_limit() {
-        let results = [0, 1].map(|excess| {
-            let mut assembler = RecordAssembler::default();
-            let length = (MAX_RECORD_BYTES - LENGTH_BYTES + excess) as u32;
-            assembler.add_data(0, &length.to_le_bytes());
-            take_records(&mut assembler)
-        });
-        let expected = RecordError::Oversized { record_bytes: MAX_RECORD_BYTES as u64 + 1 };
-        assert_eq!(results, [Ok(Vec::new()), Err(expected)]);
+        for expects_repair in [false, true] {
+            let results = [0, 1].map(|excess| {
+                let length = (MAX_RECORD_BYTES - LENGTH_BYTES + excess) as u32;
+                add_data(&mut RecordAssembler::new(expects_repair), 0, &length.to_le_bytes())
+            });
+            let expected = RecordError::Oversized { record_bytes: MAX_RECORD_BYTES as u64 + 1 };
+            assert_eq!(results, [Ok(Vec::new()), Err(expected)]);
+        }
     }
 
     #[test]
@@ -249,7 +351,7 @@ mod tests {
         let offsets = (0..=MAX_UNCONFIRMED_REPAIRS as u64).map(|index| 4 * index);
         let counts = offsets.map(|offset| add_symbols(&mut assembler, offset, &record));
         assert_eq!(counts.sum::<usize>(), MAX_UNCONFIRMED_REPAIRS);
-        assembler.add_data(0, &record.repeat(MAX_UNCONFIRMED_REPAIRS));
+        add_data(&mut assembler, 0, &record.repeat(MAX_UNCONFIRMED_REPAIRS)).unwrap();
         assert_eq!(add_symbols(&mut assembler, 4 * MAX_UNCONFIRMED_REPAIRS as u64, &record), 1);
     }
 }

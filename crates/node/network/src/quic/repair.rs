@@ -7,7 +7,7 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use super::record::{MAX_RECORD_BYTES, RecordError};
-use crate::config::Priority;
+use crate::{config::Priority, peer::Peer};
 
 const HEADER_BYTES: usize = 15;
 /// The minimum in a record of several symbols. It bounds the decoding work that a packet can cause.
@@ -19,6 +19,11 @@ pub(super) const MAX_LOSS_RATE: f64 = 0.04;
 /// The permitted probability that a record of one packet needs a retransmission. It is divided by
 /// the number of packets, because a quorum tolerates a late vote but a witness needs every part.
 const MAX_FAILURE_PROBABILITY: f64 = 2e-3;
+
+/// Returns whether the records of `priority` from and to `peer` may have repair packets.
+pub(super) fn is_repairable(peer: &Peer, priority: Priority) -> bool {
+    peer.region.is_remote && priority != Priority::Sync
+}
 
 /// The rate of random loss on the paths to one region.
 #[derive(Clone, Copy, Default)]

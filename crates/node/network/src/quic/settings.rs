@@ -22,7 +22,7 @@ pub(super) const MIN_DATAGRAM_BYTES: u16 = 1200;
 pub(super) const IPV4_AND_UDP_HEADER_BYTES: u32 = 28;
 const IPV6_AND_UDP_HEADER_BYTES: u32 = 48;
 /// With this step, two probes confirm an MTU of 1500. If they fail, the search finds a smaller one.
-const MTU_STEP_BYTES: u16 = 64;
+const MTU_STEP_BYTES: u16 = 70;
 /// Time between searches while the path's MTU is below that of the route. A failing search costs
 /// about 20 packets per connection. An idle connection searches only at its keepalives, so this is
 /// below their interval.
@@ -63,24 +63,27 @@ impl Settings {
     pub fn build_client_config(
         &self,
         tls: Arc<rustls::ClientConfig>,
-        route_mtu: u32,
+        datagram_bytes: u16,
         window: &SharedWindow,
     ) -> io::Result<ClientConfig> {
         let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
         let mut config = ClientConfig::new(Arc::new(tls));
-        config.transport_config(Arc::new(build_transport_config(route_mtu, window)));
+        config.transport_config(Arc::new(build_transport_config(datagram_bytes, window)));
         Ok(config)
     }
 
-    pub fn build_server_config(&self, route_mtu: u32, window: &SharedWindow) -> Arc<ServerConfig> {
+    pub fn build_server_config(
+        &self,
+        datagram_bytes: u16,
+        window: &SharedWindow,
+    ) -> Arc<ServerConfig> {
         let mut config = self.server.clone();
-        config.transport_config(Arc::new(build_transport_config(route_mtu, window)));
+        config.transport_config(Arc::new(build_transport_config(datagram_bytes, window)));
         Arc::new(config)
     }
 }
 
-fn build_transport_config(route_mtu: u32, window: &SharedWindow) -> TransportConfig {
-    let datagram_bytes = choose_datagram_bytes(route_mtu);
+fn build_transport_config(datagram_bytes: u16, window: &SharedWindow) -> TransportConfig {
     let mut discovery = MtuDiscoveryConfig::default();
     discovery
         .upper_bound(datagram_bytes)
@@ -114,8 +117,9 @@ pub(super) fn get_header_bytes(address: SocketAddr) -> u32 {
     if is_ipv4 { IPV4_AND_UDP_HEADER_BYTES } else { IPV6_AND_UDP_HEADER_BYTES }
 }
 
-fn choose_datagram_bytes(route_mtu: u32) -> u16 {
-    let byte_count = route_mtu.saturating_sub(IPV6_AND_UDP_HEADER_BYTES);
+/// Returns the size of the largest datagram to `address` that fits into `route_mtu`.
+pub(super) fn choose_datagram_bytes(address: SocketAddr, route_mtu: u32) -> u16 {
+    let byte_count = route_mtu.saturating_sub(get_header_bytes(address));
     byte_count.clamp(MIN_DATAGRAM_BYTES.into(), MAX_DATAGRAM_BYTES.into()) as u16
 }
 
@@ -125,7 +129,11 @@ mod tests {
 
     #[test]
     fn derives_datagram_size_from_route_mtu() {
-        let sizes = [576, 1500, 9001, 60_000, 65_536].map(choose_datagram_bytes);
-        assert_eq!(sizes, [1200, 1452, 8953, 59_952, 65_000]);
+        let sizes = ["10.0.0.1:1", "[::ffff:10.0.0.1]:1", "[fd00::1]:1"].map(|address| {
+            [576, 1500, 9001, 65_536]
+                .map(|mtu| choose_datagram_bytes(address.parse().unwrap(), mtu))
+        });
+        let ipv4_sizes = [1200, 1472, 8973, 65_000];
+        assert_eq!(sizes, [ipv4_sizes, ipv4_sizes, [1200, 1452, 8953, 65_000]]);
     }
 }

@@ -28,8 +28,9 @@ use crate::{
 const RECEIVE_BUFFER_BYTES: usize = 16 << 20;
 /// Holds the witness parts that a typical validator receives or sends in one height.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// Holds the largest datagram, or all datagrams that the kernel has coalesced.
-pub(super) const READ_BUFFER_BYTES: usize = 64 << 10;
+/// Holds the largest datagram, or all datagrams that the kernel has coalesced. With a power of two,
+/// all datagrams of one read would compete for the same cache sets.
+pub(super) const READ_BUFFER_BYTES: usize = (64 << 10) + 1536;
 /// Writes that wait for a full socket. Further ones are dropped, and count as packet loss.
 const MAX_BLOCKED_WRITES: usize = 256;
 

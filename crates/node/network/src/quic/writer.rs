@@ -2,13 +2,13 @@
 
 use std::task::Waker;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use quinn_proto::{Connection, Dir, StreamId, WriteError};
 
 use super::{
     output::Output,
     record::encode_record,
-    repair::{LossRate, RecordLayout},
+    repair::{LossRate, RecordLayout, is_repairable},
 };
 use crate::{config::Priority, connection::ConnectionError, network::Mesh, peer::Peer};
 
@@ -23,7 +23,7 @@ pub(super) struct RecordPolicy {
 pub(super) struct Writer {
     priority: Priority,
     /// The part of the current record that the stream has not accepted, and its stream offset.
-    unsent: Bytes,
+    unsent: Vec<Bytes>,
     offset: u64,
     /// Whether the stream waits for flow control credit.
     pub is_blocked: bool,
@@ -31,7 +31,7 @@ pub(super) struct Writer {
 
 impl Writer {
     pub fn new(priority: Priority) -> Self {
-        Self { priority, unsent: Bytes::new(), offset: 0, is_blocked: false }
+        Self { priority, unsent: Vec::new(), offset: 0, is_blocked: false }
     }
 
     /// Returns whether there is a record to write. If the queue is empty, a push wakes `waker`.
@@ -49,7 +49,7 @@ impl Writer {
         RecordPolicy { threshold_bytes, loss_rate }: RecordPolicy,
         waker: &Waker,
     ) -> Result<usize, ConnectionError> {
-        let (priority, mut layout) = (self.priority, None);
+        let (priority, start_offset, mut repair_packets) = (self.priority, self.offset, Vec::new());
         if self.unsent.is_empty() {
             let fragments = peer.outbound.lock().take_fragments(
                 &[priority],
@@ -62,42 +62,47 @@ impl Writer {
                 return Ok(0);
             }
             self.unsent = encode_record(&fragments);
+            let record_bytes = self.unsent.iter().map(Bytes::len).sum();
             if mesh.sends_repair_packets
-                && peer.region.is_remote
-                && priority != Priority::Sync
+                && is_repairable(peer, priority)
                 && let Some(max_bytes) = connection.datagrams().max_size()
+                && let Some(layout) = RecordLayout::plan_repair(
+                    (priority, self.offset),
+                    record_bytes,
+                    max_bytes,
+                    loss_rate,
+                )
             {
-                let position = (priority, self.offset);
-                layout =
-                    RecordLayout::plan_repair(position, self.unsent.len(), max_bytes, loss_rate);
+                let record = Bytes::from(self.unsent.concat());
+                let symbols = record.chunks(layout.symbol_bytes);
+                self.unsent = symbols.map(|symbol| record.slice_ref(symbol)).collect();
+                repair_packets = layout.encode_packets(&record);
             }
         }
-        let record = self.unsent.clone();
         let id = StreamId::new(connection.side(), Dir::Uni, 1 + priority as u64);
-        let max_write_bytes = layout.map_or(usize::MAX, |layout| layout.symbol_bytes);
-        while !self.unsent.is_empty() {
-            let chunk = self.unsent.slice(..max_write_bytes.min(self.unsent.len()));
-            match connection.send_stream(id).write_chunks(&mut [chunk]) {
+        let (mut chunks, mut index) = (std::mem::take(&mut self.unsent), 0);
+        while index < chunks.len() {
+            // Each symbol needs its own packet.
+            let end = if repair_packets.is_empty() { chunks.len() } else { index + 1 };
+            match connection.send_stream(id).write_chunks(&mut chunks[index..end]) {
                 Ok(written) => {
-                    self.unsent.advance(written.bytes);
+                    index += written.chunks;
                     self.offset += written.bytes as u64;
                 }
                 Err(WriteError::Blocked) => {
-                    self.is_blocked = true;
-                    return Ok(record.len() - self.unsent.len());
+                    (self.unsent, self.is_blocked) = (chunks.split_off(index), true);
+                    return Ok((self.offset - start_offset) as usize);
                 }
                 Err(_) => return Err(ConnectionError::Closed),
             }
             output.collect_packets(connection);
         }
-        // An empty slice would keep the record's allocation.
-        self.unsent = Bytes::new();
-        for packet in layout.iter().flat_map(|layout| layout.encode_packets(&record)) {
+        for packet in repair_packets {
             if connection.datagrams().send(packet, true).is_ok() {
                 mesh.metrics.quic_repair_packets.inc();
                 output.collect_packets(connection);
             }
         }
-        Ok(record.len())
+        Ok((self.offset - start_offset) as usize)
     }
 }

@@ -181,7 +181,7 @@ fn finds_smaller_mtu_after_failed_probes_and_recovers_the_full_one() {
         simulation.advance_time(50_000);
         simulation.nodes[0].packet_sizes[0]
     });
-    assert_eq!(packet_sizes, [1416, 1480]);
+    assert_eq!(packet_sizes, [1364, 1500]);
 }
 
 #[test]
