@@ -30,6 +30,8 @@ const UNLIMITED_WINDOW_BYTES: u64 = 1 << 32;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Feedback {
     pub has_acknowledgement: bool,
+    /// When the latest acknowledged packet was sent.
+    pub delivered_sent_at: Option<Instant>,
     pub delivered_packets: u64,
     pub delivered_bytes: u64,
     /// Includes packets that the peer has restored from repair packets.
@@ -137,6 +139,7 @@ impl ControllerFactory for SharedWindow {
 impl Controller for SharedWindow {
     fn on_ack(&mut self, _: Instant, sent_at: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let mut window = self.0.lock();
+        window.feedback.delivered_sent_at = window.feedback.delivered_sent_at.max(Some(sent_at));
         window.feedback.delivered_packets += 1;
         window.feedback.delivered_bytes += bytes;
         if Some(sent_at) > window.reduced_at {

@@ -78,8 +78,9 @@ impl Driver {
                 }
             }
         }
-        engine.poll_connections(mesh, &mut self.socket, Instant::now());
-        let deadline = engine.get_next_deadline(&self.socket).map(Into::into);
+        let now = Instant::now();
+        engine.poll_connections(mesh, &mut self.socket, now);
+        let deadline = engine.get_next_deadline(&self.socket, now).map(Into::into);
         drop(engine);
         for request in requests {
             let _ = self.requests.try_send(Incoming::new(self.shared.clone(), request));

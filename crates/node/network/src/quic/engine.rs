@@ -23,7 +23,7 @@ use super::{
     link::{Link, LinkEvent, TIMER_RESOLUTION, convert_error},
     loss::LossEstimator,
     output::{Output, OutputBuffers, PacketSink},
-    pacer::{Destination, NodePacer, RegionPacer},
+    pacer::{Destination, NodePacer, RecordPositions, RegionPacer},
     settings::{Settings, choose_datagram_bytes},
     wakeups::Wakeups,
     writer::RecordPolicy,
@@ -53,6 +53,7 @@ struct Entry {
     is_waiting: [bool; PRIORITY_COUNT],
     is_released: bool,
     congested_until: Instant,
+    record_positions: RecordPositions,
     /// Whether the packets that an overflow dropped wait for the pacer. quinn cannot send anything
     /// ahead of them, so a record, a timer or data to acknowledge ends the wait.
     defers_retransmission: bool,
@@ -265,9 +266,15 @@ impl Engine {
         }
         for index in 0..self.active.len() {
             let handle = self.active[index];
-            let feedback = self.get_entry(handle).link.process_input(mesh, now);
-            if feedback.lost_packets > 0 && self.pacer.check_host_drops(sink, now) {
-                mesh.metrics.quic_host_overflows.inc();
+            let entry = self.entries.get_mut(&handle).expect("the entry is active");
+            let feedback = entry.link.process_input(mesh, now);
+            if feedback.lost_packets > 0 {
+                mesh.metrics
+                    .quic_host_overflows
+                    .inc_by(self.pacer.check_host_drops(sink, now).into());
+                if entry.record_positions.is_latest_within_window {
+                    self.pacer.reduce_window(feedback.lost_bytes, now);
+                }
             }
             self.apply_feedback(mesh, handle, feedback, now);
             for priority in Priority::ALL {
@@ -283,11 +290,12 @@ impl Engine {
     }
 
     /// Returns when [`Self::poll_connections`] has work without further input.
-    pub fn get_next_deadline(&self, sink: &dyn PacketSink) -> Option<Instant> {
+    pub fn get_next_deadline(&self, sink: &dyn PacketSink, now: Instant) -> Option<Instant> {
         let burst_times = self.groups.iter().filter(|_| !sink.is_blocked()).filter_map(|group| {
             let priority = group.find_waiting_priority()?;
-            let buckets = [&self.pacer.bucket, &group.pacer.bucket];
-            buckets.iter().map(|bucket| bucket.get_wakeup_time(priority)).max()
+            let buckets =
+                self.pacer.get_limiting_bucket(now).into_iter().chain([&group.pacer.bucket]);
+            buckets.map(|bucket| bucket.get_wakeup_time(priority)).max()
         });
         burst_times.chain(self.deadlines.first().map(|first| first.0)).min()
     }
@@ -307,6 +315,7 @@ impl Engine {
             is_waiting,
             is_released: false,
             congested_until: self.started_at,
+            record_positions: RecordPositions::default(),
             defers_retransmission: false,
         };
         self.entries.insert(handle, Box::new(entry));
@@ -336,7 +345,10 @@ impl Engine {
         now: Instant,
     ) {
         mesh.metrics.quic_lost_packets.inc_by(feedback.lost_packets);
-        let entry = self.get_entry(handle);
+        let entry = self.entries.get_mut(&handle).expect("the entry is active");
+        if let Some(sent_at) = feedback.delivered_sent_at {
+            self.pacer.confirm_records(&mut entry.record_positions, sent_at, now);
+        }
         let Some(destination) = entry.get_destination(mesh) else { return };
         let Some(sent_at) = feedback.congested_at.filter(|_| feedback.indicates_overflow()) else {
             return self.loss_estimator.record_feedback(mesh, destination.peer, &feedback, now);
@@ -390,7 +402,10 @@ impl Engine {
             let Group { pacer, waiting, retransmitting } = &mut self.groups[index];
             if (waiting[priority as usize].is_empty() && retransmitting.is_empty())
                 || sink.is_blocked()
-                || !self.pacer.bucket.has_capacity(priority, now)
+                || self
+                    .pacer
+                    .get_limiting_bucket(now)
+                    .is_some_and(|bucket| !bucket.has_capacity(priority, now))
                 || !pacer.bucket.has_capacity(priority, now)
             {
                 continue;
@@ -405,10 +420,15 @@ impl Engine {
                 let loss_rate = self.loss_estimator.get_rate(index / 2);
                 let policy = RecordPolicy { threshold_bytes, loss_rate };
                 self.activate_entry(handle);
-                self.get_entry(handle).is_waiting[priority as usize] = false;
+                let is_within_window = self.pacer.get_limiting_bucket(now).is_none();
+                let entry = self.get_entry(handle);
+                entry.is_waiting[priority as usize] = false;
+                entry.record_positions.is_latest_within_window = is_within_window;
                 self.send_packets(mesh, handle, sink, now, |link, output| {
                     link.write_record(mesh, priority, policy, output);
                 });
+                let entry = self.entries.get_mut(&handle).expect("the entry is active");
+                self.pacer.track_record(&mut entry.record_positions, now);
                 self.enqueue_writer(mesh, handle, priority, now);
             } else {
                 continue;

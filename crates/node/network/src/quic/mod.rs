@@ -5,11 +5,12 @@
 //!
 //! Each mechanism and its scope:
 //!
-//! - Pacing (node): 240 kB leave at once, and the rest at 12 times the node's average rate, at
-//!   least 20 MB/s. Consensus messages do not wait for other traffic.
-//! - Host overflow (node): If packets are lost and Linux counts new transmit drops on the host, the
-//!   limits fall to 60 kB, 6 times and 12 MB/s, and next to 4 times and 8 MB/s. Each minute without
-//!   that undoes one step.
+//! - Pacing (node): Up to 350 kB may follow the latest record that any peer has acknowledged. The rest
+//!   leaves at 12 times the node's average rate, at least 20 MB/s. Consensus messages do not wait for
+//!   other traffic.
+//! - Host overflow (node): If packets are lost and Linux counts new transmit drops on the host, that
+//!   rate falls to 6 times and 12 MB/s, and next to 4 times and 8 MB/s. Each minute without that
+//!   undoes one step. The 350 kB shrink by the lost bytes, and grow by 10 kB a second.
 //! - Slowdown (the congested peers of a region): A run of lost packets or an ECN mark makes a peer
 //!   congested for 60 s. A further one lowers the rate that those peers share by 30%, which takes 5
 //!   s to recover. A host counts again only after a third of the region's stake has.

@@ -1,11 +1,16 @@
 //! Paces everything that a node sends, in total and to each region.
 //!
 //! A relay sends each part on many connections at once, which can overflow a shared link although
-//! no connection exceeds its window. The node's rate is therefore a multiple of its recent average,
-//! so that a height's burst takes about the same time at any load. That multiple falls while the
-//! host's own transmit queue drops packets. An overflow that a peer reports lowers a rate that all
-//! congested peers of its region share, which then recovers slowly at first and ever faster.
-//! See `journal/congestion.md`.
+//! no connection exceeds its window. A node may send while either of two limits permits it:
+//!
+//! - Few bytes are unconfirmed. The host's queue is FIFO, so the acknowledgement of one record
+//!   confirms that all earlier bytes, to any peer, have left it. Nodes that share a link thus fill it
+//!   however uneven their work is, and a silent peer holds nothing back.
+//! - It is within a multiple of its recent average rate, which needs no prompt acknowledgement.
+//!
+//! Both fall while the host's own transmit queue drops packets. An overflow that a peer reports lowers
+//! a rate that all congested peers of its region share, which then recovers slowly at first and ever
+//! faster. See `journal/congestion.md`.
 
 use std::{
     collections::VecDeque,
@@ -26,6 +31,12 @@ const NODE_LIMITS: [NodeLimits; 3] = [
     NodeLimits { gain: 6.0, min_bytes_per_second: 12e6, max_burst_bytes: 60e3 },
     NodeLimits { gain: 4.0, min_bytes_per_second: 8e6, max_burst_bytes: 60e3 },
 ];
+/// Six witness parts. The windows of eight nodes fit into a transmit queue of 2,000 packets.
+const MAX_WINDOW_BYTES: f64 = 350e3;
+/// The window shrinks by the bytes that it admits and the host drops, and then grows at this rate.
+const WINDOW_GROWTH_BYTES_PER_SECOND: f64 = 10e3;
+/// The unacknowledged records of one connection whose positions are kept.
+const MAX_TRACKED_RECORDS: usize = 8;
 /// Each period of this length without such an overflow restores the previous limits.
 const HOST_OVERFLOW_MEMORY: Duration = Duration::from_secs(60);
 /// The minimum time between two reads of the host's drop counters.
@@ -83,25 +94,86 @@ impl Bucket {
     }
 }
 
+/// The records of one connection among all bytes that the node has sent.
+#[derive(Default)]
+pub(super) struct RecordPositions {
+    /// The time of each unacknowledged record, and the node's `sent_bytes` after it.
+    unacknowledged: VecDeque<(Instant, u64)>,
+    /// Whether the window admitted the latest record, and not only the rate.
+    pub is_latest_within_window: bool,
+}
+
 pub(super) struct NodePacer {
-    pub bucket: Bucket,
+    bucket: Bucket,
+    sent_bytes: u64,
+    /// The prefix of `sent_bytes` that is known to have left the host.
+    confirmed_bytes: u64,
     updated_at: Instant,
     average_bytes_per_second: f64,
     /// When the host's drops were last counted, and their number.
     host_drops: Option<(Instant, u64)>,
     /// When the host's latest overflow was found, and the index in `NODE_LIMITS` after it.
     host_overflow: (Instant, usize),
+    /// When the limit of unconfirmed bytes was last reduced, and its value after that.
+    window_reduction: (Instant, f64),
 }
 
 impl NodePacer {
     pub fn new(now: Instant) -> Self {
         Self {
             bucket: Bucket::new(now),
+            sent_bytes: 0,
+            confirmed_bytes: 0,
             updated_at: now,
             average_bytes_per_second: 0.0,
             host_drops: None,
             host_overflow: (now, 0),
+            window_reduction: (now, MAX_WINDOW_BYTES),
         }
+    }
+
+    /// Returns the bucket that limits the next record, or `None` if few bytes are unconfirmed.
+    pub fn get_limiting_bucket(&self, now: Instant) -> Option<&Bucket> {
+        (self.count_unconfirmed_bytes() >= self.compute_window_bytes(now)).then_some(&self.bucket)
+    }
+
+    fn count_unconfirmed_bytes(&self) -> f64 {
+        (self.sent_bytes - self.confirmed_bytes) as f64
+    }
+
+    fn compute_window_bytes(&self, now: Instant) -> f64 {
+        let (reduced_at, byte_count) = self.window_reduction;
+        MAX_WINDOW_BYTES
+            .min(byte_count + WINDOW_GROWTH_BYTES_PER_SECOND * (now - reduced_at).as_secs_f64())
+    }
+
+    /// Adds the record that was charged last to the `positions` of its connection.
+    pub fn track_record(&self, positions: &mut RecordPositions, now: Instant) {
+        if positions.unacknowledged.len() < MAX_TRACKED_RECORDS {
+            positions.unacknowledged.push_back((now, self.sent_bytes));
+        }
+    }
+
+    /// Handles the acknowledgement of a packet that the connection of `positions` sent at `sent_at`.
+    pub fn confirm_records(
+        &mut self,
+        positions: &mut RecordPositions,
+        sent_at: Instant,
+        now: Instant,
+    ) {
+        while let Some((_, position)) =
+            positions.unacknowledged.pop_front_if(|(time, _)| *time <= sent_at)
+        {
+            self.confirmed_bytes = self.confirmed_bytes.max(position);
+        }
+        let drain_time =
+            Duration::from_secs_f64(self.count_unconfirmed_bytes() / self.compute_rate(now));
+        self.bucket.drained_at = self.bucket.drained_at.min(now + drain_time);
+    }
+
+    fn compute_rate(&self, now: Instant) -> f64 {
+        let limits = &NODE_LIMITS[self.compute_limits_index(now)];
+        limits.min_bytes_per_second.max(limits.gain * self.average_bytes_per_second)
     }
 
     fn compute_limits_index(&self, now: Instant) -> usize {
@@ -126,16 +198,27 @@ impl NodePacer {
         has_overflowed
     }
 
+    /// Handles the loss of bytes that the window has admitted, after [`Self::check_host_drops`].
+    pub fn reduce_window(&mut self, lost_bytes: u64, now: Instant) {
+        let (found_at, limits_index) = self.host_overflow;
+        if limits_index > 0 && now < found_at + HOST_CHECK_INTERVAL {
+            self.window_reduction =
+                (now, (self.compute_window_bytes(now) - lost_bytes as f64).max(0.0));
+        }
+    }
+
     /// Charges `byte_count` to the node and to `region`.
     pub fn charge_bytes(&mut self, region: &mut RegionPacer, byte_count: u64, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.average_bytes_per_second *= (-elapsed.as_secs_f64() / AVERAGING_SECONDS).exp();
         self.average_bytes_per_second += byte_count as f64 / AVERAGING_SECONDS;
-        let limits = &NODE_LIMITS[self.compute_limits_index(now)];
-        let rate = limits.min_bytes_per_second.max(limits.gain * self.average_bytes_per_second);
+        self.sent_bytes += byte_count;
+        let (limits, rate) = (&NODE_LIMITS[self.compute_limits_index(now)], self.compute_rate(now));
         region.max_rate = rate;
         self.bucket.charge_bytes(byte_count, rate, limits, now);
-        region.bucket.charge_bytes(byte_count, region.compute_rate(now), limits, now);
+        if region.slowdown.is_some() {
+            region.bucket.charge_bytes(byte_count, region.compute_rate(now), limits, now);
+        }
     }
 }
 

@@ -108,6 +108,35 @@ fn shortens_bursts_while_host_drops_packets() {
     assert!(4 * drop_counts[1] < drop_counts[0], "{drop_counts:?}");
 }
 
+/// Eight nodes share an interface with 100 MB/s and a queue of 2,000 packets.
+/// Each second they relay 25 lumps of 16 parts, and the busiest one has 8.
+#[rstest]
+fn fills_shared_interface_during_uneven_bursts(#[values(2, 8)] round_trip_ms: u64) {
+    const LUMP_COUNTS: [usize; 8] = [8, 5, 4, 3, 2, 2, 1, 0];
+    let mut simulation = Simulation::new(8, 32, round_trip_ms).connect_nodes();
+    let queue_time = Duration::from_millis(30);
+    simulation.bottleneck =
+        Some(Bottleneck { bytes_per_second: 100e6, queue_time, is_on_host: true });
+    for second in 0..10 {
+        if second == 6 {
+            simulation.clear_measurements();
+        }
+        for sender in 0..8 {
+            for index in 0..16 * LUMP_COUNTS[(sender + second) % 8] {
+                simulation.send_message(sender, 8 + index % 32, Priority::Witness, PART_BYTES);
+            }
+        }
+        simulation.advance_time(1000);
+    }
+    let mut latencies_ms =
+        Vec::from_iter(simulation.nodes.iter().flat_map(|node| &node.latencies_ms));
+    latencies_ms.sort();
+    let (median_ms, max_ms) = (latencies_ms[800], latencies_ms[1599]);
+    println!("median_ms {median_ms}, max_ms {max_ms}, drops {}", simulation.overflow_count);
+    // The interface needs 245 ms, and the busiest node 510 ms at its lowest pacing rate.
+    assert!(*max_ms <= 240 + 12 * round_trip_ms, "max_ms {max_ms}");
+}
+
 #[test]
 fn keeps_full_rate_despite_random_loss_and_a_few_lossy_peers() {
     let mut simulation = Simulation::new(1, 15, 2).connect_nodes();

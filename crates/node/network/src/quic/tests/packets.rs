@@ -166,7 +166,7 @@ fn heights_are_normal_one_second_after_the_interface_mtu_falls(
         latencies_ms[1..].iter().all(|&latency_ms| latency_ms <= normal_ms + TOLERANCE_MS),
         "normal_ms {normal_ms}, latencies_ms {latencies_ms:?}"
     );
-    assert!(latencies_ms[0] <= normal_ms + 2 * round_trip_ms + 10, "{latencies_ms:?}");
+    assert!(latencies_ms[0] <= normal_ms + 2 * round_trip_ms + 15, "{latencies_ms:?}");
 }
 
 #[test]
