@@ -20,6 +20,7 @@ class Case:
     rate: int = PEAK_RATE
     reads_per_second: int = 20_000
     workload: str = "skewed"
+    hot_percent: int | None = None
     drain_seconds: int = 10
     fault: str | None = None
     #: With `None`, the fault covers the whole case.
@@ -35,8 +36,9 @@ CASES = {
     for case in [
         Case("healthy", seconds=300),
         Case("cold", seconds=300, workload="uniform"),
-        Case("hot-receiver", rate=40_000, workload="hot-receiver"),
-        Case("hot-sender", rate=60_000, workload="hot-sender"),
+        Case("bursts", seconds=300, workload="bursts"),
+        Case("hot-receiver", workload="hot-receiver", hot_percent=20),
+        Case("hot-sender", workload="hot-sender", hot_percent=15),
         Case("hot-shard", rate=FAULT_RATE, workload="hot-shard"),
         Case("receipt-flood", rate=42_000, workload="receipt-flood"),
         Case("lossy", rate=FAULT_RATE, fault="lossy-regions"),

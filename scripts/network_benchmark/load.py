@@ -33,6 +33,7 @@ def run_case(machine: Machine, scheduled: ScheduledCase, fault_command: str) -> 
         "load",
         f"--network={machine.network_path}",
         f"--workload={case.workload}",
+        *([f"--hot-percent={case.hot_percent}"] if case.hot_percent else []),
         f"--rate={round(case.rate * scale)}",
         f"--reads-per-second={round(case.reads_per_second * scale)}",
         f"--seconds={case.seconds}",

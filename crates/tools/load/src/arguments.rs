@@ -18,6 +18,10 @@ pub struct LoadArguments {
     /// The distribution of senders, receivers and amounts
     #[arg(long, value_name = "NAME", default_value = "skewed")]
     pub(crate) workload: WorkloadName,
+    /// Replaces the share of a workload's hot account or shard
+    #[arg(long, value_name = "PERCENT", conflicts_with = "trace")]
+    #[arg(value_parser = value_parser!(u8).range(1..100))]
+    pub(crate) hot_percent: Option<u8>,
     /// Transfers per second, in total over all partitions
     #[arg(long, value_name = "R", required_unless_present = "trace")]
     #[arg(value_parser = value_parser!(u32).range(1..))]

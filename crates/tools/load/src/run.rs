@@ -122,6 +122,8 @@ fn build_schedule(
     }
     Ok(Schedule::Workload(Workload {
         name: arguments.workload,
+        hot_share: (arguments.hot_percent)
+            .map_or(arguments.workload.get_hot_share(), |percent| f64::from(percent) / 100.0),
         transfers_per_second: arguments.rate.context("a workload needs --rate")?.into(),
         duration: Duration::from_secs(arguments.seconds.context("a workload needs --seconds")?),
         seed: arguments.seed,

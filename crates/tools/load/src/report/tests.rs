@@ -30,6 +30,7 @@ fn build_credited_result(transfer: ScheduledTransfer, latency_ms: u64) -> Transf
 /// Records a workload in which each transfer's amount determines its result.
 fn record_partition(partition: Partition, seconds: u64) -> RunRecord {
     let workload = Workload {
+        hot_share: WorkloadName::HotShard.get_hot_share(),
         name: WorkloadName::HotShard,
         transfers_per_second: 1_000.0,
         duration: Duration::from_secs(seconds),

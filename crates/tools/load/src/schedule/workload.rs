@@ -12,10 +12,9 @@ use super::{ScheduledTransfer, permutation::Permutation};
 const SENDER_EXPONENT: f64 = 0.8;
 const RECEIVER_EXPONENT: f64 = 1.0;
 const MAX_AMOUNT: u64 = 5_000;
-const HOT_RECEIVER_SHARE: f64 = 0.5;
-const HOT_SENDER_SHARE: f64 = 0.25;
-const HOT_SHARD_SHARE: f64 = 0.3;
-const RECEIPT_FLOOD_SHARE: f64 = 0.24;
+/// Not a divisor of the block interval, so that bursts meet every phase of a block.
+const BURST_PERIOD_SECONDS: f64 = 0.7;
+const BURST_SECONDS: f64 = 0.14;
 const MAX_BURST_TRANSFERS: f64 = 3_000.0;
 const CONTENTION_ACCOUNT_COUNT: u64 = 32;
 /// Equals a test account's opening balance, so that many transfers lack funds.
@@ -28,6 +27,8 @@ pub enum WorkloadName {
     Skewed,
     /// Uniform senders and receivers
     Uniform,
+    /// Skewed, with the transfers of every 700 ms in their first 140 ms
+    Bursts,
     /// One account receives 50%; the rest is skewed
     HotReceiver,
     /// One account sends 25% in bursts of 3,000; the rest is skewed
@@ -40,10 +41,25 @@ pub enum WorkloadName {
     Contention,
 }
 
+impl WorkloadName {
+    /// Returns the default share of the transfers that are hot.
+    pub fn get_hot_share(self) -> f64 {
+        match self {
+            Self::HotReceiver => 0.5,
+            Self::HotSender => 0.25,
+            Self::HotShard => 0.3,
+            Self::ReceiptFlood => 0.24,
+            Self::Skewed | Self::Uniform | Self::Bursts | Self::Contention => 0.0,
+        }
+    }
+}
+
 /// A named workload with its parameters.
 #[derive(Clone, Copy, Debug)]
 pub struct Workload {
     pub name: WorkloadName,
+    /// Below 1. Workloads without hot transfers ignore it.
+    pub hot_share: f64,
     /// Total over all partitions. Must be positive.
     pub transfers_per_second: f64,
     pub duration: Duration,
@@ -119,7 +135,7 @@ impl Generator {
     /// Returns the time of the next Poisson arrival in seconds, and draws the following one.
     fn take_arrival(&mut self) -> f64 {
         let has_bursts = self.workload.name == WorkloadName::HotSender;
-        let share = if has_bursts { 1.0 - HOT_SENDER_SHARE } else { 1.0 };
+        let share = if has_bursts { 1.0 - self.workload.hot_share } else { 1.0 };
         let seconds = self.next_arrival_seconds;
         self.next_arrival_seconds +=
             self.random.sample::<f64, _>(Exp1) / (share * self.workload.transfers_per_second);
@@ -128,7 +144,7 @@ impl Generator {
 
     /// Returns the time of the next burst transfer, if it precedes the next Poisson arrival.
     fn take_burst_arrival(&mut self) -> Option<f64> {
-        let rate = HOT_SENDER_SHARE * self.workload.transfers_per_second;
+        let rate = self.workload.hot_share * self.workload.transfers_per_second;
         // A run too small for a full burst gets one smaller burst, which keeps the share.
         let size = (rate * self.workload.duration.as_secs_f64()).ceil().min(MAX_BURST_TRANSFERS);
         let seconds = ((self.hot_transfer_count as f64 / size).floor() + 0.5) * size / rate;
@@ -150,18 +166,26 @@ impl Generator {
     }
 
     fn draw_transfer(&mut self) -> ScheduledTransfer {
-        let Workload { name, account_count, shard_count, currency, .. } = self.workload;
+        let Workload { name, hot_share, account_count, shard_count, currency, .. } = self.workload;
         let mut from = self.senders.draw_account(&mut self.random);
         let mut to = self.receivers.draw_account(&mut self.random);
         let (mut is_hot, mut max_amount, mut burst_seconds) = (false, MAX_AMOUNT, None);
         match name {
             WorkloadName::Skewed => {}
+            WorkloadName::Bursts => {
+                let seconds = self.take_arrival();
+                let phase = seconds % BURST_PERIOD_SECONDS;
+                // The last period may be partial, and must not gain later arrivals.
+                let is_scheduled = seconds < self.workload.duration.as_secs_f64();
+                let compressed = seconds - phase + phase * BURST_SECONDS / BURST_PERIOD_SECONDS;
+                burst_seconds = Some(if is_scheduled { compressed } else { seconds });
+            }
             WorkloadName::Uniform => {
                 [from, to] = [(); 2].map(|()| self.draw_uniform_account(account_count));
             }
             WorkloadName::HotReceiver => {
                 let hot_receiver = self.receivers.get_account(account_count - 1);
-                if self.random.random_bool(HOT_RECEIVER_SHARE) {
+                if self.random.random_bool(hot_share) {
                     to = hot_receiver;
                 }
                 is_hot = to == hot_receiver;
@@ -175,13 +199,13 @@ impl Generator {
                 is_hot = from == hot_sender;
             }
             WorkloadName::HotShard => {
-                if self.random.random_bool(HOT_SHARD_SHARE) {
+                if self.random.random_bool(hot_share) {
                     from = self.take_hot_shard_account();
                 }
                 is_hot = from.get_shard(shard_count) == self.hot_shard;
             }
             WorkloadName::ReceiptFlood => {
-                if self.random.random_bool(RECEIPT_FLOOD_SHARE) {
+                if self.random.random_bool(hot_share) {
                     from = self.draw_uniform_account(account_count);
                     to = self.take_hot_shard_account();
                 }
@@ -212,6 +236,7 @@ mod tests {
     fn generate_transfers(name: WorkloadName, seed: u64) -> Vec<ScheduledTransfer> {
         let workload = Workload {
             name,
+            hot_share: name.get_hot_share(),
             transfers_per_second: 24_000.0,
             duration: Duration::from_secs(5),
             seed,
@@ -274,6 +299,13 @@ mod tests {
         let long_gaps =
             transfers.windows(2).filter(|pair| pair[1].offset - pair[0].offset > mean_gap);
         assert_near(long_gaps.count() as f64 / transfers.len() as f64, (-1f64).exp(), 0.02);
+    }
+
+    #[test]
+    fn schedules_bursts_in_the_first_fifth_of_each_period() {
+        let transfers = generate_transfers(WorkloadName::Bursts, 8);
+        let phases = transfers.iter().map(|transfer| transfer.offset.as_millis() % 700);
+        assert_eq!(phases.max(), Some(139));
     }
 
     #[test]
