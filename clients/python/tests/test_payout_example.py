@@ -91,6 +91,10 @@ def test_redacts_the_shared_vectors():
 @pytest.mark.parametrize("prefix", ["", "0x", "basalt-secret-key-2:", "ASALT-SECRET-KEY-2:"])
 def test_errors_never_quote_a_secret_key(client, check_run, prefix):
     key = prefix + "ab" * 32
+    Path("rows.csv").write_text(key)
+    with pytest.raises(ValueError, match="expected a header row") as error:
+        read_rows(client.genesis, Path("rows.csv"))
+    assert "abab" not in str(error.value).lower()
     Path("rows.csv").write_text(f"{HEADER}{key},1,USD,a")
     for call in (
         lambda: read_rows(client.genesis, Path("rows.csv")),
