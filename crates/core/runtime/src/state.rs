@@ -6,7 +6,7 @@ use basalt_ledger::{hash_accounts, hash_authorities};
 use basalt_trie::{Trie, TrieUpdate, compute_update};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
-    AccountId, ChainSpec, Chunk, ChunkPointer, CurrencyId, Hash, ShardId, ShardSummary,
+    AccountId, ChainSpec, Chunk, ChunkHeader, ChunkPointer, CurrencyId, Hash, ShardId, ShardSummary,
 };
 
 use crate::execution::{ChunkInput, Execution, ParentSource, apply_chunk};
@@ -71,6 +71,15 @@ impl StateUpdate {
     /// The hash of each transaction of the chunk.
     pub fn transaction_hashes(&self) -> &[Hash] {
         &self.transaction_hashes
+    }
+
+    /// Returns the update of the chunk with `header`, if this one was computed from that chunk's
+    /// endorsed form. The inclusion height changes only the pointer to the chunk.
+    pub fn into_form(self, header: &ChunkHeader) -> Option<Self> {
+        let mut endorsed = header.clone();
+        endorsed.remove_delay();
+        (endorsed.compute_pointer() == self.after.last_chunk)
+            .then(|| Self { after: header.compute_summary(), ..self })
     }
 }
 

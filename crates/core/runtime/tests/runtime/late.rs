@@ -232,3 +232,24 @@ fn declines_an_unknown_recipient_although_each_block_without_its_shard_opens_an_
     }
     panic!("the transfer is still pending");
 }
+
+#[test]
+fn an_update_of_the_endorsed_form_applies_to_each_form_of_that_chunk_only() {
+    let fixture = TestLedger::default();
+    let (spec, state) = (fixture.spec(), &fixture.states[SOURCE.as_index()]);
+    let [endorsed, other] = [7, 8].map(|amount| {
+        let transfers = [fixture.sign_transfer(SENDER, RECIPIENT, amount, 0)];
+        fixture.build_chunk(SOURCE, &transfers, usize::MAX).chunk
+    });
+    let prepared = state.execute_certified(spec, &endorsed).unwrap();
+    for height in [1, 2, 3].map(Height) {
+        let [mut chunk, mut other] = [endorsed.clone(), other.clone()];
+        chunk.header.set_inclusion_height(height).unwrap();
+        other.header.set_inclusion_height(height).unwrap();
+        let [mut actual, mut expected] = [state.clone(), state.clone()];
+        actual.commit(prepared.clone().into_form(&chunk.header).unwrap());
+        expected.commit(state.execute_certified(spec, &chunk).unwrap());
+        assert_eq!(actual, expected);
+        assert!(prepared.clone().into_form(&other.header).is_none());
+    }
+}

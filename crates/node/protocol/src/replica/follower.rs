@@ -1,18 +1,19 @@
 //! Applies a shard's finalized chunks to its state and its chunk log.
 //!
-//! A chunk is applied and staged at once, so that neither the next chunk nor an answer waits for a
-//! sync. It is written once its block is on disk. See [`spawn_write_job`].
+//! A producer's chunk is executed when it arrives, while the validators vote, so that finality leaves
+//! only its writes to memory. It is then applied and staged at once, so that neither the next chunk nor
+//! an answer waits for a sync. It is written once its block is on disk. See [`spawn_write_job`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, sync::Arc};
 
 use basalt_kernel::Retry;
-use basalt_runtime::{ExecutionError, FrozenState, ShardState};
+use basalt_runtime::{ExecutionError, FrozenState, ShardState, StateUpdate};
 use basalt_store::{ShardStore, Store};
 use basalt_types::{
     ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditDetails, Hash, Height, PeerId, ShardId,
 };
-use parking_lot::{RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 
 use super::header_chain::{HeaderChain, Link};
 use super::job::{ReplicaJobResult, spawn_replica_job, spawn_write_job};
@@ -66,9 +67,16 @@ pub(crate) struct Follower {
     chunks: BTreeMap<Height, Arc<Chunk>>,
     /// The same for chunks that are still includable, by execution height and sender.
     unfinalized_chunks: BTreeMap<(Height, PeerId), Arc<Chunk>>,
+    /// The highest execution height of a chunk that was executed before its block.
+    prepared_height: Height,
+    prepared_update: PreparedUpdate,
     retry: Retry,
     state: FollowerState,
 }
+
+/// The result of a chunk that is not final, on the view's current state. Only jobs on
+/// [`Lane::ShardExecution`] access it, and each that changes that state clears it.
+type PreparedUpdate = Arc<Mutex<Option<StateUpdate>>>;
 
 #[derive(Default)]
 pub(crate) struct AppliedChunks {
@@ -96,6 +104,8 @@ impl Follower {
             headers: HeaderChain::new(shard),
             chunks: BTreeMap::new(),
             unfinalized_chunks: BTreeMap::new(),
+            prepared_height: Height(0),
+            prepared_update: PreparedUpdate::default(),
             retry: Retry::default(),
             state: FollowerState::Idle,
         }
@@ -205,6 +215,7 @@ impl Follower {
             return;
         };
         self.headers.trim(position.chunk.height);
+        self.prepare_update(context, position.chunk);
         if position.view_height >= context.chain.head.height()
             || self.staged_chunks.len() >= MAX_STAGED_CHUNKS
             || !self.headers.fetch_above(context, position.chunk.height)
@@ -231,12 +242,34 @@ impl Follower {
         }
     }
 
+    /// Executes an includable successor of the `applied` chunk. Nothing has certified it, so each
+    /// execution height gets one attempt, and a failure has no effect.
+    fn prepare_update(&mut self, context: &mut Context, applied: ChunkPointer) {
+        let Some(chunk) = self.unfinalized_chunks.values().find(|chunk| {
+            (self.prepared_height.next()..=context.chain.height()).contains(&chunk.header.height)
+                && chunk.header.previous == applied
+        }) else {
+            return;
+        };
+        self.prepared_height = chunk.header.height;
+        let (chunk, spec) = (chunk.clone(), context.chain.spec.clone());
+        let (view, prepared) = (self.view.clone(), self.prepared_update.clone());
+        let work = move |_: &Store| {
+            let execute = |view: &ShardView| view.state.execute_certified(&spec, &chunk).ok();
+            *prepared.lock() = view.read().as_ref().and_then(execute);
+            Ok(ReplicaJobResult::UpdatePrepared)
+        };
+        let (outbox, shard) = (&mut context.outbox, self.shard);
+        spawn_replica_job(outbox, shard, Lane::ShardExecution, "execute_chunk", work);
+    }
+
     /// Replaces the state by `state`. An older one first replays the stored chunks, and is dropped
     /// unless that makes it equal.
     pub(super) fn install_state(&mut self, context: &mut Context, mut state: ShardState) {
         let (shard, view, position) = (self.shard, self.view.clone(), get_position(&state));
-        let spec = context.chain.spec.clone();
+        let (spec, prepared) = (context.chain.spec.clone(), self.prepared_update.clone());
         let work = move |store: &Store| {
+            prepared.lock().take();
             let current = view.read().as_ref().map(|view| (view.height, view.state.summary()));
             // The old state is freed after the lock is released.
             let Some((height, summary)) =
@@ -280,10 +313,17 @@ impl Follower {
         (self.state, self.retry) = (FollowerState::Applying, Retry::default());
         let (shard, view, spec) = (self.shard, self.view.clone(), context.chain.spec.clone());
         let snapshot_interval = context.chain.config.snapshot_interval_blocks.get();
+        let prepared = self.prepared_update.clone();
         let work = move |store: &Store| {
             let stored = get_shard_store(store, shard);
-            let applied =
-                apply_chunks(&spec, stored, &view, chunks, view_height, snapshot_interval);
+            let applied = apply_chunks(
+                &spec,
+                stored,
+                (&view, &prepared),
+                chunks,
+                view_height,
+                snapshot_interval,
+            );
             Ok(ReplicaJobResult::ChunksApplied { view_height, applied: applied.into() })
         };
         spawn_replica_job(&mut context.outbox, shard, Lane::ShardExecution, "apply_chunks", work);
@@ -379,7 +419,7 @@ fn starts_snapshot_interval(spec: &ChainSpec, header: &ChunkHeader, interval_blo
 fn apply_chunks(
     spec: &ChainSpec,
     stored: &ShardStore,
-    view: &SharedShardView,
+    (view, prepared): (&SharedShardView, &PreparedUpdate),
     chunks: Vec<Arc<Chunk>>,
     view_height: Height,
     snapshot_interval: u64,
@@ -390,11 +430,13 @@ fn apply_chunks(
     let start_height = view.read().as_ref().expect(HAS_STATE).height;
     for chunk in chunks.into_iter().filter(|chunk| chunk.header.height > start_height) {
         let height = chunk.header.height;
-        let update =
-            match view.read().as_ref().expect(HAS_STATE).state.execute_certified(spec, &chunk) {
-                Ok(update) => update,
-                Err(error) => return AppliedChunks { failure: Some((height, error)), ..applied },
-            };
+        let execute =
+            || view.read().as_ref().expect(HAS_STATE).state.execute_certified(spec, &chunk);
+        let update = prepared.lock().take().and_then(|update| update.into_form(&chunk.header));
+        let update = match update.map_or_else(execute, Ok) {
+            Ok(update) => update,
+            Err(error) => return AppliedChunks { failure: Some((height, error)), ..applied },
+        };
         stored.chunks().stage_record(height, &chunk);
         if chunk.body.incoming.is_empty() {
             stored.credit_details().stage_record(height, &CreditDetails::default());

@@ -15,6 +15,7 @@ use crate::{Event, Lane};
 /// The result of a job for one stored shard.
 pub(crate) enum ReplicaJobResult {
     TransactionsVerified(Verification),
+    UpdatePrepared,
     ChunksApplied {
         view_height: Height,
         applied: Box<AppliedChunks>,
@@ -103,7 +104,9 @@ impl Replica {
                 self.details.finish_staging(&mut context.outbox, height, details)
             }
             ReplicaJobResult::SnapshotWritten => self.snapshots.is_busy = false,
-            ReplicaJobResult::DetailsWritten | ReplicaJobResult::CycleSnapshotWritten => {}
+            ReplicaJobResult::UpdatePrepared
+            | ReplicaJobResult::DetailsWritten
+            | ReplicaJobResult::CycleSnapshotWritten => {}
             ReplicaJobResult::SnapshotCorrupt(summary) => {
                 self.snapshots.is_busy = false;
                 self.snapshots.repair = Some((summary, Default::default()));
