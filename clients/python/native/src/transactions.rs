@@ -1,5 +1,7 @@
 //! Operations and transactions, without a network.
 
+use std::cell::Cell;
+
 use basalt_api::OperationJson;
 use basalt_client::{Attempt, SignedAttempt};
 use basalt_types::{
@@ -40,28 +42,28 @@ impl OperationArgument {
 
 /// Like [`OperationJson::to_operation`], for a caller that has only the currency codes.
 pub fn resolve_operation(terms: &OperationJson, currency_codes: &[String]) -> Result<Operation> {
-    Ok(match terms.clone() {
-        OperationJson::Transfer { to, currency, amount, reference } => {
-            let currency = find_currency(currency_codes, &currency)?;
-            Operation::Transfer { to, currency, amount, reference }
-        }
-        OperationJson::OpenAccount { public_key } => Operation::OpenAccount { public_key },
-        OperationJson::RotateKey { public_key } => Operation::RotateKey { public_key },
-    })
+    let failure = Cell::new(None);
+    let find_index = |code: &str| {
+        find_currency(currency_codes, code).map_err(|error| failure.set(Some(error))).ok()
+    };
+    let result = terms.resolve_operation(find_index);
+    result.map_err(|problem| failure.take().unwrap_or_else(|| Failure::from_value(problem.detail)))
 }
 
 fn describe_operation(operation: Operation, currency_codes: &[String]) -> Result<OperationJson> {
-    Ok(match operation {
-        Operation::Transfer { to, currency, amount, reference } => {
-            let build_failure =
-                || Failure::from_value(format!("currency_codes lacks index {currency}"));
-            let currency =
-                currency_codes.get(currency.as_index()).ok_or_else(build_failure)?.clone();
-            OperationJson::Transfer { to, currency, amount, reference }
+    let missing = Cell::new(None);
+    let terms = OperationJson::describe_operation(&operation, |currency| {
+        currency_codes.get(currency.as_index()).cloned().unwrap_or_else(|| {
+            missing.set(Some(currency));
+            String::new()
+        })
+    });
+    match missing.get() {
+        Some(currency) => {
+            Err(Failure::from_value(format!("currency_codes lacks index {currency}")))
         }
-        Operation::OpenAccount { public_key } => OperationJson::OpenAccount { public_key },
-        Operation::RotateKey { public_key } => OperationJson::RotateKey { public_key },
-    })
+        None => Ok(terms),
+    }
 }
 
 /// The fields of Python's `Attempt` from which the others follow.

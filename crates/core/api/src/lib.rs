@@ -75,6 +75,6 @@ pub use status::{
     TransactionStatus,
 };
 pub use transaction::{
-    BatchRequest, BinaryBatch, OperationJson, SignatureJson, SubmitRequest, TransactionJson,
-    get_currency_code,
+    BatchRequest, BinaryBatch, LegJson, OperationJson, SignatureJson, SubmitRequest,
+    TransactionJson, get_currency_code,
 };

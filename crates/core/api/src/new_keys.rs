@@ -18,7 +18,7 @@ pub fn find_new_key(operation: &Operation) -> Option<PublicKey> {
         Operation::OpenAccount { public_key } | Operation::RotateKey { public_key } => {
             Some(public_key)
         }
-        Operation::Transfer { .. } => None,
+        Operation::Transfer { .. } | Operation::Payment(_) => None,
     }
 }
 

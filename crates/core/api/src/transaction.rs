@@ -2,9 +2,9 @@
 
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, KeySignature, MAX_KEY_COUNT,
-    MAX_SIGNER_COUNT, Nonce, Operation, PaymentId, PublicKey, Reference, ReplayKey, Signature,
-    Signatures, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, KeySignature, Leg, Legs, MAX_KEY_COUNT,
+    MAX_SIGNER_COUNT, Nonce, Operation, Payment, PaymentId, PublicKey, Reference, ReplayKey,
+    Signature, Signatures, SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,50 @@ use crate::{ErrorCode, Problem, schema};
 /// Returns the code of `currency`, or `#` and its index if no such currency is known.
 pub fn get_currency_code(spec: &ChainSpec, currency: CurrencyId) -> String {
     spec.get_currency(currency).map_or_else(|| format!("#{currency}"), |entry| entry.code.clone())
+}
+
+/// One movement of money within a payment.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct LegJson {
+    /// The debited account. It must be on the sender's shard, and sign.
+    #[schema(value_type = schema::AccountId)]
+    pub from: AccountId,
+    /// The recipient, on any shard.
+    #[schema(value_type = schema::AccountId)]
+    pub to: AccountId,
+    /// A code from `/v1/currencies`.
+    pub currency: String,
+    /// Minor units.
+    #[schema(value_type = schema::Amount)]
+    pub amount: Amount,
+}
+
+impl LegJson {
+    /// Converts from the wire type. `get_code` returns the code of a currency.
+    pub fn from_legs(legs: &Legs, get_code: impl Fn(CurrencyId) -> String) -> Vec<Self> {
+        let describe = |&Leg { from, to, currency, amount }| Self {
+            from,
+            to,
+            currency: get_code(currency),
+            amount,
+        };
+        legs.iter().map(describe).collect()
+    }
+
+    /// Converts to the wire type. Fails if `find_currency` does, or the count is not from 1 to 16.
+    pub fn to_legs(
+        legs: &[Self],
+        find_currency: impl Fn(&str) -> Result<CurrencyId, Problem>,
+    ) -> Result<Legs, Problem> {
+        let legs = legs.iter().map(|&Self { from, to, ref currency, amount }| {
+            Ok(Leg { from, to, currency: find_currency(currency)?, amount })
+        });
+        Legs::new(legs.collect::<Result<Vec<_>, Problem>>()?)
+            .map_err(|error| Problem::new(ErrorCode::MalformedRequest, error.to_string()))
+    }
 }
 
 /// What a transaction does.
@@ -50,35 +94,78 @@ pub enum OperationJson {
         #[schema(value_type = schema::PublicKey)]
         public_key: PublicKey,
     },
+    /// Applies up to 16 legs together or not at all. Requires protocol version 5.
+    Payment {
+        /// No leg can spend what another one credits.
+        #[schema(min_items = 1, max_items = 16)]
+        legs: Vec<LegJson>,
+        /// No block with a later timestamp applies the payment. Required if a leg debits an account
+        /// other than the sender.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        valid_until_ms: Option<u64>,
+        /// Text of at most 64 UTF-8 bytes, shown on the statements of all legs.
+        #[serde(default)]
+        #[schema(value_type = String, max_length = 64)]
+        reference: Reference,
+    },
 }
 
 impl OperationJson {
     /// Converts from the wire type.
     pub fn from_operation(spec: &ChainSpec, operation: &Operation) -> Self {
+        Self::describe_operation(operation, |currency| get_currency_code(spec, currency))
+    }
+
+    /// Like [`Self::from_operation`], for a caller that has only the currency codes.
+    pub fn describe_operation(
+        operation: &Operation,
+        get_code: impl Fn(CurrencyId) -> String,
+    ) -> Self {
         match operation.clone() {
-            Operation::Transfer { to, currency, amount, reference } => Self::Transfer {
-                to,
-                currency: get_currency_code(spec, currency),
-                amount,
-                reference,
-            },
+            Operation::Transfer { to, currency, amount, reference } => {
+                Self::Transfer { to, currency: get_code(currency), amount, reference }
+            }
             Operation::OpenAccount { public_key } => Self::OpenAccount { public_key },
             Operation::RotateKey { public_key } => Self::RotateKey { public_key },
+            Operation::Payment(payment) => {
+                let Payment { legs, valid_until_ms, reference } = *payment;
+                Self::Payment {
+                    legs: LegJson::from_legs(&legs, get_code),
+                    valid_until_ms,
+                    reference,
+                }
+            }
         }
     }
 
     /// Converts to the wire type. Fails if no such currency is known.
     pub fn to_operation(&self, spec: &ChainSpec) -> Result<Operation, Problem> {
+        self.resolve_operation(|code| spec.find_currency(code))
+    }
+
+    /// Like [`Self::to_operation`], for a caller that has only the currency codes.
+    pub fn resolve_operation(
+        &self,
+        find_currency: impl Fn(&str) -> Option<CurrencyId>,
+    ) -> Result<Operation, Problem> {
+        let find_currency = |code: &str| {
+            find_currency(code).ok_or_else(|| {
+                Problem::new(
+                    ErrorCode::MalformedRequest,
+                    format!("currency {code:?} does not exist"),
+                )
+            })
+        };
         Ok(match self.clone() {
             Self::Transfer { to, currency, amount, reference } => {
-                let currency = spec.find_currency(&currency).ok_or_else(|| {
-                    let detail = format!("currency {currency:?} does not exist");
-                    Problem::new(ErrorCode::MalformedRequest, detail)
-                })?;
-                Operation::Transfer { to, currency, amount, reference }
+                Operation::Transfer { to, currency: find_currency(&currency)?, amount, reference }
             }
             Self::OpenAccount { public_key } => Operation::OpenAccount { public_key },
             Self::RotateKey { public_key } => Operation::RotateKey { public_key },
+            Self::Payment { legs, valid_until_ms, reference } => {
+                Payment { legs: LegJson::to_legs(&legs, find_currency)?, valid_until_ms, reference }
+                    .into()
+            }
         })
     }
 }

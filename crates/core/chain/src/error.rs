@@ -54,6 +54,10 @@ pub enum BlockError {
         "chunk of shard {shard} must have dropped_credits exactly if the chain lacks a credited source"
     )]
     ChunkForm { shard: ShardId },
+    #[error(
+        "timestamp_ms {timestamp_ms} exceeds the min_deadline_ms of the chunk of shard {shard}"
+    )]
+    ChunkDeadline { shard: ShardId, timestamp_ms: u64 },
     #[error("the inbox of shard {shard} is {actual:?}, expected {expected:?}")]
     InboxSummary {
         shard: ShardId,

@@ -471,6 +471,11 @@ impl ChainHead {
             state.open_heights = self.list_next_open_heights(timestamp_ms);
         }
         body.chunks.iter().try_for_each(|chunk| self.check_chunk_position(chunk))?;
+        if let Some(chunk) =
+            body.chunks.iter().find(|chunk| !chunk.header.meets_deadlines(timestamp_ms))
+        {
+            return Err(BlockError::ChunkDeadline { shard: chunk.header.shard, timestamp_ms });
+        }
         if let Some(shard) = self.ledger().find_wrong_chunk_form(body) {
             return Err(BlockError::ChunkForm { shard });
         }

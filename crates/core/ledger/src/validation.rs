@@ -2,7 +2,7 @@
 
 use basalt_types::{
     AccountId, ChainSpec, CurrencyId, Feature, Height, PaymentId, ProtocolVersion, PublicKey,
-    Transaction,
+    ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -50,6 +50,20 @@ pub enum TransactionError {
     SignatureCount { account: AccountId, signature_count: u8, threshold: u8 },
     #[error("the transaction requires protocol version {required_version}, which is not active")]
     InactiveFeature { required_version: u16 },
+    #[error("the amount of leg {leg} must be greater than 0")]
+    ZeroLegAmount { leg: u8 },
+    #[error("leg {leg} debits account {account}, which is not on the sender's shard {shard}")]
+    ForeignDebit { leg: u8, account: AccountId, shard: ShardId },
+    #[error(
+        "the legs have more credits for shard {destination} than max_batch_credits {max_batch_credits}"
+    )]
+    TooManyCredits { destination: ShardId, max_batch_credits: u16 },
+    #[error("account {account} co-signs, so the transaction requires valid_until_ms")]
+    MissingDeadline { account: AccountId },
+    #[error(
+        "account {account} co-signs, so the transaction requires a payment id instead of a nonce"
+    )]
+    CoSignedNonce { account: AccountId },
 }
 
 /// Checks the rules that depend only on `transaction`, the genesis and the known currencies.

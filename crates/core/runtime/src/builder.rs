@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use basalt_ledger::{apply_posting, use_nonce};
+use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
     BatchId, Chunk, CreditKey, DeclineReason, Hash, Outcome, ReceiptDelivery, SignedTransaction,
     Transaction,
@@ -288,7 +289,7 @@ impl<'a> Selector<'a> {
                         .list_credits()
                         .any(|credit| spec.get_shard(credit.account) != shard)
             }
-            DeclineReason::ShardFull => false,
+            _ => false,
         }
     }
 
@@ -307,6 +308,17 @@ impl<'a> Selector<'a> {
             }
         }
         keys
+    }
+
+    /// Returns the bytes of the copies of `transaction` that the deliveries of `keys` have beyond the
+    /// first. They count toward the budget, which keeps the deliveries within their limit.
+    fn count_copied_bytes(&self, transaction: &Transaction, keys: &[CreditKey]) -> usize {
+        if keys.len() < 2 {
+            return 0;
+        }
+        let destinations =
+            HashSet::from_iter(keys.iter().map(|key| self.input.spec.get_shard(key.0)));
+        (destinations.len() - 1) * count_encoded_bytes(transaction)
     }
 
     /// Returns whether the remaining grants cover those of `keys` that occupy none yet.
@@ -377,7 +389,7 @@ impl<'a> Selector<'a> {
             && self.size.try_add_transaction(
                 &candidate.signed,
                 |index| self.draft.has_authority(index),
-                proof_bytes,
+                proof_bytes + self.count_copied_bytes(transaction, &credit_keys),
                 max_bytes,
             );
         credit_keys.into_iter().for_each(|key| self.record_credit(key, is_selected));

@@ -94,6 +94,10 @@ impl LedgerView for DraftState<'_> {
     fn find_next_account(&self) -> Option<AccountId> {
         self.input.find_next_account(self.account_count)
     }
+
+    fn get_last_inclusion_ms(&self) -> u64 {
+        self.input.get_last_inclusion_ms()
+    }
 }
 
 impl AccountStore for DraftState<'_> {

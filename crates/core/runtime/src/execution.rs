@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{
-    AccountStore, ChunkItems, LedgerView, RecordError, apply_posting, apply_record,
+    AccountStore, ChunkItems, Effect, LedgerView, RecordError, apply_posting, apply_record,
     resolve_signing_keys, use_nonce, validate_feature, validate_sender, visit_signature_claims,
 };
 use basalt_trie::{ProofError, Trie};
@@ -52,7 +52,9 @@ pub enum ExecutionError {
     Transaction { index: usize, error: TransactionError },
     #[error("{credit:?} names an unknown account or currency, or overflows the balance")]
     Credit { credit: Credit },
-    #[error("transaction {index} overflows a balance")]
+    #[error(
+        "transaction {index} overflows a balance, or has a posting other than a credit for another shard"
+    )]
     Posting { index: usize },
     #[error("incoming batch {id:?} is out of order or does not match the inbox")]
     IncomingBatch { id: BatchId },
@@ -60,6 +62,10 @@ pub enum ExecutionError {
     InvalidSignature,
     #[error("the witness has {witness_bytes} bytes, max_witness_bytes is {max_witness_bytes}")]
     WitnessTooLarge { witness_bytes: usize, max_witness_bytes: u32 },
+    #[error(
+        "the deliveries have {delivery_bytes} bytes of transactions, max_witness_bytes is {max_witness_bytes}"
+    )]
+    DeliveriesTooLarge { delivery_bytes: usize, max_witness_bytes: u32 },
     #[error("the payment ids reach {page_count} pages, the limit is {max_page_count}")]
     TooManyPaymentPages { page_count: usize, max_page_count: usize },
     #[error("the chunk has state_root {actual}, execution yields {expected}")]
@@ -162,6 +168,19 @@ impl<'a> ChunkInput<'a> {
         self.version.get_last_inclusion_height(self.height)
     }
 
+    /// Returns the time at which deadlines and the windows of payment ids are evaluated.
+    pub fn get_last_inclusion_ms(&self) -> u64 {
+        let max_delay_ms = self.spec.parameters().get_max_inclusion_delay_ms(self.version);
+        self.parent_timestamp_ms.saturating_add(max_delay_ms)
+    }
+
+    /// Returns the header's `min_deadline_ms`, given the `outcomes` of the transactions.
+    fn find_min_deadline_ms(&self, outcomes: &[Outcome]) -> Option<u64> {
+        let executions = self.transactions.iter().zip(outcomes);
+        let applied = executions.filter(|(_, outcome)| outcome.get_decline_reason().is_none());
+        applied.filter_map(|(signed, _)| signed.transaction.find_deadline_ms()).min()
+    }
+
     /// Checks the rules of `transaction` that depend on neither an account nor the payment set.
     pub fn validate_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
         validate_feature(transaction.find_feature(), self.version)?;
@@ -183,11 +202,9 @@ impl<'a> ChunkInput<'a> {
                 Err(TransactionError::PaymentIdUnsupported)
             }
             Some(payment_id) => {
-                let max_delay_ms = self.spec.parameters().get_max_inclusion_delay_ms(self.version);
-                [0, max_delay_ms].into_iter().try_for_each(|delay_ms| {
-                    let timestamp_ms = self.parent_timestamp_ms.saturating_add(delay_ms);
-                    validate_payment_time(self.spec, payment_id, timestamp_ms)
-                })
+                [self.parent_timestamp_ms, self.get_last_inclusion_ms()].into_iter().try_for_each(
+                    |timestamp_ms| validate_payment_time(self.spec, payment_id, timestamp_ms),
+                )
             }
         }
     }
@@ -357,6 +374,7 @@ pub(crate) fn apply_chunk(
         &outcomes,
         &transaction_hashes,
     );
+    outgoing.validate_delivery_bytes(input.spec, input.transactions)?;
     let body = BorrowedBody {
         incoming: input.incoming,
         transactions: input.transactions,
@@ -385,6 +403,7 @@ pub(crate) fn apply_chunk(
         same_block_credits: input.same_block_credits.cloned(),
         unknown_recipients: input.list_unknown_recipients(&outcomes),
         records_root,
+        min_deadline_ms: input.find_min_deadline_ms(&outcomes),
     };
     Ok(Execution {
         header,
@@ -420,8 +439,15 @@ impl LedgerView for TransactionView<'_> {
                 input.find_leaf_index(account).is_some()
             }
             ParentSource::CertifiedBody(body) => {
-                let unknown = Outcome::Declined(DeclineReason::UnknownRecipient);
-                body.outcomes.get(self.index) != Some(&unknown)
+                // A decline shows that the recipients of the earlier legs exist, and no later one matters.
+                let is_unknown = |outcome: &&Outcome| {
+                    outcome.get_decline_reason() == Some(DeclineReason::UnknownRecipient)
+                };
+                let transaction = &input.transactions[self.index].transaction;
+                let decline = body.outcomes.get(self.index).filter(is_unknown);
+                let leg =
+                    decline.and_then(|decline| transaction.find_leg(decline.get_declined_leg()));
+                leg.is_none_or(|leg| leg.to != account)
             }
         }
     }
@@ -435,6 +461,10 @@ impl LedgerView for TransactionView<'_> {
 
     fn find_next_account(&self) -> Option<AccountId> {
         self.executor.input.find_next_account(self.executor.store.account_count)
+    }
+
+    fn get_last_inclusion_ms(&self) -> u64 {
+        self.executor.input.get_last_inclusion_ms()
     }
 }
 
@@ -493,9 +523,10 @@ impl Executor<'_> {
         let outcome = transaction.decide_outcome(&TransactionView { executor: self, index });
         let mut is_applied = true;
         transaction.visit_postings(outcome, |posting| {
-            if spec.get_shard(posting.account) == shard {
-                is_applied &= apply_posting(spec, &mut self.store, posting).is_some();
-            }
+            is_applied &= match spec.get_shard(posting.account) == shard {
+                true => apply_posting(spec, &mut self.store, posting).is_some(),
+                false => matches!(posting.effect, Effect::Credit(..)),
+            };
         });
         if is_applied { Ok(outcome) } else { Err(ExecutionError::Posting { index }) }
     }

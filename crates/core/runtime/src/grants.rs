@@ -16,11 +16,21 @@
 //! - The rest of `min(free, 3W / 2)` is divided in the same way among the sources whose target is
 //!   met, up to a total of `max_batch_credits` each.
 //!
+//! Grants do not accumulate, so shares below 16 could exclude a payment for ever. From version 5 on,
+//! if any share would be below both its target and 16, the two sources from the position below get
+//! the lower of those first. Every source is one of them once in `shard_count - 1` blocks, at all
+//! destinations together.
+//!
 //! Indivisible remainders go to consecutive uncapped sources, from position
 //! `parent height % (shard_count - 1)` among the sources. A destination that all shards flood
 //! receives a steady `W` credits per block.
 
+use basalt_types::{Feature, MAX_LEG_COUNT};
+
 use crate::CreditLimits;
+
+/// A source has one position at the destinations below it, and the next at those above.
+const PREFERRED_SOURCE_COUNT: usize = 2;
 
 /// Returns the grant of each source, given its entry in `demands`. The grants sum to at most
 /// `free_credits`. `rotation` selects the sources that receive indivisible remainders.
@@ -37,13 +47,36 @@ pub(crate) fn allocate_grants(
         (limits.clamp_window(0).min(window_credits) / (4 * demands.len() as u32)).max(1);
     let targets: Vec<u32> =
         demands.iter().map(|&demand| u32::from(demand).max(base_demand).min(max_grant)).collect();
-    let shares = divide_max_min(free_credits.min(window_credits), &targets, rotation);
+    let shares = match limits.version.has(Feature::MultiLegPayments) {
+        true => divide_with_units(free_credits.min(window_credits), &targets, rotation),
+        false => divide_max_min(free_credits.min(window_credits), &targets, rotation),
+    };
 
     let headroom = free_credits.min(window_credits * 3 / 2) - shares.iter().sum::<u32>();
     let compute_limit = |(share, target)| if share == target { max_grant - share } else { 0 };
     let limits: Vec<u32> = shares.iter().zip(&targets).map(compute_limit).collect();
     let extras = divide_max_min(headroom, &limits, rotation);
     shares.iter().zip(extras).map(|(share, extra)| (share + extra) as u16).collect()
+}
+
+/// Like [`divide_max_min`], but if any share would be too small for a payment, the first shares from
+/// index `rotation` get enough for one.
+fn divide_with_units(total: u32, limits: &[u32], rotation: u64) -> Vec<u32> {
+    let shares = divide_max_min(total, limits, rotation);
+    let get_unit = |index: usize| limits[index].min(MAX_LEG_COUNT as u32);
+    if (0..limits.len()).all(|index| shares[index] >= get_unit(index)) {
+        return shares;
+    }
+    let (mut remaining, mut other_limits, mut units) = (total, limits.to_vec(), Vec::new());
+    for offset in 0..PREFERRED_SOURCE_COUNT.min(limits.len()) {
+        let index = ((rotation % limits.len() as u64) as usize + offset) % limits.len();
+        let unit = get_unit(index).min(remaining);
+        (remaining, other_limits[index]) = (remaining - unit, 0);
+        units.push((index, unit));
+    }
+    let mut shares = divide_max_min(remaining, &other_limits, rotation);
+    units.into_iter().for_each(|(index, unit)| shares[index] = unit);
+    shares
 }
 
 /// Divides at most `total` with max-min fairness: each share is the same level, capped by its
@@ -75,7 +108,7 @@ mod tests {
     use super::*;
 
     const LIMITS: CreditLimits = CreditLimits {
-        version: basalt_types::GENESIS_VERSION,
+        version: basalt_types::ProtocolVersion::V4,
         min_applied_credits: 4096,
         max_batch_credits: 2048,
     };
@@ -86,7 +119,32 @@ mod tests {
         assert_eq!([0, 1, 2].map(allocate), [[1, 0, 0], [0, 1, 0], [0, 0, 1]]);
     }
 
+    #[test]
+    fn grants_a_whole_payment_to_two_sources_of_a_congested_destination_in_rotation() {
+        let limits =
+            CreditLimits { version: Feature::MultiLegPayments.get_first_version(), ..LIMITS };
+        let allocate =
+            |rotation| allocate_grants(limits, 64, 40, &[100, 100, 3, 100, 100, 100], rotation);
+        let expected = [[16, 16, 2, 2, 2, 2], [5, 16, 3, 6, 5, 5], [16, 2, 2, 2, 2, 16]];
+        assert_eq!([0, 1, 5].map(allocate), expected);
+        assert_eq!(allocate_grants(limits, 64, 64, &[100, 3, 100, 100], 0), [21, 3, 20, 20]);
+    }
+
     proptest! {
+        #[test]
+        fn keeps_the_units_of_payments_within_the_free_space(
+            free_credits in 0..=256_u32,
+            demands in vec(0..50_u16, 1..70),
+            rotation: u32,
+        ) {
+            let limits = CreditLimits { version: Feature::MultiLegPayments.get_first_version(), ..LIMITS };
+            let grants = allocate_grants(limits, 128, free_credits, &demands, rotation.into());
+            prop_assert!(grants.iter().copied().map(u32::from).sum::<u32>() <= free_credits);
+            for index in [0, 1].map(|offset| (rotation as usize + offset) % demands.len()) {
+                prop_assert!(free_credits < 32 || grants[index] >= demands[index].min(16));
+            }
+        }
+
         #[test]
         fn stays_within_the_free_space_and_the_batch_limit(
             free_credits in 0..=8192_u32,

@@ -9,6 +9,7 @@
 //! ```
 
 use basalt_trie::{LeafHasher, ProofError, Trie, compute_root};
+use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
     BatchId, ChainSpec, Chunk, Credit, Hash, HashDomain, Height, Outcome, ProtocolVersion,
     ReceiptBatch, ReceiptDelivery, ShardId, SignedTransaction, Transaction,
@@ -17,7 +18,7 @@ use smallvec::SmallVec;
 
 use crate::hashing::hash_transactions;
 use crate::segments::{find_divisible_hash, hash_batch, hash_batches, is_divisible};
-use crate::{InboxEntry, TransactionRules, append_encoded};
+use crate::{ExecutionError, InboxEntry, TransactionRules, append_encoded};
 
 /// A batch with up to this many transfers lists them without an allocation.
 const INLINE_TRANSFER_COUNT: usize = 14;
@@ -217,6 +218,28 @@ impl OutgoingReceipts {
             &body.outcomes,
             &hashes,
         )
+    }
+
+    /// Checks that the deliveries together are no larger than a witness can be. Each has a copy of its
+    /// `transactions`, so a payment to many shards could otherwise multiply the chunk's bytes.
+    pub fn validate_delivery_bytes(
+        &self,
+        spec: &ChainSpec,
+        transactions: &[SignedTransaction],
+    ) -> Result<(), ExecutionError> {
+        // The witness has the only copy of each plain transfer.
+        if transactions.iter().all(|signed| signed.transaction.find_feature().is_none()) {
+            return Ok(());
+        }
+        let copies = self.transfer_indexes.iter().flatten();
+        let delivery_bytes = copies
+            .map(|&index| count_encoded_bytes(&transactions[index as usize].transaction))
+            .sum();
+        let max_witness_bytes = spec.parameters().max_witness_bytes;
+        if delivery_bytes > max_witness_bytes as usize {
+            return Err(ExecutionError::DeliveriesTooLarge { delivery_bytes, max_witness_bytes });
+        }
+        Ok(())
     }
 
     /// The header's `receipts_root`.

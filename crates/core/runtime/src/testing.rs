@@ -5,11 +5,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use basalt_ledger::TransactionRules;
 use basalt_types::{
     AccountId, AggregateSignature, Amount, BatchId, Bitmap, BlockBody, BlsSecretKey, BlsSignature,
     ChainSpec, Chunk, CommitteeSize, Currency, CurrencyId, GENESIS_VERSION, Genesis, GenesisShard,
-    GenesisValidator, Hash, HashDomain, Height, IncludedChunk, Nonce, Operation, Parameters,
-    PaymentId, ReceiptBatch, Reference, SecretKey, ShardId, Transaction, ValidatorId,
+    GenesisValidator, Hash, HashDomain, Height, IncludedChunk, KeySignature, Leg, Legs, Nonce,
+    Operation, Parameters, Payment, PaymentId, ReceiptBatch, Reference, SecretKey, ShardId,
+    Signatures, SignedTransaction, Transaction, ValidatorId,
 };
 
 use crate::{
@@ -43,6 +45,33 @@ pub fn derive_network_key(validator: ValidatorId) -> SecretKey {
 pub fn build_transfer(to: AccountId, amount: u64) -> Operation {
     let (currency, reference) = (CurrencyId(0), Reference::default());
     Operation::Transfer { to, currency, amount: Amount(amount), reference }
+}
+
+/// Returns a payment of `legs`, each with its debited account, recipient, currency index and amount.
+pub fn build_payment(legs: &[(u64, u64, u8, u64)], valid_until_ms: Option<u64>) -> Operation {
+    let legs = legs.iter().map(|&(from, to, currency, amount)| Leg {
+        from: AccountId(from),
+        to: AccountId(to),
+        currency: CurrencyId(currency),
+        amount: Amount(amount),
+    });
+    let legs = Legs::new(legs).expect("a test has from 1 to 16 legs");
+    Payment { legs, valid_until_ms, reference: Default::default() }.into()
+}
+
+/// Signs `transaction` for each of its signers, with the only key of that account.
+pub fn sign_for_signers<K: std::borrow::Borrow<SecretKey>>(
+    transaction: Transaction,
+    spec: &ChainSpec,
+    get_key: impl Fn(AccountId) -> K,
+) -> SignedTransaction {
+    let (hash, mut signatures) = (transaction.compute_hash(spec.chain_id()), Signatures::default());
+    for (signer_index, account) in (0..).zip(transaction.list_signers()) {
+        let digest = transaction.compute_digest(spec.signing_domain(), &hash, account);
+        let signature = get_key(account).borrow().sign(&digest);
+        signatures.insert(KeySignature { signer_index, key_index: 0, signature });
+    }
+    SignedTransaction { transaction, signatures }
 }
 
 /// Returns a body with the endorsed forms of `chunks`, and empty certificates.
@@ -259,7 +288,7 @@ impl TestLedger {
         )
     }
 
-    /// Signs `operation` under `payment_id` with the genesis key of `from`.
+    /// Signs `operation` under `payment_id` with the genesis keys of `from` and any co-signers.
     pub fn sign_payment(
         &self,
         from: AccountId,
@@ -270,7 +299,16 @@ impl TestLedger {
             replay_key: payment_id.into(),
             ..self.build_transaction(from, 0, operation)
         };
-        self.sign_with_key(transaction, &derive_account_key(from))
+        self.sign_for_all(transaction)
+    }
+
+    /// Signs `transaction` with the genesis key of each of its signers.
+    pub fn sign_for_all(&self, transaction: Transaction) -> Arc<VerifiedTransaction> {
+        let hash = transaction.compute_hash(self.spec().chain_id());
+        let signers = transaction.list_signers();
+        let keys = signers.iter().map(|&account| derive_account_key(account).get_public_key());
+        let signed = sign_for_signers(transaction, self.spec(), derive_account_key);
+        Arc::new(VerifiedTransaction { signed, hash, keys: keys.collect() })
     }
 
     /// Signs a transfer in currency 0 with the genesis key of `from`.

@@ -19,6 +19,8 @@ const VERSION_MARKER: u8 = 0;
 const PAYMENTS_FLAG: u32 = 1 << 31;
 /// Set in the encoded batch count of a body that ends with its `credit_heights` and `records`.
 const RECORDS_FLAG: u32 = 1 << 31;
+/// Set in the encoded `delay_blocks` of a header that ends with its `min_deadline_ms`.
+const DEADLINE_FLAG: u8 = 1 << 7;
 
 /// Refers to a chunk of a known shard. Height 0 with the zero hash stands for the genesis state.
 #[derive(
@@ -79,6 +81,9 @@ pub struct ChunkHeader {
     pub unknown_recipients: Vec<AccountId>,
     /// Merkle root of the record of each account that the chunk changes. Absent before version 5.
     pub records_root: Hash,
+    /// The earliest deadline that a transaction has met. No block with a later timestamp may include
+    /// the chunk. Absent before version 5.
+    pub min_deadline_ms: Option<u64>,
 }
 
 impl BorshSerialize for ChunkHeader {
@@ -98,15 +103,17 @@ impl BorshSerialize for ChunkHeader {
         if !version.has(Feature::CreditOverlay) {
             version.write_field(ProtocolVersion::V2, &self.same_block_credits, writer)?;
         }
+        let flag = if self.min_deadline_ms.is_some() { DEADLINE_FLAG } else { 0 };
         version.write_field(
             ProtocolVersion::V3,
-            &(self.delay_blocks, self.partial_batch),
+            &(self.delay_blocks | flag, self.partial_batch),
             writer,
         )?;
         if version.has_unknown_recipients() {
             self.unknown_recipients.serialize(writer)?;
         }
-        version.write_field(ProtocolVersion::V5, &self.records_root, writer)
+        version.write_field(ProtocolVersion::V5, &self.records_root, writer)?;
+        self.min_deadline_ms.iter().try_for_each(|deadline_ms| deadline_ms.serialize(writer))
     }
 }
 
@@ -133,7 +140,7 @@ fn read_version_and_height(reader: &mut impl Read) -> io::Result<(ProtocolVersio
 impl BorshDeserialize for ChunkHeader {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (version, height) = read_version_and_height(reader)?;
-        Ok(Self {
+        let mut header = Self {
             version,
             height,
             shard: read_value(reader)?,
@@ -160,7 +167,16 @@ impl BorshDeserialize for ChunkHeader {
                 false => Vec::new(),
             },
             records_root: version.read_field(ProtocolVersion::V5, reader)?,
-        })
+            min_deadline_ms: None,
+        };
+        if header.delay_blocks & DEADLINE_FLAG != 0 {
+            if version < ProtocolVersion::V5 {
+                return Err(build_invalid_data("min_deadline_ms requires version 5"));
+            }
+            header.delay_blocks &= !DEADLINE_FLAG;
+            header.min_deadline_ms = Some(read_value(reader)?);
+        }
+        Ok(header)
     }
 }
 

@@ -52,6 +52,8 @@ pub enum Feature {
     Restarts,
     /// An account can require several of its keys, and a transaction can have several signatures.
     KeySets,
+    /// A payment applies up to 16 legs together, and a congested shard grants credits for all of them.
+    MultiLegPayments,
     /// The API accepts a new key only with its proof of possession.
     KeyProofs,
 }
@@ -81,6 +83,7 @@ impl Feature {
             | Self::DelayedOpenings
             | Self::Restarts
             | Self::KeySets
+            | Self::MultiLegPayments
             | Self::KeyProofs => ProtocolVersion::V5,
         }
     }

@@ -52,6 +52,11 @@ impl ChunkHeader {
         self.version.get_last_inclusion_height(self.get_execution_height())
     }
 
+    /// Returns whether a block with `timestamp_ms` meets the deadlines of the chunk's transactions.
+    pub fn meets_deadlines(&self, timestamp_ms: u64) -> bool {
+        self.min_deadline_ms.is_none_or(|deadline_ms| timestamp_ms <= deadline_ms)
+    }
+
     /// Returns the id of the batch that this chunk emits for `destination`.
     pub fn get_batch_id(&self, destination: ShardId) -> BatchId {
         BatchId { height: self.get_execution_height(), source: self.shard, destination }

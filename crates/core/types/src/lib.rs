@@ -80,7 +80,7 @@ pub use ids::{
 pub use inbox::{CountedBatch, InboxSummary, ShardLeaf, compute_inbox_root};
 pub use key_set::{KeySet, KeySetError};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
-pub use leg::Leg;
+pub use leg::{Leg, LegCountError, Legs, MAX_LEG_COUNT, Payment};
 pub use outcome::{DeclineReason, Outcome};
 pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
 pub use placement::{Placement, Readiness, ShardPlacement};

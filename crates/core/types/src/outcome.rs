@@ -26,6 +26,8 @@ pub enum DeclineReason {
     UnknownRecipient,
     /// The shard already has the maximum number of accounts.
     ShardFull,
+    /// The transaction could have become final after its `valid_until_ms`.
+    DeadlinePassed,
 }
 
 /// The final result of an executed transaction.

@@ -1,4 +1,4 @@
-//! Transactions: transfers, account openings and key rotations.
+//! Transactions: transfers, payments, account openings and key rotations.
 
 use std::{fmt, io, str::FromStr};
 
@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 
 use crate::{
-    AccountId, Amount, CurrencyId, Feature, Hash, HashDomain, Height, Nonce, ParseError, PaymentId,
-    PublicKey, ReplayKey, SecretKey, Signature, Signatures, SigningDomain,
+    AccountId, Amount, CurrencyId, Feature, Hash, HashDomain, Height, Nonce, ParseError, Payment,
+    PaymentId, PublicKey, ReplayKey, SecretKey, Signature, Signatures, SigningDomain,
     encoding::build_invalid_data, ids::parse_hex,
 };
 
@@ -79,6 +79,8 @@ pub enum Operation {
     OpenAccount { public_key: PublicKey },
     /// Replaces the sender's key.
     RotateKey { public_key: PublicKey },
+    /// Applies several legs together. The box keeps every other transaction small.
+    Payment(Box<Payment>),
 }
 
 /// The fields that an account signs, together with the chain id.
@@ -165,6 +167,7 @@ impl Transaction {
             Operation::Transfer { .. }
             | Operation::OpenAccount { .. }
             | Operation::RotateKey { .. } => None,
+            Operation::Payment(_) => Some(Feature::MultiLegPayments),
         }
     }
 

@@ -71,4 +71,9 @@ impl LedgerView for Forecast<'_> {
     fn find_next_account(&self) -> Option<AccountId> {
         self.policy.limits.find_next_account(self.spec)
     }
+
+    /// A sender can as well sign a later deadline, so assuming that each is met costs nothing.
+    fn get_last_inclusion_ms(&self) -> u64 {
+        0
+    }
 }

@@ -59,8 +59,8 @@ pub enum ClientError {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Rejection {
-    #[error("transaction {id} was declined at height {height}: {reason:?}")]
-    Declined { id: TransactionId, height: Height, reason: DeclineReason },
+    #[error("transaction {id} was declined at height {height}: {reason:?}{}", leg.map_or(String::new(), |leg| format!(" in leg {leg}")))]
+    Declined { id: TransactionId, height: Height, reason: DeclineReason, leg: Option<u8> },
     #[error("account {account} has not been opened")]
     UnknownSender { account: AccountId },
     #[error("the signing key has public key {public_key}, but account {account} has {expected}")]

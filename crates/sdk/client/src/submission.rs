@@ -240,7 +240,9 @@ impl Client {
                 Rejection::PaymentConflict { payment_id, id, operation }
             }
             _ => match status.decline_reason.zip(status.debit_height) {
-                Some((reason, height)) => Rejection::Declined { id, height, reason },
+                Some((reason, height)) => {
+                    Rejection::Declined { id, height, reason, leg: status.declined_leg }
+                }
                 None => return Ok(receipt),
             },
         };
@@ -282,20 +284,21 @@ impl Client {
         Some(Rejection::KeyMismatch { account, expected: find_authority(account)?.public_key })
     }
 
-    /// Checks a node's `refusal` of an attempt as invalid in every state of the ledger. A transfer
-    /// is exempt, because its currency can be newer than the client's epochs.
+    /// Checks a node's `refusal` of an attempt as invalid in every state of the ledger. An unknown
+    /// currency is exempt, because it can be newer than the client's epochs.
     pub(crate) fn confirm_invalidity(
         &self,
         signed: &SignedAttempt,
         refusal: &NodeError,
     ) -> Option<Rejection> {
         let transaction = &signed.attempt.transaction;
-        if refusal.get_code() != Some(ErrorCode::InvalidTransaction)
-            || matches!(transaction.operation, Operation::Transfer { .. })
-        {
+        if refusal.get_code() != Some(ErrorCode::InvalidTransaction) {
             return None;
         }
         let error = basalt_runtime::validate_transaction(&self.spec, transaction).err()?;
+        if matches!(error, TransactionError::UnknownCurrency { .. }) {
+            return None;
+        }
         Some(Rejection::InvalidOperation(error.to_string()))
     }
 }

@@ -62,6 +62,8 @@ pub enum Violation {
     WrongCountedCredits { shard: ShardId, height: Height },
     #[error("P4: transaction {hash} was declined at height {height}, although credits covered it")]
     PrematureDecline { hash: Hash, height: Height },
+    #[error("block {height} applies transaction {hash} after its valid_until_ms")]
+    MissedDeadline { hash: Hash, height: Height },
     #[error("P5: the shards_root or history_root of block {height} differs from the model")]
     WrongBlockRoots { height: Height },
     #[error("P4: {batch:?} is pending at height {height}, and its destination has not stalled")]

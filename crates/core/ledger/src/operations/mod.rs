@@ -4,6 +4,7 @@
 //! an arm in `with_rules`. The executor, the builder and the mempool use only [`TransactionRules`].
 
 mod open_account;
+mod payment;
 mod rotate_key;
 mod transfer;
 
@@ -12,7 +13,9 @@ use basalt_types::{
 };
 use smallvec::SmallVec;
 
-use self::{open_account::OpenAccount, rotate_key::RotateKey, transfer::Transfer};
+use self::{
+    open_account::OpenAccount, payment::Payment, rotate_key::RotateKey, transfer::Transfer,
+};
 use crate::{Debit, Effect, Posting, TransactionError};
 
 /// A transfer to this leaf index, which no account can have, is a payout's lock.
@@ -43,6 +46,9 @@ pub trait LedgerView {
 
     /// Returns the account that an opening creates, or `None` if the shard is full.
     fn find_next_account(&self) -> Option<AccountId>;
+
+    /// Returns the time that a deadline must reach: that of the parent block plus the inclusion delay.
+    fn get_last_inclusion_ms(&self) -> u64;
 }
 
 /// An operation together with its sender.
@@ -75,6 +81,12 @@ macro_rules! with_rules {
             }
             Operation::RotateKey { public_key } => {
                 let $rules = RotateKey { from, public_key };
+                $body
+            }
+            Operation::Payment(ref terms) => {
+                let (legs, valid_until_ms) = (&terms.legs, terms.valid_until_ms);
+                let $rules =
+                    Payment { from, replay_key: $transaction.replay_key, legs, valid_until_ms };
                 $body
             }
         }

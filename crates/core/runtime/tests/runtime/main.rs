@@ -5,6 +5,7 @@ mod fixtures;
 mod grants;
 mod inbox;
 mod late;
+mod legs;
 mod nonces;
 mod payments;
 mod pinned_history;

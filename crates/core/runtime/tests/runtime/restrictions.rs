@@ -24,7 +24,7 @@ fn start_ledger() -> TestLedger {
 
 /// Returns the errors of a committee member and of an auditor for a chunk without batches whose
 /// producer has replaced the transaction `valid` by `replacement`, which has the same length.
-fn validate_replacement(
+pub fn validate_replacement(
     fixture: &TestLedger,
     valid: Arc<VerifiedTransaction>,
     replacement: &VerifiedTransaction,

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use basalt_runtime::testing::OPENING_BALANCE;
 use basalt_types::{
-    AccountId, Amount, ChunkHeader, CreditKey, CurrencyId, Feature, Height, Operation, Outcome,
-    Transaction, TransactionId,
+    AccountId, Amount, ChunkHeader, CreditKey, CurrencyId, Feature, Height, Leg, Operation,
+    Outcome, Transaction, TransactionId,
 };
 
 use super::TestChain;
@@ -18,6 +18,8 @@ pub struct ModelEvent {
     pub height: Height,
     pub account: AccountId,
     pub is_credit: bool,
+    /// The leg of a payment that this debit or credit belongs to.
+    pub leg: Option<u8>,
     pub id: TransactionId,
     pub transaction: Transaction,
     pub outcome: Outcome,
@@ -30,28 +32,39 @@ impl ModelEvent {
             let AccountEvent { cursor, account, is_credit, id, ref transaction, outcome, .. } =
                 *event;
             let (height, transaction) = (cursor.height, transaction.clone());
-            Self { height, account, is_credit, id, transaction, outcome }
+            let leg = event.get_posting().and_then(|posting| posting.leg);
+            Self { height, account, is_credit, leg, id, transaction, outcome }
         })))
     }
 
     /// Returns the currency and the signed amount of a debit or a credit.
     pub fn get_change(&self) -> Option<(CurrencyId, i64)> {
-        let (Operation::Transfer { currency, amount, .. }, Outcome::Applied) =
-            (&self.transaction.operation, self.outcome)
-        else {
-            return None;
-        };
-        Some((*currency, amount.0.cast_signed() * if self.is_credit { 1 } else { -1 }))
+        let (_, Leg { currency, amount, .. }) = list_applied_legs(&self.transaction, self.outcome)
+            .into_iter()
+            .find(|(index, _)| *index == self.leg)?;
+        Some((currency, amount.0.cast_signed() * if self.is_credit { 1 } else { -1 }))
+    }
+}
+
+fn list_applied_legs(transaction: &Transaction, outcome: Outcome) -> Vec<(Option<u8>, Leg)> {
+    match (&transaction.operation, outcome) {
+        (&Operation::Transfer { to, currency, amount, .. }, Outcome::Applied) => {
+            vec![(None, Leg { from: transaction.from, to, currency, amount })]
+        }
+        (Operation::Payment(payment), Outcome::Applied) => {
+            (0..).map(Some).zip(payment.legs.iter().copied()).collect()
+        }
+        _ => Vec::new(),
     }
 }
 
 fn sort_events(mut events: Vec<ModelEvent>) -> Vec<ModelEvent> {
-    events.sort_by_key(|event| (event.height, event.account, event.is_credit, event.id));
+    events.sort_by_key(|event| (event.height, event.account, event.is_credit, event.id, event.leg));
     events
 }
 
 impl TestChain {
-    /// Returns every event, by height, account, direction and id.
+    /// Returns every event, by height, account, direction, id and leg.
     pub fn list_events(&self) -> Vec<ModelEvent> {
         let mut events = Vec::new();
         for (chunk, _) in self.blocks.iter().flat_map(|block| block.chunks.values()) {
@@ -59,20 +72,31 @@ impl TestChain {
                 let transaction = signed.transaction.clone();
                 let (height, account) = (chunk.header.height, transaction.from);
                 let id = transaction.compute_id(self.spec().chain_id());
-                let sent =
-                    ModelEvent { height, account, is_credit: false, id, transaction, outcome };
-                if let Operation::Transfer { to, currency, .. } = sent.transaction.operation
-                    && outcome == Outcome::Applied
-                    && let Some(height) = self.find_credit_height(&chunk.header, (to, currency))
-                {
-                    events.push(ModelEvent {
-                        height,
-                        account: to,
-                        is_credit: true,
-                        ..sent.clone()
-                    });
+                let legs = list_applied_legs(&transaction, outcome);
+                let sent = ModelEvent {
+                    height,
+                    account,
+                    is_credit: false,
+                    leg: None,
+                    id,
+                    transaction,
+                    outcome,
+                };
+                for &(leg, Leg { from, to, currency, .. }) in &legs {
+                    events.push(ModelEvent { account: from, leg, ..sent.clone() });
+                    if let Some(height) = self.find_credit_height(&chunk.header, (to, currency)) {
+                        events.push(ModelEvent {
+                            height,
+                            account: to,
+                            is_credit: true,
+                            leg,
+                            ..sent.clone()
+                        });
+                    }
                 }
-                events.push(sent);
+                if legs.iter().all(|(_, leg)| leg.from != account) {
+                    events.push(sent);
+                }
             }
         }
         sort_events(events)

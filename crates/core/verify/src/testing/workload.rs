@@ -4,10 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{LOCK_LEAF_INDEX, VerifiedTransaction};
 use basalt_runtime::BuiltChunk;
-use basalt_runtime::testing::{OPENING_BALANCE, TestConfig, build_transfer, derive_account_key};
+use basalt_runtime::testing::{
+    OPENING_BALANCE, TestConfig, build_payment, build_transfer, derive_account_key,
+};
 use basalt_types::{
-    AccountId, Amount, CurrencyId, Height, MAX_INCLUSION_DELAY_BLOCKS, Operation, ProtocolVersion,
-    ShardId,
+    AccountId, Amount, CurrencyId, Height, MAX_INCLUSION_DELAY_BLOCKS, Operation, PaymentId,
+    ProtocolVersion, ShardId,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,6 +31,7 @@ impl TestChain {
             if first_height > Height(1) { ProtocolVersion::V4 } else { ProtocolVersion::V5 };
         let (mut chain, mut random) =
             (Self::new(&config, version), ChaCha8Rng::seed_from_u64(seed));
+        let mut payment_random = ChaCha8Rng::seed_from_u64(!seed);
         let mut omitted_chunks = BTreeMap::<ShardId, BuiltChunk>::new();
         for height in (1..=height_count).map(Height) {
             if height == first_height && height > Height(1) {
@@ -36,7 +39,10 @@ impl TestChain {
                 chain.activate_records();
                 continue;
             }
-            let (candidates, mut chunks) = (chain.draw_transactions(&mut random), Vec::new());
+            let (mut candidates, mut chunks) = (chain.draw_transactions(&mut random), Vec::new());
+            if height >= first_height {
+                candidates.extend((0..2).map(|_| chain.draw_payment(&mut payment_random)));
+            }
             for shard in chain.spec().iter_shards() {
                 // Before version 5, an opening invalidates a late chunk with an unknown recipient.
                 let late_chunk =
@@ -63,6 +69,33 @@ impl TestChain {
     pub fn list_active_accounts(&self) -> Vec<AccountId> {
         let first_opened = u64::from(SHARD_COUNT) * u64::from(ACCOUNTS_PER_SHARD);
         (0..ACTIVE_ACCOUNT_COUNT).chain(first_opened..first_opened + 3).map(AccountId).collect()
+    }
+
+    /// Returns a payment whose legs may repeat an account, overdraw it or name an unopened recipient.
+    /// Its sender may have no leg.
+    fn draw_payment(&self, random: &mut ChaCha8Rng) -> Arc<VerifiedTransaction> {
+        let (accounts, shard) =
+            (self.list_active_accounts(), random.random_range(0..SHARD_COUNT.into()));
+        let draw_signer =
+            |random: &mut ChaCha8Rng| shard + u64::from(SHARD_COUNT) * random.random_range(0..2);
+        let legs = Vec::from_iter((0..random.random_range(1..=5)).map(|_| {
+            let recipient_count = if random.random_ratio(1, 4) {
+                accounts.len()
+            } else {
+                ACTIVE_ACCOUNT_COUNT as usize
+            };
+            let to = accounts[random.random_range(0..recipient_count)];
+            let amount = if random.random_ratio(1, 16) {
+                2 * OPENING_BALANCE.0
+            } else {
+                random.random_range(1..1000)
+            };
+            (draw_signer(random), to.0, random.random_range(0..2), amount)
+        }));
+        let deadline_ms = if random.random_ratio(1, 10) { 1 } else { u64::MAX >> 16 };
+        let payment_id = PaymentId::new(self.ledger.context.parent_timestamp_ms, random.random());
+        let operation = build_payment(&legs, Some(deadline_ms));
+        self.ledger.sign_payment(AccountId(draw_signer(random)), payment_id, operation)
     }
 
     fn draw_transactions(&self, random: &mut ChaCha8Rng) -> Vec<Arc<VerifiedTransaction>> {

@@ -49,7 +49,9 @@ fn has_later_change(id: AccountId, height: Height, proof: &AccountHistoryProof) 
     let records = proof.records.iter().filter(|record| record.entry.height > height);
     records.flat_map(|record| &record.evidence.transactions).any(|(transaction, _)| {
         let keeps_key = match transaction.operation {
-            Operation::Transfer { .. } | Operation::OpenAccount { .. } => true,
+            Operation::Transfer { .. } | Operation::Payment(_) | Operation::OpenAccount { .. } => {
+                true
+            }
             Operation::RotateKey { .. } => false,
         };
         transaction.from == id && !(keeps_key && transaction.replay_key.get_payment_id().is_some())

@@ -343,6 +343,7 @@ fn build_block(
         .get_next_timestamp_ms()
         .max(lagging_ms)
         .max(context.compute_held_time_ms());
+    body.chunks.retain(|chunk| chunk.header.meets_deadlines(timestamp_ms));
     context
         .chain
         .head

@@ -1,13 +1,13 @@
 //! A sequential model of the ledger. It shares no execution code with the runtime.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use basalt_runtime::{CreditLimits, ShardState};
 use basalt_types::{
     AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason, Feature, Hash,
-    Height, Nonce, Operation, Outcome, ProtocolVersion, PublicKey, ReplayKey, ShardId,
-    SignedTransaction, Transaction,
+    HashDomain, Height, Leg, Nonce, Operation, Outcome, ProtocolVersion, PublicKey, ReplayKey,
+    ShardId, SignedTransaction, Transaction,
 };
 
 use super::payment_model::{PaymentModel, is_in_window};
@@ -47,14 +47,51 @@ pub(super) fn iter_account_values(
 
 pub(super) type CreditSums = BTreeMap<(AccountId, CurrencyId), u64>;
 
-fn sum_transfers(transfers: &[Transaction]) -> CreditSums {
-    let mut sums = CreditSums::new();
-    for transfer in transfers {
-        if let Operation::Transfer { to, currency, amount, .. } = transfer.operation {
-            *sums.entry((to, currency)).or_default() += amount.0;
+/// Returns the movements of money that `transaction` requests.
+pub(super) fn list_legs(transaction: &Transaction) -> Vec<Leg> {
+    match transaction.operation {
+        Operation::Transfer { to, currency, amount, .. } => {
+            vec![Leg { from: transaction.from, to, currency, amount }]
         }
+        Operation::Payment(ref payment) => payment.legs.to_vec(),
+        _ => Vec::new(),
     }
-    sums
+}
+
+/// Returns the sender, and then the other debited accounts in ascending order.
+fn list_signers(transaction: &Transaction) -> Vec<AccountId> {
+    let mut debited = BTreeSet::from_iter(list_legs(transaction).iter().map(|leg| leg.from));
+    debited.remove(&transaction.from);
+    [transaction.from].into_iter().chain(debited).collect()
+}
+
+fn find_deadline_ms(transaction: &Transaction) -> Option<u64> {
+    let Operation::Payment(payment) = &transaction.operation else { return None };
+    payment.valid_until_ms
+}
+
+/// Returns the index of the first of `legs` that overdraws the balances of `get_balance`.
+fn find_overdraft(
+    legs: &[Leg],
+    get_balance: impl Fn(AccountId, CurrencyId) -> u64,
+) -> Option<usize> {
+    let mut remainders = BTreeMap::new();
+    legs.iter().position(|&Leg { from, currency, amount, .. }| {
+        let remainder = remainders
+            .entry((from, currency))
+            .or_insert_with(|| i128::from(get_balance(from, currency)));
+        *remainder -= i128::from(amount.0);
+        *remainder < 0
+    })
+}
+
+/// A batch that is debited and not yet wholly credited.
+#[derive(Default)]
+struct PendingBatch {
+    /// The block of the debits.
+    debit_height: Height,
+    transfers: Vec<Transaction>,
+    unapplied: CreditSums,
 }
 
 pub(crate) struct Model {
@@ -73,13 +110,12 @@ pub(crate) struct Model {
     timestamps_ms: Vec<u64>,
     rotation_heights: BTreeMap<AccountId, Height>,
     outcomes: BTreeMap<Hash, (Height, Outcome)>,
-    /// Transfers that are debited and not yet credited, with the height of the debits' block.
-    pending_batches: BTreeMap<BatchId, (Height, Vec<Transaction>)>,
-    /// All transfers of the pending batches that are credited in part.
-    divided_batches: BTreeMap<BatchId, Vec<Transaction>>,
+    pending_batches: BTreeMap<BatchId, PendingBatch>,
     /// The height from which the balances include each counted one of the pending batches.
     credit_heights: BTreeMap<BatchId, Height>,
     credit_details: BTreeMap<(ShardId, Height), CreditDetails>,
+    /// The number of applied transactions with a co-signer.
+    cosigned_count: u64,
     last_chunk_heights: Vec<Height>,
     last_stall_heights: Vec<Height>,
 }
@@ -99,9 +135,9 @@ impl Model {
             rotation_heights: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             pending_batches: BTreeMap::new(),
-            divided_batches: BTreeMap::new(),
             credit_heights: BTreeMap::new(),
             credit_details: BTreeMap::new(),
+            cosigned_count: 0,
             last_chunk_heights: vec![Height(0); chain.opening_states.len()],
             last_stall_heights: vec![Height(0); chain.opening_states.len()],
         }
@@ -141,7 +177,7 @@ impl Model {
         shard: ShardId,
     ) -> impl Iterator<Item = (BatchId, Height, CreditSums)> {
         let counted = self.credit_heights.iter().filter(move |(id, _)| id.destination == shard);
-        counted.map(|(&id, &height)| (id, height, sum_transfers(&self.pending_batches[&id].1)))
+        counted.map(|(&id, &height)| (id, height, self.pending_batches[&id].unapplied.clone()))
     }
 
     pub(super) fn is_pending(&self, batch: BatchId) -> bool {
@@ -169,7 +205,7 @@ impl Model {
     }
 
     /// Returns whether the nonce of `transaction` is used or lies in a closed gap, its payment id is
-    /// used or outside its window, or its sender's key changed above `key_height`.
+    /// used or outside its window, or the key of a signer changed above `key_height`.
     pub fn is_superseded(&self, transaction: &Transaction, key_height: Height) -> bool {
         let Transaction { from, replay_key, .. } = *transaction;
         let parameters = self.spec.parameters();
@@ -183,14 +219,14 @@ impl Model {
             }
             ReplayKey::Payment(id) => {
                 self.payments[self.spec.get_shard(from).as_index()].used_ids.contains(&(id, from))
-                    || [0, MAX_INCLUSION_DELAY_INTERVALS].into_iter().any(|interval_count| {
-                        let delay_ms = interval_count * u64::from(parameters.block_interval_ms);
-                        let delay_ms = delay_ms.min(parameters.get_payment_id_window_ms() / 2);
+                    || [0, self.get_inclusion_delay_ms()].into_iter().any(|delay_ms| {
                         !is_in_window(parameters, id, self.timestamp_ms() + delay_ms)
                     })
             }
         };
-        is_unusable || self.rotation_heights.get(&from).is_some_and(|&height| height > key_height)
+        let has_new_key =
+            |account| self.rotation_heights.get(account).is_some_and(|&height| height > key_height);
+        is_unusable || list_signers(transaction).iter().any(has_new_key)
     }
 
     pub fn count_outcomes(&self, counters: &mut Counters) {
@@ -198,10 +234,13 @@ impl Model {
             let name = match outcome {
                 Outcome::Applied => "outcome.applied",
                 Outcome::Opened(_) => "outcome.opened",
-                Outcome::Declined(_) | Outcome::LegDeclined { .. } => "outcome.declined",
+                Outcome::Declined(DeclineReason::DeadlinePassed) => "outcome.deadline_passed",
+                Outcome::Declined(_) => "outcome.declined",
+                Outcome::LegDeclined { .. } => "outcome.leg_declined",
             };
             counters.add(name, 1);
         }
+        counters.add("outcome.cosigned_applied", self.cosigned_count);
         self.payments.iter().for_each(|payments| payments.count_ids(counters));
     }
 
@@ -250,11 +289,21 @@ impl Model {
                 if actual != Some(expected) {
                     return Err(Violation::WrongOutcome { hash, actual, expected });
                 }
-                if let Operation::Transfer { currency, amount, .. } = signed.transaction.operation
-                    && expected == Outcome::Declined(DeclineReason::InsufficientFunds)
-                    && self.get_balance(signed.transaction.from, currency) >= amount.0
+                if let Outcome::Declined(DeclineReason::InsufficientFunds)
+                | Outcome::LegDeclined { reason: DeclineReason::InsufficientFunds, .. } =
+                    expected
+                    && find_overdraft(&list_legs(&signed.transaction), |id, currency| {
+                        self.get_balance(id, currency)
+                    })
+                    .is_none()
                 {
                     return Err(Violation::PrematureDecline { hash, height });
+                }
+                let deadline_ms = find_deadline_ms(&signed.transaction);
+                if expected == Outcome::Applied
+                    && deadline_ms.is_some_and(|deadline_ms| deadline_ms < timestamp_ms)
+                {
+                    return Err(Violation::MissedDeadline { hash, height });
                 }
                 self.outcomes.insert(hash, (self.height(), expected));
             }
@@ -305,17 +354,12 @@ impl Model {
                 balances[credit.currency.as_index()] += credit.amount.0;
                 *sums.entry((credit.account, credit.currency)).or_default() += credit.amount.0;
             }
-            let (debit_height, pending) =
-                self.pending_batches.remove(&batch.id).unwrap_or_default();
-            let transfers =
-                self.divided_batches.remove(&batch.id).unwrap_or_else(|| pending.clone());
-            // Clients conclude from the header which transfers are credited.
-            let (credited, remaining): (Vec<_>, Vec<_>) =
-                pending.into_iter().partition(|transfer| {
-                    let mut keys = sum_transfers(std::slice::from_ref(transfer)).into_keys();
-                    keys.all(|key| chunk.header.covers_credit(batch.id, key))
-                });
-            if batch.id.destination != shard || sum_transfers(&credited) != sums {
+            let mut pending = self.pending_batches.remove(&batch.id).unwrap_or_default();
+            // Clients conclude from the header which credits are applied.
+            let credited = pending
+                .unapplied
+                .extract_if(.., |&key, _| chunk.header.covers_credit(batch.id, key));
+            if CreditSums::from_iter(credited) != sums || batch.id.destination != shard {
                 result = result.and(Err(Violation::UnmatchedCredit { batch: batch.id, height }));
             }
             let credit_height = self.credit_heights.remove(&batch.id);
@@ -324,12 +368,15 @@ impl Model {
             {
                 result = result.and(Err(Violation::WrongCountedCredits { shard, height }));
             }
-            if !remaining.is_empty() {
+            self.credit_details
+                .entry((shard, height))
+                .or_default()
+                .batches
+                .push(pending.transfers.clone());
+            if !pending.unapplied.is_empty() {
                 self.credit_heights.extend(credit_height.map(|height| (batch.id, height)));
-                self.pending_batches.insert(batch.id, (debit_height, remaining));
-                self.divided_batches.insert(batch.id, transfers.clone());
+                self.pending_batches.insert(batch.id, pending);
             }
-            self.credit_details.entry((shard, height)).or_default().batches.push(transfers);
         }
         result
     }
@@ -344,17 +391,28 @@ impl Model {
         let (hash, height) = (signed.transaction.compute_hash(self.spec.chain_id()), self.height());
         let max_expiry_height =
             execution_height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
-        let sender = self.find_account(from, height);
-        let digest = self.spec.get_signing_domain(height).compute_transaction_digest(&hash);
-        if !sender.is_some_and(|sender| {
-            signed
-                .signatures
-                .find_single()
-                .is_some_and(|one| sender.public_key.verify(&digest, &one))
-        }) || matches!(
-            signed.transaction.operation,
-            Operation::Transfer { currency, .. } if currency.0 >= self.currency_count
-        ) || !(height..=max_expiry_height).contains(&expiry_height)
+        let (signers, domain) =
+            (list_signers(&signed.transaction), self.spec.get_signing_domain(height));
+        let signatures = signed.signatures.as_slice();
+        let has_signed = |(index, &account): (usize, &AccountId)| {
+            let digest = match index {
+                0 => domain.compute_transaction_digest(&hash),
+                _ => Hash::from_value(HashDomain::CoSignature, &(domain, hash, account)),
+            };
+            let signer = self.find_account(account, height);
+            self.spec.get_shard(account) == self.spec.get_shard(from)
+                && signer.is_some_and(|signer| {
+                    signer.public_key.verify(&digest, &signatures[index].signature)
+                })
+        };
+        let is_invalid_leg = |leg: &Leg| leg.currency.0 >= self.currency_count || leg.amount.0 == 0;
+        let may_have_cosigners =
+            find_deadline_ms(&signed.transaction).is_some() && replay_key.get_nonce().is_none();
+        if signatures.len() != signers.len()
+            || !signers.iter().enumerate().all(has_signed)
+            || (signers.len() > 1 && !may_have_cosigners)
+            || list_legs(&signed.transaction).iter().any(is_invalid_leg)
+            || !(height..=max_expiry_height).contains(&expiry_height)
             || replay_key.get_payment_id().is_some_and(|id| {
                 [execution_height, height].into_iter().any(|height| {
                     !is_in_window(self.spec.parameters(), id, self.get_parent_timestamp_ms(height))
@@ -387,23 +445,13 @@ impl Model {
         let (from, height) = (transaction.from, self.height());
         let source = self.spec.get_shard(from);
         match transaction.operation {
-            Operation::Transfer { to, currency, amount, .. } => {
+            Operation::Transfer { .. } | Operation::Payment(_) => {
                 let lookup_height = if has_current_recipients { height } else { execution_height };
-                if self.find_account(to, lookup_height.saturating_sub(1)).is_none() {
-                    return Outcome::Declined(DeclineReason::UnknownRecipient);
-                }
-                if self.get_leaf_balance(from, currency) < amount.0 {
-                    return Outcome::Declined(DeclineReason::InsufficientFunds);
-                }
-                self.get_account_mut(from).balances[currency.as_index()] -= amount.0;
-                let destination = self.spec.get_shard(to);
-                if destination == source {
-                    self.get_account_mut(to).balances[currency.as_index()] += amount.0;
-                } else {
-                    let batch = BatchId { height: execution_height, source, destination };
-                    let pending = self.pending_batches.entry(batch).or_insert((height, Vec::new()));
-                    pending.1.push(transaction.clone());
-                }
+                return self.execute_legs(
+                    transaction,
+                    execution_height,
+                    lookup_height.saturating_sub(1),
+                );
             }
             Operation::OpenAccount { public_key } => {
                 let (leaf_index, shard_count) =
@@ -424,6 +472,57 @@ impl Model {
         Outcome::Applied
     }
 
+    /// Executes a transfer or a payment, whose recipients must exist at `lookup_height`.
+    fn execute_legs(
+        &mut self,
+        transaction: &Transaction,
+        execution_height: Height,
+        lookup_height: Height,
+    ) -> Outcome {
+        let (legs, height) = (list_legs(transaction), self.height());
+        let latest_ms =
+            self.get_parent_timestamp_ms(execution_height) + self.get_inclusion_delay_ms();
+        if find_deadline_ms(transaction).is_some_and(|deadline_ms| deadline_ms < latest_ms) {
+            return Outcome::Declined(DeclineReason::DeadlinePassed);
+        }
+        let decline = |reason, index: usize| match transaction.operation {
+            Operation::Transfer { .. } => Outcome::Declined(reason),
+            _ => Outcome::LegDeclined { reason, leg: index as u8 },
+        };
+        if let Some(index) =
+            legs.iter().position(|leg| self.find_account(leg.to, lookup_height).is_none())
+        {
+            return decline(DeclineReason::UnknownRecipient, index);
+        }
+        if let Some(index) =
+            find_overdraft(&legs, |id, currency| self.get_leaf_balance(id, currency))
+        {
+            return decline(DeclineReason::InsufficientFunds, index);
+        }
+        let (source, mut destinations) = (self.spec.get_shard(transaction.from), BTreeSet::new());
+        for Leg { from, to, currency, amount } in legs {
+            self.get_account_mut(from).balances[currency.as_index()] -= amount.0;
+            let destination = self.spec.get_shard(to);
+            if destination == source {
+                self.get_account_mut(to).balances[currency.as_index()] += amount.0;
+                continue;
+            }
+            let batch = BatchId { height: execution_height, source, destination };
+            let pending = self.pending_batches.entry(batch).or_default();
+            pending.debit_height = height;
+            *pending.unapplied.entry((to, currency)).or_default() += amount.0;
+            pending.transfers.extend(destinations.insert(destination).then(|| transaction.clone()));
+        }
+        self.cosigned_count += u64::from(list_signers(transaction).len() > 1);
+        Outcome::Applied
+    }
+
+    fn get_inclusion_delay_ms(&self) -> u64 {
+        let parameters = self.spec.parameters();
+        (MAX_INCLUSION_DELAY_INTERVALS * u64::from(parameters.block_interval_ms))
+            .min(parameters.get_payment_id_window_ms() / 2)
+    }
+
     fn check_supply(&self) -> Result<(), Violation> {
         let (height, mut totals) = (self.height(), [0_u128; ADDED_INDEX + 1]);
         for account in self.history[height.0 as usize].iter().flatten() {
@@ -431,8 +530,8 @@ impl Model {
                 *total += u128::from(balance);
             }
         }
-        for (_, transfers) in self.pending_batches.values() {
-            for ((_, currency), amount) in sum_transfers(transfers) {
+        for pending in self.pending_batches.values() {
+            for (&(_, currency), &amount) in &pending.unapplied {
                 totals[currency.as_index()] += u128::from(amount);
             }
         }
@@ -449,8 +548,8 @@ impl Model {
 
     fn check_inbox_sizes(&self) -> Result<(), Violation> {
         let mut credit_counts = vec![0; self.last_chunk_heights.len()];
-        for (batch, (_, transfers)) in &self.pending_batches {
-            credit_counts[batch.destination.as_index()] += sum_transfers(transfers).len();
+        for (batch, pending) in &self.pending_batches {
+            credit_counts[batch.destination.as_index()] += pending.unapplied.len();
         }
         let limits = CreditLimits::new(self.spec.genesis(), ProtocolVersion::LATEST);
         let (height, max_count) = (self.height(), 2 * limits.min_applied_credits as usize);
@@ -469,10 +568,11 @@ impl Model {
                 *stall_height = height;
             }
         }
-        let late_batch = self.pending_batches.iter().find(|&(batch, &(debit_height, _))| {
-            height.count_blocks_since(debit_height) >= MAX_CREDIT_DELAY_BLOCKS
-                && self.last_stall_heights[batch.destination.as_index()] < debit_height
-        });
+        let late_batch =
+            self.pending_batches.iter().find(|&(batch, &PendingBatch { debit_height, .. })| {
+                height.count_blocks_since(debit_height) >= MAX_CREDIT_DELAY_BLOCKS
+                    && self.last_stall_heights[batch.destination.as_index()] < debit_height
+            });
         late_batch.map_or(Ok(()), |(&batch, _)| Err(Violation::LateCredit { batch, height }))
     }
 }

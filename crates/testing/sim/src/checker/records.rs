@@ -11,6 +11,7 @@ use basalt_types::{
 };
 
 use super::Model;
+use super::model::list_legs;
 use crate::Violation;
 use crate::changes::{ADDED_SUPPLY, ADDED_TREASURY};
 use crate::genesis::CURRENCY_CODES;
@@ -99,9 +100,11 @@ impl RecordModel {
         for (signed, &outcome) in body.transactions.iter().zip(&body.outcomes) {
             let transaction = &signed.transaction;
             let mut accounts = BTreeSet::from([transaction.from]);
+            if outcome == Outcome::Applied {
+                let parties = list_legs(transaction).into_iter().flat_map(|leg| [leg.from, leg.to]);
+                accounts.extend(parties.filter(|&account| spec.get_shard(account) == header.shard));
+            }
             if let Operation::Transfer { to, .. } = transaction.operation {
-                let is_local = spec.get_shard(to) == header.shard;
-                accounts.extend((is_local && outcome == Outcome::Applied).then_some(to));
                 let is_lock = to.0 / u64::from(spec.shard_count()) == (1 << 32) - 1;
                 lock_senders.extend(is_lock.then_some(transaction.from));
             }

@@ -1,0 +1,132 @@
+//! A payment: up to 16 legs that apply together or not at all.
+//!
+//! Every debited account is on the sender's shard and signs, so that shard alone decides the outcome.
+//! No leg can spend a credit of the same payment. The checks run in a fixed order, each by ascending
+//! leg, so that every role names the same cause and leg: the deadline, the recipients, the funds.
+
+use basalt_types::{
+    AccountId, Amount, ChainSpec, DeclineReason, Leg, Legs, MAX_LEG_COUNT, Outcome, ReplayKey,
+};
+use smallvec::SmallVec;
+
+use super::{AccountAccess, LedgerView, OperationRules};
+use crate::{Effect, Posting, TransactionError};
+
+pub(super) struct Payment<'a> {
+    pub from: AccountId,
+    pub replay_key: ReplayKey,
+    pub legs: &'a Legs,
+    pub valid_until_ms: Option<u64>,
+}
+
+/// Checks the rules of `legs` that depend on no state, for a transaction of `sender`.
+pub(super) fn validate_legs(
+    spec: &ChainSpec,
+    sender: AccountId,
+    legs: &Legs,
+) -> Result<(), TransactionError> {
+    let (shard, max_batch_credits) = (spec.get_shard(sender), spec.parameters().max_batch_credits);
+    let mut credits = SmallVec::<[_; MAX_LEG_COUNT]>::new();
+    for (leg, Leg { from, to, currency, amount }) in legs.iter_indexed() {
+        if amount == Amount(0) {
+            return Err(TransactionError::ZeroLegAmount { leg });
+        }
+        spec.get_currency(currency).ok_or(TransactionError::UnknownCurrency { currency })?;
+        if spec.get_shard(from) != shard {
+            return Err(TransactionError::ForeignDebit { leg, account: from, shard });
+        }
+        let destination = spec.get_shard(to);
+        if destination != shard && !credits.contains(&(destination, to, currency)) {
+            credits.push((destination, to, currency));
+            // No grant is larger, so the transaction would wait until it expires.
+            if credits.iter().filter(|credit| credit.0 == destination).count()
+                > max_batch_credits.into()
+            {
+                return Err(TransactionError::TooManyCredits { destination, max_batch_credits });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the debited accounts other than `sender`, distinct and in ascending order.
+pub(super) fn list_cosigners(
+    sender: AccountId,
+    legs: &Legs,
+) -> SmallVec<[AccountId; MAX_LEG_COUNT]> {
+    let debited = legs.iter().map(|leg| leg.from);
+    let mut accounts = SmallVec::from_iter(debited.filter(|&account| account != sender));
+    accounts.sort_unstable();
+    accounts.dedup();
+    accounts
+}
+
+/// Returns the decline for the first leg whose recipient does not exist.
+pub(super) fn find_unknown_recipient(legs: &Legs, view: &impl LedgerView) -> Option<Outcome> {
+    let (leg, _) = legs.iter_indexed().find(|(_, leg)| !view.has_account(leg.to))?;
+    Some(Outcome::LegDeclined { reason: DeclineReason::UnknownRecipient, leg })
+}
+
+/// Returns the decline for the first leg with which the debits of one balance exceed it.
+pub(super) fn find_insufficient_funds(legs: &Legs, view: &impl LedgerView) -> Option<Outcome> {
+    let (leg, _) = legs.iter_indexed().find(|&(index, Leg { from, currency, .. })| {
+        let debits =
+            legs[..=index.into()].iter().filter(|leg| (leg.from, leg.currency) == (from, currency));
+        let sum: u128 = debits.map(|leg| u128::from(leg.amount.0)).sum();
+        sum > view.get_balance(from, currency).0.into()
+    })?;
+    Some(Outcome::LegDeclined { reason: DeclineReason::InsufficientFunds, leg })
+}
+
+impl OperationRules for Payment<'_> {
+    fn validate(&self, spec: &ChainSpec) -> Result<(), TransactionError> {
+        validate_legs(spec, self.from, self.legs)?;
+        // A co-signer has no replay key of its own, and needs a proof that its signature is spent.
+        match self.legs.iter().find(|leg| leg.from != self.from) {
+            Some(leg) if self.valid_until_ms.is_none() => {
+                Err(TransactionError::MissingDeadline { account: leg.from })
+            }
+            Some(leg) if self.replay_key.get_nonce().is_some() => {
+                Err(TransactionError::CoSignedNonce { account: leg.from })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn visit_accesses(&self, mut visit: impl FnMut(AccountAccess)) {
+        for account in list_cosigners(self.from, self.legs) {
+            visit(AccountAccess::CoSigner(account));
+        }
+        self.legs.iter().for_each(|leg| visit(AccountAccess::Recipient(leg.to)));
+    }
+
+    fn decide_outcome(&self, view: &impl LedgerView) -> Outcome {
+        if self.valid_until_ms.is_some_and(|deadline_ms| deadline_ms < view.get_last_inclusion_ms())
+        {
+            return Outcome::Declined(DeclineReason::DeadlinePassed);
+        }
+        find_unknown_recipient(self.legs, view)
+            .or_else(|| find_insufficient_funds(self.legs, view))
+            .unwrap_or(Outcome::Applied)
+    }
+
+    fn visit_postings(&self, outcome: Outcome, mut visit: impl FnMut(Posting)) {
+        if outcome != Outcome::Applied {
+            return;
+        }
+        for (index, Leg { from, currency, amount, .. }) in self.legs.iter_indexed() {
+            visit(Posting {
+                account: from,
+                effect: Effect::Debit(currency, amount),
+                leg: Some(index),
+            });
+        }
+        for (index, Leg { to, currency, amount, .. }) in self.legs.iter_indexed() {
+            visit(Posting {
+                account: to,
+                effect: Effect::Credit(currency, amount),
+                leg: Some(index),
+            });
+        }
+    }
+}
