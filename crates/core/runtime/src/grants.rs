@@ -127,7 +127,7 @@ mod tests {
             |rotation| allocate_grants(limits, 64, 40, &[100, 100, 3, 100, 100, 100], rotation);
         let expected = [[16, 16, 2, 2, 2, 2], [5, 16, 3, 6, 5, 5], [16, 2, 2, 2, 2, 16]];
         assert_eq!([0, 1, 5].map(allocate), expected);
-        assert_eq!(allocate_grants(limits, 64, 64, &[100, 3, 100, 100], 0), [21, 3, 20, 20]);
+        assert_eq!(allocate_grants(limits, 64, 64, &[100, 7, 100, 100], 0), [19, 7, 19, 19]);
     }
 
     proptest! {

@@ -53,6 +53,8 @@ pub struct Scenario {
     pub workload: Workload,
     /// Whether most generated transactions have payment ids. Otherwise all have nonces.
     pub uses_payment_ids: bool,
+    /// The share of generated batches that also have a payment with several legs, from version 5 on.
+    pub leg_payment_share: f64,
     /// Faults of machines and links.
     pub faults: Vec<Fault>,
     /// A fault of less than a third of stake that outlasts the others. Finality must return while
@@ -97,6 +99,7 @@ impl Scenario {
             },
             time_confirmation_start: Duration::ZERO,
             uses_payment_ids: true,
+            leg_payment_share: 0.0,
             faults: Vec::new(),
             lasting_fault: None,
             adversary: AdversaryPlan::default(),

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use basalt_ledger::LOCK_LEAF_INDEX;
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
+use basalt_runtime::testing::sign_for_signers;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Height, Nonce, Operation, PaymentId, Reference,
-    ShardId, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Height, Leg, Legs, MAX_LEG_COUNT, Nonce, Operation,
+    Payment, PaymentId, Reference, ShardId, SignedTransaction, Transaction,
 };
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -43,6 +44,7 @@ pub(crate) struct Wallets {
     spec: Arc<ChainSpec>,
     rng: ChaCha8Rng,
     uses_payment_ids: bool,
+    leg_payment_share: f64,
     next_nonces: BTreeMap<AccountId, u64>,
     submitted: Vec<SignedTransaction>,
 }
@@ -55,6 +57,7 @@ impl Wallets {
             spec: chain.spec.clone(),
             rng,
             uses_payment_ids: scenario.uses_payment_ids,
+            leg_payment_share: scenario.leg_payment_share,
             next_nonces: BTreeMap::new(),
             submitted: Vec::new(),
         }
@@ -75,8 +78,9 @@ impl Wallets {
     }
 
     pub fn sign_transaction(&self, model: &Model, transaction: Transaction) -> SignedTransaction {
-        let key = get_account_key(model.get_public_key(transaction.from));
-        transaction.sign(self.spec.signing_domain(), key)
+        sign_for_signers(transaction, &self.spec, |account| {
+            get_account_key(model.get_public_key(account))
+        })
     }
 
     /// Returns new transactions of one shard, or a recent transaction for resubmission.
@@ -89,6 +93,13 @@ impl Wallets {
         let first_index = self.submitted.len();
         for _ in 0..self.rng.random_range(1..=workload.max_batch_length) {
             let transaction = self.generate_transaction(model, shard, workload.recipients);
+            self.submitted.push(self.sign_transaction(model, transaction));
+        }
+        if model.has_records
+            && self.leg_payment_share > 0.0
+            && self.rng.random_bool(self.leg_payment_share)
+        {
+            let transaction = self.draw_payment(model, shard);
             self.submitted.push(self.sign_transaction(model, transaction));
         }
         if self.uses_payment_ids
@@ -183,6 +194,39 @@ impl Wallets {
             to = AccountId::from_leaf_index(destination, LOCK_LEAF_INDEX, self.spec.shard_count());
         }
         Operation::Transfer { to, currency, amount, reference: Reference::default() }
+    }
+
+    /// Legs often repeat an account. Some overdraw it only together, or name the next account to be
+    /// opened. Many deadlines are near the inclusion delay, and some senders have no leg.
+    fn draw_payment(&mut self, model: &Model, source: ShardId) -> Transaction {
+        let signers = [(); 3].map(|()| self.draw_account(source, model.count_accounts(source)));
+        let (from, signer_count) = (signers[0], self.rng.random_range(1..=signers.len()));
+        let max_leg_count = if self.rng.random_bool(0.2) { MAX_LEG_COUNT } else { 4 };
+        let max_amount = if self.rng.random_bool(0.2) { OPENING_BALANCE.0 } else { 100 };
+        let unopened_count = u32::from(self.rng.random_bool(0.2));
+        let legs = Vec::from_iter((0..self.rng.random_range(1..=max_leg_count)).map(|_| {
+            let destination = ShardId(self.rng.random_range(0..self.spec.shard_count()));
+            Leg {
+                from: signers[self.rng.random_range(0..signer_count)],
+                to: self
+                    .draw_account(destination, model.count_accounts(destination) + unopened_count),
+                currency: CurrencyId(self.rng.random_range(0..model.currency_count)),
+                amount: Amount(self.rng.random_range(1..=max_amount)),
+            }
+        }));
+        let has_cosigner = legs.iter().any(|leg| leg.from != from);
+        let interval_ms = u64::from(self.spec.parameters().block_interval_ms);
+        let lifetime_ms =
+            interval_ms * if self.rng.random() { self.rng.random_range(4..12) } else { 1000 };
+        let valid_until_ms =
+            (has_cosigner || self.rng.random()).then(|| model.timestamp_ms() + lifetime_ms);
+        let replay_key = match has_cosigner || self.rng.random() {
+            true => self.draw_payment_id(model).into(),
+            false => self.draw_nonce(from).into(),
+        };
+        let legs = Legs::new(legs).expect("the count is within the limit");
+        let operation = Payment { legs, valid_until_ms, reference: Reference::default() }.into();
+        Transaction { from, replay_key, expiry_height: self.draw_expiry(model), operation }
     }
 
     fn draw_account(&mut self, shard: ShardId, account_count: u32) -> AccountId {

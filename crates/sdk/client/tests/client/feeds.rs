@@ -43,10 +43,12 @@ fn check_events(chain: &TestChain, events: &[LedgerEvent], first_height: Height)
     );
     let mut balances = BTreeMap::new();
     for event in events {
-        let (OperationJson::Transfer { currency, amount, .. }, None) =
-            (&event.operation, event.decline_reason)
-        else {
-            continue;
+        let (currency, amount) = match (&event.operation, event.decline_reason, event.leg) {
+            (OperationJson::Transfer { currency, amount, .. }, None, None) => (currency, amount),
+            (OperationJson::Payment { legs, .. }, None, Some(index)) => {
+                (&legs[usize::from(index)].currency, &legs[usize::from(index)].amount)
+            }
+            _ => continue,
         };
         let get_opening = || chain.sum_balances(&model, event.account, Height(0));
         let balance =

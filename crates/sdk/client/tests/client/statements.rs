@@ -69,7 +69,13 @@ fn check_entries(
             Direction::Debit => *balance -= entry.amount.0,
         }
         assert_eq!((entry.balance.0, entry.timestamp_ms), (*balance, Some(1000 * entry.height.0)));
-        assert!(entry.direction == Direction::Debit || entry.counterparty == entry.id.from);
+        let transaction = &model.iter().find(|event| event.id == entry.id).unwrap().transaction;
+        let leg = transaction.find_leg(entry.leg).unwrap();
+        let parties = match entry.direction {
+            Direction::Credit => (entry.counterparty, account),
+            Direction::Debit => (account, entry.counterparty),
+        };
+        assert_eq!((parties, entry.amount), ((leg.from, leg.to), leg.amount));
     }
 }
 

@@ -17,10 +17,11 @@ use super::forgery::Forger;
 use super::{Adversary, Behavior, Envelope};
 use crate::checker::Checker;
 
-const PRODUCER_BEHAVIORS: [Behavior; 11] = [
+const PRODUCER_BEHAVIORS: [Behavior; 12] = [
     Behavior::Mint,
     Behavior::Overdraw,
     Behavior::ForgeSignature,
+    Behavior::ForgeCoSignature,
     Behavior::RepeatPayment,
     Behavior::ReplayReceipt,
     Behavior::SkipReceipt,

@@ -4,6 +4,8 @@
 
 use std::sync::Arc;
 
+use basalt_ledger::resolve_signing_keys;
+use basalt_runtime::testing::build_payment;
 use basalt_runtime::{
     BatchError, BuiltChunk, ChunkContext, ExecutionError, LedgerState, ShardState, VerifiedBatch,
     VerifiedTransaction, WitnessError, build_chunk, count_retention_chunks, derive_deliveries,
@@ -11,8 +13,8 @@ use basalt_runtime::{
 };
 use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Credit, CurrencyId, Height, Operation, Reference, SecretKey,
-    ShardSummary, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, Credit, CurrencyId, Feature, Height, KeySignature, Operation,
+    PaymentId, Reference, SecretKey, ShardSummary, Signatures, SignedTransaction, Transaction,
 };
 
 use super::Behavior;
@@ -42,6 +44,7 @@ impl Forger<'_> {
             Behavior::ForgeSignature => {
                 self.set_transfer(&SecretKey::from_seed(&[0; 32]), Amount(1))
             }
+            Behavior::ForgeCoSignature => self.set_forged_payment()?,
             Behavior::RepeatPayment => return self.repeat_payment(&batches),
             Behavior::ReplayReceipt => {
                 let earlier = self.chain.find_head(previous.height.saturating_sub(1))?.ledger();
@@ -82,7 +85,10 @@ impl Forger<'_> {
             }
             false => &self.transactions,
         };
-        let (original, payment_id) = originals.iter().find_map(|signed| {
+        // The placeholder has a nonce, which excludes co-signers.
+        let mut originals =
+            originals.iter().filter(|signed| signed.signatures.find_single().is_some());
+        let (original, payment_id) = originals.find_map(|signed| {
             Some((signed.clone(), signed.transaction.replay_key.get_payment_id()?))
         })?;
         let repeat = Transaction { expiry_height, ..original.transaction.clone() };
@@ -129,16 +135,13 @@ impl Forger<'_> {
         batches.collect()
     }
 
-    /// Marks every transaction as verified under its sender's key.
+    /// Marks every transaction as verified under the keys of its signers.
     fn list_candidates(&self, spec: &ChainSpec) -> Vec<Arc<VerifiedTransaction>> {
         let mark_verified = |signed: &SignedTransaction| {
-            let public_key = self.state.get_account(spec, signed.transaction.from)?.public_key();
+            let find_authority = |account| self.state.find_authority(spec, account);
+            let keys = resolve_signing_keys(signed, find_authority).ok()?;
             let hash = signed.transaction.compute_hash(spec.chain_id());
-            Some(Arc::new(VerifiedTransaction {
-                signed: signed.clone(),
-                hash,
-                keys: public_key.into(),
-            }))
+            Some(Arc::new(VerifiedTransaction { signed: signed.clone(), hash, keys }))
         };
         self.transactions.iter().filter_map(mark_verified).collect()
     }
@@ -157,6 +160,34 @@ impl Forger<'_> {
             operation: Operation::Transfer { to, currency, amount, reference },
         };
         self.transactions = vec![transaction.sign(spec.signing_domain(), key)];
+    }
+
+    /// Replaces the transactions by a payment that debits the shard's second account. That account's
+    /// key signs, but as if for the first one.
+    fn set_forged_payment(&mut self) -> Option<()> {
+        let (spec, shard) = (&self.context.spec, self.state.shard());
+        let [from, debited] =
+            [0, 1].map(|index| AccountId::from_leaf_index(shard, index, spec.shard_count()));
+        let transaction = Transaction {
+            from,
+            replay_key: PaymentId::new(
+                self.context.parent_timestamp_ms,
+                *self.context.parent_hash.0.first_chunk()?,
+            )
+            .into(),
+            expiry_height: self.get_min_expiry_height(),
+            operation: build_payment(&[(debited.0, from.0, 0, 1)], Some(u64::MAX)),
+        };
+        let hash = transaction.compute_hash(spec.chain_id());
+        let (digest, mut signatures) =
+            (transaction.compute_digest(spec.signing_domain(), &hash, from), Signatures::default());
+        for (signer_index, account) in (0..).zip([from, debited]) {
+            let signature =
+                get_account_key(self.state.get_account(spec, account)?.public_key()).sign(&digest);
+            signatures.insert(KeySignature { signer_index, key_index: 0, signature });
+        }
+        self.transactions = vec![SignedTransaction { transaction, signatures }];
+        self.context.ledger.rules().has(Feature::MultiLegPayments).then_some(())
     }
 
     /// Replaces the transactions by a transfer of the recipient's whole balance with `credit`.

@@ -55,6 +55,8 @@ pub enum Behavior {
     Overdraw,
     /// Produces a chunk with a transfer that its sender did not sign.
     ForgeSignature,
+    /// Produces a chunk with a payment that debits an account whose signature is for another one.
+    ForgeCoSignature,
     /// Produces a chunk that repeats a payment id of the same or the previous chunk.
     RepeatPayment,
     /// Produces a chunk that applies the previous chunk's receipts again.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use basalt_mempool::AdmissionError;
 use basalt_protocol::{Input, RequestId};
-use basalt_types::{Hash, Height, PeerId, SignedTransaction, Transaction};
+use basalt_runtime::TransactionRules;
+use basalt_types::{AccountId, Hash, Height, PeerId, SignedTransaction, Transaction};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -67,11 +68,14 @@ impl Clients {
         self.accepted.clear();
         self.delayed.clear();
         for signed in self.wallets.restart(chain) {
-            let (hash, from) =
-                (signed.transaction.compute_hash(chain.spec.chain_id()), signed.transaction.from);
-            let leaf_index = from.get_leaf_index(chain.spec.shard_count());
+            let hash = signed.transaction.compute_hash(chain.spec.chain_id());
+            let account_count =
+                checker.model.count_accounts(chain.spec.get_shard(signed.transaction.from));
+            let is_opened = |signer: &AccountId| {
+                signer.get_leaf_index(chain.spec.shard_count()) < account_count.into()
+            };
             if checker.model.find_outcome(&hash).is_none()
-                && leaf_index < u64::from(checker.model.count_accounts(chain.spec.get_shard(from)))
+                && signed.transaction.list_signers().iter().all(is_opened)
             {
                 self.delayed.push((signed, None));
             }
@@ -80,7 +84,7 @@ impl Clients {
 }
 
 impl Simulation {
-    /// Signs `transaction` with its sender's key, submits it to `node`, and returns its hash.
+    /// Signs `transaction` with the key of each signer, submits it to `node`, and returns its hash.
     pub fn submit_transaction(&mut self, node: PeerId, transaction: Transaction) -> Hash {
         let hash = transaction.compute_hash(self.chain.spec.chain_id());
         let signed = self.clients.wallets.sign_transaction(&self.checker.model, transaction);

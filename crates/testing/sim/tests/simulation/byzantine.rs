@@ -54,6 +54,7 @@ fn committee_members_ban_the_producer_of_each_invalid_chunk() -> TestResult {
         Behavior::Mint,
         Behavior::Overdraw,
         Behavior::ForgeSignature,
+        Behavior::ForgeCoSignature,
         Behavior::ReplayReceipt,
         Behavior::RepeatPayment,
     ] {

@@ -18,6 +18,7 @@ mod history_operations;
 mod isolation;
 mod last_copy;
 mod late_chunks;
+mod legs;
 mod load;
 mod lying_sources;
 mod mutation;
