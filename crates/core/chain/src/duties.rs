@@ -140,7 +140,8 @@ impl Duties {
         &self.topology.validators
     }
 
-    pub(crate) fn topology(&self) -> &Arc<Topology> {
+    /// The regions of those validators.
+    pub fn topology(&self) -> &Arc<Topology> {
         &self.topology
     }
 

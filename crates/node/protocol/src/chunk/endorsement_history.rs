@@ -8,61 +8,85 @@
 //! slowest. It is silent at once, unless blocks were already incomplete, as they are under overload.
 //!
 //! A validator that withholds only some endorsements looks like a distant one. What shows it is that
-//! certificates are longer than the silent validators explain.
+//! certificates lack more seats than the silent and the absent validators explain.
 //!
 //! This is only a hint for the first recipients of a witness, so a wrong record costs only time.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use basalt_chain::{ChainHead, Committee, Duties, FULL_COMMITTEE_SIZE};
-use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
+use basalt_chain::{ChainHead, FULL_COMMITTEE_SIZE};
+use basalt_types::{Block, Height, IncludedChunk, ValidatorId};
 
-use super::recipients::find_sufficient_size;
+use super::recipients::{compute_spare_factor, find_timely_record};
 
 /// The weight of one certificate in a validator's miss rate.
 const SAMPLE_WEIGHT: f32 = 0.125;
 /// A distant validator is among the fastest members only for the producers of its own region, so it
 /// can miss three of four certificates. Fifteen misses in a row exceed this rate.
 const MAX_MISS_RATE: f32 = 0.86;
-/// The number of certificates whose lengths are kept.
-const LENGTH_SAMPLE_COUNT: usize = 64;
+/// The number of certificates whose spare seats are kept.
+const SPARE_SAMPLE_COUNT: usize = 64;
 /// Faulty producers move this percentile only with 15% of stake, whose crash would cost as much.
-const LENGTH_PERCENTILE: usize = 85;
+const SPARE_PERCENTILE: usize = 85;
+/// Committees get this share of the percentile, so that it falls unless they keep growing beyond it.
+const SPARE_DISCOUNT: f64 = 0.8;
+const MAX_SPARE_FACTOR: f64 = 3.0;
 
 #[derive(Default)]
 pub(crate) struct EndorsementHistory {
     /// Exponential averages, indexed by validator id.
     miss_rates: Vec<f32>,
-    /// The seats of the latest certificates, newest first. A draw without replacement has more than
-    /// any draw of independent seats.
-    seat_counts: VecDeque<u16>,
+    /// The [`compute_spare_factor`] of the latest certificates, newest first.
+    spare_factors: VecDeque<f64>,
     /// The latest block with a timely chunk of every shard.
     complete_height: Height,
 }
 
 impl EndorsementHistory {
-    /// Records the certificates of `block`, whose parent is `parent`.
-    pub fn record_block(&mut self, parent: &ChainHead, block: &Block) {
+    /// Records the certificates of `block`, whose parent is `parent`. A member for which
+    /// `is_reachable` is false was probably sent no witness.
+    pub fn record_block(
+        &mut self,
+        parent: &ChainHead,
+        block: &Block,
+        is_reachable: impl Fn(ValidatorId) -> bool,
+    ) {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
-        let silent = self.list_silent();
-        // A full committee may have members that were sent no witness. Its length would also let
-        // faulty producers make honest ones send every witness to all validators.
+        let (silent, spare_factor) = (self.list_silent(), self.estimate_spare_factor());
+        let record = find_timely_record(parent.validators(), block);
+        // A full committee may have members that were sent no witness.
         let is_drawn = |chunk: &&IncludedChunk| chunk.seat_count != FULL_COMMITTEE_SIZE.seat_count;
         for chunk in block.body.chunks.iter().filter(is_drawn) {
-            self.record_length(chunk.seat_count);
             let (shard, height) = (chunk.header.shard, chunk.header.get_execution_height());
             let Some(duties) = parent.find_duties(height) else { continue };
             let Some(committee) = duties.find_committee(shard, chunk.seat_count) else { continue };
-            let is_first_delay =
-                chunk.header.delay_blocks > 0 && height <= self.complete_height.saturating_add(2);
-            let first_count =
-                is_first_delay.then(|| count_first_members(duties, shard, &committee, &silent));
-            for (index, member) in committee.iter_validators().enumerate() {
+            let mut counted = BTreeSet::new();
+            for (index, id) in committee.iter_validators().enumerate() {
                 let has_signed = chunk.endorsements.signers.contains(index);
-                self.record_member(member, has_signed);
-                if !has_signed && Some(index) < first_count.flatten() {
-                    let miss_rate = &mut self.miss_rates[member.as_index()];
-                    *miss_rate = miss_rate.max(MAX_MISS_RATE.next_up());
+                let is_running = is_reachable(id)
+                    && duties.is_present(id)
+                    && record.is_none_or(|record| record.is_timely(id.as_index()));
+                if has_signed || is_running {
+                    self.record_member(id, has_signed);
+                    counted.extend((has_signed || !silent.contains(&id)).then_some(id));
+                }
+            }
+            let table = duties.get_quorum_table();
+            let prefixes =
+                Vec::from_iter(committee.iter_prefixes(table, |id| counted.contains(&id)));
+            let Some((whole, shorter)) = prefixes.split_last() else { continue };
+            self.record_spare_factor(compute_spare_factor(whole));
+            if chunk.header.delay_blocks > 0
+                && height <= self.complete_height.saturating_add(2)
+                && let Some(first) =
+                    shorter.iter().find(|prefix| compute_spare_factor(prefix) >= spare_factor)
+            {
+                let first = duties.draw_committee(shard, first.size.seat_count);
+                for (index, id) in first.iter_validators().enumerate() {
+                    if counted.contains(&id) && !chunk.endorsements.signers.contains(index) {
+                        let miss_rate = &mut self.miss_rates[id.as_index()];
+                        *miss_rate = miss_rate.max(MAX_MISS_RATE.next_up());
+                    }
                 }
             }
         }
@@ -76,19 +100,18 @@ impl EndorsementHistory {
         *miss_rate += SAMPLE_WEIGHT * (f32::from(!has_signed) - *miss_rate);
     }
 
-    fn record_length(&mut self, seat_count: u16) {
-        self.seat_counts.truncate(LENGTH_SAMPLE_COUNT - 1);
-        self.seat_counts.push_front(seat_count);
+    fn record_spare_factor(&mut self, spare_factor: f64) {
+        self.spare_factors.truncate(SPARE_SAMPLE_COUNT - 1);
+        self.spare_factors.push_front(spare_factor);
     }
 
-    /// Returns a number of seats that has sufficed for most recent chunks. It is a tenth
-    /// below their lengths, so that it falls unless committees keep growing beyond it.
-    pub fn estimate_sufficient_seats(&self) -> u16 {
-        let mut seat_counts = Vec::from(self.seat_counts.clone());
-        seat_counts.resize(LENGTH_SAMPLE_COUNT, 0);
-        seat_counts.sort_unstable();
-        let seat_count = seat_counts[LENGTH_SAMPLE_COUNT * LENGTH_PERCENTILE / 100];
-        seat_count - seat_count / 10
+    /// Returns the multiple of the usual spare seats that has sufficed for most recent chunks.
+    pub fn estimate_spare_factor(&self) -> f64 {
+        let mut factors = Vec::from(self.spare_factors.clone());
+        factors.resize(SPARE_SAMPLE_COUNT, 0.0);
+        factors.sort_unstable_by(f64::total_cmp);
+        let factor = factors[SPARE_SAMPLE_COUNT * SPARE_PERCENTILE / 100];
+        (SPARE_DISCOUNT * factor).clamp(1.0, MAX_SPARE_FACTOR)
     }
 
     pub fn list_silent(&self) -> BTreeSet<ValidatorId> {
@@ -97,31 +120,17 @@ impl EndorsementHistory {
     }
 }
 
-/// Returns how many members of `committee` should have sufficed, unless it is no longer than that.
-fn count_first_members(
-    duties: &Duties,
-    shard: ShardId,
-    committee: &Committee,
-    silent: &BTreeSet<ValidatorId>,
-) -> Option<usize> {
-    let is_counted = |id| duties.is_present(id) && !silent.contains(&id);
-    let size = find_sufficient_size(duties, committee, is_counted)?;
-    (size != committee.size).then(|| duties.draw_committee(shard, size.seat_count).members.len())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn sufficient_seats_follow_the_longest_15_percent_of_certificates() {
-        for (long_count, long_seat_count, expected) in
-            [(9, 200, 54), (10, 200, 180), (10, 9000, 8100)]
-        {
+    fn spare_factor_follows_the_highest_15_percent_of_certificates() {
+        for (high_count, high_factor, expected) in [(9, 2.5, 1.0), (10, 2.5, 2.0), (10, 9.0, 3.0)] {
             let mut history = EndorsementHistory::default();
-            (0..100).for_each(|_| history.record_length(60));
-            (0..long_count).for_each(|_| history.record_length(long_seat_count));
-            assert_eq!(history.estimate_sufficient_seats(), expected, "long_count {long_count}");
+            (0..100).for_each(|_| history.record_spare_factor(1.2));
+            (0..high_count).for_each(|_| history.record_spare_factor(high_factor));
+            assert_eq!(history.estimate_spare_factor(), expected, "high_count {high_count}");
         }
     }
 

@@ -2,6 +2,11 @@
 //!
 //! Load delays all members, so they endorse in close succession. Those that are still missing well
 //! after half of the seats have endorsed count as failed, whatever else they have sent.
+//!
+//! - Probes show that too few recipients are reachable: The recipients are chosen again at once.
+//! - No quorum after 1.5 times the time in which half of the seats endorsed, or 2.5 times while
+//!   endorsements keep arriving: The committee grows by as many seats as probably make up the quorum
+//!   if up to a fifth of them fail, or the second time a third.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,7 +17,8 @@ use basalt_types::{ShardId, ValidatorId};
 use basalt_witness::{ChunkHeight, MAX_GROWTH_COUNT, Recipients};
 
 use super::aggregator::Aggregator;
-use super::recipients::draw_longest_committee;
+use super::recipients::{can_certify, choose_recipients, draw_longest_committee, list_unreachable};
+use crate::context::Context;
 
 /// Recipients get this multiple of the time in which half of the first ones endorsed.
 const TIMEOUT_FACTOR: f64 = 1.5;
@@ -32,7 +38,12 @@ const MIN_FAILURE_SHARE: f64 = 0.1;
 /// does, and a third would make the first growth send the witness to the longest prefix.
 const MAX_FAILURE_SHARES: [f64; MAX_GROWTH_COUNT as usize] = [0.2, 1.0 / 3.0];
 
+/// Load alone delays a certificate to at most this multiple of the time in which half of the seats endorse.
+const MAX_LOAD_SPREAD: f64 = 1.4;
+
 pub(super) struct Growth {
+    /// When the first recipients were sent the witness.
+    started_at: Duration,
     /// All validators that have been sent the witness.
     served: BTreeSet<ValidatorId>,
     /// When the latest of them were sent it.
@@ -41,13 +52,32 @@ pub(super) struct Growth {
     majority_latency: Option<Duration>,
     /// The number of endorsed seats, and when it last changed.
     endorsed: (u16, Duration),
+    /// [`basalt_kernel::Reachability::count_changes`] at the latest check.
+    change_count: Option<u64>,
     pub step_count: u8,
 }
 
 impl Growth {
     pub fn new(recipients: &Recipients, sent_at: Duration) -> Self {
         let served = recipients.members.iter().copied().collect();
-        Self { served, sent_at, majority_latency: None, endorsed: (0, sent_at), step_count: 0 }
+        Self {
+            started_at: sent_at,
+            served,
+            sent_at,
+            majority_latency: None,
+            endorsed: (0, sent_at),
+            change_count: None,
+            step_count: 0,
+        }
+    }
+
+    /// Returns the time from sending to the certificate, without any wait for missing members. That
+    /// wait would be as long for a smaller chunk. It is zero while unknown.
+    pub fn estimate_load_latency(&self, timers: &Timers, is_certified: bool) -> Duration {
+        let certificate_latency = is_certified.then(|| timers.now() - self.started_at);
+        let bound = self.majority_latency.map(|latency| latency.mul_f64(MAX_LOAD_SPREAD));
+        let latency = certificate_latency.into_iter().chain(bound).min();
+        latency.map_or(Duration::ZERO, |latency| latency.max(Duration::from_millis(1)))
     }
 
     /// Returns when the latest recipients count as failed.
@@ -65,7 +95,7 @@ impl Growth {
     /// Replaces `recipients` by further ones and returns true, once those are needed.
     pub fn poll(
         &mut self,
-        timers: &mut Timers,
+        context: &mut Context,
         (height, shard): (&ChunkHeight, ShardId),
         aggregator: &Aggregator,
         recipients: &mut Recipients,
@@ -73,6 +103,22 @@ impl Growth {
         if self.step_count == MAX_GROWTH_COUNT || aggregator.is_aggregating() {
             return false;
         }
+        let (duties, change_count) = (height.duties(), context.peers.reachability.count_changes());
+        if self.change_count.replace(change_count) != Some(change_count) {
+            recipients.unreachable = list_unreachable(context, duties);
+            recipients.uncounted.extend(&recipients.unreachable);
+            let may_endorse = |id| {
+                aggregator.has_endorsed(id)
+                    || (self.served.contains(&id) && !recipients.unreachable.contains(&id))
+            };
+            if !can_certify(duties, &recipients.committee, may_endorse) {
+                let committee = choose_recipients(context, duties, shard).committee;
+                if self.add_members(context.timers.now(), committee, recipients) {
+                    return true;
+                }
+            }
+        }
+        let timers = &mut context.timers;
         let compute_missing_share = || {
             let members = recipients.committee.members.iter();
             let counted =
@@ -87,7 +133,7 @@ impl Growth {
         if endorsed_seats != self.endorsed.0 {
             self.endorsed = (endorsed_seats, timers.now());
             if compute_missing_share() <= 0.5 {
-                self.majority_latency.get_or_insert(timers.now() - self.sent_at);
+                self.majority_latency.get_or_insert(timers.now() - self.started_at);
             }
         }
         if self
@@ -98,7 +144,7 @@ impl Growth {
         }
         let is_new = |id| !self.served.contains(&id) && !recipients.unreachable.contains(&id);
         let committee = choose_grown_committee(
-            height.duties(),
+            duties,
             shard,
             |id| aggregator.has_endorsed(id),
             |id| is_new(id) && !recipients.uncounted.contains(&id),
@@ -106,13 +152,27 @@ impl Growth {
                 .clamp(MIN_FAILURE_SHARE, MAX_FAILURE_SHARES[usize::from(self.step_count)]),
             if self.step_count + 1 == MAX_GROWTH_COUNT { MIN_LAST_MEMBER_COUNT } else { 0.0 },
         );
-        let members = Vec::from_iter(committee.iter_validators().filter(|&id| is_new(id)));
-        if members.is_empty() {
+        let has_grown = self.add_members(timers.now(), committee, recipients);
+        if !has_grown {
             self.step_count = MAX_GROWTH_COUNT;
+        }
+        has_grown
+    }
+
+    /// Replaces `recipients` by the reachable members of `committee` that lack the witness, if any.
+    fn add_members(
+        &mut self,
+        now: Duration,
+        committee: Committee,
+        recipients: &mut Recipients,
+    ) -> bool {
+        let is_new = |id: &_| !self.served.contains(id) && !recipients.unreachable.contains(id);
+        let members = Vec::from_iter(committee.iter_validators().filter(is_new));
+        if members.is_empty() {
             return false;
         }
         self.served.extend(&members);
-        (self.sent_at, self.step_count) = (timers.now(), self.step_count + 1);
+        (self.sent_at, self.step_count) = (now, self.step_count + 1);
         (recipients.committee, recipients.members) = (committee, members);
         true
     }

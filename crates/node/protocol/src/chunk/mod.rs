@@ -19,7 +19,7 @@ mod progress;
 mod recipients;
 mod sent_chunk;
 mod source;
-mod takeover;
+mod turn_probes;
 mod validation;
 
 pub(crate) use endorsement_history::EndorsementHistory;

@@ -126,6 +126,7 @@ impl ChunkPipeline {
                 if height.is_open(shard) && height.duties().may_produce(from, shard) =>
             {
                 let progress = self.progress.entry(shard).or_default();
+                progress.announcer = Some(from);
                 if let Some(chunk) = evidence.filter(|chunk| chunk.header.shard == shard) {
                     progress.handle_evidence(context, height, from, *chunk);
                 }

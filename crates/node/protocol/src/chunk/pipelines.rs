@@ -3,22 +3,16 @@
 use std::collections::BTreeMap;
 use std::{ops::RangeInclusive, time::Duration};
 
-use basalt_kernel::Timers;
-use basalt_types::{Block, Height, IncludedChunk, ShardId, ValidatorId};
-use basalt_witness::list_candidate_relays;
+use basalt_types::{Block, Height, ShardId, ValidatorId};
 
 use super::ChunkSource;
 use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
-use super::planner::{CertificateTime, Observation};
-use super::progress::{Decision, EVIDENCE_TIMEOUT_MS};
-use super::recipients::{choose_recipients, ping_suspects};
-use super::takeover::{ProducerPings, poll_takeover};
+use super::planner::Observation;
+use super::progress::Decision;
+use super::turn_probes::{TurnProbes, should_take_over};
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
-
-/// Keeps a node that applies many blocks at once from pinging for each of them.
-const MIN_PING_INTERVAL_MS: u32 = 400;
 
 /// What the senders of certificates need to know of the block that is being decided.
 pub(crate) struct ProposalState {
@@ -32,8 +26,7 @@ pub(crate) struct ChunkPipelines {
     /// Those of earlier heights, oldest first.
     late: Vec<ChunkPipeline>,
     writer: EndorsementWriter,
-    next_ping_time: Duration,
-    producer_pings: ProducerPings,
+    probes: TurnProbes,
 }
 
 impl ChunkPipelines {
@@ -42,8 +35,7 @@ impl ChunkPipelines {
             current: ChunkPipeline::new(context),
             late: Vec::new(),
             writer: EndorsementWriter::default(),
-            next_ping_time: Duration::ZERO,
-            producer_pings: ProducerPings::default(),
+            probes: TurnProbes::default(),
         }
     }
 
@@ -101,14 +93,11 @@ impl ChunkPipelines {
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
         proposal: &ProposalState,
     ) {
-        self.producer_pings.poll(context, sources.keys().copied());
+        self.probes.poll(context, sources);
         let Self { current, late, .. } = self;
         for (&shard, source) in sources.iter_mut() {
-            let duties = current.height.duties();
-            if duties.find_backup_producer(shard) == context.chain.validator_id()
-                && !duties.is_switch_height()
-                && !current.producers.contains_key(&shard)
-                && poll_takeover(context, duties.get_chunk_producer(shard))
+            if !current.producers.contains_key(&shard)
+                && should_take_over(context, current.height.duties(), shard)
             {
                 current.add_producer(context, shard);
             }
@@ -138,97 +127,24 @@ impl ChunkPipelines {
         let proposal_delay =
             proposal_received_at.map(|time| time.saturating_sub(self.current.height.start));
         for (&shard, source) in sources.iter_mut() {
-            let certificate_time = block
-                .body
-                .find_chunk(shard)
-                .and_then(|chunk| self.measure_certificate(chunk, proposal_received_at));
             let heads = [&*self.current.height.parent, &context.chain.head];
-            let mut observation =
-                Observation::new(heads, shard, block, proposal_delay, certificate_time);
+            let mut observation = Observation::new(heads, shard, block);
+            observation.proposal_delay = proposal_delay;
+            observation.reported_latency = block.body.find_chunk(shard).and_then(|chunk| {
+                let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
+                pipeline.progress.get(&shard)?.find_latency(chunk.compute_endorsed_hash())
+            });
             let deadline = self.current.height.get_deadline();
             observation.has_timely_certificate = (self.iter_pipelines())
                 .filter_map(|pipeline| pipeline.progress.get(&shard)?.get_certificate_time())
                 .any(|received_at| received_at < deadline);
-            observation.replacement_wait = block
-                .body
-                .find_chunk(shard)
-                .and_then(|chunk| self.find_replacement_wait(&context.timers, chunk));
             source.planner().observe_block(context, observation);
         }
         self.late.push(std::mem::replace(&mut self.current, ChunkPipeline::new(context)));
         self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));
         let chain = &context.chain;
         self.late.retain(|late| chain.spec.iter_shards().any(|shard| late.height.is_open(shard)));
-        self.send_pings(context, sources);
-    }
-
-    /// Returns how long the producer of `chunk` waited at least, if `chunk` replaces an announced one
-    /// that missed its own deadline.
-    fn find_replacement_wait(&self, timers: &Timers, chunk: &IncludedChunk) -> Option<Duration> {
-        let own_height = chunk.header.get_execution_height();
-        let earlier = self.late.iter().filter(|late| late.height.height() < own_height);
-        let waits = earlier.filter_map(|ChunkPipeline { height, progress, .. }| {
-            let progress = progress.get(&chunk.header.shard)?;
-            let is_late =
-                progress.get_certificate_time().is_none_or(|time| time > height.get_deadline());
-            is_late.then(|| EVIDENCE_TIMEOUT_MS * u32::from(height.height().next() == own_height))
-        });
-        waits.max().map(|wait_ms| timers.scale_ms(wait_ms))
-    }
-
-    /// Returns when this node had the certificate of `chunk`, from its producer or in the proposal.
-    fn measure_certificate(
-        &mut self,
-        chunk: &IncludedChunk,
-        proposal_received_at: Option<Duration>,
-    ) -> Option<CertificateTime> {
-        let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
-        let progress = pipeline.progress.get(&chunk.header.shard);
-        let [first_third_at, received_at] = progress
-            .map(|progress| progress.find_arrival_times(chunk.compute_endorsed_hash()))
-            .unwrap_or_default();
-        let earliest = received_at.into_iter().chain(proposal_received_at).min()?;
-        Some(CertificateTime {
-            height_start: pipeline.height.start,
-            received_at: earliest,
-            first_third_at,
-        })
-    }
-
-    /// Pings the suspects one height before this node's turn, so that the pings can time out,
-    /// and again at its turn, so that those that have returned since get the witness.
-    fn send_pings(
-        &mut self,
-        context: &mut Context,
-        sources: &mut BTreeMap<ShardId, impl ChunkSource>,
-    ) {
-        self.producer_pings.observe_head(context);
-        let (head, own_id) = (context.chain.head.clone(), context.chain.validator_id());
-        if own_id.is_none() {
-            return;
-        }
-        let is_due = context.timers.has_passed(self.next_ping_time);
-        for (&shard, source) in sources {
-            let [duties, following] = [head.duties(), head.following_duties()];
-            let producer = duties.get_chunk_producer(shard);
-            let may_take_over = duties.find_backup_producer(shard) == own_id
-                && context.peers.pings.has_pending_ping(producer);
-            let has_turn = Some(producer) == own_id || may_take_over;
-            if is_due && (has_turn || Some(following.get_chunk_producer(shard)) == own_id) {
-                self.next_ping_time = context.timers.compute_deadline(MIN_PING_INTERVAL_MS);
-                ping_suspects(context, if has_turn { duties } else { following }, shard);
-            }
-            if has_turn && !context.timers.has_passed(self.current.height.start) {
-                let members = choose_recipients(context, shard).members;
-                let payload_bytes = source.planner().plan().expected_bytes;
-                let (config, height) =
-                    (context.chain.config.get_dissemination(), &self.current.height);
-                let turn = (shard, context.chain.identity().id);
-                for relay in list_candidate_relays(&config, height, turn, payload_bytes, &members) {
-                    context.send_ping(relay);
-                }
-            }
-        }
+        self.probes.observe_head(context);
     }
 }
 

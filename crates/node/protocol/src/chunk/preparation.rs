@@ -125,7 +125,8 @@ pub(super) fn start_build(
     budget_divisor: usize,
 ) {
     context.report_step_at(height.height(), crate::HeightStep::ChunkClosed);
-    let (recipients, mut plan) = (choose_recipients(context, shard), source.planner().plan());
+    let (recipients, mut plan) =
+        (choose_recipients(context, height.duties(), shard), source.planner().plan());
     let identity = context.chain.identity().clone();
     let is_backup = height.duties().get_chunk_producer(shard) != identity.id;
     let allowance = RelayAllowance::new(height, shard, is_backup, recipients.members.len());

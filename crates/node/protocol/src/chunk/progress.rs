@@ -10,6 +10,8 @@
 //! | Verified endorsements of a third of a committee | Builds nothing | Builds [`CERTIFICATE_TIMEOUT_MS`] into its height |
 //! | A verified certificate | Offers it to the proposers | The same |
 //!
+//! Only a certificate counts once the producer is silent, because nobody else can grow its committee.
+//!
 //! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
 //! that the next producer never saw would hold the shard two blocks longer. Under load it still can.
 //!
@@ -31,7 +33,7 @@ use super::ChunkJobResult;
 use crate::context::Context;
 
 /// How long after the start of its height a producer waits for the endorsements of its predecessor.
-pub(super) const EVIDENCE_TIMEOUT_MS: u32 = 250;
+const EVIDENCE_TIMEOUT_MS: u32 = 250;
 /// How long the producer after that waits for the certificate of a chunk that has such endorsements.
 const CERTIFICATE_TIMEOUT_MS: u32 = 150;
 /// Endorsements of the seats of a committee divided by this show that its chunk progresses.
@@ -58,15 +60,16 @@ struct Evidence {
     is_verified: bool,
 }
 
-/// The chunk hash and the arrival time of the first partial aggregate, and of the certificate.
-type Arrivals = [Option<(Hash, Duration)>; 2];
-
 /// Exists once a producer of the height has announced a chunk.
 #[derive(Default)]
 pub(super) struct Progress {
+    /// The latest producer that has sent anything.
+    pub announcer: Option<ValidatorId>,
     evidence: Option<Evidence>,
-    /// Those of the producer, and those of its backup, which could otherwise falsify the producer's.
-    arrivals: [Arrivals; 2],
+    /// The chunk hash and the load latency that the producer has reported, and the same of its backup.
+    latencies: [Option<(Hash, Duration)>; 2],
+    /// When the first certificate arrived.
+    certified_at: Option<Duration>,
 }
 
 impl Progress {
@@ -91,10 +94,10 @@ impl Progress {
         }
         let chunk_hash = chunk.header.compute_hash();
         let is_backup = sender != height.duties().get_chunk_producer(chunk.header.shard);
-        let arrivals = &mut self.arrivals[usize::from(is_backup)];
-        if arrivals[1].is_none() {
-            arrivals[usize::from(is_certificate)].get_or_insert((chunk_hash, context.timers.now()));
-        }
+        let latency = Duration::from_millis(chunk.certified_after_ms.into());
+        self.latencies[usize::from(is_backup)] =
+            (!latency.is_zero()).then_some((chunk_hash, latency));
+        self.certified_at = self.certified_at.or(is_certificate.then(|| context.timers.now()));
         if self.evidence.as_ref().is_some_and(|known| known.is_certificate >= is_certificate) {
             return;
         }
@@ -107,19 +110,15 @@ impl Progress {
         self.evidence = Some(Evidence { chunk, sender, is_certificate, claim, is_verified: false });
     }
 
-    /// Returns when a partial aggregate and when a certificate arrived for the finalized chunk with
-    /// `endorsed_hash`. A producer that sends false ones achieves no more than with a small chunk.
-    pub fn find_arrival_times(&self, endorsed_hash: Hash) -> [Option<Duration>; 2] {
-        let find_time = |arrival: Option<(Hash, Duration)>| {
-            arrival.filter(|(hash, _)| *hash == endorsed_hash).map(|(_, time)| time)
-        };
-        let mut times = self.arrivals.into_iter().map(|arrivals| arrivals.map(find_time));
-        times.find(|times| times.iter().any(Option::is_some)).unwrap_or_default()
+    /// Returns the load latency that was reported for the finalized chunk with `endorsed_hash`.
+    pub fn find_latency(&self, endorsed_hash: Hash) -> Option<Duration> {
+        let mut reports = self.latencies.into_iter().flatten();
+        reports.find_map(|(hash, latency)| (hash == endorsed_hash).then_some(latency))
     }
 
     /// Returns when a certificate arrived. A false one achieves no more than a small chunk.
     pub fn get_certificate_time(&self) -> Option<Duration> {
-        self.arrivals.iter().filter_map(|[_, certificate]| certificate.map(|(_, time)| time)).min()
+        self.certified_at
     }
 
     /// Decides for the producer of the current height. This chunk is of the earlier `height`.
@@ -129,6 +128,11 @@ impl Progress {
         height: &ChunkHeight,
         shard: ShardId,
     ) -> Decision {
+        if self.certified_at.is_none()
+            && self.announcer.is_some_and(|id| context.peers.reachability.is_silent(id))
+        {
+            return Decision::Build;
+        }
         let is_predecessor = height.height().next() == context.chain.height();
         if !is_predecessor && !context.chain.is_loaded() {
             return Decision::Compete;

@@ -117,7 +117,7 @@ impl SentChunk {
             return self.report_progress(context, height, Reported::Certificate, Some(certificate));
         }
         let recipients = &mut self.setup.recipients;
-        if self.growth.poll(&mut context.timers, (height, self.shard), aggregator, recipients) {
+        if self.growth.poll(context, (height, self.shard), aggregator, recipients) {
             let (shard, member_count) = (self.shard, recipients.members.len());
             context.outbox.report_event(Event::CommitteeGrown { shard, member_count });
             self.setup.start_growth(context, height, self.witness.clone(), self.growth.step_count);
@@ -171,7 +171,11 @@ impl SentChunk {
         if self.reported < step {
             self.reported = step;
             let replicas = context.chain.head.placement().get_replicas(self.shard).to_vec();
-            let evidence = evidence.cloned().map(Box::new);
+            let latency =
+                self.growth.estimate_load_latency(&context.timers, step == Reported::Certificate);
+            let certified_after_ms = latency.as_millis().try_into().unwrap_or(u16::MAX);
+            let evidence =
+                evidence.map(|chunk| IncludedChunk { certified_after_ms, ..chunk.clone() }.into());
             context.send_chunk_message(
                 height,
                 replicas,

@@ -83,7 +83,7 @@ impl Default for ProtocolConfig {
             retention_start_height: 0,
             snapshot_interval_blocks: NonZeroU64::new(256).expect("256 is not zero"),
             archive: false,
-            max_chunk_bytes: 4 << 20,
+            max_chunk_bytes: 8 << 20,
             max_lead_ms: 500,
             same_block_credits: None,
             min_pipelined_bytes: None,

@@ -73,7 +73,6 @@ impl HeightContext {
 
     pub(crate) fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
         if head.height() == self.height() {
-            self.endorsement_history.record_block(&self.head, &finalized.block);
             if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
                 self.recent_blocks.pop_front();
             }

@@ -63,6 +63,14 @@ impl Context {
     }
 
     pub fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {
+        if head.height() == self.chain.height() {
+            let is_reachable = |id| self.peers.reachability.is_timely(id);
+            self.chain.endorsement_history.record_block(
+                &self.chain.head,
+                &finalized.block,
+                is_reachable,
+            );
+        }
         self.chain.advance_head(finalized, head);
         self.outbox.set_height(self.chain.height());
         self.peers.pings.add_validators(self.chain.head.following_duties().validators());

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
+use basalt_chain::Duties;
 use basalt_types::{Bitmap, Hash, HashDomain, ShardId, Signature, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -86,7 +87,7 @@ impl PartRoles {
 }
 
 pub(super) fn get_region(height: &ChunkHeight, validator: ValidatorId) -> u16 {
-    height.parent.topology().get_region_index(validator) as u16
+    height.duties().topology().get_region_index(validator) as u16
 }
 
 /// Returns `members`, in their order, by the index of the region whose relays serve them.
@@ -95,13 +96,22 @@ pub(super) fn group_by_region(
     producer: ValidatorId,
     members: &[ValidatorId],
 ) -> BTreeMap<u16, Vec<ValidatorId>> {
+    group_members(height.duties(), producer, members)
+}
+
+fn group_members(
+    duties: &Duties,
+    producer: ValidatorId,
+    members: &[ValidatorId],
+) -> BTreeMap<u16, Vec<ValidatorId>> {
+    let get_index = |validator| duties.topology().get_region_index(validator) as u16;
     let mut regions: BTreeMap<u16, Vec<ValidatorId>> = BTreeMap::new();
     for &member in members {
-        regions.entry(get_region(height, member)).or_default().push(member);
+        regions.entry(get_index(member)).or_default().push(member);
     }
     let small_regions = regions.extract_if(.., |_, members| members.len() < MIN_REGION_MEMBERS);
     for (_, members) in Vec::from_iter(small_regions) {
-        regions.entry(get_region(height, producer)).or_default().extend(members);
+        regions.entry(get_index(producer)).or_default().extend(members);
     }
     regions
 }
@@ -129,7 +139,7 @@ pub fn choose_layout(
 /// before it needs them.
 pub fn list_candidate_relays(
     config: &DisseminationConfig,
-    height: &ChunkHeight,
+    duties: &Duties,
     (shard, producer): (ShardId, ValidatorId),
     payload_bytes: usize,
     members: &[ValidatorId],
@@ -139,11 +149,9 @@ pub fn list_candidate_relays(
         return relays;
     }
     let part_count = choose_layout(config, payload_bytes, members.len()).count_parts();
-    for region_index in group_by_region(height, producer, members).into_keys() {
+    for region_index in group_members(duties, producer, members).into_keys() {
         let indexes = 0..part_count.min(MAX_PINGED_RELAYS_PER_REGION) as u16;
-        relays.extend(
-            indexes.map(|index| height.duties().get_relay(shard, region_index.into(), index)),
-        );
+        relays.extend(indexes.map(|index| duties.get_relay(shard, region_index.into(), index)));
     }
     relays.remove(&producer);
     relays

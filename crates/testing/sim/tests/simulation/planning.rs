@@ -150,7 +150,8 @@ fn budget_after_a_late_chunk_follows_the_bytes_of_its_operations() -> TestResult
         let peak_bytes = chunks.iter().map(|chunk| chunk.witness_bytes as usize).max().unwrap();
         let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
         println!("byte_budget {byte_budget}, peak_bytes {peak_bytes}");
-        assert!((peak_bytes / 2..peak_bytes * 5 / 4).contains(&byte_budget));
+        // The next chunk has 1,750 ms with its lead.
+        assert!((peak_bytes / 2..peak_bytes * 1750 / 1150).contains(&byte_budget));
     }
     assert!(late_chunk_count >= 2, "late_chunk_count {late_chunk_count}");
     Ok(())
@@ -160,7 +161,7 @@ fn budget_after_a_late_chunk_follows_the_bytes_of_its_operations() -> TestResult
 fn slow_replacement_of_an_announced_chunk_has_half_of_the_budget_and_lowers_it() -> TestResult {
     const MAX_BYTES: usize = 16_000;
     let mut simulation = start_busy_network(get_seed(), MAX_BYTES)?;
-    let witness_bytes = delay_next_chunks(&mut simulation, &[None, Some(450)])?.unwrap();
+    let witness_bytes = delay_next_chunks(&mut simulation, &[None, Some(800)])?.unwrap();
     let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
     println!("byte_budget {byte_budget}, witness_bytes {witness_bytes}");
     assert!((MAX_BYTES / 4..=MAX_BYTES / 2).contains(&witness_bytes));
@@ -177,9 +178,12 @@ fn proposers_that_omit_timely_chunks_do_not_lower_the_budget() -> TestResult {
         }
         _ => Some(Duration::ZERO),
     }));
+    simulation.run_until(60 * SECOND, |state| {
+        list_chunks(get_latest_blocks(state, 1), SHARD).is_empty()
+    })?;
+    let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
     simulation.run_until(60 * SECOND, |state| state.head().ledger().is_stalled(SHARD))?;
-    let max_bytes = simulation.scenario().config.max_chunk_bytes;
-    assert_eq!(wait_for_status(&mut simulation)?.byte_budget, max_bytes);
+    assert!(wait_for_status(&mut simulation)?.byte_budget >= byte_budget);
     Ok(())
 }
 

@@ -56,8 +56,8 @@ fn producers_avoid_a_relay_as_soon_as_it_misses_a_ping() -> TestResult {
     const SILENT_RELAY: PeerId = PeerId(0);
     let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 100, 8) };
     scenario.stakes[0] = 20_000;
-    for (route_by_round_trip, expected) in [(false, true), (true, false)] {
-        let relays = list_first_relays(scenario.clone(), route_by_round_trip, Some(SILENT_RELAY))?;
+    for (silent_relay, expected) in [(None, true), (Some(SILENT_RELAY), false)] {
+        let relays = list_first_relays(scenario.clone(), true, silent_relay)?;
         assert_eq!(relays.iter().any(|&(_, relay)| relay == SILENT_RELAY), expected);
     }
     Ok(())

@@ -3,10 +3,11 @@
 use super::*;
 use crate::Now;
 
-/// With the default configuration, a chunk has between 109 and 13,981 operations of the initial size.
-const MAX_OPERATIONS: usize = 13_981;
+/// With the default configuration, a chunk has between 109 and 27,962 operations of the initial size.
+const MAX_OPERATIONS: usize = 27_962;
 const MIN_OPERATIONS: usize = 109;
-const HEIGHT_START: Duration = Duration::from_secs(10);
+/// A chunk that leaves its budget unused counts as at least this many operations.
+const SMALL_OPERATIONS: usize = 874;
 
 struct TestPlanner {
     planner: Planner,
@@ -14,17 +15,12 @@ struct TestPlanner {
     idle_ms: u64,
 }
 
-/// Returns a block in which every shard has a timely chunk of `size`, certified after `delay_ms`.
-fn build_block(size: usize, delay_ms: u64) -> Observation {
-    let received_at = HEIGHT_START + Duration::from_millis(delay_ms);
+/// Returns a block in which every shard has a timely chunk of `size`, with a load latency of `latency_ms`.
+fn build_block(size: usize, latency_ms: u64) -> Observation {
     Observation {
         operation_count: Some(size),
         mean_operation_count: size,
-        certificate_time: Some(CertificateTime {
-            height_start: HEIGHT_START,
-            received_at,
-            first_third_at: None,
-        }),
+        reported_latency: Some(Duration::from_millis(latency_ms)),
         ..Observation::default()
     }
 }
@@ -34,7 +30,7 @@ fn build_omission(age_blocks: u64) -> Observation {
 }
 
 fn build_proposal(delay_ms: u64) -> Observation {
-    Observation { proposal_delay: Some(Duration::from_millis(delay_ms)), ..build_block(10, 0) }
+    Observation { proposal_delay: Some(Duration::from_millis(delay_ms)), ..build_block(10, 1) }
 }
 
 impl TestPlanner {
@@ -69,12 +65,11 @@ impl TestPlanner {
     /// bytes. Requires sizes within a tenth of the capacity, except for the first `settling_count`.
     #[track_caller]
     fn check_convergence(&mut self, fixed_ms: usize, bytes_per_ms: usize, settling_count: usize) {
-        let target_ms = f64::from(CERTIFICATE_TARGET_MS) / MIN_LOAD_SPREAD;
-        let capacity = (target_ms as usize - fixed_ms) * bytes_per_ms;
+        let capacity = (CERTIFICATE_TARGET_MS as usize - fixed_ms) * bytes_per_ms;
         let send_chunk = |_| {
             // The relay allowance limits the first chunk, and the growth of later ones.
-            let latest_size = self.planner.recent_sizes.front().copied();
-            let max_size = latest_size.map_or(1400, |size| 4 * size);
+            let latest_size = self.planner.budget.get_latest_size();
+            let max_size = 1400.max(4 * latest_size);
             let size = max_size.min(self.planner.plan().byte_budget / 300);
             let delay_ms = (fixed_ms + size * 300 / bytes_per_ms) as u64;
             let age_blocks = (delay_ms + 400) / 1000;
@@ -98,105 +93,74 @@ impl TestPlanner {
 }
 
 #[test]
-fn budget_starts_at_the_maximum_and_stays_there_until_a_chunk_misses_its_target() {
-    assert_eq!(TestPlanner::new().planner.plan().byte_budget, 4 << 20);
-    TestPlanner::new().check_budgets(&[(build_block(1000, 1000), MAX_OPERATIONS)]);
-}
-
-#[test]
-fn late_certificate_lowers_the_budget_in_proportion_but_by_a_bounded_factor() {
-    TestPlanner::new()
-        .check_budgets(&[(build_block(1000, 1250), 800), (build_block(800, 2500), 560)]);
-}
-
-#[test]
-fn late_certificate_of_a_small_chunk_lowers_the_budget_from_the_largest_recent_one() {
-    TestPlanner::new()
-        .check_budgets(&[(build_block(1000, 300), MAX_OPERATIONS), (build_block(0, 2500), 700)]);
-}
-
-#[test]
-fn late_certificates_of_an_idle_shard_do_not_lower_the_budget() {
-    TestPlanner::new().check_budgets(&[(build_block(MIN_OPERATIONS, 2500), MAX_OPERATIONS)]);
-}
-
-#[test]
-fn early_certificate_raises_the_budget_in_proportion_but_by_a_bounded_factor() {
+fn budget_starts_at_the_maximum_and_then_is_the_size_that_would_meet_the_target() {
+    assert_eq!(TestPlanner::new().planner.plan().byte_budget, 8 << 20);
     TestPlanner::new().check_budgets(&[
-        (build_block(1000, 1250), 800),
-        (build_block(800, 909), 880),
-        (build_block(880, 0), 1100),
+        (build_block(2000, 500), 5000),
+        (build_block(5000, 1000), 6250),
+        (build_block(6250, 1562), 5002),
+        (build_block(5000, 10), MAX_OPERATIONS),
     ]);
 }
 
 #[test]
-fn budget_of_a_hot_shard_rises_until_a_chunk_misses_its_second_block() {
-    let build_hot_block = |size, age_blocks| Observation {
-        mean_operation_count: 100,
-        age_blocks,
-        ..build_block(size, 1250)
-    };
-    let replacement_wait = Some(Duration::ZERO);
-    for last_step in [
-        (build_hot_block(1000, 1), 1250),
-        (build_hot_block(1000, 2), 800),
-        (Observation { replacement_wait, ..build_hot_block(1000, 1) }, 700),
-        (Observation { is_network_fast: true, ..build_hot_block(1000, 1) }, 700),
-        (Observation { mean_operation_count: 334, ..build_hot_block(1000, 1) }, 800),
-    ] {
-        TestPlanner::new().check_budgets(&[
-            (build_block(1000, 1250), 800),
-            (build_hot_block(800, 1), 1000),
-            last_step,
-        ]);
-    }
+fn idle_shard_has_room_for_a_step_even_after_a_late_chunk() {
+    TestPlanner::new().check_budgets(&[
+        (build_block(0, 1250), SMALL_OPERATIONS),
+        (build_block(0, 250), 5 * SMALL_OPERATIONS - 1),
+    ]);
+}
+
+#[test]
+fn one_chunk_lowers_the_budget_by_a_bounded_factor_from_the_largest_recent_one() {
+    TestPlanner::new().check_budgets(&[
+        (build_block(4000, 1000), 5000),
+        (build_block(0, 60_000), 2800),
+        (build_block(2800, 500), 7000),
+    ]);
+}
+
+#[test]
+fn budget_rises_slowly_or_to_a_recent_size_while_other_shards_miss_blocks() {
+    let build_loaded = |size| Observation { is_loaded: true, ..build_block(size, 125) };
+    TestPlanner::new().check_budgets(&[
+        (build_block(4000, 5000), 2800),
+        (build_loaded(2800), 4000),
+        (build_loaded(4000), 5000),
+    ]);
+}
+
+#[test]
+fn chunk_without_a_report_doubles_the_budget_only_if_it_is_timely() {
+    let build_unreported =
+        |age_blocks| Observation { reported_latency: None, age_blocks, ..build_block(2000, 0) };
+    TestPlanner::new().check_budgets(&[(build_unreported(0), 4000), (build_unreported(1), 2000)]);
 }
 
 #[test]
 fn budget_halves_while_no_block_includes_a_chunk_and_recovers_quickly() {
     TestPlanner::new().check_budgets(&[
-        (build_block(1000, 300), MAX_OPERATIONS),
-        (build_omission(2), MAX_OPERATIONS),
+        (build_block(1000, 250), 5000),
+        (build_omission(2), 5000),
         (build_omission(3), 1000),
         (build_omission(4), 500),
         (build_omission(5), 250),
         (build_omission(6), 125),
         (build_omission(7), MIN_OPERATIONS),
-        (build_block(109, 100), 437),
-        (build_block(437, 500), 874),
+        (build_block(MIN_OPERATIONS, 125), 1092),
     ]);
 }
 
 #[test]
 fn omission_of_a_timely_certificate_does_not_lower_the_budget() {
     let omission = Observation { has_timely_certificate: true, ..build_omission(3) };
-    TestPlanner::new()
-        .check_budgets(&[(build_block(1000, 300), MAX_OPERATIONS), (omission, MAX_OPERATIONS)]);
+    TestPlanner::new().check_budgets(&[(build_block(1000, 250), 5000), (omission, 5000)]);
 }
 
 #[test]
-fn decrease_during_a_backoff_starts_from_its_limit() {
-    let replacement =
-        Observation { replacement_wait: Some(Duration::ZERO), ..build_block(400, 1000) };
-    for last_step in [(build_block(500, 1250), 400), (replacement, 350)] {
-        TestPlanner::new().check_budgets(&[
-            (build_block(1000, 300), MAX_OPERATIONS),
-            (build_omission(3), 1000),
-            (build_omission(4), 500),
-            last_step,
-        ]);
-    }
-}
-
-#[test]
-fn ratio_includes_the_lead_with_which_the_chunk_was_sent() {
-    // Only the newer of the two heights has a lead, of 500 ms.
-    for (age_blocks, expected) in [(0, 875), (1, 833)] {
-        TestPlanner::with_idle_time().check_budgets(&[
-            (Observation { has_late_chunk: true, ..build_block(10, 0) }, MAX_OPERATIONS),
-            (Observation { age_blocks, ..build_block(1000, 1200) }, expected),
-        ]);
-    }
+fn ratio_includes_the_lead_of_the_next_chunk() {
+    let block = Observation { has_late_chunk: true, ..build_block(1000, 1000) };
+    TestPlanner::with_idle_time().check_budgets(&[(block, 1750)]);
 }
 
 #[test]
@@ -221,7 +185,7 @@ fn own_chunk_converts_the_budget_to_bytes() {
     let mut test = TestPlanner::new();
     test.planner.record_own_chunk(MIN_SAMPLE_OPERATIONS, 100 * MIN_SAMPLE_OPERATIONS);
     test.planner.record_own_chunk(1, 5000);
-    assert_eq!(test.observe_block(build_block(1000, 2500)).byte_budget, 70_000);
+    assert_eq!(test.observe_block(build_block(5000, 2500)).byte_budget, 350_000);
 }
 
 /// Returns the bytes of an operation after chunks for which blocks report each of `operation_sizes`.
@@ -257,92 +221,15 @@ fn one_false_reported_size_selects_one_of_the_true_ones() {
 }
 
 #[test]
-fn budget_returns_to_the_usual_size_at_once_when_chunks_are_early_again() {
-    let mut steps = vec![(build_block(1000, 300), MAX_OPERATIONS); 8];
-    steps.extend(
-        [(1000, 700), (700, 490), (490, 343)]
-            .map(|(size, budget)| (build_block(size, 2500), budget)),
-    );
-    steps.push((build_block(343, 100), 1000));
-    TestPlanner::new().check_budgets(&steps);
-}
-
-#[test]
-fn replacement_lowers_the_budget_only_if_a_whole_chunk_would_have_been_late_and_only_briefly() {
-    let build_replacement = |delay_ms| Observation {
-        replacement_wait: Some(Duration::from_millis(250)),
-        ..build_block(500, delay_ms)
-    };
-    TestPlanner::new().check_budgets(&[
-        (build_replacement(750), MAX_OPERATIONS),
-        (build_replacement(875), 800),
-        (build_replacement(1250), 560),
-        (build_block(560, 500), 1120),
-    ]);
-}
-
-#[test]
-fn replacement_has_a_lead_only_if_its_producer_did_not_wait() {
-    for (wait_ms, delay_ms, expected) in [(0, 500, 778), (250, 875, 800)] {
-        let replacement_wait = Some(Duration::from_millis(wait_ms));
-        TestPlanner::with_idle_time().check_budgets(&[
-            (Observation { has_late_chunk: true, ..build_block(10, 0) }, MAX_OPERATIONS),
-            (Observation { replacement_wait, ..build_block(500, delay_ms) }, expected),
-        ]);
-    }
-}
-
-#[test]
-fn replacement_raises_a_backoff_limit_by_half_of_its_ratio() {
-    let replacement =
-        Observation { replacement_wait: Some(Duration::ZERO), ..build_block(500, 250) };
-    TestPlanner::new().check_budgets(&[
-        (build_block(1000, 300), MAX_OPERATIONS),
-        (build_omission(3), 1000),
-        (replacement, 2000),
-    ]);
-}
-
-#[test]
 fn only_late_shard_of_a_fast_network_returns_to_the_one_block_cycle_until_another_is_late() {
     let build_fast_block =
         |size, delay_ms| Observation { is_network_fast: true, ..build_block(size, delay_ms) };
     TestPlanner::new().check_budgets(&[
-        (build_fast_block(1000, 550), MAX_OPERATIONS),
+        (build_fast_block(1000, 500), 2500),
         (Observation { age_blocks: 1, ..build_fast_block(1000, 700) }, 700),
         (build_fast_block(700, 525), 560),
-        (build_block(560, 525), 1000),
+        (build_block(560, 500), 1400),
     ]);
-}
-
-#[test]
-fn late_chunk_within_the_target_limits_an_unused_budget_to_its_ratio() {
-    let late = Observation { age_blocks: 1, ..build_block(1000, 800) };
-    TestPlanner::new().check_budgets(&[(late, 1250)]);
-}
-
-#[test]
-fn unused_budget_rises_slowly() {
-    TestPlanner::new().check_budgets(&[
-        (build_block(1000, 2500), 700),
-        (build_block(100, 500), 714),
-        (build_block(0, 0), 728),
-    ]);
-}
-
-#[test]
-fn certificate_long_after_the_first_third_does_not_lower_the_budget() {
-    let build_grown_block = |third_ms| {
-        let (mut block, third_at) =
-            (build_block(1000, 2500), HEIGHT_START + Duration::from_millis(third_ms));
-        block.certificate_time.as_mut().unwrap().first_third_at = Some(third_at);
-        block
-    };
-    TestPlanner::new()
-        .check_budgets(&[(build_grown_block(781), MAX_OPERATIONS), (build_grown_block(977), 800)]);
-    let short_cycle =
-        Observation { is_network_fast: true, age_blocks: 1, ..build_grown_block(250) };
-    TestPlanner::new().check_budgets(&[(short_cycle, 1050)]);
 }
 
 #[test]
@@ -365,6 +252,19 @@ fn late_chunk_of_any_shard_gives_the_whole_lead_which_then_decays() {
 }
 
 #[test]
+fn lead_rises_before_certificates_are_late() {
+    let build_slow = |delay_ms| Observation {
+        last_certificate_delay: Duration::from_millis(delay_ms),
+        ..build_proposal(delay_ms + 50)
+    };
+    TestPlanner::with_idle_time().check_leads(&[
+        (build_slow(300), 200),
+        (build_slow(450), 350),
+        (build_slow(300), 350),
+    ]);
+}
+
+#[test]
 fn omitted_shard_takes_the_whole_lead() {
     TestPlanner::with_idle_time().check_leads(&[(build_omission(1), 500), (build_proposal(0), 0)]);
 }
@@ -379,7 +279,7 @@ fn hot_shard_takes_the_lead_that_its_certificates_need() {
 
 #[test]
 fn hot_lead_is_between_the_common_lead_and_the_maximum() {
-    for (delay_ms, has_late_chunk) in [(0, true), (2000, false)] {
+    for (delay_ms, has_late_chunk) in [(1, true), (2000, false)] {
         let block =
             Observation { mean_operation_count: 0, has_late_chunk, ..build_block(100, delay_ms) };
         TestPlanner::with_idle_time().check_leads(&[(block, 500)]);
@@ -393,9 +293,9 @@ fn few_operations_in_an_idle_network_are_not_hot() {
 }
 
 #[test]
-fn lead_leaves_time_to_apply_the_parent_chunk_and_to_build() {
-    let block = Observation { has_late_chunk: true, ..build_block(3332, 0) };
-    TestPlanner { idle_ms: 300, ..TestPlanner::new() }.check_leads(&[(block, 220)]);
+fn lead_does_not_start_before_the_parent_is_final() {
+    let block = Observation { has_late_chunk: true, ..build_block(3332, 1) };
+    TestPlanner { idle_ms: 300, ..TestPlanner::new() }.check_leads(&[(block, 300)]);
 }
 
 #[test]

@@ -1,0 +1,98 @@
+//! The probes with which a replica prepares its turn as a producer or as a backup.
+//!
+//! A chunk that starts only after a failure has shown in an earlier chunk would miss its block too.
+//! During the previous height, a producer therefore probes its committee and pings its relays, and
+//! a backup probes the producer. A false takeover costs the work of one chunk: a proposer ignores a
+//! backup if it has the producer's acknowledgement.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+
+use basalt_chain::Duties;
+use basalt_types::ShardId;
+use basalt_witness::list_candidate_relays;
+
+use super::ChunkSource;
+use super::recipients::{choose_recipients, list_suspects};
+use crate::context::Context;
+
+/// The time from the start of the previous height to the probes. It leaves them time for a verdict.
+const PROBE_DELAY_MS: u32 = 200;
+
+struct UpcomingHeight {
+    duties: Arc<Duties>,
+    probe_time: Duration,
+    probed_shards: BTreeSet<ShardId>,
+}
+
+/// The current height and the following one.
+#[derive(Default)]
+pub(super) struct TurnProbes(Vec<UpcomingHeight>);
+
+impl TurnProbes {
+    /// Schedules the probes of the following height. Those of the current one may not be due yet.
+    pub fn observe_head(&mut self, context: &Context) {
+        self.0.retain(|upcoming| upcoming.duties.height() == context.chain.height());
+        self.0.push(UpcomingHeight {
+            duties: context.chain.head.following_duties().clone(),
+            probe_time: context.chain.height_start + context.timers.scale_ms(PROBE_DELAY_MS),
+            probed_shards: BTreeSet::new(),
+        });
+    }
+
+    /// Sends the probes that are due.
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        sources: &mut BTreeMap<ShardId, impl ChunkSource>,
+    ) {
+        let Some(own_id) = context.chain.validator_id() else { return };
+        for UpcomingHeight { duties, probe_time, probed_shards } in &mut self.0 {
+            for (&shard, source) in sources.iter_mut() {
+                if !duties.may_produce(own_id, shard)
+                    || probed_shards.contains(&shard)
+                    || context.timers.poll_deadline(*probe_time).is_pending()
+                {
+                    continue;
+                }
+                let producer = duties.get_chunk_producer(shard);
+                if producer == own_id || should_take_over(context, duties, shard) {
+                    probed_shards.insert(shard);
+                    probe_recipients(
+                        context,
+                        duties,
+                        shard,
+                        source.planner().plan().expected_bytes,
+                    );
+                } else if !context.timers.has_passed(context.chain.height_start)
+                    || duties.height() > context.chain.height()
+                {
+                    context.probe_peer(producer);
+                }
+            }
+        }
+    }
+}
+
+/// Returns whether this node is the backup of a silent producer of `shard`.
+pub(super) fn should_take_over(context: &Context, duties: &Duties, shard: ShardId) -> bool {
+    duties.find_backup_producer(shard).is_some_and(|id| Some(id) == context.chain.validator_id())
+        && !duties.is_switch_height()
+        && context.peers.reachability.is_silent(duties.get_chunk_producer(shard))
+}
+
+/// Probes the likely members, and the suspects among those that may have to replace them.
+fn probe_recipients(context: &mut Context, duties: &Duties, shard: ShardId, payload_bytes: usize) {
+    let (recipients, suspects) =
+        (choose_recipients(context, duties, shard), list_suspects(&context.chain));
+    let longest = duties.iter_longest_committees(shard).flat_map(|committee| committee.members);
+    let suspected = longest.map(|member| member.validator).filter(|id| suspects.contains(id));
+    for member in recipients.committee.iter_validators().chain(suspected) {
+        context.probe_peer(member);
+    }
+    let (config, turn) =
+        (context.chain.config.get_dissemination(), (shard, context.chain.identity().id));
+    for relay in list_candidate_relays(&config, duties, turn, payload_bytes, &recipients.members) {
+        context.send_ping(relay);
+    }
+}
