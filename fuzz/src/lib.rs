@@ -21,6 +21,7 @@ mod history_proofs;
 mod ledger;
 mod messages;
 mod payments;
+mod prefetch;
 mod proofs;
 mod restarts;
 mod round_trip;
@@ -45,6 +46,8 @@ pub const TARGETS: &[Target] = &[
     Target::new("message", messages::build_message_seeds, messages::check_message),
     Target::new("erasure", messages::build_erasure_seeds, messages::check_erasure),
     Target::new("witness", ledger::build_witness_seeds, ledger::check_witness),
+    Target::new("segment", prefetch::build_segment_seeds, prefetch::check_segment),
+    Target::new("delta", prefetch::build_delta_seeds, prefetch::check_delta),
     Target::new("signatures", signatures::build_batch_seeds, signatures::check_batch),
     Target::new("chunk", ledger::build_chunk_seeds, ledger::check_chunk),
     Target::new("record", ledger::build_record_seeds, ledger::check_record),

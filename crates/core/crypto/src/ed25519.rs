@@ -90,7 +90,7 @@ impl PublicKey {
 }
 
 /// The claim that `signature` is `public_key`'s signature of `digest`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs)]
 pub struct SignatureClaim {
     pub public_key: PublicKey,

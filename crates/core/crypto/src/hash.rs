@@ -64,6 +64,7 @@ pub enum HashDomain {
     BlockHistory = 113,
     HistoryRoot = 114,
     PartRoles = 52,
+    SegmentRoots = 53,
     Restart = 120,
     RestartApproval = 121,
     TransactionSignature = 122,

@@ -28,6 +28,7 @@ mod ledger;
 mod mandatory_credits;
 mod partial_state;
 mod payments;
+mod prefetch;
 mod receipts;
 mod replay;
 mod segments;
@@ -66,6 +67,7 @@ pub use payments::{
     compute_payment_sort_key, count_retention_chunks, get_max_chunk_pages, validate_payment_time,
     verify_payment_records,
 };
+pub use prefetch::{SegmentBuilder, SegmentInput, VerifiedSegment};
 pub use receipts::{
     BatchError, VerifiedBatch, compute_details_hash, derive_batches, derive_deliveries,
 };
@@ -76,7 +78,7 @@ pub use snapshot::{
     get_account_part_index, prove_snapshot_account, verify_snapshot_part,
 };
 pub use state::{ShardState, StateUpdate};
-pub use witness::{WITNESS_VERSION, WitnessError, validate_witness};
+pub use witness::{WITNESS_VERSION, WitnessError, validate_prefetched_witness, validate_witness};
 pub use witness_size::{
     WitnessLimitError, compute_max_mandatory_witness_bytes, get_max_witness_bytes,
     validate_added_currencies, validate_witness_limit,

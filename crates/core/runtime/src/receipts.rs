@@ -62,6 +62,15 @@ fn sum_credits<'a>(
     credits
 }
 
+/// Returns the batch that consists of the transfers of `delivery`.
+pub(crate) fn sum_delivery(spec: &ChainSpec, delivery: &ReceiptDelivery) -> ReceiptBatch {
+    ReceiptBatch {
+        id: delivery.id,
+        credits: sum_credits(spec, delivery.id.destination, delivery.transfers.iter()),
+        details_hash: compute_details_hash(spec, &delivery.transfers),
+    }
+}
+
 /// Checks that the proof of batch `id`, which yields `actual`, leads to the `expected` root.
 pub(crate) fn validate_receipts_root(
     id: BatchId,
@@ -88,11 +97,7 @@ impl VerifiedBatch {
         delivery: ReceiptDelivery,
         receipts_root: &Hash,
     ) -> Result<Self, BatchError> {
-        let batch = ReceiptBatch {
-            id: delivery.id,
-            credits: sum_credits(spec, delivery.id.destination, delivery.transfers.iter()),
-            details_hash: compute_details_hash(spec, &delivery.transfers),
-        };
+        let batch = sum_delivery(spec, &delivery);
         let id = batch.id;
         let validate_proof = |is_divisible| {
             let leaf = (id.destination.0.into(), hash_batch(&batch, is_divisible));

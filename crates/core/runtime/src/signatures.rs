@@ -23,6 +23,20 @@ pub(crate) fn verify_signatures(
     if verdicts.contains(&false) { Err(ExecutionError::InvalidSignature) } else { Ok(()) }
 }
 
+/// Like [`verify_signatures`], without the claims for which `is_verified` holds.
+pub(crate) fn verify_remaining_signatures(
+    claims: &[SignatureClaim],
+    hints: &[SignatureHint],
+    is_verified: impl Fn(&SignatureClaim) -> bool,
+) -> Result<(), ExecutionError> {
+    let (mut remaining_claims, mut remaining_hints) = (Vec::new(), Vec::new());
+    for (index, claim) in claims.iter().enumerate().filter(|(_, claim)| !is_verified(claim)) {
+        remaining_claims.push(*claim);
+        remaining_hints.extend(hints.get(index));
+    }
+    verify_signatures(&remaining_claims, &remaining_hints)
+}
+
 /// Returns the hint of each of `claims`.
 pub(crate) fn compute_signature_hints(claims: &[SignatureClaim]) -> Vec<SignatureHint> {
     map_batches(claims, |_, batch| compute_hints(batch)).concat()

@@ -11,7 +11,7 @@ use basalt_types::{
 
 use crate::execution::{ChunkInput, Execution, ParentSource, apply_chunk};
 use crate::header_rules::validate_previous;
-use crate::partial_state::{LeafAccess, PartialState, find_leaf_index, list_leaf_accesses};
+use crate::partial_state::{Leaf, LeafAccess, PartialState, find_leaf_index, list_leaf_accesses};
 use crate::payments::{ChunkPayments, is_pruning_due};
 use crate::signatures::verify_signatures;
 use crate::witness::{count_witness_bytes, validate_witness_bytes};
@@ -80,6 +80,30 @@ impl StateUpdate {
         endorsed.remove_delay();
         (endorsed.compute_pointer() == self.after.last_chunk)
             .then(|| Self { after: header.compute_summary(), ..self })
+    }
+
+    pub(crate) fn follows_state(&self, state: &ShardState) -> bool {
+        self.before == state.summary()
+    }
+
+    pub(crate) fn trie_update(&self) -> Option<&TrieUpdate> {
+        self.trie_update.as_ref()
+    }
+
+    /// Changes `state`, which has leaves from before the chunk.
+    pub(crate) fn apply_to_leaves(&self, state: &mut PartialState) {
+        for leaf in &mut state.leaves {
+            let position = self.state.leaves.binary_search_by_key(&leaf.index, |leaf| leaf.index);
+            let Ok(position) = position else { continue };
+            let (changed, authority_position) =
+                (&self.state.leaves[position], leaf.authority_position);
+            if let Some((position, authority)) =
+                authority_position.zip(self.state.get_authority(changed))
+            {
+                state.authorities[position as usize].1.clone_from(authority);
+            }
+            *leaf = Leaf { authority_position, ..changed.clone() };
+        }
     }
 }
 

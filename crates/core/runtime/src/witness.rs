@@ -37,7 +37,7 @@
 //! IFMA two square roots for each signature. A wrong or absent hint is ignored, but more hints than
 //! signatures make the witness invalid.
 
-use std::{cmp::Ordering, convert::identity, io};
+use std::{cmp::Ordering, convert::identity, io, sync::Arc};
 
 use basalt_trie::{compute_root_from_bytes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
@@ -48,14 +48,14 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::execution::{ChunkInput, Execution, apply_chunk};
-use crate::partial_state::{PartialState, list_leaf_accesses};
+use crate::partial_state::{Leaf, PartialState, list_leaf_accesses};
 use crate::payments::{ChunkPayments, ProvedTree, is_pruning_due};
-use crate::signatures::verify_signatures;
+use crate::signatures::verify_remaining_signatures;
 use crate::witness_reader::WitnessReader;
 use crate::witness_size::{HASH_BYTES, get_max_witness_bytes};
 use crate::{
     AccountProofError, Authority, BatchError, ChunkContext, ExecutionError, HeaderError,
-    InboxEntry, append_encoded,
+    InboxEntry, VerifiedSegment, append_encoded,
 };
 
 /// The first byte of a witness.
@@ -209,20 +209,28 @@ pub(crate) fn write_leaves(
     state: &PartialState,
     record_height: Option<Height>,
 ) {
-    for leaf in &state.leaves {
-        if let Some(Authority { public_key, nonces, last_lock_height }) = state.get_authority(leaf)
-        {
-            append_encoded(buffer, &(public_key, nonces));
-            if record_height.is_some() {
-                append_encoded(buffer, last_lock_height);
-            }
-        } else {
-            append_encoded(buffer, &leaf.authority_hash);
+    state.leaves.iter().for_each(|leaf| write_leaf(buffer, state, leaf, record_height));
+}
+
+/// Appends one leaf of `state`.
+#[inline]
+pub(crate) fn write_leaf(
+    buffer: &mut Vec<u8>,
+    state: &PartialState,
+    leaf: &Leaf,
+    record_height: Option<Height>,
+) {
+    if let Some(Authority { public_key, nonces, last_lock_height }) = state.get_authority(leaf) {
+        append_encoded(buffer, &(public_key, nonces));
+        if record_height.is_some() {
+            append_encoded(buffer, last_lock_height);
         }
-        append_encoded(buffer, &leaf.balances);
-        if let Some(height) = record_height {
-            append_encoded(buffer, &pack_pointer(height, leaf.last_record_height));
-        }
+    } else {
+        append_encoded(buffer, &leaf.authority_hash);
+    }
+    append_encoded(buffer, &leaf.balances);
+    if let Some(height) = record_height {
+        append_encoded(buffer, &pack_pointer(height, leaf.last_record_height));
     }
 }
 
@@ -284,6 +292,15 @@ pub(crate) fn validate_witness_bytes(
 /// Re-executes the chunk that `witness` describes on top of `context`, and checks every rule.
 /// The witness names its shard, so the caller compares `header.shard` with the expected one.
 pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk, WitnessError> {
+    validate_prefetched_witness(context, witness, &[])
+}
+
+/// Returns the result of [`validate_witness`], without verifying the signatures of `segments` again.
+pub fn validate_prefetched_witness(
+    context: &ChunkContext,
+    witness: &[u8],
+    segments: &[Arc<VerifiedSegment>],
+) -> Result<Chunk, WitnessError> {
     let ChunkContext { spec, ledger, .. } = context;
     validate_witness_bytes(context, witness.len())?;
     let mut reader = WitnessReader { spec, remaining: witness };
@@ -318,7 +335,9 @@ pub fn validate_witness(context: &ChunkContext, witness: &[u8]) -> Result<Chunk,
     let chunk_hash = basalt_types::encoding::decode(reader.remaining)?;
     let execution = apply_proved_chunk(&input, state, &mut payments, proof)?;
     ledger.validate_header(spec, &execution.header)?;
-    verify_signatures(&execution.signature_claims, hints)?;
+    verify_remaining_signatures(&execution.signature_claims, hints, |claim| {
+        segments.iter().any(|segment| segment.has_claim(claim))
+    })?;
     execution.validate_chunk_hash(chunk_hash)?;
     Ok(execution.into_chunk(incoming, transactions))
 }

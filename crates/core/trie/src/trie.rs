@@ -25,6 +25,11 @@ impl TrieUpdate {
     pub fn root(&self) -> Hash {
         self.root
     }
+
+    fn find_node(&self, level: usize, index: u32) -> Option<&Hash> {
+        let nodes = self.levels.get(level)?;
+        Some(&nodes[nodes.binary_search_by_key(&index, |&(index, _)| index).ok()?].1)
+    }
 }
 
 fn build_parent_level(level: &[Hash]) -> Vec<Hash> {
@@ -96,6 +101,29 @@ impl Trie {
             }
             indexes.truncate(parent_count);
             siblings.drain(..).for_each(&mut visit_hash);
+        }
+    }
+
+    /// Visits the hashes that the proof of all `sorted_leaves` has, and the proof of the unmarked ones
+    /// lacks, in proof order. Each leaf is an index and a mark. Nodes of `update` replace this trie's.
+    pub fn visit_added_proof(
+        &self,
+        update: Option<&TrieUpdate>,
+        sorted_leaves: Vec<(u32, bool)>,
+        mut visit_hash: impl FnMut(&Hash),
+    ) {
+        let mut nodes = sorted_leaves;
+        for (level, hashes) in self.levels.iter().enumerate() {
+            let pairs = || nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
+            let siblings = Vec::from_iter(pairs().filter_map(|pair| {
+                let &[(index, true)] = pair else { return None };
+                let updated = update.and_then(|update| update.find_node(level, index ^ 1));
+                updated.or(hashes.get(index as usize ^ 1))
+            }));
+            siblings.into_iter().for_each(&mut visit_hash);
+            let find_parent =
+                |pair: &[(u32, bool)]| (pair[0].0 / 2, pair.iter().all(|node| node.1));
+            nodes = pairs().map(find_parent).collect();
         }
     }
 

@@ -56,6 +56,8 @@ pub enum Feature {
     MultiLegPayments,
     /// The API accepts a new key only with its proof of possession.
     KeyProofs,
+    /// Members accept a witness as a delta against segments that precede it.
+    Prefetch,
 }
 
 impl Feature {
@@ -81,6 +83,7 @@ impl Feature {
             Self::CreditOverlay
             | Self::AccountRecords
             | Self::DelayedOpenings
+            | Self::Prefetch
             | Self::Restarts
             | Self::KeySets
             | Self::MultiLegPayments

@@ -6,8 +6,8 @@ use basalt_store::{Store, StoreError};
 
 /// Where a job runs.
 ///
-/// The first three lanes each have a pool of threads, in descending order of CPU priority. Each other
-/// lane runs its jobs one at a time, in submission order.
+/// `Urgent`, `Validation` and `Background` each have a pool of threads, in descending order of CPU
+/// priority. Each other lane runs its jobs one at a time, in submission order.
 #[derive(
     Clone,
     Copy,
@@ -26,6 +26,8 @@ pub enum Lane {
     Urgent,
     /// Validation of witnesses and complete blocks.
     Validation,
+    /// Verification of prefetch segments, which must not delay the admission of transactions.
+    Prefetch,
     /// Computation without a deadline.
     Background,
     /// Writes of votes and blocks.
@@ -50,7 +52,7 @@ pub struct Job<R> {
     pub lane: Lane,
     /// The kind of job, for metrics and cost models.
     pub name: &'static str,
-    /// Size of the witness or the transactions that the job validates, or 0.
+    /// Size of the witness whose validation costs as much as the job, or 0.
     pub input_bytes: usize,
     pub(crate) is_expired: Box<dyn Fn(Duration) -> bool + Send>,
     pub(crate) work: Work<R>,

@@ -32,7 +32,7 @@ fn get_lane_threads(lane: Lane, worker_count: usize) -> (usize, SchedulingClass)
         Lane::ConsensusDisk | Lane::EndorsementDisk | Lane::ShardExecution | Lane::ShardDisk => {
             (1, SchedulingClass::Critical)
         }
-        Lane::Serving | Lane::Maintenance => (1, SchedulingClass::Background),
+        Lane::Prefetch | Lane::Serving | Lane::Maintenance => (1, SchedulingClass::Background),
     }
 }
 

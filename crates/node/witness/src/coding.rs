@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use basalt_chain::Duties;
 use basalt_runtime::get_max_witness_bytes;
 use basalt_trie::{Trie, compute_root};
+use basalt_types::encoding::{build_invalid_data, read_value};
 use basalt_types::{
     Bitmap, ChainSpec, Hash, HashDomain, Height, ProtocolVersion, SecretKey, ShardId, Signature,
     ValidatorId,
@@ -15,6 +16,7 @@ use basalt_types::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use super::delta::MAX_SEGMENT_COUNT;
 use super::erasure::{Interpolator, compute_recovery_parts};
 
 /// The number of times that one chunk's committee may grow.
@@ -53,29 +55,64 @@ impl PartLayout {
     }
 }
 
-/// Encoded as five zero bytes. Release 0.4.0 uses the other values
-/// for same-block credits, and nodes drop such messages.
+/// What the bytes of a payload are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PayloadFormat;
-
-impl PayloadFormat {
-    const BYTES: [u8; 5] = [0; 5];
+pub enum PayloadFormat {
+    /// A whole witness.
+    Witness,
+    /// The prefetch segment with this index.
+    Segment(u8),
+    /// A witness as a delta against the chunk's segments.
+    Delta(DeltaHeader),
 }
+
+/// What a member needs to know before it decodes a delta.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeltaHeader {
+    /// The delta copies from the segments below this index.
+    pub segment_count: u8,
+    /// [`hash_segment_roots`] of those. A producer that has restarted may have signed others too.
+    pub segments_hash: Hash,
+    /// Size of the whole witness.
+    pub witness_bytes: u32,
+}
+
+/// Commits to the `parts_root` of each segment.
+pub fn hash_segment_roots(parts_roots: impl Iterator<Item = Hash>) -> Hash {
+    Hash::from_value(HashDomain::SegmentRoots, &Vec::from_iter(parts_roots))
+}
+
+/// Release 0.4.0 reads five bytes, and uses the low tags for same-block credits.
+const WITNESS_FORMAT_BYTES: [u8; 5] = [0; 5];
+const SEGMENT_TAG: u8 = 0x80;
+const DELTA_TAG: u8 = 0x81;
 
 impl BorshSerialize for PayloadFormat {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        Self::BYTES.serialize(writer)
+        match self {
+            Self::Witness => WITNESS_FORMAT_BYTES.serialize(writer),
+            Self::Segment(index) => (SEGMENT_TAG, index).serialize(writer),
+            Self::Delta(header) => (DELTA_TAG, header).serialize(writer),
+        }
     }
 }
 
 impl BorshDeserialize for PayloadFormat {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        (<[u8; 5]>::deserialize_reader(reader)? == Self::BYTES).then_some(Self).ok_or_else(|| {
-            basalt_types::encoding::build_invalid_data(
+        match read_value(reader)? {
+            SEGMENT_TAG => read_value(reader).map(Self::Segment),
+            DELTA_TAG => read_value(reader).map(Self::Delta),
+            0 if read_value::<[u8; 4]>(reader)? == WITNESS_FORMAT_BYTES[1..] => Ok(Self::Witness),
+            _ => Err(build_invalid_data(
                 "the witness has same-block credits; set protocol.same_block_credits = false on its producer",
-            )
-        })
+            )),
+        }
     }
+}
+
+/// Returns the size limit of a segment. All segments of a chunk together have that of a witness.
+pub fn get_max_segment_bytes(spec: &ChainSpec) -> usize {
+    spec.parameters().max_witness_bytes as usize / MAX_SEGMENT_COUNT
 }
 
 /// Names one payload of a height.
@@ -84,8 +121,30 @@ impl BorshDeserialize for PayloadFormat {
 pub struct PayloadId {
     pub shard: ShardId,
     pub is_backup: bool,
-    /// 0 for the first payload, and from 2 on for growth.
+    /// 0 for the first witness, 1 for the delta, from 2 on for growth, and from 128 on for segments.
     pub index: u8,
+}
+
+impl PayloadId {
+    const FIRST_SEGMENT_INDEX: u8 = 128;
+
+    pub(crate) fn from_segment(shard: ShardId, segment_index: u8) -> Self {
+        let index = Self::FIRST_SEGMENT_INDEX.saturating_add(segment_index);
+        Self { shard, is_backup: false, index }
+    }
+
+    /// Returns whether the payload may be sent before the parent of its height is final.
+    pub fn is_segment(self) -> bool {
+        self.index >= Self::FIRST_SEGMENT_INDEX
+    }
+
+    /// Returns whether a valid manifest can have this id.
+    pub(crate) fn is_valid(self) -> bool {
+        match self.index.checked_sub(Self::FIRST_SEGMENT_INDEX) {
+            Some(segment_index) => usize::from(segment_index) < MAX_SEGMENT_COUNT,
+            None => self.index <= MAX_GROWTH_COUNT + 1,
+        }
+    }
 }
 
 /// What a chunk producer signs for one payload of its witness.
@@ -120,7 +179,7 @@ impl Manifest {
             skipped_members: Bitmap::default(),
             layout,
             is_backup: false,
-            format: PayloadFormat,
+            format: PayloadFormat::Witness,
             growth_index: 0,
             first_relay_index: 0,
             repair_delay_ms: u16::MAX,
@@ -129,11 +188,33 @@ impl Manifest {
 
     /// Returns the shard and the payload index.
     pub fn get_payload_id(&self) -> PayloadId {
-        let index = match self.growth_index {
-            0 => 0,
-            growth_index => growth_index.saturating_add(1),
+        let index = match (self.format, self.growth_index) {
+            (PayloadFormat::Segment(index), _) => PayloadId::from_segment(self.shard, index).index,
+            (PayloadFormat::Delta(_), _) => 1,
+            (PayloadFormat::Witness, 0) => 0,
+            (PayloadFormat::Witness, growth_index) => growth_index.min(MAX_GROWTH_COUNT + 1) + 1,
         };
         PayloadId { shard: self.shard, is_backup: self.is_backup, index }
+    }
+
+    fn is_within_limits(&self, spec: &ChainSpec) -> bool {
+        let witness_sizes = 1..=get_max_witness_bytes(spec, ProtocolVersion::LATEST);
+        let may_prefetch = !self.is_backup && self.growth_index == 0;
+        let is_format_valid = match self.format {
+            PayloadFormat::Witness => true,
+            PayloadFormat::Segment(_) => {
+                may_prefetch && self.layout.witness_bytes as usize <= get_max_segment_bytes(spec)
+            }
+            PayloadFormat::Delta(DeltaHeader { segment_count, witness_bytes, .. }) => {
+                may_prefetch
+                    && usize::from(segment_count) <= MAX_SEGMENT_COUNT
+                    && witness_sizes.contains(&witness_bytes)
+            }
+        };
+        is_format_valid
+            && self.get_payload_id().is_valid()
+            && witness_sizes.contains(&self.layout.witness_bytes)
+            && (1..=MAX_DATA_PART_COUNT).contains(&self.layout.data_part_count.into())
     }
 
     /// Returns the validator that must have signed the manifest.
@@ -191,12 +272,8 @@ fn hash_part(bytes: &Bytes) -> Hash {
 impl WitnessPart {
     /// Returns whether the manifest is within the limits and signed by `producer`.
     pub fn verify_manifest(&self, spec: &ChainSpec, producer: ValidatorId) -> bool {
-        let layout = self.manifest.layout;
         let digest = compute_digest(spec, &self.manifest, &self.parts_root);
-        self.manifest.growth_index <= MAX_GROWTH_COUNT
-            && (1..=get_max_witness_bytes(spec, ProtocolVersion::LATEST))
-                .contains(&layout.witness_bytes)
-            && (1..=MAX_DATA_PART_COUNT).contains(&layout.data_part_count.into())
+        self.manifest.is_within_limits(spec)
             && spec
                 .get_validator_set(self.manifest.height)
                 .members()

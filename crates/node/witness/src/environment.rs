@@ -46,7 +46,7 @@ pub enum Output {
     FirstPartReceived,
     /// The parts of such a payload decode.
     WitnessReceived,
-    /// This node has forwarded a part as its relay.
+    /// This node has forwarded a part of a witness or delta as its relay.
     PartRelayed,
     /// This node has sent a requested part, as a standby or as the producer.
     PartResent { is_producer: bool },

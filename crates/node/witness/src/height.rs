@@ -9,8 +9,9 @@ use basalt_types::{Block, Height, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
 /// The parent block and the deadlines of one height's chunks.
 pub struct ChunkHeight {
-    /// The state after the parent block.
+    /// The state after the parent block, or after the block before it while the parent is not final.
     pub parent: Arc<ChainHead>,
+    duties: Arc<Duties>,
     /// The latest blocks through the parent, as far as this node has them.
     pub recent_blocks: Vec<Arc<Block>>,
     /// When the height starts or started.
@@ -23,7 +24,20 @@ impl ChunkHeight {
     /// Returns the height after `parent`, with all shards open.
     pub fn new(parent: Arc<ChainHead>, recent_blocks: Vec<Arc<Block>>, start: Duration) -> Self {
         let is_open = parent.spec().iter_shards().map(|_| AtomicBool::new(true)).collect();
-        Self { parent, recent_blocks, start, is_open }
+        Self { duties: parent.duties().clone(), parent, recent_blocks, start, is_open }
+    }
+
+    /// Returns the height after this one. Until [`Self::set_parent`], it serves only for segments.
+    pub fn predict_next(&self) -> Self {
+        let interval_ms = self.parent.spec().parameters().block_interval_ms;
+        let start = self.start + Duration::from_millis(interval_ms.into());
+        let next = Self::new(self.parent.clone(), self.recent_blocks.clone(), start);
+        Self { duties: self.parent.following_duties().clone(), ..next }
+    }
+
+    /// Replaces a prediction by the `actual` height, which must have the same duties.
+    pub fn set_parent(&mut self, actual: Self) {
+        *self = Self { is_open: self.is_open.clone(), ..actual };
     }
 
     /// The execution height.
@@ -33,7 +47,7 @@ impl ChunkHeight {
 
     /// The producers, committees and relays of this height.
     pub fn duties(&self) -> &Arc<Duties> {
-        self.parent.duties()
+        &self.duties
     }
 
     /// Returns when the first proposer of this height stops waiting for certificates.

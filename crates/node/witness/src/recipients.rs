@@ -6,6 +6,7 @@ use basalt_chain::Committee;
 use basalt_types::{Bitmap, ValidatorId};
 
 /// The validators that get a witness.
+#[derive(Clone)]
 pub struct Recipients {
     /// The seats that may certify the chunk.
     pub committee: Committee,

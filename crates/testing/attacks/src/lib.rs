@@ -9,12 +9,13 @@ mod proposer;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use basalt_chain::Duties;
 use basalt_protocol::{HeightMessage, Manifest, Message, MulticastContent, Node};
 use basalt_types::{Height, PeerId, SecretKey, ShardId, ValidatorId};
 
 pub use proposer::mark_late;
 
-/// A deviation that lowers throughput. Only `InvalidEndorsements` is proof of a fault.
+/// A deviation that lowers throughput. Only the `Invalid` ones are proof of a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Attack {
     /// Endorses another hash.
@@ -44,6 +45,12 @@ pub enum Attack {
     OverstatedSizes,
     /// Sends batches and announces chunks, and sends no witness.
     WithheldChunks,
+    /// Sends and serves no prefetch segments, and then deltas against them.
+    WithheldSegments,
+    /// Sends segments without transactions in place of those that its deltas name.
+    ReplacedSegments,
+    /// Sends segments that do not decode.
+    InvalidSegments,
     /// Has its chunks endorsed, and shows only partial aggregates.
     WithheldCertificates,
     /// Sends its witnesses a block interval late.
@@ -126,7 +133,7 @@ impl Attacker {
             Message::AtHeight(height, HeightMessage::RelayPart { part, .. })
                 if self.performs(Attack::RefusedParts) =>
             {
-                if let Some(duties) = node.head().find_duties(*height) {
+                if let Some(duties) = find_duties(node, *height) {
                     let (payload_id, index) = (part.manifest.get_payload_id(), part.index);
                     let refusal = HeightMessage::RelayRefusal { payload_id, index };
                     self.add_message(part.manifest.get_producer(duties), *height, refusal);
@@ -170,8 +177,8 @@ impl Attacker {
     }
 
     fn has_signed(&self, node: &Node, manifest: &Manifest) -> bool {
-        let duties = node.head().find_duties(manifest.height);
-        duties.is_some_and(|duties| manifest.get_producer(duties) == self.id)
+        find_duties(node, manifest.height)
+            .is_some_and(|duties| manifest.get_producer(duties) == self.id)
     }
 
     fn add_message(&mut self, recipient: ValidatorId, height: Height, message: HeightMessage) {
@@ -181,6 +188,12 @@ impl Attacker {
             self.added.push(Outgoing { delay: Duration::ZERO, recipients, message });
         }
     }
+}
+
+/// Returns the duties of a `height` whose chunks or segments are in progress.
+fn find_duties(node: &Node, height: Height) -> Option<&Duties> {
+    let following = Some(node.head().following_duties()).filter(|duties| duties.height() == height);
+    following.or(node.head().find_duties(height)).map(AsRef::as_ref)
 }
 
 fn get_block_interval(node: &Node) -> Duration {

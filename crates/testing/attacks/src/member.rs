@@ -5,7 +5,7 @@ use std::time::Duration;
 use basalt_protocol::{HeightMessage, Manifest, Message, Node};
 use basalt_types::{Bitmap, Hash};
 
-use crate::{Attack, Attacker, Outgoing, get_block_interval, get_time_to_deadline};
+use crate::{Attack, Attacker, Outgoing, find_duties, get_block_interval, get_time_to_deadline};
 
 /// The committees of a healthy network are shorter.
 const LONG_PREFIX_SEAT_COUNT: u16 = 110;
@@ -57,7 +57,7 @@ impl Attacker {
     }
 
     pub(crate) fn request_all_parts(&mut self, node: &Node, manifest: &Manifest) {
-        let Some(duties) = node.head().find_duties(manifest.height) else { return };
+        let Some(duties) = find_duties(node, manifest.height) else { return };
         if manifest.find_recipients(duties).is_none() {
             return;
         }

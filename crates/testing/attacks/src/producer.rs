@@ -1,8 +1,10 @@
 //! The attacks of a chunk producer, an aggregator and a replica.
 
+use std::sync::Arc;
+
 use basalt_protocol::{
     HeightMessage, Manifest, Message, Multicast, MulticastContent, Node, PartLayout, PartRoles,
-    Route, encode_witness,
+    Route, WitnessPart, encode_witness,
 };
 use basalt_types::{IncludedChunk, ValidatorId};
 
@@ -20,18 +22,24 @@ impl Attacker {
                 HeightMessage::WitnessPart { part, .. } | HeightMessage::RelayPart { part, .. }
                     if self.has_signed(node, &part.manifest) =>
                 {
+                    let is_segment = part.manifest.get_payload_id().is_segment();
+                    if is_segment {
+                        self.falsify_segment(node, part);
+                    }
                     let manifest = &part.manifest;
                     let is_first = !self.manifests.contains_key(&(manifest.height, manifest.shard));
                     let floods =
                         self.performs(Attack::RelayFlood) || self.performs(Attack::SmallRelayFlood);
-                    if is_first && floods {
+                    if is_first && floods && !is_segment {
                         self.record_manifest(node, manifest);
                         self.flood_relays(node, manifest);
                     }
                     if self.performs(Attack::LateChunks) || is_displacing {
                         outgoing.delay = get_block_interval(node);
                     }
-                    self.performs(Attack::WithheldChunks) || floods
+                    self.performs(Attack::WithheldChunks)
+                        || floods
+                        || (is_segment && self.performs(Attack::WithheldSegments))
                 }
                 HeightMessage::ChunkAnnouncement { witness_bytes, .. } => {
                     *witness_bytes = false_bytes.unwrap_or(*witness_bytes);
@@ -60,6 +68,18 @@ impl Attacker {
         };
         if is_withheld {
             outgoing.recipients.clear();
+        }
+    }
+
+    /// Replaces `part` by that of a segment with the same layout.
+    fn falsify_segment(&self, node: &Node, part: &mut Arc<WitnessPart>) {
+        for (attack, byte) in [(Attack::ReplacedSegments, 0), (Attack::InvalidSegments, 0xff)] {
+            if self.performs(attack) {
+                let (manifest, index) = (part.manifest.clone(), part.index.into());
+                let segment = vec![byte; manifest.layout.witness_bytes as usize];
+                *part = encode_witness(node.head().spec(), &self.network_key, manifest, segment)
+                    .swap_remove(index);
+            }
         }
     }
 

@@ -30,7 +30,9 @@ pub(crate) struct JobCost {
 fn get_lane_threads(lane: Lane) -> (usize, SchedulingClass) {
     let class = match lane {
         Lane::Validation => SchedulingClass::Validation,
-        Lane::Background | Lane::Serving | Lane::Maintenance => SchedulingClass::Background,
+        Lane::Prefetch | Lane::Background | Lane::Serving | Lane::Maintenance => {
+            SchedulingClass::Background
+        }
         _ => SchedulingClass::Critical,
     };
     match lane {
@@ -54,9 +56,9 @@ fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
     let fixed_microseconds = match job.name {
         "verify_block" => return hardware.block_verification_time,
         "verify_synced_blocks" => 4000,
-        "aggregate_shares" | "verify_certificates" | "build_chunk" => 1500,
+        "aggregate_shares" | "verify_certificates" | "build_chunk" | "build_segment" => 1500,
         "encode_growth" | "validate_witness" | "apply_chunks" => 500,
-        "verify_transactions" => 150,
+        "verify_transactions" | "verify_segment" => 150,
         "write_snapshot" | "load_snapshot" | "store_snapshot_part" => 20_000,
         "store_slice_part" => 2000,
         _ => 50,

@@ -1,7 +1,7 @@
 //! The path of a chunk: producer, relays, committee members, aggregators.
 //!
 //! A chunk that misses the block of its execution height stays includable in the next two, so the
-//! chunks of up to three heights are in progress at once. Each height has a [`pipeline`], whose
+//! chunks of up to three heights are in progress at once, besides the segments of the next. Each height has a [`pipeline`], whose
 //! components take their parent block, duties and deadlines from its [`basalt_witness::ChunkHeight`].
 
 mod aggregator;
@@ -10,9 +10,11 @@ mod endorsement_history;
 mod endorser;
 mod environment;
 mod growth;
+mod payloads;
 mod pipeline;
 mod pipelines;
 mod planner;
+mod prefetcher;
 mod preparation;
 mod producer;
 mod progress;
@@ -29,4 +31,4 @@ pub(crate) use pipeline::ChunkJobResult;
 pub(crate) use pipelines::{ChunkPipelines, ProposalState};
 pub(crate) use planner::Planner;
 pub(crate) use sent_chunk::MAX_PUSHED_BATCH_BYTES;
-pub(crate) use source::{BuildInput, ChunkSource};
+pub(crate) use source::{BuildInput, ChunkSource, PrefetchInput};

@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_runtime::BuildError;
-use basalt_types::{Block, ShardId, ValidatorId};
-use basalt_witness::{ChunkHeight, Dissemination};
+use basalt_runtime::{BuildError, VerifiedSegment};
+use basalt_types::{Block, Feature, ShardId, ValidatorId};
+use basalt_witness::{ChunkHeight, Dissemination, Payload};
 
 use super::aggregator::Aggregator;
 use super::endorser::ValidatedChunk;
+use super::prefetcher::{BuiltSegment, Prefetcher};
 use super::preparation::PreparedChunk;
 use super::producer::{Producer, Stage};
 use super::validation::WitnessValidator;
@@ -21,6 +22,8 @@ use crate::{Event, HeightMessage, HeightStep, WitnessPart};
 pub(crate) enum ChunkJobResult {
     ChunkBuilt(Result<Box<PreparedChunk>, BuildError>),
     GrowthEncoded(Vec<Arc<WitnessPart>>),
+    SegmentBuilt(Box<BuiltSegment>),
+    SegmentVerified { index: u8, result: Result<Arc<VerifiedSegment>, String> },
     WitnessValidated { is_backup: bool, result: Result<ValidatedChunk, String> },
     EndorsementsAggregated(Aggregation),
     EvidenceVerified { is_certificate: bool, is_valid: bool },
@@ -32,6 +35,7 @@ pub(super) struct ChunkPipeline {
     /// Each producer has an aggregator.
     pub producers: BTreeMap<ShardId, Producer>,
     aggregators: BTreeMap<ShardId, Aggregator>,
+    pub prefetchers: BTreeMap<ShardId, Prefetcher>,
     /// For the shards that this node stores.
     pub progress: BTreeMap<ShardId, Progress>,
     dissemination: Dissemination,
@@ -39,17 +43,49 @@ pub(super) struct ChunkPipeline {
 }
 
 impl ChunkPipeline {
-    /// Returns the pipeline of the height that is being decided.
-    pub fn new(context: &Context) -> Self {
-        let mut pipeline = Self {
-            height: context.chain.build_chunk_height(),
+    fn from_height(height: ChunkHeight) -> Self {
+        Self {
+            height,
             producers: BTreeMap::new(),
             aggregators: BTreeMap::new(),
+            prefetchers: BTreeMap::new(),
             progress: BTreeMap::new(),
             dissemination: Dissemination::default(),
             witnesses: WitnessValidator::default(),
+        }
+    }
+
+    /// Returns the pipeline for the segments of the height after this one, which must be the current
+    /// one. There is none if that height may have other rules or validators.
+    pub fn predict_next(&self, context: &Context) -> Option<Self> {
+        let (duties, next) = (self.height.duties(), self.height.parent.following_duties());
+        if !duties.rules().has(Feature::Prefetch)
+            || duties.is_switch_height()
+            || next.is_switch_height()
+            || !Arc::ptr_eq(duties.validators(), next.validators())
+        {
+            return None;
+        }
+        let mut pipeline = Self::from_height(self.height.predict_next());
+        for shard in context.chain.spec.iter_shards().filter(|_| context.chain.config.prefetch) {
+            if Some(next.get_chunk_producer(shard)) == context.chain.validator_id() {
+                pipeline.prefetchers.insert(shard, Prefetcher::new(shard));
+            }
+        }
+        Some(pipeline)
+    }
+
+    /// Returns the pipeline of the height that is being decided. It continues `predicted`, if that
+    /// has its duties.
+    pub fn new(context: &Context, predicted: Option<Self>) -> Self {
+        let (head, height) = (&context.chain.head, context.chain.build_chunk_height());
+        let mut pipeline = match predicted {
+            Some(mut pipeline) if Arc::ptr_eq(pipeline.height.duties(), height.duties()) => {
+                pipeline.height.set_parent(height);
+                pipeline
+            }
+            _ => Self::from_height(height),
         };
-        let head = &context.chain.head;
         if let Some(own_id) =
             context.chain.validator_id().filter(|_| !head.duties().is_switch_height())
         {
@@ -83,7 +119,9 @@ impl ChunkPipeline {
                     self.dissemination.handle_part(environment, height, from, &part, &roles)
                 });
                 if let Some(parts) = parts.flatten() {
-                    self.witnesses.handle_payload(context, height, part.manifest.clone(), parts);
+                    let (manifest, parts_root) = (part.manifest.clone(), part.parts_root);
+                    let payload = Payload { manifest, parts_root, parts };
+                    self.witnesses.handle_payload(context, height, payload);
                 }
             }
             HeightMessage::RelayPart { part, routes } => {
@@ -152,6 +190,17 @@ impl ChunkPipeline {
                     sent.finish_growth(context, height, &mut self.dissemination, parts);
                 }
             }
+            ChunkJobResult::SegmentBuilt(built) => {
+                let prefetcher = self.prefetchers.get_mut(&shard)?;
+                prefetcher.finish_job(context, height, &mut self.dissemination, *built)
+            }
+            ChunkJobResult::SegmentVerified { index, result } => match result {
+                Ok(verified) => self.witnesses.finish_verification(shard, index, verified),
+                Err(reason) => {
+                    let producer = height.duties().get_chunk_producer(shard);
+                    context.ban_peer(producer, format!("invalid segment: {reason}"));
+                }
+            },
             ChunkJobResult::WitnessValidated { is_backup, result } => match result {
                 Ok(validated) => {
                     context.report_step_at(height.height(), HeightStep::WitnessValidated);
@@ -219,6 +268,8 @@ impl ChunkPipeline {
         });
         self.aggregators.retain(|&shard, _| height.is_open(shard));
         self.progress.retain(|&shard, _| height.is_open(shard));
+        self.prefetchers.clear();
+        self.witnesses.remove_closed_shards(height);
         let head_block =
             context.chain.recent_blocks.back().map(|recent| recent.finalized.block.clone());
         context.run_dissemination(height, |environment| {

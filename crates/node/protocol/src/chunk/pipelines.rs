@@ -1,7 +1,7 @@
 //! The pipelines of all heights whose chunks the next block may include, and what connects them.
 
 use std::collections::BTreeMap;
-use std::{ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_types::{Block, Height, ShardId, ValidatorId};
 
@@ -23,31 +23,39 @@ pub(crate) struct ProposalState {
 
 pub(crate) struct ChunkPipelines {
     current: ChunkPipeline,
+    /// It has only segments.
+    next: Option<ChunkPipeline>,
     /// Those of earlier heights, oldest first.
     late: Vec<ChunkPipeline>,
+    /// The latest verified proposal of the current height.
+    proposed_block: Option<Arc<Block>>,
     writer: EndorsementWriter,
     probes: TurnProbes,
 }
 
 impl ChunkPipelines {
     pub fn new(context: &Context) -> Self {
+        let current = ChunkPipeline::new(context, None);
         Self {
-            current: ChunkPipeline::new(context),
+            next: current.predict_next(context),
+            current,
             late: Vec::new(),
+            proposed_block: None,
             writer: EndorsementWriter::default(),
             probes: TurnProbes::default(),
         }
     }
 
     fn iter_pipelines(&mut self) -> impl Iterator<Item = &mut ChunkPipeline> {
-        self.late.iter_mut().chain([&mut self.current])
+        self.late.iter_mut().chain([&mut self.current]).chain(&mut self.next)
     }
 
     fn find_pipeline(&mut self, height: Height) -> Option<&mut ChunkPipeline> {
         self.iter_pipelines().find(|pipeline| pipeline.height.height() == height)
     }
 
-    /// Handles a message for which [`HeightMessage::is_about_chunk`] holds.
+    /// Handles a message for which [`HeightMessage::is_about_chunk`] holds. Above the current
+    /// height it must be about a segment.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
@@ -82,6 +90,9 @@ impl ChunkPipelines {
     pub fn poll(&mut self, context: &mut Context, proposal: &ProposalState) {
         // Recovery restarts the current height.
         self.current.height.start = context.chain.height_start;
+        if let Some(next) = &mut self.next {
+            next.height.start = context.chain.height_start + context.timers.scale_ms(1000);
+        }
         self.writer.poll(context);
         self.iter_pipelines().for_each(|pipeline| pipeline.poll(context, proposal));
     }
@@ -102,13 +113,45 @@ impl ChunkPipelines {
                 current.add_producer(context, shard);
             }
             if let Some(producer) = current.producers.get_mut(&shard) {
-                producer.poll_build(context, &current.height, source, |context| {
+                let prefetcher = current.prefetchers.get_mut(&shard);
+                producer.poll_build(context, &current.height, source, prefetcher, |context| {
                     poll_earlier_chunks(context, late, shard)
                 });
             }
         }
+        for (&shard, source) in sources.iter_mut() {
+            self.poll_prefetchers(context, shard, source);
+        }
         self.iter_pipelines()
             .for_each(|pipeline| pipeline.poll_producers(context, sources, proposal));
+    }
+
+    /// Sends the segments of this node's next chunk of `shard`, if it will probably be built.
+    fn poll_prefetchers(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        source: &mut impl ChunkSource,
+    ) {
+        let Self { current, next, late, proposed_block, .. } = self;
+        if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
+            && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
+        {
+            prefetcher.poll(context, &current.height, source, None);
+        }
+        if let Some(ChunkPipeline { height, prefetchers, .. }) = next
+            && let Some(prefetcher) = prefetchers.get_mut(&shard)
+            && let Some(proposed) =
+                proposed_block.as_ref().and_then(|one| one.body.find_chunk(shard))
+            && let Some(chunk) = source.find_proposed_chunk(&proposed.header).cloned()
+        {
+            prefetcher.poll(context, height, source, Some(chunk));
+        }
+    }
+
+    /// Takes note of `block`, a proposal whose certificates are verified.
+    pub fn observe_proposal(&mut self, block: Arc<Block>) {
+        self.proposed_block = Some(block);
     }
 
     /// Reports the omissions of `block`, which is of the current height.
@@ -140,7 +183,9 @@ impl ChunkPipelines {
                 .any(|received_at| received_at < deadline);
             source.planner().observe_block(context, observation);
         }
-        self.late.push(std::mem::replace(&mut self.current, ChunkPipeline::new(context)));
+        let current = ChunkPipeline::new(context, self.next.take());
+        (self.next, self.proposed_block) = (current.predict_next(context), None);
+        self.late.push(std::mem::replace(&mut self.current, current));
         self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));
         let chain = &context.chain;
         self.late.retain(|late| chain.spec.iter_shards().any(|shard| late.height.is_open(shard)));

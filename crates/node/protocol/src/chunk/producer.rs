@@ -9,6 +9,7 @@ use basalt_witness::{ChunkHeight, Dissemination};
 
 use super::certificate_sender::CertificateSender;
 use super::planner::COMPETING_BUDGET_DIVISOR;
+use super::prefetcher::Prefetcher;
 use super::preparation::{PreparedChunk, start_build};
 use super::{ChunkSource, progress::Decision, sent_chunk::SentChunk};
 use crate::OmissionCause;
@@ -55,6 +56,7 @@ impl Producer {
         context: &mut Context,
         height: &ChunkHeight,
         source: &mut impl ChunkSource,
+        prefetcher: Option<&mut Prefetcher>,
         poll_earlier_chunks: impl FnOnce(&mut Context) -> Decision,
     ) {
         let next_attempt = match self.stage {
@@ -96,7 +98,8 @@ impl Producer {
                 && !(may_wait && source.is_awaiting_batch())
             {
                 self.stage = Stage::Idle;
-                start_build(context, height, source, self.shard, budget_divisor);
+                let segments = prefetcher.map(Prefetcher::close).unwrap_or_default();
+                start_build(context, height, source, self.shard, budget_divisor, segments);
             }
         }
     }
@@ -133,17 +136,18 @@ impl Producer {
         dissemination: &mut Dissemination,
     ) {
         let Stage::Prepared(prepared) = &self.stage else { return };
-        let send_time = height.start.saturating_sub(prepared.setup.plan.lead_time);
+        let send_time = height.start.saturating_sub(prepared.setup.encoder.plan.lead_time);
         if context.timers.poll_deadline(send_time).is_pending() {
             return;
         }
         let Stage::Prepared(mut prepared) = std::mem::replace(&mut self.stage, Stage::Idle) else {
             return;
         };
-        let parts = std::mem::take(&mut prepared.parts);
-        context.run_dissemination(height, |environment| {
-            dissemination.send_payload(environment, height, parts, &prepared.setup.recipients)
-        });
+        for (recipients, parts) in std::mem::take(&mut prepared.payloads) {
+            context.run_dissemination(height, |environment| {
+                dissemination.send_payload(environment, height, parts, &recipients)
+            });
+        }
         let (built, body) = (&prepared.built, &prepared.built.chunk.body);
         source.remove_transactions(&built.invalid);
         let credit_count: usize = body.incoming.iter().map(|batch| batch.credits.len()).sum();

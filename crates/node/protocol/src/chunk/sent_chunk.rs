@@ -81,7 +81,7 @@ impl SentChunk {
         let (shard, transaction_count) = (header.shard, built.chunk.body.transactions.len());
         let announcement =
             HeightMessage::ChunkAnnouncement { header, witness_bytes: witness_bytes as u32 };
-        let aggregators = height.duties().list_aggregators(shard, setup.is_backup);
+        let aggregators = height.duties().list_aggregators(shard, setup.encoder.is_backup);
         context.send_chunk_message(height, aggregators, announcement);
         send_batches(context, height, built.deliveries);
         context.report_step_at(height.height(), HeightStep::ChunkBuilt);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, task::Poll};
 
 use basalt_runtime::{VerifiedBatch, VerifiedTransaction};
-use basalt_types::Hash;
+use basalt_types::{Chunk, ChunkHeader, Hash, ReceiptDelivery};
 
 use super::Planner;
 use crate::SharedShardView;
@@ -14,6 +14,14 @@ pub(crate) struct BuildInput {
     pub view: SharedShardView,
     /// The available batches of the inbox.
     pub batches: Vec<Arc<VerifiedBatch>>,
+    pub candidates: Vec<Arc<VerifiedTransaction>>,
+}
+
+/// The material of a segment.
+pub(crate) struct PrefetchInput {
+    pub view: SharedShardView,
+    /// The batches of the inbox, and those that the next block will probably add.
+    pub deliveries: Vec<ReceiptDelivery>,
     pub candidates: Vec<Arc<VerifiedTransaction>>,
 }
 
@@ -33,6 +41,12 @@ pub(crate) trait ChunkSource {
 
     /// Returns the material for a witness of about `byte_budget`.
     fn select_input(&self, byte_budget: usize) -> BuildInput;
+
+    /// Returns a chunk that claims the result of the proposed `header`, if one has arrived.
+    fn find_proposed_chunk(&self, header: &ChunkHeader) -> Option<&Arc<Chunk>>;
+
+    /// Like [`Self::select_input`], before the parent block is final.
+    fn select_prefetch_input(&self, byte_budget: usize) -> PrefetchInput;
 
     /// Forgets transactions that a build has found invalid.
     fn remove_transactions(&mut self, hashes: &[Hash]);

@@ -44,6 +44,9 @@ pub struct ProtocolConfig {
     /// Ignored, like `same_block_credits`, which it tuned.
     #[serde(skip_serializing)]
     pub min_pipelined_bytes: Option<usize>,
+    /// Sends the committee most of a large witness before its chunk closes. Members accept that
+    /// whatever their own setting. See `journal/prefetch.md`.
+    pub prefetch: bool,
     /// Target size of a witness part.
     pub part_bytes: usize,
     /// Recovery parts that relays copy to the committee at once, as a percentage of the parts that
@@ -87,6 +90,7 @@ impl Default for ProtocolConfig {
             max_lead_ms: 500,
             same_block_credits: None,
             min_pipelined_bytes: None,
+            prefetch: true,
             part_bytes: 60_000,
             spare_part_percent: 0,
             standby_part_percent: 40,

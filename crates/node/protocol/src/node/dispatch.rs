@@ -263,12 +263,14 @@ impl Node {
         if let HeightMessage::Vote(signed) = message {
             self.recovery.record_vote(from, signed);
         }
-        self.block_sync.record_claim(&context.chain, from, height.saturating_sub(1));
-        if height <= context.chain.height() && message.is_about_chunk() {
+        // The lowest height that the sender may be deciding.
+        let sender_height = height.saturating_sub(message.is_about_segment().into());
+        self.block_sync.record_claim(&context.chain, from, sender_height.saturating_sub(1));
+        if sender_height <= context.chain.height() && message.is_about_chunk() {
             self.chunks.handle_message(context, from, height, message);
         } else if height == context.chain.height() {
             self.dispatch_current(from, message);
-        } else if height == context.chain.height().next() {
+        } else if sender_height == context.chain.height().next() {
             self.early_messages.push(from.into(), height, message);
         } else if height < context.chain.height() {
             answer_lagging_peer(context, from, height, &message);

@@ -109,6 +109,19 @@ pub enum HeightMessage {
 }
 
 impl HeightMessage {
+    /// Returns whether the message may be sent before the parent of its height is final.
+    pub fn is_about_segment(&self) -> bool {
+        match self {
+            Self::WitnessPart { part, .. } | Self::RelayPart { part, .. } => {
+                part.manifest.get_payload_id().is_segment()
+            }
+            Self::RelayRefusal { payload_id, .. } | Self::PartRequest { payload_id, .. } => {
+                payload_id.is_segment()
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether the message's height is the execution height of a chunk, and not that of a block.
     pub fn is_about_chunk(&self) -> bool {
         matches!(

@@ -1,11 +1,11 @@
 //! A replica as the source of its shard's chunks.
 
-use std::task::Poll;
+use std::{sync::Arc, task::Poll};
 
-use basalt_types::Hash;
+use basalt_types::{Chunk, ChunkHeader, Hash};
 
 use super::Replica;
-use crate::chunk::{BuildInput, ChunkSource, Planner};
+use crate::chunk::{BuildInput, ChunkSource, Planner, PrefetchInput};
 use crate::context::{Context, height_context::HeightContext};
 
 impl ChunkSource for Replica {
@@ -29,6 +29,18 @@ impl ChunkSource for Replica {
         BuildInput {
             view: self.follower.view.clone(),
             batches: self.receipts.list_inbox_batches(),
+            candidates: self.ingress.mempool.select_candidates(byte_budget),
+        }
+    }
+
+    fn find_proposed_chunk(&self, header: &ChunkHeader) -> Option<&Arc<Chunk>> {
+        self.follower.find_proposed_chunk(header)
+    }
+
+    fn select_prefetch_input(&self, byte_budget: usize) -> PrefetchInput {
+        PrefetchInput {
+            view: self.follower.view.clone(),
+            deliveries: self.receipts.list_expected_deliveries(),
             candidates: self.ingress.mempool.select_candidates(byte_budget),
         }
     }

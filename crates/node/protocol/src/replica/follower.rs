@@ -132,6 +132,14 @@ impl Follower {
         chunks.rfind(|chunk| heights.contains(&chunk.header.height))
     }
 
+    /// Returns an includable chunk with the execution height and the state root of `header`.
+    pub(super) fn find_proposed_chunk(&self, header: &ChunkHeader) -> Option<&Arc<Chunk>> {
+        self.unfinalized_chunks.values().find(|chunk| {
+            chunk.header.height == header.get_execution_height()
+                && chunk.header.state_root == header.state_root
+        })
+    }
+
     /// Returns whether every chunk below the head's block is on disk.
     pub fn is_durable(&self, chain: &HeightContext) -> bool {
         self.durable_height >= Some(chain.head.height().saturating_sub(1))

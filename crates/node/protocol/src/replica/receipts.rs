@@ -73,6 +73,13 @@ impl ReceiptPool {
         self.inbox.keys().filter_map(|id| self.verified.get(id).cloned()).collect()
     }
 
+    /// Returns the available batches of the inbox, and those that the latest proposal adds to it.
+    pub(super) fn list_expected_deliveries(&self) -> Vec<ReceiptDelivery> {
+        let inbox = self.inbox.keys().filter_map(|id| self.verified.get(id));
+        let proposed = self.proposed.values().filter_map(|(_, batch)| batch.as_ref());
+        inbox.chain(proposed).map(|batch| batch.delivery().clone()).collect()
+    }
+
     /// Returns whether a counted batch is missing, and one of its first requests is outstanding.
     pub(super) fn is_awaiting_batch(&self) -> bool {
         self.counted.iter().flatten().any(|batch| self.requests.is_new(batch.id))

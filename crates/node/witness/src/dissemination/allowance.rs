@@ -2,8 +2,8 @@
 //!
 //! A relay cannot validate a witness, and sees only its own parts. So the allowance limits the
 //! number of parts and the size of each: whatever manifests a producer shows to whichever relays,
-//! they forward at most twice the allowance, the second half being recovery parts. The payloads of a
-//! committee that grows share it, because each relay forwards one part for all of them together.
+//! they forward at most twice the allowance, the second half being recovery parts. All payloads of a
+//! chunk share it, because each relay forwards one part for all of them together.
 //!
 //! The allowance is a small base plus an amount for each transaction and credit that finalized
 //! chunk headers prove the shard to have. It counts all copies, so a longer committee gets smaller
@@ -15,6 +15,7 @@
 //! - Proven demand: 1 KiB for each transaction and incoming credit of the shard's busiest block
 //!   since its last two chunks, and for each credit in its inbox. A shard that turns hot grows
 //!   several times over in each block.
+//! - Prefetch: Segments use at most the first half of the relays.
 //! - Growth: The payloads for added members use further relays of the same allowance. The producer
 //!   sends what does not fit itself.
 //! - Backup: It has half of the allowance again, so that it cannot use up the producer's.
@@ -69,7 +70,7 @@ pub(super) fn is_small_payload(
     recipient_count: usize,
 ) -> bool {
     let PartLayout { witness_bytes, data_part_count } = manifest.layout;
-    manifest.growth_index == 0
+    (manifest.growth_index, manifest.first_relay_index) == (0, 0)
         && usize::from(data_part_count) <= PREFERRED_MIN_PART_COUNT
         && witness_bytes as usize * recipient_count <= compute_base_bytes(height)
 }
@@ -131,6 +132,11 @@ impl RelayAllowance {
         Self::new(height, manifest.shard, manifest.is_backup, recipient_count)
             .skip_relays(manifest.first_relay_index)
             .permits_layout(manifest.layout)
+    }
+
+    /// Returns the share that an honest producer uses for segments.
+    pub fn limit_to_segments(self) -> Self {
+        Self { max_data_part_count: self.max_data_part_count / 2, ..self }
     }
 
     /// Returns what remains without the first `relay_count` relays.

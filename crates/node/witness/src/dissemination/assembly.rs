@@ -121,6 +121,16 @@ impl Assembly {
         })
     }
 
+    /// Returns whether no part has arrived.
+    pub fn is_empty(&self) -> bool {
+        self.received_at.is_none()
+    }
+
+    /// Returns whether the parts have decoded.
+    pub fn is_complete(&self) -> bool {
+        self.parts.is_none()
+    }
+
     fn lacks_part(&self, index: u16) -> bool {
         self.parts.as_ref().is_some_and(|parts| !parts.contains_key(&index))
     }

@@ -32,8 +32,8 @@ use self::{
     reserve::Reserve,
 };
 use crate::{
-    ChunkHeight, Environment, MAX_GROWTH_COUNT, Manifest, Output, PartMessage, PayloadId,
-    Recipients, WitnessPart,
+    ChunkHeight, DeltaHeader, Environment, Manifest, Output, PartMessage, PayloadFormat, PayloadId,
+    Recipients, WitnessPart, coding::MAX_DATA_PART_COUNT,
 };
 
 /// The first payload with its id that the producer signed.
@@ -53,8 +53,14 @@ impl Slot {
         let manifest = part.manifest.clone();
         let recipients = manifest.find_recipients(height.duties())?;
         let producer = manifest.get_producer(height.duties());
+        // The nodes that handle one segment have different heads.
         let is_valid = manifest.height == height.height()
-            && height.parent.state().check_replication(environment.spec, manifest.shard).is_ok()
+            && (manifest.get_payload_id().is_segment()
+                || height
+                    .parent
+                    .state()
+                    .check_replication(environment.spec, manifest.shard)
+                    .is_ok())
             && part.verify_manifest(environment.spec, producer);
         let assembly = Assembly::new(environment, height, &manifest, &recipients);
         let parts_root = part.parts_root;
@@ -80,7 +86,7 @@ fn find_slot<'a>(
                 environment.ban_peer(from, "invalid witness manifest");
                 return None;
             };
-            if slot.assembly.is_some() {
+            if slot.assembly.is_some() && !entry.key().is_segment() {
                 environment.outputs.push(Output::FirstPartReceived);
             }
             entry.insert(slot)
@@ -133,8 +139,35 @@ impl Dissemination {
             return None;
         }
         let parts = assembly.add_part(environment.timers, height, from, part, roles)?;
+        match part.manifest.format {
+            PayloadFormat::Segment(_) => return Some(parts),
+            PayloadFormat::Delta(DeltaHeader { segment_count, .. }) => {
+                self.request_segments(environment, height, &part.manifest, segment_count)
+            }
+            PayloadFormat::Witness => {}
+        }
         environment.outputs.push(Output::WitnessReceived);
         Some(parts)
+    }
+
+    /// Asks the producer of a delta for its segments of which no part has arrived.
+    fn request_segments(
+        &self,
+        environment: &mut Environment,
+        height: &ChunkHeight,
+        manifest: &Manifest,
+        segment_count: u8,
+    ) {
+        for payload_id in
+            (0..segment_count).map(|index| PayloadId::from_segment(manifest.shard, index))
+        {
+            let assembly = self.slots.get(&payload_id).and_then(|slot| slot.assembly.as_ref());
+            if assembly.is_none_or(Assembly::is_empty) {
+                let indexes = Bitmap::from_indexes(MAX_DATA_PART_COUNT, 0..MAX_DATA_PART_COUNT);
+                let producer = manifest.get_producer(height.duties());
+                environment.send([producer], PartMessage::PartRequest { payload_id, indexes });
+            }
+        }
     }
 
     /// Serves a request for parts, as a standby or as the producer.
@@ -146,7 +179,7 @@ impl Dissemination {
         payload_id: PayloadId,
         indexes: &Bitmap,
     ) {
-        if height.is_open(payload_id.shard) && payload_id.index <= MAX_GROWTH_COUNT + 1 {
+        if height.is_open(payload_id.shard) && payload_id.is_valid() {
             let reserve = self.reserves.entry(payload_id).or_default();
             reserve.serve_request(environment, from, indexes);
         }
@@ -174,8 +207,12 @@ impl Dissemination {
         height: &ChunkHeight,
         head_block: Option<&Block>,
     ) {
-        for (_, slot) in self.slots.extract_if(.., |id, _| !height.is_open(id.shard)) {
-            if let Some(assembly) = slot.assembly {
+        let mut incomplete_chunks = BTreeSet::new();
+        for (id, slot) in self.slots.extract_if(.., |id, _| !height.is_open(id.shard)) {
+            // The incomplete payloads of one chunk count once against its producer.
+            if let Some(assembly) = slot.assembly
+                && (assembly.is_complete() || incomplete_chunks.insert((id.shard, id.is_backup)))
+            {
                 assembly.report_result(environment, height, &slot.manifest, head_block);
             }
         }
@@ -186,8 +223,11 @@ impl Dissemination {
     /// Forwards the queued parts and requests the missing ones that are due.
     pub fn poll(&mut self, environment: &mut Environment, height: &ChunkHeight) {
         while let Some((recipients, message)) = self.relay_queue.poll_part(environment.timers) {
+            let is_segment = matches!(&message,
+                PartMessage::WitnessPart { part, .. } | PartMessage::RelayPart { part, .. }
+                    if part.manifest.get_payload_id().is_segment());
             environment.send(recipients, message);
-            environment.outputs.push(Output::PartRelayed);
+            environment.outputs.extend((!is_segment).then_some(Output::PartRelayed));
         }
         for slot in self.slots.values_mut() {
             if let Some(assembly) = &mut slot.assembly {

@@ -26,6 +26,7 @@ mod outages;
 mod overlay;
 mod payments;
 mod planning;
+mod prefetch;
 mod proposers;
 mod read_barrier;
 mod read_waits;

@@ -1,0 +1,245 @@
+//! Prefetch segments: what a chunk's witness will probably contain, sent before the chunk is built.
+//!
+//! No rule depends on a segment. Its bytes only shorten the transfer of the witness, and its valid
+//! signatures need no second verification. The elements have the encoding and order of a witness:
+//!
+//! ```text
+//! v(transaction count) || each signed transaction || v(hint count) || the hints
+//! v(offset in the rest of the key) for each signature
+//! the rest: the credit batches || the leaves || the hashes of their proof that no earlier segment has
+//! ```
+//!
+//! The leaves and hashes are those after the shard's previous chunk, which need not be final yet.
+
+use std::{collections::BTreeMap, convert::identity, io, sync::Arc};
+
+use basalt_ledger::{AccountAccess, visit_signature_claims};
+use basalt_types::ed25519::SignatureClaim;
+use basalt_types::encoding::{build_invalid_data, count_encoded_bytes};
+use basalt_types::{
+    BatchId, ChainSpec, Chunk, Hash, Height, PublicKey, ReceiptBatch, ReceiptDelivery,
+    SignedTransaction,
+};
+use foldhash::{HashMap, HashSet};
+
+use crate::hashing::hash_transactions;
+use crate::partial_state::LeafAccess;
+use crate::receipts::sum_delivery;
+use crate::signatures::{compute_signature_hints, verify_signatures};
+use crate::witness::{Varint, write_batch, write_leaf};
+use crate::witness_reader::WitnessReader;
+use crate::witness_size::estimate_credit_bytes;
+use crate::{
+    ExecutionError, ShardState, StateUpdate, TransactionRules, VerifiedTransaction, WitnessError,
+    append_encoded,
+};
+
+/// What the next chunk will probably apply.
+pub struct SegmentInput<'a> {
+    /// The chain.
+    pub spec: &'a ChainSpec,
+    /// The execution height of that chunk.
+    pub height: Height,
+    /// The state before or after `previous_chunk`.
+    pub state: &'a ShardState,
+    /// The chunk that will probably precede it.
+    pub previous_chunk: Option<&'a Chunk>,
+    /// They may include what `previous_chunk` applies.
+    pub deliveries: &'a [ReceiptDelivery],
+    /// The same, in order of priority.
+    pub candidates: &'a [Arc<VerifiedTransaction>],
+    /// Whether the witness will have signature hints.
+    pub has_hints: bool,
+}
+
+/// Builds the segments of one chunk. None repeats what an earlier one has.
+#[derive(Default)]
+pub struct SegmentBuilder {
+    /// The changes of the previous chunk.
+    update: Option<StateUpdate>,
+    /// Those of the segments and of the previous chunk.
+    transaction_hashes: HashSet<Hash>,
+    batch_ids: HashSet<BatchId>,
+    /// The leaves whose paths the segments have.
+    leaf_indexes: HashSet<u32>,
+}
+
+/// The elements of one segment.
+#[derive(Default)]
+struct Selection<'a> {
+    batches: Vec<(ReceiptBatch, &'a [Hash])>,
+    transactions: Vec<&'a VerifiedTransaction>,
+    /// Whether each leaf has its authority.
+    leaves: BTreeMap<u32, bool>,
+    estimated_bytes: usize,
+}
+
+impl SegmentBuilder {
+    /// Returns a segment of about `max_bytes` at most, or `None` if it would have under `min_bytes`.
+    pub fn build_segment(
+        &mut self,
+        input: &SegmentInput,
+        min_bytes: usize,
+        max_bytes: usize,
+    ) -> Option<Vec<u8>> {
+        self.observe_previous_chunk(input);
+        let selection = self.select_elements(input, max_bytes);
+        (selection.estimated_bytes >= min_bytes.max(1))
+            .then(|| self.write_segment(input, selection))
+    }
+
+    fn observe_previous_chunk(&mut self, input: &SegmentInput) {
+        self.update.take_if(|update| !update.follows_state(input.state));
+        if let Some(chunk) = input.previous_chunk.filter(|_| self.update.is_none()) {
+            self.update = input.state.execute_certified(input.spec, chunk).ok();
+            let hashes = self.update.iter().flat_map(StateUpdate::transaction_hashes);
+            self.transaction_hashes.extend(hashes);
+            self.batch_ids.extend(chunk.body.incoming.iter().map(|batch| batch.id));
+        }
+    }
+
+    fn select_elements<'a>(&self, input: &SegmentInput<'a>, max_bytes: usize) -> Selection<'a> {
+        let SegmentInput { spec, state, .. } = *input;
+        let batches = input.deliveries.iter().filter(|one| !self.batch_ids.contains(&one.id));
+        let candidates =
+            input.candidates.iter().filter(|one| !self.transaction_hashes.contains(&one.hash));
+        let credit_count: usize = batches.clone().map(|one| one.transfers.len()).sum();
+        let leaf_bytes = estimate_credit_bytes(
+            state.trie.leaf_count(),
+            self.leaf_indexes.len() + credit_count + candidates.clone().count(),
+        );
+        let add_leaf = |selection: &mut Selection, account, has_authority: bool| {
+            let Some(index) = state.find_leaf_index(spec, account) else { return };
+            let is_sent = self.leaf_indexes.contains(&index);
+            // A segment has the key of each of its signatures.
+            if has_authority || !is_sent {
+                *selection.leaves.entry(index).or_insert_with(|| {
+                    selection.estimated_bytes += if is_sent { 0 } else { leaf_bytes };
+                    false
+                }) |= has_authority;
+            }
+        };
+        let mut selection = Selection::default();
+        // Transactions go first, because members need the most time for their signatures.
+        for candidate in candidates {
+            if selection.estimated_bytes >= max_bytes {
+                break;
+            }
+            candidate.signed.transaction.visit_accesses(|access| match access {
+                AccountAccess::Sender(account)
+                | AccountAccess::CoSigner(account)
+                | AccountAccess::Target(account) => add_leaf(&mut selection, account, true),
+                AccountAccess::Recipient(account) => add_leaf(&mut selection, account, false),
+                AccountAccess::LastAccount => {}
+            });
+            selection.estimated_bytes += count_encoded_bytes(&candidate.signed);
+            selection.transactions.push(candidate);
+        }
+        for delivery in batches {
+            if selection.estimated_bytes + delivery.transfers.len() * leaf_bytes / 2 <= max_bytes {
+                let batch = sum_delivery(spec, delivery);
+                batch
+                    .credits
+                    .iter()
+                    .for_each(|credit| add_leaf(&mut selection, credit.account, false));
+                selection.batches.push((batch, &delivery.proof));
+            }
+        }
+        selection
+    }
+
+    fn write_segment(&mut self, input: &SegmentInput, selection: Selection) -> Vec<u8> {
+        let Selection { batches, transactions, leaves, estimated_bytes } = selection;
+        let mut rest = Vec::with_capacity(estimated_bytes);
+        for (batch, proof) in batches {
+            self.batch_ids.insert(batch.id);
+            write_batch(&mut rest, input.spec, &batch, proof);
+        }
+        let accesses =
+            leaves.iter().map(|(&index, &has_authority)| LeafAccess { index, has_authority });
+        let mut state = input.state.extract_leaves(accesses.collect());
+        self.update.iter().for_each(|update| update.apply_to_leaves(&mut state));
+        let mut key_offsets = HashMap::default();
+        for leaf in &state.leaves {
+            let offset = rest.len();
+            write_leaf(&mut rest, &state, leaf, Some(input.height));
+            key_offsets.extend(rest[offset..].first_chunk().map(|key| (PublicKey(*key), offset)));
+        }
+        let mut paths = Vec::from_iter(self.leaf_indexes.iter().map(|&index| (index, false)));
+        let added = leaves.into_keys().filter(|&index| self.leaf_indexes.insert(index));
+        paths.extend(added.map(|index| (index, true)));
+        paths.sort_unstable();
+        let trie_update = self.update.as_ref().and_then(StateUpdate::trie_update);
+        input.state.trie.visit_added_proof(trie_update, paths, |hash| rest.extend(hash.0));
+
+        let mut segment = Vec::with_capacity(estimated_bytes);
+        let (domain, mut claims) = (input.spec.get_signing_domain(input.height), Vec::new());
+        append_encoded(&mut segment, &Varint(transactions.len() as u32));
+        for verified in transactions {
+            self.transaction_hashes.insert(verified.hash);
+            append_encoded(&mut segment, &verified.signed);
+            verified.visit_claims(domain, |claim| claims.push(claim));
+        }
+        let hints = if input.has_hints { compute_signature_hints(&claims) } else { Vec::new() };
+        append_encoded(&mut segment, &Varint(hints.len() as u32));
+        segment.extend_from_slice(hints.as_flattened().as_flattened());
+        for SignatureClaim { public_key, .. } in claims {
+            let offset = key_offsets.entry(public_key).or_insert_with(|| {
+                rest.extend(public_key.0);
+                rest.len() - public_key.0.len()
+            });
+            append_encoded(&mut segment, &Varint(*offset as u32));
+        }
+        segment.extend_from_slice(&rest);
+        segment
+    }
+}
+
+/// A segment all of whose signatures are valid.
+#[derive(Debug)]
+pub struct VerifiedSegment {
+    bytes: Vec<u8>,
+    claims: HashSet<SignatureClaim>,
+}
+
+impl VerifiedSegment {
+    /// Verifies the signatures of a segment for the chunk that executes at `height`.
+    pub fn new(spec: &ChainSpec, height: Height, bytes: Vec<u8>) -> Result<Self, WitnessError> {
+        let mut reader = WitnessReader { spec, remaining: &bytes };
+        let Varint(transaction_count) = reader.read()?;
+        let transactions: Vec<SignedTransaction> =
+            reader.read_list(transaction_count as usize, identity)?;
+        let Varint(hint_count) = reader.read()?;
+        let hints = reader.read_hashes(2 * hint_count as usize)?.as_chunks().0;
+        let count_signatures = |signed: &SignedTransaction| signed.signatures.as_slice().len();
+        let signature_count = transactions.iter().map(count_signatures).sum();
+        let offsets = reader.read_list(signature_count, |Varint(offset)| offset as usize)?;
+        let mut keys = offsets.into_iter().map(|offset| {
+            let key = reader.remaining.get(offset..).and_then(<[u8]>::first_chunk).copied();
+            key.map(PublicKey)
+                .ok_or_else(|| build_invalid_data(format!("no key at offset {offset}")))
+        });
+        let hashes = hash_transactions(spec, transactions.iter().map(|signed| &signed.transaction));
+        let (domain, mut claims) = (spec.get_signing_domain(height), Vec::new());
+        for (signed, hash) in transactions.iter().zip(&hashes) {
+            let last_signer =
+                signed.signatures.as_slice().last().map_or(0, |last| last.signer_index);
+            if usize::from(last_signer) >= signed.transaction.list_signers().len() {
+                return Err(ExecutionError::InvalidSignature.into());
+            }
+            let keys = keys.by_ref().take(count_signatures(signed)).collect::<io::Result<_>>()?;
+            visit_signature_claims(signed, hash, &keys, domain, |claim| claims.push(claim));
+        }
+        verify_signatures(&claims, hints)?;
+        Ok(Self { claims: claims.into_iter().collect(), bytes })
+    }
+
+    /// The encoded segment.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub(crate) fn has_claim(&self, claim: &SignatureClaim) -> bool {
+        self.claims.contains(claim)
+    }
+}

@@ -1,0 +1,134 @@
+//! Segments that precede a chunk, and members or producers that lack or falsify them.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use basalt_protocol::{HeightMessage, Manifest, Message, PayloadFormat};
+use basalt_sim::{Attack, BlockRecord, Scenario, Simulation, Violation};
+use basalt_types::{PeerId, ShardId};
+use rayon::prelude::*;
+
+use crate::support::*;
+
+const BLOCK_COUNT: u32 = 8;
+const SHARD_COUNT: u16 = 2;
+
+/// Starts a network whose witnesses have about ten parts, and go through relays.
+fn start_network(validator_count: usize, prefetch: bool) -> Result<Simulation, Violation> {
+    let mut scenario = Scenario::new(get_seed(), validator_count, SHARD_COUNT);
+    (scenario.account_count, scenario.workload.requests_per_second) = (2000, 40);
+    let config = &mut scenario.config;
+    (config.max_direct_bytes, config.part_bytes, config.prefetch) = (0, 640, prefetch);
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 2)?;
+    Ok(simulation)
+}
+
+fn is_segment(manifest: &Manifest) -> bool {
+    matches!(manifest.format, PayloadFormat::Segment(_))
+}
+
+fn count_timely_chunks(blocks: &[BlockRecord]) -> usize {
+    blocks.iter().map(|record| record.finalized.block.body.count_timely_chunks()).sum()
+}
+
+fn assert_all_chunks_timely(simulation: &Simulation) {
+    let timely_count = count_timely_chunks(get_latest_blocks(simulation, BLOCK_COUNT as usize));
+    assert_eq!(timely_count, BLOCK_COUNT as usize * usize::from(SHARD_COUNT));
+}
+
+#[test]
+fn deltas_have_under_half_of_the_witness_bytes_unless_prefetch_is_off() -> TestResult {
+    [true, false].into_par_iter().try_for_each(|prefetch| {
+        let mut simulation = start_network(20, prefetch)?;
+        let manifests = collect_manifests(&mut simulation, BLOCK_COUNT, |_| false)?;
+        assert_all_chunks_timely(&simulation);
+        assert_eq!(manifests.iter().any(is_segment), prefetch);
+        let sizes = manifests.iter().filter(|one| !is_segment(one)).map(|manifest| {
+            let payload_bytes = manifest.layout.witness_bytes;
+            let witness_bytes = match manifest.format {
+                PayloadFormat::Delta(header) => header.witness_bytes,
+                _ => payload_bytes,
+            };
+            ((manifest.height, manifest.shard), [payload_bytes, witness_bytes])
+        });
+        let sizes = BTreeMap::from_iter(sizes);
+        let [payload_bytes, witness_bytes]: [u32; 2] =
+            [0, 1].map(|index| sizes.values().map(|pair| pair[index]).sum());
+        println!("prefetch {prefetch}: {payload_bytes} of {witness_bytes} bytes");
+        assert_eq!(2 * payload_bytes < witness_bytes, prefetch);
+        Ok(())
+    })
+}
+
+#[test]
+fn members_fetch_the_segments_that_no_relay_has_forwarded() -> TestResult {
+    let mut simulation = start_network(20, true)?;
+    let manifests = collect_manifests(&mut simulation, BLOCK_COUNT, |message| {
+        matches!(message, Message::AtHeight(_, HeightMessage::RelayPart { part, .. })
+            if is_segment(&part.manifest))
+    })?;
+    assert!(manifests.iter().any(|manifest| matches!(manifest.format, PayloadFormat::Delta(_))));
+    assert_all_chunks_timely(&simulation);
+    Ok(())
+}
+
+#[test]
+fn members_that_a_committee_adds_get_the_whole_witness() -> TestResult {
+    let mut simulation = start_network(120, true)?;
+    let received = Rc::new(RefCell::new([(); 2].map(|()| BTreeSet::new())));
+    let shared = received.clone();
+    // A fifth of the validators stop endorsing, so that committees grow.
+    simulation.set_interceptor(build_filter(move |from: PeerId, to, message| match message {
+        Message::AtHeight(_, HeightMessage::Endorsement { .. }) if from.0.is_multiple_of(5) => None,
+        Message::AtHeight(height, HeightMessage::WitnessPart { part, .. }) => {
+            let (key, [prefetched, added]) =
+                ((*height, part.manifest.shard, to), &mut *shared.borrow_mut());
+            match part.manifest.format {
+                PayloadFormat::Segment(_) => _ = prefetched.insert(key),
+                PayloadFormat::Delta(_) => assert!(prefetched.contains(&key), "{key:?}"),
+                PayloadFormat::Witness => _ = added.insert(key),
+            }
+            Some(Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    }));
+    let blocks = finalize_blocks(&mut simulation, 4)?;
+    assert!(find_longest_gap(blocks) <= 2);
+    let [prefetched, added] = received.take();
+    let has_segments =
+        |height, shard| prefetched.iter().any(|key| (key.0, key.1) == (height, shard));
+    assert!(added.iter().any(|&(height, shard, _)| has_segments(height, shard)));
+    Ok(())
+}
+
+#[test]
+fn false_or_withheld_segments_cost_only_the_chunks_of_their_producer() -> TestResult {
+    let cases = [
+        (Attack::WithheldSegments, false),
+        (Attack::ReplacedSegments, false),
+        (Attack::InvalidSegments, true),
+    ];
+    cases.into_par_iter().try_for_each(|(attack, is_proof_of_fault)| {
+        let mut simulation = start_network(10, true)?;
+        let attacker = simulation.head().duties().get_chunk_producer(ShardId(0));
+        simulation.start_attacks(&[attacker], &[attack]);
+        let mut omitted_count = 0;
+        for pair in finalize_blocks(&mut simulation, 14)?.windows(2) {
+            for shard in pair[0].head.spec().iter_shards() {
+                if pair[1].finalized.block.body.find_chunk(shard).is_none() {
+                    let producer = pair[0].head.duties().get_chunk_producer(shard);
+                    assert_eq!(producer, attacker, "{attack:?}, height {}", pair[1].head.height());
+                    omitted_count += 1;
+                }
+            }
+        }
+        // The backup replaces a banned producer.
+        assert!(omitted_count > 0 || is_proof_of_fault, "{attack:?} had no effect");
+        let ban_count = simulation.counters().get("node.peer_banned");
+        assert_eq!(ban_count > 0, is_proof_of_fault, "{attack:?}");
+        Ok(())
+    })
+}
