@@ -11,6 +11,7 @@
 //!
 //! [`LedgerState`] is the part that every node derives from chunk headers alone.
 
+mod account_page;
 mod batch_selection;
 #[cfg(feature = "benchmarking")]
 pub mod benchmarking;

@@ -12,8 +12,8 @@ use basalt_types::{
     AccountId, Balances, ChainSpec, Chunk, ChunkPointer, Feature, Hash, Height, ShardSummary,
 };
 
+use crate::account_page::PAGE_ACCOUNTS;
 use crate::snapshot::{PART_ACCOUNTS, PART_LEVEL};
-use crate::state::PAGE_ACCOUNTS;
 use crate::{
     Account, AccountProof, Authority, ShardState, SnapshotPart, TransactionRules,
     count_account_parts,
@@ -60,7 +60,7 @@ impl SubtreeReplay {
         let mut accounts = Vec::with_capacity(leaves.len());
         let end_index = count_account_parts(leaves.end.min(summary.account_count));
         for index in leaves.start / PART_ACCOUNTS..end_index {
-            read_part(index)?.pages.iter().for_each(|page| accounts.extend_from_slice(page));
+            accounts.extend(read_part(index)?.page?.iter().cloned());
         }
         Some(Self { leaves, accounts, summary, trie: None })
     }

@@ -5,12 +5,12 @@
 
 use basalt_ledger::{AccountProof, hash_accounts, verify_leaves};
 use basalt_trie::Trie;
-use basalt_types::encoding::{DecodeError, decode, encode};
+use basalt_types::encoding::{DecodeError, decode};
 use basalt_types::{Hash, ShardId, ShardSummary};
 
+use crate::account_page::AccountPage;
 use crate::payments::{PART_RECORDS, PaymentPart};
-use crate::state::{PAGE_ACCOUNTS, Page, build_pages};
-use crate::{Account, AccountProofError, PaymentSet, PaymentSetError, ShardState};
+use crate::{Account, AccountProofError, PaymentSet, PaymentSetError, ShardState, append_encoded};
 
 const PART_VERSION: u8 = 1;
 /// The trie level whose nodes are the roots of parts.
@@ -51,11 +51,11 @@ pub fn count_snapshot_parts(summary: &ShardSummary) -> u32 {
         .saturating_add(payment_part_count.try_into().unwrap_or(u32::MAX))
 }
 
-/// An immutable copy of a [`ShardState`] that shares its unchanged pages.
+/// An immutable copy of a [`ShardState`] that shares its accounts.
 #[derive(Clone)]
 pub struct FrozenState {
     summary: ShardSummary,
-    pages: Vec<Page>,
+    pages: Vec<AccountPage>,
     part_trie: Trie,
     payments: PaymentSet,
 }
@@ -85,10 +85,10 @@ impl FrozenState {
         if let Some(index) = index.checked_sub(count_account_parts(self.summary.account_count)) {
             return self.payments.encode_part(index);
         }
-        let mut parts = self.pages.chunks(PART_ACCOUNTS as usize / PAGE_ACCOUNTS);
-        let pages = parts.nth(index as usize).expect("index must be below the part count");
-        let accounts: Vec<&Account> = pages.iter().flat_map(|page| page.iter()).collect();
-        Ok(encode(&(PART_VERSION, accounts, self.part_trie.prove(&[index]))))
+        let accounts = Vec::from_iter(self.pages[index as usize].iter());
+        let mut bytes = Vec::with_capacity(accounts.len() * size_of::<Account>());
+        append_encoded(&mut bytes, &(PART_VERSION, accounts, self.part_trie.prove(&[index])));
+        Ok(bytes)
     }
 }
 
@@ -96,7 +96,8 @@ impl FrozenState {
 #[derive(Clone, Default)]
 pub struct SnapshotPart {
     index: u32,
-    pub(crate) pages: Vec<Page>,
+    /// `None` in a part of the payment set.
+    pub(crate) page: Option<AccountPage>,
     leaf_hashes: Vec<Hash>,
     payments: PaymentPart,
 }
@@ -124,10 +125,11 @@ pub fn verify_snapshot_part(
     if accounts.len() != expected {
         return Err(SnapshotError::AccountCount { actual: accounts.len(), expected });
     }
-    let (pages, leaf_hashes) = build_pages(accounts);
+    let mut leaf_hashes = Vec::new();
+    let page = Some(AccountPage::new(accounts, &mut leaf_hashes));
     let leaves = (first_index..summary.account_count).zip(leaf_hashes.iter().copied());
     verify_leaves(summary, &leaves.collect::<Vec<_>>(), &proof)?;
-    Ok(SnapshotPart { index, pages, leaf_hashes, payments: PaymentPart::default() })
+    Ok(SnapshotPart { index, page, leaf_hashes, payments: PaymentPart::default() })
 }
 
 /// Returns the index of the part that has the account at `leaf_index`.
@@ -193,7 +195,7 @@ impl ShardState {
         let leaf_count = parts.iter().map(|part| part.leaf_hashes.len()).sum();
         let (mut pages, mut leaf_hashes) = (Vec::new(), Vec::with_capacity(leaf_count));
         for part in parts {
-            pages.extend(part.pages);
+            pages.extend(part.page);
             leaf_hashes.extend(part.leaf_hashes);
         }
         let trie = Trie::from_leaves(leaf_hashes);

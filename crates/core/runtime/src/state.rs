@@ -1,14 +1,15 @@
 //! The full state of one shard, and chunk execution on it.
 
-use std::{hint::black_box, sync::Arc};
+use std::hint::black_box;
 
-use basalt_ledger::{hash_accounts, hash_authorities};
+use basalt_ledger::hash_authorities;
 use basalt_trie::{Trie, TrieUpdate, compute_update};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
     AccountId, ChainSpec, Chunk, ChunkHeader, ChunkPointer, CurrencyId, Hash, ShardId, ShardSummary,
 };
 
+use crate::account_page::{AccountPage, PAGE_ACCOUNTS};
 use crate::execution::{ChunkInput, Execution, ParentSource, apply_chunk};
 use crate::header_rules::validate_previous;
 use crate::partial_state::{Leaf, LeafAccess, PartialState, find_leaf_index, list_leaf_accesses};
@@ -19,32 +20,12 @@ use crate::{
     Account, AccountProof, Authority, ChunkContext, ExecutionError, HeaderError, PaymentSet,
 };
 
-/// Number of accounts in a page, the unit of copy-on-write. Smaller pages make `freeze` slower, and
-/// larger ones make `commit` slower while a frozen state exists.
-pub(crate) const PAGE_ACCOUNTS: usize = 64;
-
-/// Consecutive accounts. Only the last page of a state has fewer than [`PAGE_ACCOUNTS`].
-pub(crate) type Page = Arc<[Account]>;
-
-/// Divides `accounts` into pages, and returns these with the leaf hash of each account.
-pub(crate) fn build_pages(accounts: impl IntoIterator<Item = Account>) -> (Vec<Page>, Vec<Hash>) {
-    let mut accounts = accounts.into_iter().peekable();
-    let (mut pages, mut leaf_hashes) = (Vec::new(), Vec::with_capacity(accounts.size_hint().0));
-    let mut buffer = Vec::with_capacity(PAGE_ACCOUNTS);
-    while accounts.peek().is_some() {
-        buffer.extend(accounts.by_ref().take(PAGE_ACCOUNTS));
-        leaf_hashes.extend(hash_accounts(&buffer));
-        pages.push(buffer.drain(..).collect());
-    }
-    (pages, leaf_hashes)
-}
-
 /// Every account of one shard, the trie over them, and the payment set.
 #[derive(Clone, PartialEq, Eq)]
 pub struct ShardState {
     pub(crate) shard: ShardId,
     pub(crate) last_chunk: ChunkPointer,
-    pub(crate) pages: Vec<Page>,
+    pub(crate) pages: Vec<AccountPage>,
     pub(crate) trie: Trie,
     pub(crate) payments: PaymentSet,
 }
@@ -110,7 +91,12 @@ impl StateUpdate {
 impl ShardState {
     /// Builds the genesis state of `shard` from its `accounts` in leaf index order.
     pub fn from_accounts(shard: ShardId, accounts: impl IntoIterator<Item = Account>) -> Self {
-        let (pages, leaf_hashes) = build_pages(accounts);
+        let mut accounts = accounts.into_iter().peekable();
+        let (mut pages, mut leaf_hashes) = (Vec::new(), Vec::with_capacity(accounts.size_hint().0));
+        while accounts.peek().is_some() {
+            let page_accounts = accounts.by_ref().take(PAGE_ACCOUNTS).collect();
+            pages.push(AccountPage::new(page_accounts, &mut leaf_hashes));
+        }
         let trie = Trie::from_leaves(leaf_hashes);
         Self {
             shard,
@@ -170,13 +156,17 @@ impl ShardState {
     }
 
     pub(crate) fn get_leaf(&self, index: u32) -> &Account {
-        &self.pages[index as usize / PAGE_ACCOUNTS][index as usize % PAGE_ACCOUNTS]
+        self.pages[index as usize / PAGE_ACCOUNTS].get(index as usize % PAGE_ACCOUNTS)
     }
 
     /// Loads the existing ones of `ids` into the CPU cache. These short loops overlap many cache
     /// misses, which selection would otherwise incur one at a time.
     pub(crate) fn prefetch_accounts(&self, spec: &ChainSpec, ids: impl Iterator<Item = AccountId>) {
-        let accounts: Vec<&Account> = ids.filter_map(|id| self.get_account(spec, id)).collect();
+        self.prefetch_leaves(ids.filter_map(|id| self.find_leaf_index(spec, id)));
+    }
+
+    fn prefetch_leaves(&self, indexes: impl Iterator<Item = u32>) {
+        let accounts: Vec<&Account> = indexes.map(|index| self.get_leaf(index)).collect();
         for Account { authority, balances, last_record_height } in accounts {
             black_box((
                 authority.public_key,
@@ -193,6 +183,7 @@ impl ShardState {
     }
 
     pub(crate) fn extract_leaves(&self, accesses: Vec<LeafAccess>) -> PartialState {
+        self.prefetch_leaves(accesses.iter().map(|access| access.index));
         let recipients = accesses.iter().filter(|access| !access.has_authority);
         let authorities = recipients.map(|access| &self.get_leaf(access.index).authority);
         let mut recipient_hashes = hash_authorities(authorities).into_iter();
@@ -340,7 +331,8 @@ impl ShardState {
     /// If `update` was not computed from the current state.
     pub fn commit(&mut self, update: StateUpdate) {
         assert_eq!(update.before, self.summary(), "the update was computed from another state");
-        let mut opened_accounts = Vec::new();
+        let indexes = update.state.leaves.iter().map(|leaf| leaf.index);
+        self.prefetch_leaves(indexes.filter(|&index| index < update.before.account_count));
         for leaf in &update.state.leaves {
             let (balances, last_record_height) = (leaf.balances.clone(), leaf.last_record_height);
             let authority = update.state.get_authority(leaf).map(Authority::convert_storage);
@@ -353,13 +345,8 @@ impl ShardState {
             if leaf.index < update.before.account_count {
                 *self.get_leaf_mut(leaf.index) = account;
             } else {
-                opened_accounts.push(account);
+                self.push_leaf(account);
             }
-        }
-        if !opened_accounts.is_empty() {
-            let mut accounts = self.pages.pop().unwrap_or_default().to_vec();
-            accounts.extend(opened_accounts);
-            self.pages.extend(accounts.chunks(PAGE_ACCOUNTS).map(Page::from));
         }
         if let Some(trie_update) = &update.trie_update {
             self.trie.apply_update(trie_update);
@@ -370,7 +357,13 @@ impl ShardState {
     }
 
     fn get_leaf_mut(&mut self, index: u32) -> &mut Account {
-        let page = Arc::make_mut(&mut self.pages[index as usize / PAGE_ACCOUNTS]);
-        &mut page[index as usize % PAGE_ACCOUNTS]
+        self.pages[index as usize / PAGE_ACCOUNTS].get_mut(index as usize % PAGE_ACCOUNTS)
+    }
+
+    fn push_leaf(&mut self, account: Account) {
+        match self.pages.last_mut().filter(|page| !page.is_full()) {
+            Some(page) => page.push(account),
+            None => self.pages.push_mut(AccountPage::default()).push(account),
+        }
     }
 }

@@ -21,7 +21,7 @@ use crate::{
 
 /// Number of shards in the ledger.
 pub const SHARD_COUNT: u16 = 64;
-/// Number of accounts in each shard.
+/// The default number of accounts in each shard.
 pub const ACCOUNT_COUNT: u32 = 625_000;
 const SHARD: ShardId = ShardId(0);
 
@@ -84,9 +84,14 @@ impl Workload {
     /// Creates the workload of a chain of `version` that has reached `height`. If it has records,
     /// each account's latest is at a uniformly random height.
     pub fn at_height(version: ProtocolVersion, height: Height) -> Self {
+        Self::with_accounts(version, height, ACCOUNT_COUNT)
+    }
+
+    /// Like [`Self::at_height`], with `account_count` accounts in each shard.
+    pub fn with_accounts(version: ProtocolVersion, height: Height, account_count: u32) -> Self {
         let config = TestConfig {
             shard_count: SHARD_COUNT,
-            accounts_per_shard: ACCOUNT_COUNT,
+            accounts_per_shard: account_count,
             ..TestConfig::default()
         };
         let mut states = vec![config.build_state(SHARD)];
@@ -145,11 +150,12 @@ impl Workload {
     }
 
     fn draw_leaf_index(&mut self, zipf_exponent: f64) -> u32 {
+        let account_count = self.state().summary().account_count;
         if !self.is_skewed {
-            return self.random.random_range(0..ACCOUNT_COUNT);
+            return self.random.random_range(0..account_count);
         }
-        let rank = self.random.sample(Zipf::new(ACCOUNT_COUNT.into(), zipf_exponent).unwrap());
-        ChaCha8Rng::seed_from_u64(rank as u64).random_range(0..ACCOUNT_COUNT)
+        let rank = self.random.sample(Zipf::new(account_count.into(), zipf_exponent).unwrap());
+        ChaCha8Rng::seed_from_u64(rank as u64).random_range(0..account_count)
     }
 
     fn generate_transfer(
