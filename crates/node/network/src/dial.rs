@@ -129,6 +129,24 @@ impl DialTarget {
         dial_time: Instant,
         is_retry: bool,
     ) -> io::Result<Dialed> {
+        let reached = self.probe_peer(mesh, dial_time, is_retry).await?;
+        if matches!(reached, Reached::Quic(..)) {
+            if is_retry && !self.is_primary {
+                sleep(SECONDARY_HANDSHAKE_DELAY).await;
+            }
+            mesh.dial_limits.wait_for_handshake_turn().await;
+        }
+        let failure_count = self.handshake_count.fetch_add(1, Ordering::Relaxed);
+        reached.connect(mesh.authenticator.build_dial_config(&self.peer_key, failure_count)).await
+    }
+
+    /// Performs the first step of [`Self::dial_peer`], which checks that the peer answers.
+    pub async fn probe_peer<'a>(
+        &self,
+        mesh: &'a Mesh,
+        dial_time: Instant,
+        is_retry: bool,
+    ) -> io::Result<Reached<'a>> {
         // A region that appears after the start shares the limit of another.
         let throttles = &mesh.dial_limits.retries_by_region;
         let retries = &throttles[self.region_index % throttles.len()];
@@ -141,14 +159,7 @@ impl DialTarget {
         if is_retry {
             retries.add_turns(RETRIES_PER_ANSWER);
         }
-        if matches!(reached, Reached::Quic(..)) {
-            if is_retry && !self.is_primary {
-                sleep(SECONDARY_HANDSHAKE_DELAY).await;
-            }
-            mesh.dial_limits.wait_for_handshake_turn().await;
-        }
-        let failure_count = self.handshake_count.fetch_add(1, Ordering::Relaxed);
-        reached.connect(mesh.authenticator.build_dial_config(&self.peer_key, failure_count)).await
+        Ok(reached)
     }
 
     /// Exchanges restart notices with `peer`, which has refused the protocol names of the mesh.

@@ -4,6 +4,8 @@
 //!   TLS, and agree on the wire version and the incarnation of the chain.
 //! - Delivery is at most once, and in order within one [`Priority`]. A message is lost when it
 //!   expires, when a queue overflows or when its connection fails. The caller retries.
+//! - A silent peer counts as disconnected after 4 to 6 s. Its QUIC connection can resume without a
+//!   handshake for 5 minutes, and then delivers up to 32 KiB that were in flight.
 //! - Large messages are fragmented, so a message of higher priority overtakes them.
 //! - An idle TCP connection has no timer and no I/O buffer besides that of rustls. The kernel detects
 //!   silent peers.

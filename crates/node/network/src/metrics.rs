@@ -50,6 +50,7 @@ pub(crate) struct NetworkMetrics {
     pub quic_restored_packets: Counter,
     pub quic_slowdowns: Counter,
     pub quic_host_overflows: Counter,
+    pub quic_resumptions: Counter,
     pub cross_region_bytes: Counter,
     pub handshake_failures: Counter,
     pub disconnections: CounterFamily<1>,
@@ -110,6 +111,7 @@ impl NetworkMetrics {
             ("quic_restored_packets", "Lost packets restored", &self.quic_restored_packets),
             ("quic_slowdowns", "Reductions of a pacing rate", &self.quic_slowdowns),
             ("quic_host_overflows", "Transmit queue overflows found", &self.quic_host_overflows),
+            ("quic_resumptions", "Reconnections without a handshake", &self.quic_resumptions),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -240,10 +240,12 @@ impl OutboundQueue {
 
     /// Drops expired and partly sent messages. Call it only while the peer has no connection.
     pub fn drop_unsendable(&mut self, now: Instant, metrics: &NetworkMetrics) {
-        for backlog in &mut self.backlogs {
-            backlog.continuation = None;
-            backlog.drop_expired_prefix(now, metrics);
-        }
+        self.backlogs.iter_mut().for_each(|backlog| backlog.continuation = None);
+        self.drop_expired(now, metrics);
+    }
+
+    pub fn drop_expired(&mut self, now: Instant, metrics: &NetworkMetrics) {
+        self.backlogs.iter_mut().for_each(|backlog| backlog.drop_expired_prefix(now, metrics));
     }
 }
 

@@ -225,9 +225,7 @@ impl Peer {
             target.handshake_count.store(0, Ordering::Relaxed);
         }
         *self.wire_version.lock() = session.get_wire_version();
-        self.connection_count.fetch_add(1, Ordering::SeqCst);
-        self.is_connected.store(true, Ordering::SeqCst);
-        mesh.metrics.connected_peers.inc();
+        self.record_connection(mesh);
         let take_replacement = async {
             loop {
                 let (session, started_at) = self.take_offered_session().await;
@@ -246,13 +244,41 @@ impl Peer {
             session = take_replacement => (ConnectionError::Replaced, Some(session)),
             () = self.eviction.notified() => (ConnectionError::Evicted, None),
         };
-        self.is_connected.store(false, Ordering::SeqCst);
         mesh.reassembly_budget.lock().set_usage(self.id, 0, Instant::now().into_std());
-        mesh.pending_requests.fail_requests(self.id);
-        mesh.metrics.connected_peers.dec();
-        mesh.metrics.disconnections.get_or_create(&[("cause", cause.as_label())]).inc();
-        tracing::debug!(peer = %self.id, %cause, "connection ended");
+        self.record_disconnection(mesh, &cause);
         replacement
+    }
+
+    pub fn record_connection(&self, mesh: &Mesh) {
+        self.connection_count.fetch_add(1, Ordering::SeqCst);
+        self.is_connected.store(true, Ordering::SeqCst);
+        mesh.metrics.connected_peers.inc();
+    }
+
+    /// Has no effect if the peer is already disconnected.
+    pub fn record_disconnection(&self, mesh: &Mesh, cause: &ConnectionError) {
+        if self.is_connected.swap(false, Ordering::SeqCst) {
+            mesh.pending_requests.fail_requests(self.id);
+            mesh.metrics.connected_peers.dec();
+            mesh.metrics.disconnections.get_or_create(&[("cause", cause.as_label())]).inc();
+            tracing::debug!(peer = %self.id, %cause, "connection ended");
+        }
+    }
+
+    /// Probes the peer at the rate of dials, and returns true once it answers. Returns false if its
+    /// suspended connection is useless, because its port is closed or it has no address.
+    pub async fn wait_until_reachable(&self, mesh: &Mesh) -> bool {
+        let mut schedule = DialSchedule::new(Instant::now());
+        while let Some(target) = self.select_dial_target(schedule.failure_count) {
+            match target.probe_peer(mesh, schedule.dial_time, schedule.failure_count > 0).await {
+                Ok(_) => return true,
+                Err(error) if error.kind() == std::io::ErrorKind::ConnectionRefused => break,
+                Err(error) => self.report_dial_failure(mesh, &target, &schedule, &error),
+            }
+            schedule.record_failure(Instant::now());
+            self.outbound.lock().drop_expired(Instant::now().into_std(), &mesh.metrics);
+        }
+        false
     }
 }
 

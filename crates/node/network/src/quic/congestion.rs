@@ -95,6 +95,17 @@ impl Window {
         self.in_flight_bytes > 0
     }
 
+    pub fn get_in_flight_bytes(&self) -> u64 {
+        self.in_flight_bytes
+    }
+
+    /// Discards the losses since the last [`Self::take_feedback`].
+    pub fn forget_losses(&mut self) {
+        let Feedback { has_acknowledgement, delivered_sent_at, .. } = self.feedback;
+        self.feedback = Feedback { has_acknowledgement, delivered_sent_at, ..Feedback::default() };
+        self.round = Round::default();
+    }
+
     pub fn record_write(&mut self, byte_count: usize) {
         self.in_flight_bytes += byte_count as u64;
         self.round.has_filled_window |= self.in_flight_bytes >= self.window_bytes;

@@ -20,6 +20,7 @@ use super::{
     engine::Engine,
     engine::NewConnection,
     link::LinkEvent,
+    liveness::RESUMPTION_TIMEOUT,
     settings::{MIN_DATAGRAM_BYTES, Settings, get_header_bytes},
     udp::Socket,
     wakeups::Wakeups,
@@ -230,13 +231,36 @@ impl Connection {
         !self.events.is_closed()
     }
 
-    /// Exchanges messages until the connection fails.
+    /// Exchanges messages until the connection fails. While it is suspended, the peer counts as
+    /// disconnected.
     pub async fn exchange_messages(mut self, mesh: &Mesh) -> ConnectionError {
         let ConnectionGuard { shared, handle } = &self.guard;
         shared.update_engine(|engine, now| engine.attach_peer(mesh, *handle, self.peer, now));
-        match self.events.recv().await {
-            Some(LinkEvent::Failed(error)) => error,
-            _ => ConnectionError::Closed,
+        let (peer, mut is_suspended) = (&mesh.peers[self.peer], false);
+        let build_timeout = || ConnectionError::Io(io::ErrorKind::TimedOut.into());
+        loop {
+            let attempt_resumption = async {
+                // Boxing keeps the state of the probes out of the task while the peer is connected.
+                if Box::pin(peer.wait_until_reachable(mesh)).await {
+                    shared.update_engine(|engine, now| engine.attempt_resumption(*handle, now));
+                    tokio::time::sleep(RESUMPTION_TIMEOUT).await;
+                }
+            };
+            let event = tokio::select! {
+                biased;
+                event = self.events.recv() => event,
+                () = attempt_resumption, if is_suspended => return build_timeout(),
+            };
+            is_suspended = matches!(event, Some(LinkEvent::Suspended));
+            match event {
+                Some(LinkEvent::Suspended) => peer.record_disconnection(mesh, &build_timeout()),
+                Some(LinkEvent::Resumed) => {
+                    mesh.metrics.quic_resumptions.inc();
+                    peer.record_connection(mesh);
+                }
+                Some(LinkEvent::Failed(error)) => return error,
+                _ => return ConnectionError::Closed,
+            }
         }
     }
 }

@@ -191,6 +191,13 @@ impl Engine {
         }
     }
 
+    /// Pings the peer if the connection is suspended.
+    pub fn attempt_resumption(&mut self, handle: ConnectionHandle, now: Instant) {
+        if let Some(entry) = self.activate_entry(handle) {
+            entry.link.attempt_resumption(now);
+        }
+    }
+
     /// Makes the connection carry the messages of `peer`.
     pub fn attach_peer(
         &mut self,

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 
 use super::{
     congestion::{Feedback, SharedWindow},
-    liveness::{Liveness, LossBudget},
+    liveness::{Liveness, LivenessAction, LossBudget},
     output::Output,
     reader::Reader,
     settings::{MAX_ACKNOWLEDGEMENT_DELAY, MIN_DATAGRAM_BYTES, STREAM_COUNT},
@@ -33,8 +33,13 @@ use crate::{
 pub(super) const TIMER_RESOLUTION: Duration = Duration::from_millis(10);
 /// Added to the keepalive interval of the accepting end, so that only one end sends pings.
 const ACCEPTOR_KEEPALIVE_DELAY: Duration = Duration::from_secs(2);
+/// A silent peer's connection with more unacknowledged bytes is closed instead of suspended. They would
+/// delay fresh messages after the outage, and cost more than a handshake.
+const MAX_STALE_BYTES: u64 = 32 << 10;
+/// A round trip that exceeds the minimum by this much after an outage has measured the outage.
+const MAX_ROUND_TRIP_EXCESS: Duration = Duration::from_millis(100);
 
-/// What the owner of a connection learns, each at most once and in this order.
+/// What the owner of a connection learns, in this order. Only `Suspended` and `Resumed` repeat.
 #[derive(Debug)]
 pub(super) enum LinkEvent {
     /// The handshake has proved the key of `peer`.
@@ -44,6 +49,10 @@ pub(super) enum LinkEvent {
     },
     /// The peer has committed itself to the connection.
     Signalled,
+    /// The peer has stopped acknowledging.
+    Suspended,
+    /// It acknowledges again.
+    Resumed,
     Failed(ConnectionError),
 }
 
@@ -186,27 +195,10 @@ impl Link {
         if let Some(deadline) = self.early_acknowledgement.take() {
             self.connection.handle_timeout(deadline.max(now));
         }
-        let feedback = self.window.0.lock().take_feedback(now);
+        let feedback = self.take_feedback(now);
         let result = self.handle_events(mesh).and_then(|()| {
-            let Some(Attachment { peer, reader, liveness, loss_budget, .. }) = &mut self.attachment
-            else {
-                return Ok(());
-            };
-            loss_budget.record_feedback(&feedback)?;
-            mesh.peers[*peer].loss_budget.lock().record_feedback(&feedback)?;
-            if feedback.has_acknowledgement {
-                liveness.record_acknowledgement(now);
-                // The timer of the ping also limits the deferral of a retransmission.
-                if feedback.lost_packets > 0 || self.window.0.lock().has_data_in_flight() {
-                    liveness.expect_acknowledgement(now);
-                }
-            }
-            if self.owes_acknowledgement && now < liveness.ping_at {
-                liveness.record_packet(now);
-            }
-            if liveness.poll_ping(now)? {
-                self.connection.ping();
-            }
+            self.check_liveness(mesh, &feedback, now)?;
+            let Some(Attachment { reader, .. }) = &mut self.attachment else { return Ok(()) };
             reader.read_messages(
                 mesh,
                 &mut self.connection,
@@ -219,6 +211,63 @@ impl Link {
             self.report_failure(error);
         }
         feedback
+    }
+
+    /// Pings the peer if the connection is suspended.
+    pub fn attempt_resumption(&mut self, now: Instant) {
+        if let Some(attachment) = &mut self.attachment {
+            attachment.liveness.attempt_resumption(now);
+        }
+    }
+
+    /// Omits the losses of an outage, which say nothing about the path after it.
+    fn take_feedback(&mut self, now: Instant) -> Feedback {
+        let mut window = self.window.0.lock();
+        if self.attachment.as_ref().is_some_and(|state| state.liveness.is_suspended()) {
+            window.forget_losses();
+        }
+        window.take_feedback(now)
+    }
+
+    fn check_liveness(
+        &mut self,
+        mesh: &Mesh,
+        feedback: &Feedback,
+        now: Instant,
+    ) -> Result<(), ConnectionError> {
+        let Some(Attachment { peer, liveness, loss_budget, .. }) = &mut self.attachment else {
+            return Ok(());
+        };
+        loss_budget.record_feedback(feedback)?;
+        mesh.peers[*peer].loss_budget.lock().record_feedback(feedback)?;
+        let is_resumed = feedback.has_acknowledgement && liveness.is_suspended();
+        if feedback.has_acknowledgement {
+            liveness.record_acknowledgement(now);
+            // The timer of the ping also limits the deferral of a retransmission.
+            if feedback.lost_packets > 0 || self.window.0.lock().has_data_in_flight() {
+                liveness.expect_acknowledgement(now);
+            }
+        }
+        if self.owes_acknowledgement && now < liveness.ping_at {
+            liveness.record_packet(now);
+        }
+        match liveness.poll_action(now) {
+            None => {}
+            Some(LivenessAction::Ping) => self.connection.ping(),
+            Some(LivenessAction::Suspend)
+                if self.window.0.lock().get_in_flight_bytes() <= MAX_STALE_BYTES =>
+            {
+                self.report_event(LinkEvent::Suspended)
+            }
+            Some(_) => return Err(io::Error::from(io::ErrorKind::TimedOut).into()),
+        }
+        if is_resumed {
+            if self.connection.rtt() > self.connection.min_rtt() + MAX_ROUND_TRIP_EXCESS {
+                self.connection.path_changed(now);
+            }
+            self.report_event(LinkEvent::Resumed);
+        }
+        Ok(())
     }
 
     /// Returns whether only the pacer can still delay a record of `priority`.

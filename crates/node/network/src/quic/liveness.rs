@@ -1,9 +1,9 @@
 //! Detects a peer that has stopped acknowledging, or that acknowledges only pings.
+//!
+//! The connection to a silent peer is *suspended*: it keeps its keys and sends nothing new. If the
+//! path returns, one acknowledged ping resumes it without a handshake. See `journal/dials.md`.
 
-use std::{
-    io,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use super::{congestion::Feedback, settings::MIN_DATAGRAM_BYTES};
 use crate::{connection::ConnectionError, socket::ACKNOWLEDGEMENT_TIMEOUT};
@@ -11,6 +11,10 @@ use crate::{connection::ConnectionError, socket::ACKNOWLEDGEMENT_TIMEOUT};
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies once data is overdue, so that a path with heavy loss gets enough attempts.
 const OVERDUE_PING_INTERVAL: Duration = Duration::from_millis(500);
+/// Time for which a suspended connection sends pings after a sign that its path has returned.
+pub(super) const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds how late a resumed connection can deliver a message.
+const MAX_SUSPENSION_TIME: Duration = Duration::from_secs(300);
 /// How often each written packet may be lost, on average.
 const LOSSES_PER_PACKET: u64 = 12;
 const INITIAL_LOSS_BUDGET: u64 = 64;
@@ -63,6 +67,13 @@ impl PeerLossBudget {
     }
 }
 
+/// What a connection must do now.
+pub(super) enum LivenessAction {
+    Ping,
+    Suspend,
+    Fail,
+}
+
 pub(super) struct Liveness {
     keepalive_interval: Duration,
     pub ping_at: Instant,
@@ -72,6 +83,7 @@ pub(super) struct Liveness {
     /// Whether sent data has been unacknowledged for `PING_INTERVAL`. The peer is probably gone, so
     /// further messages stay in their queue.
     pub is_overdue: bool,
+    suspended_until: Option<Instant>,
 }
 
 impl Liveness {
@@ -82,6 +94,18 @@ impl Liveness {
             silent_time: Duration::ZERO,
             is_idle: true,
             is_overdue: false,
+            suspended_until: None,
+        }
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspended_until.is_some()
+    }
+
+    /// Starts the pings of a suspended connection, unless they are in progress.
+    pub fn attempt_resumption(&mut self, now: Instant) {
+        if self.suspended_until == Some(self.ping_at) {
+            (self.ping_at, self.silent_time) = (now, ACKNOWLEDGEMENT_TIMEOUT - RESUMPTION_TIMEOUT);
         }
     }
 
@@ -99,20 +123,26 @@ impl Liveness {
         if self.is_idle {
             self.ping_at = now + self.keepalive_interval;
         }
+        self.attempt_resumption(now);
     }
 
-    /// Returns whether a ping is due. Fails after `ACKNOWLEDGEMENT_TIMEOUT` of unanswered pings.
-    pub fn poll_ping(&mut self, now: Instant) -> io::Result<bool> {
+    /// Returns the action that is due. `Suspend` follows `ACKNOWLEDGEMENT_TIMEOUT` of unanswered pings.
+    pub fn poll_action(&mut self, now: Instant) -> Option<LivenessAction> {
         if now < self.ping_at {
-            return Ok(false);
+            return None;
+        }
+        if self.suspended_until.is_some_and(|time| time <= now) {
+            return Some(LivenessAction::Fail);
         }
         if self.silent_time >= ACKNOWLEDGEMENT_TIMEOUT {
-            return Err(io::ErrorKind::TimedOut.into());
+            let action = (!self.is_suspended()).then_some(LivenessAction::Suspend);
+            self.ping_at = *self.suspended_until.get_or_insert(now + MAX_SUSPENSION_TIME);
+            return action;
         }
         self.is_overdue = !self.is_idle;
         let interval = if self.is_overdue { OVERDUE_PING_INTERVAL } else { PING_INTERVAL };
         self.silent_time += interval;
         (self.ping_at, self.is_idle) = (now + interval, false);
-        Ok(true)
+        Some(LivenessAction::Ping)
     }
 }

@@ -210,12 +210,12 @@ async fn spends_no_handshake_and_few_dials_on_hosts_that_ignore_arp() {
 }
 
 #[tokio::test]
-async fn reconnects_all_peers_after_partition_with_few_dials() {
+async fn reconnects_all_peers_after_partition_with_few_dials_and_no_handshake() {
     const PEER_COUNT: u8 = 40;
     let Some(hosts) = create_linked_hosts() else { return };
     let get_address = |index: u8| ([10, 0, 0, 1 + index.min(1)], 7000 + u16::from(index)).into();
     let addresses = Vec::from_iter((0..=PEER_COUNT).map(get_address));
-    let (local, _remote) =
+    let (local, remote) =
         (hosts[0].start_nodes(&addresses, [0]), hosts[1].start_nodes(&addresses, 1..=PEER_COUNT));
     let node = &local.nodes[0];
     wait_until(|| node.network.count_connected_peers() == PEER_COUNT.into()).await;
@@ -229,4 +229,9 @@ async fn reconnects_all_peers_after_partition_with_few_dials() {
     wait_until(|| node.network.count_connected_peers() == PEER_COUNT.into()).await;
     println!("reconnected after {:?}", healed_at.elapsed());
     assert!(get_metrics(&local).dials.get() - dial_count <= 2 * u64::from(PEER_COUNT));
+    assert_eq!(get_metrics(&local).quic_resumptions.get(), PEER_COUNT.into());
+    node.send_message(1, Priority::Consensus, "later vote");
+    for expected in ["vote", "later vote"] {
+        assert_eq!(remote.nodes[0].receive_message().await, (0, expected.into()));
+    }
 }

@@ -81,6 +81,10 @@ pub struct Node {
     pub packet_sizes: Vec<usize>,
     /// The time from sending to delivery of each received message.
     pub latencies_ms: Vec<u64>,
+    /// The number of suspended connections.
+    pub suspended_count: usize,
+    /// Whether the packets from this node are lost.
+    pub is_muted: bool,
 }
 
 /// A link that all senders share. It drops packets that would wait longer than `queue_time`.
@@ -126,8 +130,18 @@ impl Simulation {
             let mut settings = Settings::new(&mesh.authenticator).unwrap();
             settings.random_seed = Some([index as u8; 32]);
             let engine = Engine::new(settings, true, now);
-            let (connections, packet_sizes, latencies_ms) = Default::default();
-            Node { mesh, engine, connections, loss_rate: 0.0, packet_sizes, latencies_ms }
+            let (connections, packet_sizes, latencies_ms, suspended_count, is_muted) =
+                Default::default();
+            Node {
+                mesh,
+                engine,
+                connections,
+                loss_rate: 0.0,
+                packet_sizes,
+                latencies_ms,
+                suspended_count,
+                is_muted,
+            }
         };
         Self {
             nodes: (0..node_count).map(create_node).collect(),
@@ -162,6 +176,12 @@ impl Simulation {
         }
         self.advance_time(2000);
         self
+    }
+
+    /// Tells the node that its peers answer probes.
+    pub fn attempt_resumptions(&mut self, index: usize) {
+        let Node { engine, connections, .. } = &mut self.nodes[index];
+        connections.iter().for_each(|(handle, _)| engine.attempt_resumption(*handle, self.now));
     }
 
     pub fn get_metrics(&self, index: usize) -> &NetworkMetrics {
@@ -223,7 +243,8 @@ impl Simulation {
             host_drop_count: self.host_drop_count,
             interface_mtu: self.interface_mtu,
         };
-        let Node { mesh, engine, connections, latencies_ms, .. } = &mut self.nodes[index];
+        let Node { mesh, engine, connections, latencies_ms, suspended_count, .. } =
+            &mut self.nodes[index];
         for (handle, events) in connections {
             match events.try_recv() {
                 Ok(LinkEvent::Authenticated { peer, .. }) => {
@@ -232,6 +253,8 @@ impl Simulation {
                 Ok(LinkEvent::Failed(error)) => {
                     panic!("a connection of node {index} failed: {error}")
                 }
+                Ok(LinkEvent::Suspended) => *suspended_count += 1,
+                Ok(LinkEvent::Resumed) => *suspended_count -= 1,
                 Ok(LinkEvent::Signalled) | Err(_) => {}
             }
         }
@@ -262,7 +285,10 @@ impl Simulation {
             self.bottleneck_idle_at = departs_at;
         }
         let loss_rate = self.nodes[from].loss_rate.max(self.nodes[to].loss_rate);
-        if packet_bytes <= self.path_mtu && !self.random.random_bool(loss_rate) {
+        if packet_bytes <= self.path_mtu
+            && !self.nodes[from].is_muted
+            && !self.random.random_bool(loss_rate)
+        {
             self.packets.entry(departs_at + self.delay).or_default().push((from, to, datagram));
         }
     }
