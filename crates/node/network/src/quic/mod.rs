@@ -19,7 +19,7 @@
 //! - Congestion window (connection): Limits sustained transfers to between 64 KiB and 2 MiB in
 //!   flight, and shrinks above 3% loss. Each higher priority gets one more window.
 //! - Repair packets (between regions, except sync data): Reed-Solomon packets replace lost ones
-//!   without a round trip. A 42-packet witness part gets 2, or 4 at 0.5% loss. Above 4% loss there
+//!   without a round trip. A 42-packet witness part gets 3, or 4 at 0.5% loss. Above 4% loss there
 //!   are none. QUIC still retransmits.
 
 mod congestion;

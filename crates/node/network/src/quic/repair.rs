@@ -12,8 +12,9 @@ use crate::{config::Priority, peer::Peer};
 const HEADER_BYTES: usize = 15;
 /// The minimum in a record of several symbols. It bounds the decoding work that a packet can cause.
 const MIN_SYMBOL_BYTES: usize = 512;
-/// Assumed of a path without known losses. It gives two repair packets to a full witness part.
-const MIN_LOSS_RATE: f64 = 4e-4;
+/// Assumed of a path without known losses: a node sends a region too few packets to measure such a rate
+/// in time. A single packet is then repeated, since its retransmission would take three round trips.
+const MIN_LOSS_RATE: f64 = 3e-3;
 /// A higher loss rate indicates congestion, which repair packets would worsen.
 pub(super) const MAX_LOSS_RATE: f64 = 0.04;
 /// The permitted probability that a record of one packet needs a retransmission. It is divided by
@@ -168,7 +169,7 @@ mod tests {
     fn adds_repair_packets_with_loss_rate_up_to_a_limit() {
         let counts = [0.0, 0.005, 0.01, 0.04, 0.05]
             .map(|rate| [1, 10, 42].map(|count| LossRate(rate).choose_repair_count(count)));
-        assert_eq!(counts, [[0, 1, 2], [1, 2, 4], [1, 2, 5], [1, 2, 6], [0, 0, 0]]);
+        assert_eq!(counts, [[1, 2, 3], [1, 2, 4], [1, 2, 5], [1, 2, 6], [0, 0, 0]]);
     }
 
     #[test]

@@ -42,6 +42,19 @@ fn delivers_without_retransmission_between_regions_at_one_percent_loss(
     assert!(repaired <= 3 && unrepaired > 8, "late messages: {repaired} and {unrepaired}");
 }
 
+#[test]
+fn delivers_votes_to_rarely_used_peers_on_time_from_the_start_of_random_loss() {
+    let mut simulation = Simulation::new(1, 100, 160).connect_nodes();
+    simulation.nodes[0].loss_rate = 0.005;
+    for index in 0..1000 {
+        simulation.send_message(0, 1 + index % 100, Priority::Consensus, 200);
+        simulation.advance_time(20);
+    }
+    simulation.advance_time(1000);
+    let latencies_ms = simulation.nodes.iter().flat_map(|node| &node.latencies_ms);
+    assert_eq!(latencies_ms.filter(|&&latency_ms| latency_ms == 80).count(), 1000);
+}
+
 #[rstest]
 #[case::machine(8, 200e6, 2, 50, 0.014, 0.75)]
 // A queue must hold the bursts of about the square root of the number of senders.

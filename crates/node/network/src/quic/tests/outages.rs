@@ -37,7 +37,7 @@ fn resumes_both_ends_within_two_round_trips_and_with_normal_timers(
         let repair_count = simulation.get_metrics(from).quic_repair_packets.get();
         simulation.send_message(from, to, Priority::Witness, PART_BYTES);
         simulation.advance_time(500);
-        assert_eq!(simulation.get_metrics(from).quic_repair_packets.get(), repair_count + 2);
+        assert_eq!(simulation.get_metrics(from).quic_repair_packets.get(), repair_count + 3);
         // Only the retransmission timer can recover this message.
         simulation.nodes[from].is_muted = true;
         simulation.send_message(from, to, Priority::Sync, 200);
