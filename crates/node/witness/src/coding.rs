@@ -56,7 +56,8 @@ impl PartLayout {
 }
 
 /// What the bytes of a payload are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum PayloadFormat {
     /// A whole witness.
     Witness,

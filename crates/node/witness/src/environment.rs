@@ -6,7 +6,7 @@ use basalt_kernel::{Identity, Pings, Timers};
 use basalt_types::{Bitmap, ChainSpec, ValidatorId};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{PartRoles, PayloadId, RelayHistory, Route, WitnessPart};
+use crate::{PartRoles, PayloadFormat, PayloadId, RelayHistory, Route, WitnessPart};
 
 /// A producer's local settings. The node's configuration documents each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +48,8 @@ pub enum Output {
     WitnessReceived,
     /// This node has forwarded a part of a witness or delta as its relay.
     PartRelayed,
+    /// This node has sent a payload of its chunk. `byte_count` is the sum over all members.
+    PayloadSent { format: PayloadFormat, byte_count: usize },
     /// This node has sent a requested part, as a standby or as the producer.
     PartResent { is_producer: bool },
 }

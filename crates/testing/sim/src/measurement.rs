@@ -129,6 +129,11 @@ impl LoadArguments {
             "  committee growths: {}",
             generator.simulation.counters().get("node.committee_grown")
         );
+        let counters = generator.simulation.counters().iter();
+        let payloads = counters.filter_map(|(name, byte_count)| {
+            Some(format!("{} {}", name.strip_prefix("payload_bytes.")?, byte_count / 1000))
+        });
+        println!("  kB for members: {}", Vec::from_iter(payloads).join(", "));
         let chunks = generator.simulation.blocks().iter().flat_map(|record| &record.chunks);
         let executed_count: usize = chunks.map(|chunk| chunk.body.transactions.len()).sum();
         let verified_count = generator.simulation.counters().get("node.transaction_verified");

@@ -65,6 +65,7 @@ define_protocol_metrics! {
     omitted_chunks: Labeled<Counter>, "Missing chunks that this node produced or aggregated";
     produced_chunks: Counter, "Chunks that this node built";
     committee_growths: Counter, "Times that this node sent a witness to further seats";
+    payload_bytes: Labeled<Counter>, "Bytes of this node's witnesses, segments and deltas, summed over their members";
     resent_parts: Labeled<Counter>, "Witness parts sent on request";
     extra_rounds: Counter, "Consensus rounds entered after round 0";
     stalled_shards: Gauge, "Shards whose chunk is missing from 4 consecutive blocks";
@@ -114,6 +115,11 @@ impl ProtocolMetrics {
             Event::StepReached { step, elapsed, .. } => {
                 let histogram = self.height_step_seconds.get_or_create(&[("step", step.into())]);
                 return histogram.observe(elapsed.as_secs_f64());
+            }
+            Event::PayloadSent { format, byte_count } => {
+                let labels = [("format", format.into())];
+                self.payload_bytes.get_or_create(&labels).inc_by(*byte_count as u64);
+                return;
             }
             Event::PartResent { is_producer } => {
                 let role = if *is_producer { "producer" } else { "standby" };

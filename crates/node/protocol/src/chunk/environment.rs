@@ -88,6 +88,9 @@ impl Context {
                 Output::PartRelayed => {
                     self.report_step_at(height.height(), HeightStep::PartRelayed)
                 }
+                Output::PayloadSent { format, byte_count } => {
+                    self.outbox.report_event(Event::PayloadSent { format, byte_count })
+                }
                 Output::PartResent { is_producer } => {
                     self.outbox.report_event(Event::PartResent { is_producer })
                 }

@@ -6,7 +6,7 @@
 //!
 //! - Time: Then every [`INTERVAL_MS`], and last [`FINAL_LEAD_MS`] before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
-//! - Recipients: Those of the first segment. Any member that the chunk adds gets the whole witness.
+//! - Recipients: Those of the first segment. Any that replace failed ones get the whole witness.
 
 use std::{sync::Arc, time::Duration};
 
@@ -42,6 +42,16 @@ pub(super) struct SentSegments {
 }
 
 impl SentSegments {
+    /// Returns the recipients of the segments instead of the `current` choice, unless one of them has
+    /// failed since. Each other member would cost a whole witness.
+    pub fn keep_recipients(&self, current: Recipients) -> Recipients {
+        let is_intact = |sent: &&Recipients| {
+            current.uncounted.difference(&sent.uncounted).all(|id| !sent.members.contains(id))
+        };
+        let Some(sent) = self.recipients.as_ref().filter(is_intact) else { return current };
+        Recipients { committee: sent.committee.clone(), members: sent.members.clone(), ..current }
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.segments.iter().map(|(_, bytes)| bytes.len()).sum()
     }
@@ -145,8 +155,11 @@ impl Prefetcher {
         let mut encoder = PayloadEncoder::new(context, height, shard, plan);
         encoder.next_relay_index = self.sent.next_relay_index;
         let mut audience = encoder.build_audience(height, recipients);
-        audience.allowance = audience.allowance.limit_to_segments();
-        let allowance = audience.allowance.skip_relays(encoder.next_relay_index);
+        let Some(allowance) = audience.allowance.limit_to_segment(encoder.next_relay_index) else {
+            return;
+        };
+        audience.allowance = allowance;
+        let allowance = allowance.skip_relays(encoder.next_relay_index);
         let limit_bytes =
             allowance.get_max_witness_bytes().min(get_max_segment_bytes(&encoder.spec));
         // The builder only estimates the size.

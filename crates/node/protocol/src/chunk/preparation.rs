@@ -95,7 +95,7 @@ pub(super) fn start_build(
     segments: SentSegments,
 ) {
     context.report_step_at(height.height(), crate::HeightStep::ChunkClosed);
-    let recipients = choose_recipients(context, height.duties(), shard);
+    let recipients = segments.keep_recipients(choose_recipients(context, height.duties(), shard));
     let mut plan = source.planner().plan();
     let max_witness_bytes = context.chain.spec.parameters().max_witness_bytes as usize;
     plan.byte_budget = plan.byte_budget.min(max_witness_bytes) / budget_divisor;

@@ -32,6 +32,8 @@ pub enum Event {
     ChunkProduced { shard: ShardId, witness_bytes: usize, transaction_count: usize },
     /// This node sent its witness to `member_count` further members, for lack of a timely quorum.
     CommitteeGrown { shard: ShardId, member_count: usize },
+    /// This node sent a payload of its chunk. `byte_count` is the sum over all members.
+    PayloadSent { format: crate::PayloadFormat, byte_count: usize },
     /// This node sent a requested witness part, as a standby or as the chunk producer.
     PartResent { is_producer: bool },
     /// The block at `height` lacks a chunk. Both aggregators of the chunk report it.

@@ -134,9 +134,13 @@ impl RelayAllowance {
             .permits_layout(manifest.layout)
     }
 
-    /// Returns the share that an honest producer uses for segments.
-    pub fn limit_to_segments(self) -> Self {
-        Self { max_data_part_count: self.max_data_part_count / 2, ..self }
+    /// Returns the share that a producer uses through the segment that starts at `first_relay_index`.
+    /// There is none if that segment would have so few parts that relays must copy recovery parts.
+    pub fn limit_to_segment(self, first_relay_index: u16) -> Option<Self> {
+        let used_count = usize::from(first_relay_index.div_ceil(2));
+        let free_count = (self.max_data_part_count / 2).saturating_sub(used_count);
+        let max_data_part_count = used_count + (free_count / 2).max(PREFERRED_MIN_PART_COUNT);
+        (free_count >= PREFERRED_MIN_PART_COUNT).then_some(Self { max_data_part_count, ..self })
     }
 
     /// Returns what remains without the first `relay_count` relays.
@@ -224,6 +228,21 @@ mod tests {
             compute_allowance(witness_bytes / 400, 0, 61).get_max_witness_bytes()
         };
         assert!(grow_witness(grow_witness(grow_witness(0))) > 2_700_000);
+    }
+
+    #[test]
+    fn segments_have_at_least_four_parts_and_leave_half_of_the_relays() {
+        for (operation_count, expected) in [(0, &[4, 4][..]), (4700, &[19, 10, 5, 4])] {
+            let (allowance, mut counts) = (compute_allowance(operation_count, 0, 61), Vec::new());
+            let mut relay_index = 0;
+            while let Some(share) = allowance.limit_to_segment(relay_index) {
+                let layout = share.skip_relays(relay_index).get_max_layout();
+                relay_index += layout.count_parts() as u16;
+                counts.push(layout.data_part_count);
+            }
+            assert_eq!(counts, expected);
+            assert!(usize::from(relay_index) <= allowance.max_data_part_count);
+        }
     }
 
     #[test]

@@ -116,6 +116,9 @@ impl Dissemination {
         parts: Vec<Arc<WitnessPart>>,
         recipients: &Recipients,
     ) {
+        let Manifest { format, layout, .. } = parts[0].manifest;
+        let byte_count = layout.witness_bytes as usize * recipients.members.len();
+        environment.outputs.push(Output::PayloadSent { format, byte_count });
         let payload_id = parts[0].manifest.get_payload_id();
         for (relay, index, routes) in routes::send_parts(environment, height, &parts, recipients) {
             self.uploads.insert((payload_id, index as u16, relay), routes);

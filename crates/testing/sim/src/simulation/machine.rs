@@ -8,7 +8,7 @@ use std::time::Duration;
 use basalt_attacks::Attacker;
 use basalt_protocol::{
     Action, Completion, Event, HaltCause, HeightMessage, Input, Lane, Message, Node, NodeSetup,
-    NodeStatus, Now, Role, SharedShardView,
+    NodeStatus, Now, PayloadFormat, Role, SharedShardView,
 };
 use basalt_store::{MemoryFileSystem, Store, StoreError};
 use basalt_types::{ChainSpec, ChunkPointer, Height, PeerId, ShardId};
@@ -434,6 +434,14 @@ impl Simulation {
                 self.restart_halted_original(identity);
             }
             Event::FinalizedBlocksMissing { .. } => self.counters.add("node.blocks_missing", 1),
+            Event::PayloadSent { format, byte_count } => {
+                let name = match format {
+                    PayloadFormat::Witness => "payload_bytes.witness",
+                    PayloadFormat::Segment(_) => "payload_bytes.segment",
+                    PayloadFormat::Delta(_) => "payload_bytes.delta",
+                };
+                self.counters.add(name, byte_count as u64)
+            }
             Event::CommitteeGrown { .. } => self.counters.add("node.committee_grown", 1),
             Event::PeerBanned { .. } => self.counters.add("node.peer_banned", 1),
             Event::RollbackDetected => self.counters.add("node.rollback_detected", 1),
