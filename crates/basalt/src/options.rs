@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use basalt_config::{ConfigOverride, ObserverConfig};
 use basalt_genesis::{CommitteePolicy, DEFAULT_FAULT_THRESHOLD, GenesisPlan, PlanError};
 use basalt_types::{GENESIS_VERSION, Genesis, Parameters, ParseError, ProtocolVersion, ShardId};
@@ -28,6 +28,9 @@ pub struct ChainOptions {
     /// Blocks without an acknowledgement after which a replica is replaced [default: 600]
     #[arg(long, value_name = "N")]
     repair_after_blocks: Option<u64>,
+    /// Time from a controller's request for new keys until it can complete [default: 86400000]
+    #[arg(long, value_name = "MS")]
+    recovery_delay_ms: Option<u64>,
     /// Seats per committee [default: the smallest safe number]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     seats: Option<u16>,
@@ -68,6 +71,11 @@ impl ChainOptions {
             .is_some_and(|block_count| block_count != plan.parameters.get_repair_after_blocks())
         {
             plan.parameters.repair_after_blocks = self.repair_after_blocks;
+        }
+        if let Some(delay_ms) = self.recovery_delay_ms {
+            let controllers =
+                plan.controllers.as_mut().context("--recovery-delay-ms needs controllers")?;
+            controllers.recovery_delay_ms = delay_ms;
         }
         // A parameter that the plan's version lacks describes a new network.
         if plan.parameters != plan.parameters.convert_to_version(plan.version) {

@@ -61,8 +61,9 @@ pub fn format_attempt(chain_id: &Hash, signed: &SignedAttempt) -> Value {
         "transaction_hex": hex::encode(encode(transaction)),
         "signature_hex": signed.signatures.find_single().map_or_else(|| hex::encode(encode(&signed.signatures)), |single| single.to_string()),
     });
-    if let Some(proof) = signed.key_proof {
-        fields["key_proof_hex"] = json!(proof);
+    if !signed.key_proofs.is_empty() {
+        fields["key_proof_hex"] =
+            json!(String::from_iter(signed.key_proofs.iter().map(ToString::to_string)));
     }
     fields
 }

@@ -79,11 +79,12 @@ pub struct AttemptArgument {
 impl AttemptArgument {
     pub fn parse_attempt(&self) -> Result<SignedAttempt> {
         let transaction = parse_transaction(&parse_hex("transaction_hex", &self.transaction_hex)?)?;
-        let key_proof = self.key_proof_hex.as_ref().map(|text| parse_text("key_proof_hex", text));
+        let key_proofs =
+            parse_hex("key_proof_hex", self.key_proof_hex.as_deref().unwrap_or_default())?;
         Ok(SignedAttempt {
             attempt: Attempt { transaction, created_after: Height(self.created_after) },
             signatures: parse_signatures(&self.signature_hex)?,
-            key_proof: key_proof.transpose()?,
+            key_proofs: split_proofs("key_proof_hex", &key_proofs)?,
         })
     }
 }
@@ -95,6 +96,14 @@ fn parse_signatures(text: &str) -> Result<Signatures> {
         Some(list) => Ok(list),
         None => Ok(parse_text::<Signature>("signature_hex", text)?.into()),
     }
+}
+
+/// Divides the concatenated proofs of possession in the argument `name`.
+fn split_proofs(name: &str, bytes: &[u8]) -> Result<Vec<Signature>> {
+    bytes
+        .chunks(size_of::<Signature>())
+        .map(|proof| parse_bytes(name, proof).map(Signature))
+        .collect()
 }
 
 fn parse_transaction(encoded: &[u8]) -> Result<Transaction> {
@@ -204,12 +213,11 @@ impl DraftAttempt {
                 "invalid signature: it is not that of the signer's public_key",
             ));
         }
-        let key_proof =
-            key_proof.map(|bytes| parse_bytes("proof", bytes)).transpose()?.map(Signature);
+        let key_proofs = split_proofs("proof", key_proof.unwrap_or_default())?;
         let signed = SignedAttempt {
             attempt: self.attempt.clone(),
             signatures: signature.into(),
-            key_proof,
+            key_proofs,
         };
         Ok(format_attempt(&self.chain_id, &signed).to_string())
     }

@@ -96,6 +96,11 @@ pub fn print_change(change: &Change) {
                 "add the currency {:?} with {} decimals and a supply of {} minor units, held by {}",
                 currency.code, currency.decimals, currency.supply, currency.treasury
             ),
+            Edit::SetControllers { controllers } => format!(
+                "let {} freeze any account of their shards, and replace its keys after {} ms",
+                Vec::from_iter(controllers.accounts.iter().map(ToString::to_string)).join(", "),
+                controllers.recovery_delay_ms
+            ),
             Edit::RotateKeys { validator, keys } => {
                 format!("replace the keys of validator {validator} by {}", format_keys(keys))
             }

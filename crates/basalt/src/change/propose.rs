@@ -6,7 +6,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use basalt_chain::READY_REPLICA_COUNT;
 use basalt_files::{parse_amount, write_json};
 use basalt_genesis::Host;
-use basalt_types::{Amount, Change, Currency, Edit, EpochConfig, ValidatorId, ValidatorKeys};
+use basalt_types::{
+    AccountId, Amount, Change, Controllers, Currency, Edit, EpochConfig, ValidatorId, ValidatorKeys,
+};
 use clap::Args;
 
 use super::file::{ChangeFile, print_change};
@@ -52,6 +54,12 @@ struct EditArguments {
     /// Add a currency. SUPPLY is in major units, and the existing account TREASURY holds all of it
     #[arg(long, value_name = "CODE,DECIMALS,SUPPLY,TREASURY", value_parser = parse_currency)]
     add_currency: Vec<Currency>,
+    /// Replace the controllers with these opened accounts, one of each shard. It allows no other edit
+    #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',')]
+    set_controllers: Vec<AccountId>,
+    /// Time from their request for an account's new keys until it can complete [default: 86400000]
+    #[arg(long, value_name = "MS", requires = "set_controllers")]
+    recovery_delay_ms: Option<u64>,
     /// Require this protocol version from the first height of the epoch. Older releases then halt
     #[arg(long, value_name = "VERSION")]
     activate_version: Option<u16>,
@@ -91,7 +99,7 @@ fn read_keys(path: &Path) -> Result<ValidatorKeys> {
 }
 
 impl EditArguments {
-    fn build_edits(self, config: &EpochConfig) -> Result<Vec<Edit>> {
+    fn build_edits(self, config: &EpochConfig, shard_count: u16) -> Result<Vec<Edit>> {
         let create_host = |region: &String| Host { name: String::new(), region: region.clone() };
         let members = config.iter_validators().map(|id| &config.members[id.as_index()]);
         let mut hosts = Vec::from_iter(members.map(|member| create_host(&member.region)));
@@ -123,6 +131,12 @@ impl EditArguments {
             edits.push(Edit::RotateKeys { validator: ValidatorId(id), keys: read_keys(&path)? });
         }
         edits.extend(self.add_currency.into_iter().map(|currency| Edit::AddCurrency { currency }));
+        if !self.set_controllers.is_empty() {
+            let mut controllers = Controllers::new(self.set_controllers, shard_count);
+            controllers.recovery_delay_ms =
+                self.recovery_delay_ms.unwrap_or(controllers.recovery_delay_ms);
+            edits.push(Edit::SetControllers { controllers });
+        }
         edits.extend(
             self.activate_version
                 .map(|version| Edit::ActivateVersion { version, is_forced: self.force_version }),
@@ -140,7 +154,7 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
     let change = Change {
         epoch: validators.epoch() + 1,
         expiry_height: height.saturating_add(expiry_blocks),
-        edits: edits.build_edits(validators.config())?,
+        edits: edits.build_edits(validators.config(), client.spec().shard_count())?,
     };
     let next = validators.config().apply_change(&change, height).context("refused")?;
     // The limits of one step depend on the chain state, which nodes have.

@@ -51,6 +51,9 @@ pub struct CreateArguments {
     /// Public key that may open accounts, as `basalt key generate` prints it
     #[arg(long, value_name = "KEY")]
     registrar_key: String,
+    /// Public key that may freeze and recover accounts [default: none, so nobody can]
+    #[arg(long, value_name = "KEY")]
+    controller_key: Option<String>,
     /// Number of shards
     #[arg(long = "shards", value_name = "N")]
     shard_count: u16,
@@ -84,15 +87,24 @@ fn create_bundle(arguments: CreateArguments) -> Result<()> {
     };
     let issued_amounts: Vec<u128> =
         (0..currencies.len() as u8).map(|index| users.sum_balances(CurrencyId(index))).collect();
+    let mut opening_state =
+        OpeningState::new(Box::new(users), currencies, registrar_key, shard_count)?;
+    let controller_key = arguments.controller_key.as_deref().map(basalt_files::parse_public_key);
+    let controller_key = controller_key.transpose().context("--controller-key")?;
     let mut plan = GenesisPlan {
         version: GENESIS_VERSION,
         name,
         parameters: Parameters::default(),
         committee: CommitteePolicy::default(),
         validators,
-        opening_state: OpeningState::new(Box::new(users), currencies, registrar_key, shard_count)?,
+        controllers: controller_key.map(|key| opening_state.add_controllers(key.public_key())),
+        opening_state,
     };
     let mut genesis = arguments.chain.build_genesis(&mut plan)?;
+    ensure!(
+        genesis.controllers == plan.controllers,
+        "--controller-key requires protocol version 5"
+    );
     genesis.shards.par_iter_mut().zip(0..shard_count).try_for_each(|(entry, index)| {
         let shard = ShardId(index);
         let state = plan.opening_state.build_shard(shard).freeze();

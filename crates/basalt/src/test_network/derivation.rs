@@ -39,6 +39,7 @@ impl Derivation {
         };
         let reference = read_genesis(reference_path)?;
         (plan.version, plan.parameters) = (reference.version, reference.parameters.clone());
+        plan.controllers = reference.controllers.clone().or(plan.controllers);
         plan.committee.sizes = reference.committee_sizes.clone();
         plan.committee.allows_unsafe_sizes = true;
         let mut genesis = options.build_genesis(&mut plan)?;
@@ -96,6 +97,7 @@ fn check_equal(derived: &Genesis, reference: &Genesis) -> Result<()> {
             derived.parameters.repair_after_blocks == reference.parameters.repair_after_blocks,
         ),
         ("--block-interval-ms", derived.parameters == reference.parameters),
+        ("--recovery-delay-ms", derived.controllers == reference.controllers),
         ("committee size", derived.committee_sizes == reference.committee_sizes),
         ("version of basalt", derived == reference),
     ];

@@ -2,12 +2,29 @@
 
 use std::collections::BTreeMap;
 
-use basalt_runtime::{Account, Balances};
-use basalt_types::{AccountId, Amount, ChainSpec, Height, Nonce, PublicKey, ShardId};
+use basalt_runtime::{Account, AccountStatus, Balances};
+use basalt_types::{AccountId, Amount, ChainSpec, Height, KeySet, Nonce, PublicKey, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{AccountProof, schema};
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// A requested recovery. It can complete after a block that has reached both the height and the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryJson {
+    /// The `public_key` that the account will have.
+    #[schema(value_type = schema::PublicKey)]
+    pub public_key: PublicKey,
+    /// The height.
+    #[schema(value_type = u64)]
+    pub due_height: Height,
+    /// The Unix time.
+    pub due_time_ms: u64,
+}
 
 /// An account as of a finalized block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -21,9 +38,13 @@ pub struct AccountResponse {
     /// The shard that stores the account.
     #[schema(value_type = u16)]
     pub shard: ShardId,
-    /// The key that signs the account's transactions.
+    /// The key that signs the account's transactions or, with `keys`, their hash.
     #[schema(value_type = schema::PublicKey)]
     pub public_key: PublicKey,
+    /// Present if the account has several keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::KeySet>)]
+    pub keys: Option<KeySet>,
     /// Minor units by currency code, for every currency at `height`.
     #[schema(value_type = BTreeMap<String, schema::Amount>)]
     pub balances: BTreeMap<String, Amount>,
@@ -33,6 +54,18 @@ pub struct AccountResponse {
     /// Every nonce below this one is unavailable.
     #[schema(value_type = schema::Nonce)]
     pub nonce_floor: Nonce,
+    /// The `sequence` of the next transaction with offline approvals. Omitted while it is 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub sequence: u64,
+    /// Whether the controller has stopped the account from signing. Omitted if false.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_frozen: bool,
+    /// Whether payers should not pay the account. Omitted if false.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_closed: bool,
+    /// Present while the controller's request for new keys can complete.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery: Option<RecoveryJson>,
     /// Present on request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<AccountProof>,
@@ -46,16 +79,33 @@ impl AccountResponse {
         height: Height,
         account: &Account,
     ) -> Self {
+        let AccountStatus { is_frozen, is_closed, recovery } =
+            AccountStatus::new(spec, id, &account.authority, height);
+        let recovery = recovery.map(|recovery| RecoveryJson {
+            public_key: recovery.public_key,
+            due_height: recovery.due_time.height.saturating_sub(1),
+            due_time_ms: recovery.due_time.timestamp_ms,
+        });
         Self {
             id,
             height,
             shard: spec.get_shard(id),
             public_key: account.public_key(),
+            keys: account.authority.extension().and_then(|extension| extension.keys.clone()),
             balances: describe_balances(spec, id, height, &account.balances),
             next_nonce: account.authority.nonces.get_next_nonce(),
             nonce_floor: account.authority.nonces.floor(),
+            sequence: account.authority.get_sequence(),
+            is_frozen,
+            is_closed,
+            recovery,
             proof: None,
         }
+    }
+
+    /// Returns the account's keys, also if it has only one.
+    pub fn get_key_set(&self) -> KeySet {
+        self.keys.clone().unwrap_or_else(|| self.public_key.into())
     }
 }
 

@@ -161,8 +161,20 @@ pub enum EventKind {
     Declined,
     /// The account, a registrar, opened another account.
     AccountOpened,
-    /// The account's key was replaced.
+    /// The account replaced its keys.
     KeyRotated,
+    /// The controller froze the account.
+    Frozen,
+    /// The controller unfroze the account.
+    Unfrozen,
+    /// The controller requested new keys for the account.
+    RecoveryRequested,
+    /// The controller replaced the account's keys and unfroze it.
+    Recovered,
+    /// The account was marked as closed.
+    Closed,
+    /// That mark was removed.
+    Reopened,
     /// A transaction of the account was applied, and changed only other accounts.
     Applied,
 }

@@ -6,6 +6,7 @@
 //! so clients should always send the greatest height that they have seen.
 
 mod account;
+mod account_change;
 mod chain;
 mod encoded;
 mod epochs;
@@ -27,7 +28,8 @@ mod status;
 pub mod testing;
 mod transaction;
 
-pub use account::{AccountResponse, describe_balances};
+pub use account::{AccountResponse, RecoveryJson, describe_balances};
+pub use account_change::ChangeKind;
 pub use chain::{
     BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse, ChunkResponse,
     CreditJson, ExecutedTransaction, HeadResponse, HeaderRangeResponse, IncludedChunkJson,
@@ -49,7 +51,7 @@ pub use history_proof::{
 };
 pub use id_text::TransactionIdText;
 pub use new_keys::{
-    check_suspension, compute_opening_report_height, find_new_key, has_suspended_openings,
+    check_suspension, compute_opening_report_height, has_suspended_openings, list_new_keys,
     may_be_suspended, requires_key_proofs,
 };
 pub use node::{NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus};

@@ -7,18 +7,23 @@
 
 use basalt_runtime::Authority;
 use basalt_types::{
-    ChainSpec, Feature, Height, MAX_INCLUSION_DELAY_BLOCKS, Operation, ProtocolVersion, PublicKey,
+    AccountChange, ChainSpec, Feature, Height, MAX_INCLUSION_DELAY_BLOCKS, Operation,
+    ProtocolVersion, PublicKey,
 };
 
 use crate::{ErrorCode, Problem};
 
-/// Returns the key that `operation` gives to an account.
-pub fn find_new_key(operation: &Operation) -> Option<PublicKey> {
-    match *operation {
+/// Returns the keys that `operation` introduces. Those of a completed recovery came with its request.
+pub fn list_new_keys(operation: &Operation) -> &[PublicKey] {
+    match operation {
         Operation::OpenAccount { public_key } | Operation::RotateKey { public_key } => {
-            Some(public_key)
+            std::slice::from_ref(public_key)
         }
-        Operation::Transfer { .. } | Operation::Payment(_) => None,
+        Operation::ChangeAccount {
+            change: AccountChange::SetKeys(keys) | AccountChange::RequestRecovery(keys),
+            ..
+        } => keys.public_keys(),
+        _ => &[],
     }
 }
 
@@ -55,7 +60,7 @@ pub fn check_suspension(
     sender: &Authority,
 ) -> Result<(), Problem> {
     if may_be_suspended(spec, operation)
-        && find_new_key(operation) != Some(sender.public_key)
+        && !sender.get_keys().1.iter().any(|key| list_new_keys(operation).contains(key))
         && has_suspended_openings(spec, sender)
     {
         let detail = "the chain has restarted, and the next account number may have been issued before; \

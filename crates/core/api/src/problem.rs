@@ -131,6 +131,14 @@ define_error_codes! {
     WrongIncarnation = "wrong_incarnation", 409, NotAccepted, false;
     /// A restart has suspended the openings of the shard until the issued numbers are reserved.
     OpeningsSuspended = "openings_suspended", 409, NotAccepted, false;
+    /// The controller has frozen the sender.
+    AccountFrozen = "account_frozen", 409, NotAccepted, false;
+    /// The sender lacks the role for this change, or the account to change has no status.
+    NotPermitted = "not_permitted", 422, NotAccepted, false;
+    /// The sequence number is used, possibly by the same approvals under another expiry height.
+    SequenceUsed = "sequence_used", 409, Unknown, false;
+    /// The sequence number or the deadline is too far ahead.
+    SequenceAhead = "sequence_ahead", 409, NotAccepted, true;
 }
 
 impl fmt::Display for ErrorCode {

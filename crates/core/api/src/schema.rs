@@ -30,7 +30,7 @@ define_text_schema! {
     TransactionId, "^[0-9a-fA-F]{96}([0-9a-fA-F]{8})?$", "Expiry height (8 bytes), sender (8 bytes) and hash of a transaction, then their CRC-32, which is optional on input.";
     Encoded, "^([0-9a-fA-F]{2})*$", "The canonical binary encoding of a value, in hexadecimal.";
     Cursor, "^[0-9]+-[0-9]+$", "A position in the history of a shard. It is valid on every node.";
-    DeclineReason, "^(insufficient_funds|unknown_recipient|shard_full|deadline_passed)$", "Why a transaction only used its nonce.";
+    DeclineReason, "^(insufficient_funds|unknown_recipient|shard_full|deadline_passed|unknown_account|account_frozen|account_not_frozen|recovery_not_requested|recovery_not_due)$", "Why a transaction only used its nonce.";
 }
 
 /// A body in the canonical binary encoding.
@@ -45,3 +45,12 @@ impl utoipa::PartialSchema for Binary {
 }
 
 impl utoipa::ToSchema for Binary {}
+
+/// The keys of an account.
+#[derive(utoipa::ToSchema)]
+pub struct KeySet {
+    /// Exactly this many of the keys sign.
+    pub threshold: u8,
+    /// From 1 to 8 distinct keys. Responses list them in ascending order, which defines each `key_index`.
+    pub public_keys: Vec<PublicKey>,
+}

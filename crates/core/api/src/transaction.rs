@@ -2,15 +2,15 @@
 
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, KeySignature, Leg, Legs, MAX_KEY_COUNT,
-    MAX_SIGNER_COUNT, Nonce, Operation, Payment, PaymentId, PublicKey, Reference, ReplayKey,
-    Signature, Signatures, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, KeySet, KeySignature, Leg, Legs,
+    MAX_KEY_COUNT, MAX_SIGNER_COUNT, Nonce, Operation, Payment, PaymentId, PublicKey, Reference,
+    ReplayKey, Sequence, Signature, Signatures, SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ErrorCode, Problem, schema};
+use crate::{ChangeKind, ErrorCode, Problem, schema};
 
 /// Returns the code of `currency`, or `#` and its index if no such currency is known.
 pub fn get_currency_code(spec: &ChainSpec, currency: CurrencyId) -> String {
@@ -108,6 +108,18 @@ pub enum OperationJson {
         #[schema(value_type = String, max_length = 64)]
         reference: Reference,
     },
+    /// Changes the keys or the status of an account on the sender's shard.
+    ChangeAccount {
+        /// The account to change.
+        #[schema(value_type = schema::AccountId)]
+        account: AccountId,
+        /// What changes, and who may send it.
+        change: ChangeKind,
+        /// The new keys.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<schema::KeySet>)]
+        keys: Option<KeySet>,
+    },
 }
 
 impl OperationJson {
@@ -135,6 +147,11 @@ impl OperationJson {
                     reference,
                 }
             }
+            Operation::ChangeAccount { account, change } => Self::ChangeAccount {
+                account,
+                change: ChangeKind::from_change(&change),
+                keys: change.find_keys().cloned(),
+            },
         }
     }
 
@@ -165,6 +182,9 @@ impl OperationJson {
             Self::Payment { legs, valid_until_ms, reference } => {
                 Payment { legs: LegJson::to_legs(&legs, find_currency)?, valid_until_ms, reference }
                     .into()
+            }
+            Self::ChangeAccount { account, change, keys } => {
+                Operation::ChangeAccount { account, change: change.to_change(keys)? }
             }
         })
     }
@@ -232,7 +252,7 @@ pub struct TransactionJson {
     /// The sender.
     #[schema(value_type = schema::AccountId)]
     pub from: AccountId,
-    /// Names the payment. A sender can use it once. Required unless there is a `nonce`.
+    /// Names the payment. A sender can use it once. Required unless there is a `nonce` or a `sequence`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::PaymentId>)]
     pub payment_id: Option<PaymentId>,
@@ -240,6 +260,12 @@ pub struct TransactionJson {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Nonce>)]
     pub nonce: Option<Nonce>,
+    /// The alternative for approvals that are collected offline: the account's current `sequence`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<u64>,
+    /// With `sequence`: the Unix time after which the transaction is invalid, at most 7 days ahead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub valid_until_ms: Option<u64>,
     /// The last height at which the transaction may execute.
     #[schema(value_type = u64)]
     pub expiry_height: Height,
@@ -252,11 +278,15 @@ pub struct TransactionJson {
     /// The signatures of every signing account, in any order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signatures: Vec<SignatureJson>,
-    /// For `open_account` and `rotate_key`: the new key's proof of possession, which is the part of
+    /// For an operation with one new key: that key's proof of possession, which is the part of
     /// its text after the period. Required from protocol version 5 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Signature>)]
     pub key_proof: Option<Signature>,
+    /// The same for several new keys, in the ascending order of the keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<schema::Signature>)]
+    pub key_proofs: Vec<Signature>,
 }
 
 impl TransactionJson {
@@ -270,6 +300,8 @@ impl TransactionJson {
             from,
             payment_id,
             nonce,
+            sequence: replay_key.get_sequence().map(|sequence| sequence.number),
+            valid_until_ms: replay_key.get_sequence().map(|sequence| sequence.valid_until_ms),
             expiry_height,
             operation,
             signature,
@@ -279,17 +311,34 @@ impl TransactionJson {
                 SignatureJson::from_signed(signed)
             },
             key_proof: None,
+            key_proofs: Vec::new(),
+        }
+    }
+
+    /// Returns `key_proof` and `key_proofs`.
+    pub fn list_key_proofs(&self) -> Vec<Signature> {
+        self.key_proof.iter().chain(&self.key_proofs).copied().collect()
+    }
+
+    /// Returns a copy with the `proofs` of its new keys.
+    pub fn with_key_proofs(self, proofs: &[Signature]) -> Self {
+        match *proofs {
+            [proof] => Self { key_proof: Some(proof), ..self },
+            _ => Self { key_proofs: proofs.to_vec(), ..self },
         }
     }
 
     /// Converts to the wire type. Fails if the genesis has no such currency.
     pub fn to_signed(&self, spec: &ChainSpec) -> Result<SignedTransaction, Problem> {
         let Self { from, expiry_height, signature, .. } = *self;
-        let replay_key = match (self.payment_id, self.nonce) {
-            (Some(payment_id), None) => ReplayKey::Payment(payment_id),
-            (None, Some(nonce)) => ReplayKey::Nonce(nonce),
-            (Some(_), Some(_)) | (None, None) => {
-                let detail = "a transaction must have exactly one of payment_id and nonce";
+        let replay_key = match (self.payment_id, self.nonce, self.sequence, self.valid_until_ms) {
+            (Some(payment_id), None, None, None) => ReplayKey::Payment(payment_id),
+            (None, Some(nonce), None, None) => ReplayKey::Nonce(nonce),
+            (None, None, Some(number), Some(valid_until_ms)) => {
+                ReplayKey::Sequence(Sequence { number, valid_until_ms })
+            }
+            _ => {
+                let detail = "a transaction must have exactly one of payment_id and nonce, or only sequence with valid_until_ms";
                 return Err(Problem::new(ErrorCode::MalformedRequest, detail));
             }
         };

@@ -47,9 +47,13 @@ impl AcceptedChange {
         revealer: Option<ValidatorId>,
     ) {
         self.revealers.extend(revealer);
-        // Neither a validator without stake nor a currency can influence a seed or hold a seat.
-        let needs_reveals = !(self.change.edits.iter())
-            .all(|edit| matches!(edit, Edit::AddValidator { .. } | Edit::AddCurrency { .. }));
+        // No validator without stake, currency or controller can influence a seed or hold a seat.
+        let needs_reveals = !(self.change.edits.iter()).all(|edit| {
+            matches!(
+                edit,
+                Edit::AddValidator { .. } | Edit::AddCurrency { .. } | Edit::SetControllers { .. }
+            )
+        });
         if !needs_reveals
             || signers.sum_stake(self.revealers.iter().copied()) > signers.total_stake() / 3
         {

@@ -3,8 +3,8 @@
 
 use basalt_runtime::{WitnessLimitError, validate_added_currencies};
 use basalt_types::{
-    ChainSpec, Change, ChangeError, Edit, EpochConfig, Feature, GenesisValidator, Height,
-    Placement, SignedChange, ValidatorId, compute_max_seat_count,
+    ChainSpec, Change, ChangeError, Edit, EpochConfig, Feature, GenesisError, GenesisValidator,
+    Height, Placement, SignedChange, ValidatorId, compute_max_seat_count,
 };
 
 use crate::{ChainState, repair::RepairInput};
@@ -141,6 +141,15 @@ impl ChainState {
         self.check_last_replicas(spec, current, has_acknowledged, |id| next.is_member(id))?;
         self.check_snapshot_holders(spec, current, &next)?;
         self.check_currencies(spec, current, &next)?;
+        if let Some(controllers) = change.find_controllers() {
+            if !self.version().has(Feature::Controllers) {
+                let version = self.version();
+                return Err(ChangeError::Controllers(GenesisError::ControllerVersion { version }));
+            }
+            let account_counts =
+                Vec::from_iter(self.ledger().shards().iter().map(|shard| shard.account_count));
+            controllers.validate(&account_counts).map_err(ChangeError::Controllers)?;
+        }
         Ok(next)
     }
 

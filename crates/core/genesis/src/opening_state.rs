@@ -1,10 +1,10 @@
 //! The accounts of a genesis: the users, then one treasury per currency, then one registrar
-//! account per shard.
+//! account per shard, then any controller accounts.
 
 use basalt_runtime::{Account, ShardState};
 use basalt_types::{
-    AccountId, Amount, Currency, CurrencyId, MAX_ACCOUNTS_PER_SHARD, MAX_CURRENCY_COUNT,
-    MAX_SHARD_COUNT, PublicKey, ShardId,
+    AccountId, Amount, Controllers, Currency, CurrencyId, MAX_ACCOUNTS_PER_SHARD,
+    MAX_CURRENCY_COUNT, MAX_SHARD_COUNT, PublicKey, ShardId,
 };
 
 use crate::{PlanError, error::check_count};
@@ -33,7 +33,7 @@ pub trait UserAccounts: Send + Sync {
 /// Builds the state of any shard on demand, so that no caller needs all of them in memory.
 pub struct OpeningState {
     users: Box<dyn UserAccounts>,
-    /// The treasury and registrar accounts, in account order.
+    /// The treasury, registrar and controller accounts, in account order.
     system_accounts: Vec<Account>,
     pub(crate) currencies: Vec<Currency>,
     pub(crate) shard_count: u16,
@@ -71,6 +71,18 @@ impl OpeningState {
         }
         system_accounts.extend((0..shard_count).map(|_| Account::new(registrar_key, [])));
         Ok(Self { users, system_accounts, currencies, shard_count })
+    }
+
+    /// Appends an account with `public_key` to each shard, and returns them as controllers.
+    pub fn add_controllers(&mut self, public_key: PublicKey) -> Controllers {
+        let first = self.users.count_accounts() + self.system_accounts.len() as u64;
+        self.system_accounts.extend((0..self.shard_count).map(|_| Account::new(public_key, [])));
+        self.build_controllers(AccountId(first))
+    }
+
+    /// Returns the controllers with consecutive numbers from `first`.
+    pub(crate) fn build_controllers(&self, first: AccountId) -> Controllers {
+        Controllers::new((first.0..).take(self.shard_count.into()).map(AccountId), self.shard_count)
     }
 
     /// Builds the state of `shard` at height 0.

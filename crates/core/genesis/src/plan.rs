@@ -2,8 +2,8 @@
 
 use basalt_runtime::{CreditLimits, ShardState};
 use basalt_types::{
-    BlsPublicKey, BlsSignature, DEFAULT_CREDIT_LIMIT, Genesis, GenesisShard, GenesisValidator,
-    Hash, MAX_VALIDATOR_COUNT, Parameters, ProtocolVersion, PublicKey, ShardId,
+    BlsPublicKey, BlsSignature, Controllers, DEFAULT_CREDIT_LIMIT, Feature, Genesis, GenesisShard,
+    GenesisValidator, Hash, MAX_VALIDATOR_COUNT, Parameters, ProtocolVersion, PublicKey, ShardId,
 };
 
 use crate::{CommitteePolicy, Host, OpeningState, PlanError, error::check_count, placement};
@@ -33,6 +33,8 @@ pub struct GenesisPlan {
     pub validators: Vec<ValidatorPlan>,
     /// Currencies and accounts.
     pub opening_state: OpeningState,
+    /// Ignored if `version` has no controllers.
+    pub controllers: Option<Controllers>,
 }
 
 impl GenesisPlan {
@@ -70,6 +72,10 @@ impl GenesisPlan {
             first_registrar_account: self.opening_state.get_first_registrar_account(),
             shards: (0..self.opening_state.shard_count).map(create_shard).collect(),
             validators: self.assign_shards(),
+            controllers: self
+                .controllers
+                .clone()
+                .filter(|_| self.version.has(Feature::Controllers)),
         };
         self.committee.apply_to(&mut genesis)?;
         genesis.validate()?;

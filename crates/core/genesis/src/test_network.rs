@@ -49,16 +49,20 @@ impl TestNetwork {
         TestAccounts { seed: self.seed, account_count: self.account_count }
     }
 
-    /// Derives the plan, with default parameters and committees.
+    /// Derives the plan, with default parameters and committees. The registrars are also the controllers.
     pub fn derive_plan(&self) -> Result<GenesisPlan, PlanError> {
         check_count("validator count", self.validator_count.into(), 4, MAX_VALIDATOR_COUNT as u64)?;
         check_count("host count", self.hosts.len() as u64, 1, MAX_VALIDATOR_COUNT as u64)?;
+        let opening_state = self.derive_opening_state()?;
         Ok(GenesisPlan {
             version: GENESIS_VERSION,
             name: format!("testnet-{}", self.seed),
             parameters: Parameters::default(),
             committee: CommitteePolicy::default(),
-            opening_state: self.derive_opening_state()?,
+            controllers: Some(
+                opening_state.build_controllers(opening_state.get_first_registrar_account()),
+            ),
+            opening_state,
             validators: self.derive_validators(),
         })
     }

@@ -1,8 +1,11 @@
 //! The only code that changes an account. Each role supplies its own [`AccountStore`].
 
-use basalt_types::{AccountId, Balances, ChainSpec, Height, Parameters, StoredRecord, Transaction};
+use basalt_types::{
+    AccountChange, AccountId, Balances, ChainSpec, Height, Operation, Parameters, ReplayKey,
+    StoredRecord, Transaction,
+};
 
-use crate::{Authority, Effect, NonceError, Posting, RangeList};
+use crate::{Authority, Effect, ExecutionTime, NonceError, Posting, RangeList, RecoveryRequest};
 
 /// The parts of an account that a store has.
 #[derive(Debug)]
@@ -26,20 +29,74 @@ pub trait AccountStore {
     fn push_account(&mut self, authority: Authority<Self::Ranges>);
 }
 
-/// Uses any nonce of `transaction` at `height`. An error changes nothing.
+/// Uses any nonce or sequence number of `transaction` at `height`. An error changes nothing.
 #[inline]
-pub fn use_nonce<Ranges: RangeList>(
+pub fn use_replay_key<Ranges: RangeList>(
     authority: &mut Authority<Ranges>,
     transaction: &Transaction,
     height: Height,
     parameters: &Parameters,
 ) -> Result<(), NonceError> {
-    let Some(nonce) = transaction.replay_key.get_nonce() else { return Ok(()) };
-    authority.nonces.insert(nonce, height, parameters.max_expiry_blocks)
+    match transaction.replay_key {
+        ReplayKey::Payment(_) => Ok(()),
+        ReplayKey::Nonce(nonce) => {
+            authority.nonces.insert(nonce, height, parameters.max_expiry_blocks)
+        }
+        replay_key @ ReplayKey::Sequence(_) => {
+            authority.validate_replay_key(replay_key, height, parameters.max_expiry_blocks)?;
+            authority.update_extension(|extension| extension.sequence += 1);
+            Ok(())
+        }
+    }
+}
+
+/// Applies `change`, which executes at `time`. It keeps the nonces, the sequence number and the lock
+/// pointer, so that keys that return cannot be replayed.
+pub fn change_authority<Ranges: RangeList>(
+    authority: &mut Authority<Ranges>,
+    change: &AccountChange,
+    time: ExecutionTime,
+) {
+    if let AccountChange::SetKeys(keys) | AccountChange::CompleteRecovery(keys) = change {
+        authority.public_key = keys.compute_id();
+        let keys = (keys.public_keys().len() > 1).then(|| keys.clone());
+        authority.update_extension(|extension| extension.keys = keys);
+    }
+    authority.update_extension(|extension| match change {
+        AccountChange::SetKeys(_) => {}
+        AccountChange::Freeze => extension.is_frozen = true,
+        AccountChange::Unfreeze | AccountChange::CompleteRecovery(_) => {
+            (extension.is_frozen, extension.recovery) = (false, None);
+        }
+        AccountChange::RequestRecovery(keys) => {
+            extension.recovery = Some(RecoveryRequest { public_key: keys.compute_id(), time });
+        }
+        AccountChange::Close => extension.is_closed = true,
+        AccountChange::Reopen => extension.is_closed = false,
+    });
+}
+
+/// Like [`apply_posting`], for any `posting` of a `transaction` that executes at `time`.
+#[inline]
+#[must_use]
+pub fn apply_transaction_posting(
+    spec: &ChainSpec,
+    store: &mut impl AccountStore,
+    posting: Posting,
+    transaction: &Transaction,
+    time: ExecutionTime,
+) -> Option<()> {
+    match (posting.effect, &transaction.operation) {
+        (Effect::AccountChange, Operation::ChangeAccount { change, .. }) => {
+            change_authority(store.find_account_mut(posting.account)?.authority?, change, time);
+            Some(())
+        }
+        _ => apply_posting(spec, store, posting),
+    }
 }
 
 /// Applies `posting` to `store`. Returns `None`, and changes nothing, if its account or currency
-/// is unknown or the balance would leave the range of a `u64`.
+/// is unknown, if the balance would leave the range of a `u64`, or if it needs its transaction.
 #[inline]
 #[must_use]
 pub fn apply_posting(
@@ -61,8 +118,14 @@ pub fn apply_posting(
         }
         Effect::Opening(public_key) => store.push_account(Authority::new(public_key)),
         Effect::KeyRotation(public_key) => {
-            store.find_account_mut(account)?.authority?.public_key = public_key;
+            let authority = store.find_account_mut(account)?.authority?;
+            change_authority(
+                authority,
+                &AccountChange::SetKeys(public_key.into()),
+                ExecutionTime::default(),
+            );
         }
+        Effect::AccountChange => return None,
     }
     Some(())
 }

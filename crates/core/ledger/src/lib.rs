@@ -19,13 +19,17 @@ mod nonces;
 mod operations;
 mod posting;
 mod record;
+mod status;
 mod validation;
 
 pub use account::{
     Account, AccountProof, AccountProofError, Authority, hash_accounts, hash_authorities,
     hash_leaves, validate_state_root, verify_leaves,
 };
-pub use apply::{AccountMut, AccountStore, apply_posting, apply_record, use_nonce};
+pub use apply::{
+    AccountMut, AccountStore, apply_posting, apply_record, apply_transaction_posting,
+    change_authority, use_replay_key,
+};
 pub use authorization::{
     SigningKeys, VerifiedTransaction, resolve_signing_keys, verify_signatures,
     visit_signature_claims,
@@ -37,8 +41,12 @@ pub use record::{
     ChunkItems, ChunkRecords, ItemOrigin, Record, RecordError, RecordItem, RecordProof,
     compute_records_root, derive_records,
 };
+pub use status::{
+    AccountStatus, AuthorityExtension, ExecutionTime, PendingRecovery, RecoveryRequest,
+};
 pub use validation::{
-    TransactionError, validate_expiry, validate_feature, validate_sender, validate_transaction,
+    TransactionError, validate_expiry, validate_feature, validate_sender, validate_sender_status,
+    validate_sequence_time, validate_transaction,
 };
 
 /// Appends the canonical encoding of `value` to `buffer`.

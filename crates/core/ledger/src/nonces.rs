@@ -22,7 +22,7 @@ const UNRESTRICTED_NONCE_LIMIT: u64 = 1 << 63;
 /// mistaken nonce could exhaust an account's nonces and lock its funds.
 const MAX_NONCE_SKIP: u64 = 1 << 20;
 
-/// A nonce that an account cannot use.
+/// A nonce or a sequence number that an account cannot use.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum NonceError {
@@ -32,6 +32,10 @@ pub enum NonceError {
     TooHigh { nonce: Nonce, limit: Nonce },
     #[error("nonce {nonce} would exceed the limit of {MAX_NONCE_RANGES} gaps between used nonces")]
     TooManyGaps { nonce: Nonce },
+    #[error("sequence {number} is used, and the account's next is {expected}")]
+    SequenceUsed { number: u64, expected: u64 },
+    #[error("sequence {number} must wait for the account's next, which is {expected}")]
+    SequenceAhead { number: u64, expected: u64 },
 }
 
 /// The used nonces `start..end`.

@@ -31,6 +31,8 @@ pub enum Effect {
     Opening(PublicKey),
     /// The account's key is replaced with this one.
     KeyRotation(PublicKey),
+    /// The account's keys or status change, as the operation's [`basalt_types::AccountChange`] says.
+    AccountChange,
 }
 
 /// An amount that leaves an account.
@@ -50,7 +52,7 @@ impl Effect {
                 Some((currency, amount.0.cast_signed().wrapping_neg()))
             }
             Self::Credit(currency, amount) => Some((currency, amount.0.cast_signed())),
-            Self::Opening(_) | Self::KeyRotation(_) => None,
+            Self::Opening(_) | Self::KeyRotation(_) | Self::AccountChange => None,
         }
     }
 }

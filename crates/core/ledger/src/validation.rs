@@ -1,12 +1,15 @@
 //! Validity rules of a single transaction.
 
 use basalt_types::{
-    AccountId, ChainSpec, CurrencyId, Feature, Height, PaymentId, ProtocolVersion, PublicKey,
-    ShardId, Transaction,
+    AccountChange, AccountId, ChainSpec, CurrencyId, Feature, Height, MAX_APPROVAL_LIFETIME_MS,
+    Operation, PaymentId, ProtocolVersion, PublicKey, Sequence, ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{NonceError, operations::validate_operation};
+use crate::{
+    AccountStatus, Authority, NonceError, RangeList, operations::ChangeAccount,
+    operations::validate_operation,
+};
 
 /// A transaction that a chunk must not include.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -64,6 +67,22 @@ pub enum TransactionError {
         "account {account} co-signs, so the transaction requires a payment id instead of a nonce"
     )]
     CoSignedNonce { account: AccountId },
+    #[error("account {from} is frozen")]
+    FrozenSender { from: AccountId },
+    #[error("the chain has no controllers")]
+    NoController,
+    #[error("the sender is {from}, expected the controller of the account's shard, {controller}")]
+    NotController { from: AccountId, controller: AccountId },
+    #[error("the sender is {from}, but only account {account} can set its keys")]
+    NotOwner { from: AccountId, account: AccountId },
+    #[error("account {account} is not on the shard of the sender {from}")]
+    ForeignAccount { from: AccountId, account: AccountId },
+    #[error("account {account} is a treasury, a registrar or a controller, which has no status")]
+    SystemAccount { account: AccountId },
+    #[error("valid_until_ms {valid_until_ms} is below the chain's time {timestamp_ms}")]
+    ApprovalExpired { valid_until_ms: u64, timestamp_ms: u64 },
+    #[error("valid_until_ms {valid_until_ms} exceeds {max_valid_until_ms}, which is 7 days ahead")]
+    ApprovalTooLong { valid_until_ms: u64, max_valid_until_ms: u64 },
 }
 
 /// Checks the rules that depend only on `transaction`, the genesis and the known currencies.
@@ -108,13 +127,39 @@ pub fn validate_expiry(
     Ok(())
 }
 
-/// Checks that `from` may send at `height`. After a restart, the registrars first open the issued
-/// account numbers again, so that no payment reaches another owner or misses its recipient.
+/// Checks that a transaction with `sequence` may execute after a block with `timestamp_ms`.
+pub fn validate_sequence_time(
+    sequence: Sequence,
+    timestamp_ms: u64,
+) -> Result<(), TransactionError> {
+    let valid_until_ms = sequence.valid_until_ms;
+    let max_valid_until_ms = timestamp_ms.saturating_add(MAX_APPROVAL_LIFETIME_MS);
+    if valid_until_ms < timestamp_ms {
+        return Err(TransactionError::ApprovalExpired { valid_until_ms, timestamp_ms });
+    }
+    if valid_until_ms > max_valid_until_ms {
+        return Err(TransactionError::ApprovalTooLong { valid_until_ms, max_valid_until_ms });
+    }
+    Ok(())
+}
+
+/// Checks that the sender of `transaction` has the role for it at `height`.
+///
+/// After a restart, the registrars first open the issued account numbers again, so that no payment reaches
+/// another owner or misses its recipient. Meanwhile the controllers repeat the freezes that it has undone.
+#[inline]
 pub fn validate_sender(
     spec: &ChainSpec,
-    from: AccountId,
+    transaction: &Transaction,
     height: Height,
 ) -> Result<(), TransactionError> {
+    let from = transaction.from;
+    if let Operation::ChangeAccount { account, ref change } = transaction.operation {
+        ChangeAccount { from, account, change }.validate_roles(spec, height)?;
+        if *change == AccountChange::Freeze {
+            return Ok(());
+        }
+    }
     let Some(restart) = spec.find_restart(height).filter(|_| spec.is_restricted(height)) else {
         return Ok(());
     };
@@ -122,4 +167,17 @@ pub fn validate_sender(
         return Err(TransactionError::Restricted { resume_height: restart.resume_height });
     }
     Ok(())
+}
+
+/// Checks that `from`, which has `authority`, is not frozen at `height`. A decline would let its
+/// keys use payment ids and set payout locks.
+#[inline]
+pub fn validate_sender_status<Ranges: RangeList>(
+    spec: &ChainSpec,
+    from: AccountId,
+    authority: &Authority<Ranges>,
+    height: Height,
+) -> Result<(), TransactionError> {
+    let is_frozen = AccountStatus::new(spec, from, authority, height).is_frozen;
+    if is_frozen { Err(TransactionError::FrozenSender { from }) } else { Ok(()) }
 }

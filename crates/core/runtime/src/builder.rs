@@ -6,11 +6,13 @@
 
 use std::sync::Arc;
 
-use basalt_ledger::{apply_posting, use_nonce};
+use basalt_ledger::{
+    apply_posting, apply_transaction_posting, use_replay_key, validate_sender_status,
+};
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    BatchId, Chunk, CreditKey, DeclineReason, Hash, Outcome, ReceiptDelivery, SignedTransaction,
-    Transaction,
+    AccountChange, BatchId, Chunk, CreditKey, DeclineReason, Hash, Operation, Outcome,
+    ReceiptDelivery, SignedTransaction, Transaction,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
 use smallvec::SmallVec;
@@ -44,7 +46,7 @@ pub struct BuiltChunk {
     /// The outgoing batches, for their destinations.
     pub deliveries: Vec<ReceiptDelivery>,
     /// Hashes of the candidates that cannot execute whether or not the chunk is included: they are
-    /// expired, have a used replay key, or are signed by a replaced key.
+    /// expired, have a used replay key, or are signed by a replaced key or a frozen sender.
     pub invalid: Vec<Hash>,
 }
 
@@ -261,7 +263,18 @@ impl<'a> Selector<'a> {
     ) -> (Vec<SignedTransaction>, Vec<Hash>) {
         let (mut selected, mut invalid) = (Vec::with_capacity(candidates.len()), Vec::new());
         let max_witness_bytes = self.context.spec.parameters().max_witness_bytes as usize;
-        for candidate in candidates {
+        // A freeze precedes the account's pending transactions, and keeps its order with an unfreeze.
+        let is_urgent = |candidate: &&Arc<VerifiedTransaction>| {
+            matches!(
+                candidate.signed.transaction.operation,
+                Operation::ChangeAccount {
+                    change: AccountChange::Freeze | AccountChange::Unfreeze,
+                    ..
+                }
+            )
+        };
+        let others = candidates.iter().filter(|candidate| !is_urgent(candidate));
+        for candidate in candidates.iter().filter(is_urgent).chain(others) {
             let Transaction { from, replay_key, .. } = candidate.signed.transaction;
             let payment_key = replay_key.get_payment_id().map(|id| RecordKey::new(from, id));
             let max_bytes = if selected.is_empty() { max_witness_bytes } else { max_bytes };
@@ -369,10 +382,11 @@ impl<'a> Selector<'a> {
         if !candidate.is_authorized(find_authority) {
             return None;
         }
-        if let Some(nonce) = transaction.replay_key.get_nonce() {
-            let nonces = &find_authority(transaction.from)?.nonces;
-            nonces.validate(nonce, height, parameters.max_expiry_blocks).ok()?;
-        }
+        let authority = find_authority(transaction.from)?;
+        validate_sender_status(spec, transaction.from, authority, self.input.height).ok()?;
+        authority
+            .validate_replay_key(transaction.replay_key, height, parameters.max_expiry_blocks)
+            .ok()?;
         let outcome = transaction.decide_outcome(&self.draft);
         if let Some(reason) = outcome.get_decline_reason()
             && self.is_decline_deferred(transaction, reason)
@@ -398,7 +412,8 @@ impl<'a> Selector<'a> {
         }
 
         let authority = self.draft.load_authorities(transaction);
-        use_nonce(authority, transaction, height, parameters).expect("the nonce is valid");
+        use_replay_key(authority, transaction, height, parameters)
+            .expect("the replay key is valid");
         if let Some(key) = payment_key {
             self.payment_keys.insert(key);
             self.payment_paths.include_path();
@@ -406,7 +421,13 @@ impl<'a> Selector<'a> {
         transaction.visit_postings(outcome, |posting| {
             if spec.get_shard(posting.account) == shard {
                 // Only a forged supply can overflow a balance, and `apply_chunk` reports that.
-                let _ = apply_posting(spec, &mut self.draft, posting);
+                let _ = apply_transaction_posting(
+                    spec,
+                    &mut self.draft,
+                    posting,
+                    transaction,
+                    self.input.get_time(),
+                );
             }
         });
         Some(())
@@ -421,18 +442,23 @@ impl<'a> Selector<'a> {
         let (spec, height) = (self.input.spec, self.input.get_last_inclusion_height());
         let transaction = &candidate.signed.transaction;
         let Some(account) = self.state.get_account(spec, transaction.from) else { return true };
-        let nonces = &account.authority.nonces;
-        let validate_nonce =
-            |nonce| nonces.validate(nonce, height, spec.parameters().max_expiry_blocks);
-        let nonce = transaction.replay_key.get_nonce().map(validate_nonce);
+        let (authority, max_expiry_blocks) =
+            (&account.authority, spec.parameters().max_expiry_blocks);
+        let replay_result =
+            authority.validate_replay_key(transaction.replay_key, height, max_expiry_blocks);
         !candidate.is_authorized(|account| self.state.find_authority(spec, account))
-            || matches!(nonce, Some(Err(NonceError::Used { .. })))
+            || validate_sender_status(spec, transaction.from, authority, self.input.height).is_err()
+            || matches!(
+                replay_result,
+                Err(NonceError::Used { .. } | NonceError::SequenceUsed { .. })
+            )
             || payment_key.is_some_and(|key| self.payments.has_unpacked_record(&key))
             || !matches!(
                 self.input.validate_transaction(transaction),
                 Ok(())
                     | Err(TransactionError::ExpiryTooFar { .. }
                         | TransactionError::PaymentTooEarly { .. }
+                        | TransactionError::ApprovalTooLong { .. }
                         | TransactionError::Restricted { .. })
             )
     }

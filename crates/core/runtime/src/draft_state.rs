@@ -1,7 +1,8 @@
 //! The accounts of a shard after what a producer has selected so far, copied on first write.
 
 use basalt_ledger::{
-    AccountAccess, AccountMut, AccountStore, HeapRanges, LedgerView, TransactionRules,
+    AccountAccess, AccountMut, AccountStatus, AccountStore, ExecutionTime, HeapRanges, LedgerView,
+    TransactionRules,
 };
 use basalt_types::{AccountId, Amount, Balances, CurrencyId, Height, Transaction};
 use foldhash::{HashMap, HashMapExt};
@@ -89,6 +90,19 @@ impl LedgerView for DraftState<'_> {
         let changed = self.accounts.get(&index).map(|account| &account.balances);
         let balances = changed.unwrap_or_else(|| &self.state.get_leaf(index).balances);
         balances.get_unmasked(self.input.spec, account, currency)
+    }
+
+    fn find_status(&self, account: AccountId) -> Option<AccountStatus> {
+        Some(AccountStatus::new(
+            self.input.spec,
+            account,
+            self.find_authority(account)?,
+            self.input.height,
+        ))
+    }
+
+    fn get_time(&self) -> ExecutionTime {
+        self.input.get_time()
     }
 
     fn find_next_account(&self) -> Option<AccountId> {

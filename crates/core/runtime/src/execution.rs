@@ -8,16 +8,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{
-    AccountStore, ChunkItems, Effect, LedgerView, RecordError, apply_posting, apply_record,
-    resolve_signing_keys, use_nonce, validate_feature, validate_sender, visit_signature_claims,
+    AccountStatus, AccountStore, ChunkItems, Effect, ExecutionTime, LedgerView, RecordError,
+    apply_record, apply_transaction_posting, resolve_signing_keys, use_replay_key,
+    validate_feature, validate_sender, validate_sender_status, validate_sequence_time,
+    visit_signature_claims,
 };
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
     AccountId, Amount, BatchId, BorrowedBody, ChainSpec, Chunk, ChunkBody, ChunkHeader, Credit,
     CurrencyId, DeclineReason, Feature, Hash, HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Outcome,
-    PartialBatch, ProtocolVersion, ReceiptBatch, SameBlockCredits, ShardId, ShardSummary,
-    SignedTransaction, StoredRecord, Transaction,
+    PartialBatch, ProtocolVersion, ReceiptBatch, ReplayKey, SameBlockCredits, ShardId,
+    ShardSummary, SignedTransaction, StoredRecord, Transaction,
 };
 
 use crate::hashing::{hash_large_value, hash_outcomes, hash_transactions};
@@ -195,18 +197,26 @@ impl<'a> ChunkInput<'a> {
         for height in [self.height, self.get_last_inclusion_height()] {
             validate_expiry(self.spec, transaction.expiry_height, height)?;
         }
-        validate_sender(self.spec, transaction.from, self.height)?;
-        match transaction.replay_key.get_payment_id() {
-            None => Ok(()),
-            Some(_) if !self.version.has(Feature::PaymentIds) => {
+        validate_sender(self.spec, transaction, self.height)?;
+        let list_timestamps =
+            || [self.parent_timestamp_ms, self.get_last_inclusion_ms()].into_iter();
+        match transaction.replay_key {
+            ReplayKey::Nonce(_) => Ok(()),
+            ReplayKey::Payment(_) if !self.version.has(Feature::PaymentIds) => {
                 Err(TransactionError::PaymentIdUnsupported)
             }
-            Some(payment_id) => {
-                [self.parent_timestamp_ms, self.get_last_inclusion_ms()].into_iter().try_for_each(
-                    |timestamp_ms| validate_payment_time(self.spec, payment_id, timestamp_ms),
-                )
-            }
+            ReplayKey::Payment(payment_id) => list_timestamps().try_for_each(|timestamp_ms| {
+                validate_payment_time(self.spec, payment_id, timestamp_ms)
+            }),
+            ReplayKey::Sequence(sequence) => list_timestamps()
+                .try_for_each(|timestamp_ms| validate_sequence_time(sequence, timestamp_ms)),
         }
+    }
+
+    /// Returns when the chunk executes.
+    #[inline]
+    pub fn get_time(&self) -> ExecutionTime {
+        ExecutionTime { height: self.height, timestamp_ms: self.parent_timestamp_ms }
     }
 
     /// Returns the header's `unknown_recipients`, given the `outcomes` of the transactions.
@@ -459,6 +469,15 @@ impl LedgerView for TransactionView<'_> {
         store.state.leaves[position].balances.get_unmasked(input.spec, account, currency)
     }
 
+    fn find_status(&self, account: AccountId) -> Option<AccountStatus> {
+        let Executor { input, store, .. } = self.executor;
+        Some(AccountStatus::new(input.spec, account, store.find_authority(account)?, input.height))
+    }
+
+    fn get_time(&self) -> ExecutionTime {
+        self.executor.input.get_time()
+    }
+
     fn find_next_account(&self) -> Option<AccountId> {
         self.executor.input.find_next_account(self.executor.store.account_count)
     }
@@ -524,14 +543,21 @@ impl Executor<'_> {
         let mut is_applied = true;
         transaction.visit_postings(outcome, |posting| {
             is_applied &= match spec.get_shard(posting.account) == shard {
-                true => apply_posting(spec, &mut self.store, posting).is_some(),
+                true => apply_transaction_posting(
+                    spec,
+                    &mut self.store,
+                    posting,
+                    transaction,
+                    self.input.get_time(),
+                )
+                .is_some(),
                 false => matches!(posting.effect, Effect::Credit(..)),
             };
         });
         if is_applied { Ok(outcome) } else { Err(ExecutionError::Posting { index }) }
     }
 
-    /// Checks `signed` apart from its signatures, which it claims, and uses its nonce.
+    /// Checks `signed` apart from its signatures, which it claims, and uses its nonce or sequence.
     fn authorize_transaction(
         &mut self,
         signed: &SignedTransaction,
@@ -546,8 +572,9 @@ impl Executor<'_> {
         });
         let sender = self.store.find_account_mut(transaction.from).and_then(|one| one.authority);
         let authority = sender.expect("a resolved sender has its authority");
+        validate_sender_status(input.spec, transaction.from, authority, input.height)?;
         let height = input.get_last_inclusion_height();
-        Ok(use_nonce(authority, transaction, height, input.spec.parameters())?)
+        Ok(use_replay_key(authority, transaction, height, input.spec.parameters())?)
     }
 
     /// Points each changed account to its record. Returns the body's `records` and `records_root`.

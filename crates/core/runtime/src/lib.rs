@@ -43,10 +43,11 @@ mod witness_reader;
 mod witness_size;
 
 pub use basalt_ledger::{
-    Account, AccountProof, AccountProofError, Authority, Debit, Effect, LOCK_LEAF_INDEX,
-    MAX_NONCE_RANGES, NonceError, NonceSet, Posting, SigningKeys, TransactionError,
-    TransactionRules, VerifiedTransaction, resolve_signing_keys, validate_expiry, validate_feature,
-    validate_sender, validate_transaction, verify_signatures, visit_signature_claims,
+    Account, AccountProof, AccountProofError, AccountStatus, Authority, Debit, Effect,
+    ExecutionTime, LOCK_LEAF_INDEX, MAX_NONCE_RANGES, NonceError, NonceSet, Posting, SigningKeys,
+    TransactionError, TransactionRules, VerifiedTransaction, resolve_signing_keys, validate_expiry,
+    validate_feature, validate_sender, validate_sender_status, validate_sequence_time,
+    validate_transaction, verify_signatures, visit_signature_claims,
 };
 use basalt_ledger::{append_encoded, hashing};
 pub use basalt_types::Balances;

@@ -4,8 +4,8 @@
 use std::ops::Range;
 
 use basalt_ledger::{
-    AccountMut, AccountStore, ChunkItems, HeapRanges, apply_posting, apply_record, hash_accounts,
-    use_nonce,
+    AccountMut, AccountStore, ChunkItems, ExecutionTime, HeapRanges, apply_posting, apply_record,
+    apply_transaction_posting, hash_accounts, use_replay_key,
 };
 use basalt_trie::Trie;
 use basalt_types::{
@@ -87,14 +87,18 @@ impl SubtreeReplay {
         for &credit in credits.filter(|credit| is_stored(credit.account)) {
             apply_posting(spec, store, credit.into())?;
         }
+        let time = ExecutionTime {
+            height: header.get_execution_height(),
+            timestamp_ms: header.payments.timestamp_ms,
+        };
         for (signed, &outcome) in body.transactions.iter().zip(&body.outcomes) {
             let (transaction, height) = (&signed.transaction, header.get_last_inclusion_height());
             if let Some(sender) = store.find_account_mut(transaction.from) {
-                use_nonce(sender.authority?, transaction, height, spec.parameters()).ok()?;
+                use_replay_key(sender.authority?, transaction, height, spec.parameters()).ok()?;
             }
             for posting in transaction.list_postings(outcome) {
                 if is_stored(posting.account) {
-                    apply_posting(spec, store, posting)?;
+                    apply_transaction_posting(spec, store, posting, transaction, time)?;
                 }
             }
         }

@@ -8,10 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_ledger::TransactionRules;
 use basalt_types::{
     AccountId, AggregateSignature, Amount, BatchId, Bitmap, BlockBody, BlsSecretKey, BlsSignature,
-    ChainSpec, Chunk, CommitteeSize, Currency, CurrencyId, GENESIS_VERSION, Genesis, GenesisShard,
-    GenesisValidator, Hash, HashDomain, Height, IncludedChunk, KeySignature, Leg, Legs, Nonce,
-    Operation, Parameters, Payment, PaymentId, ReceiptBatch, Reference, SecretKey, ShardId,
-    Signatures, SignedTransaction, Transaction, ValidatorId,
+    ChainSpec, Chunk, CommitteeSize, Controllers, Currency, CurrencyId, GENESIS_VERSION, Genesis,
+    GenesisShard, GenesisValidator, Hash, HashDomain, Height, IncludedChunk, KeySet, KeySignature,
+    Leg, Legs, Nonce, Operation, Parameters, Payment, PaymentId, ReceiptBatch, Reference,
+    SecretKey, ShardId, Signatures, SignedTransaction, Transaction, ValidatorId,
 };
 
 use crate::{
@@ -172,6 +172,7 @@ impl TestConfig {
             first_registrar_account: AccountId(0),
             shards: shards.collect(),
             validators: validators.collect(),
+            controllers: None,
         }
     }
 }
@@ -209,6 +210,15 @@ impl TestLedger {
             (0..config.shard_count).map(|id| config.build_state(ShardId(id))).collect();
         let parameters = config.parameters.clone().convert_to_version(version);
         Self::from_genesis(Genesis { version, parameters, ..config.build_genesis(&states) }, states)
+    }
+
+    /// Creates a ledger at height 0 in which the second account of each shard is its controller.
+    pub fn with_controllers(config: &TestConfig, recovery_delay_ms: u64) -> Self {
+        let states =
+            Vec::from_iter((0..config.shard_count).map(|id| config.build_state(ShardId(id))));
+        let accounts = (config.shard_count..2 * config.shard_count).map(|id| AccountId(id.into()));
+        let controllers = Some(Controllers { accounts: accounts.collect(), recovery_delay_ms });
+        Self::from_genesis(Genesis { controllers, ..config.build_genesis(&states) }, states)
     }
 
     /// Creates a ledger at height 0 from `genesis` and the matching `states`.
@@ -273,6 +283,38 @@ impl TestLedger {
         let hash = transaction.compute_hash(self.spec().chain_id());
         let signed = transaction.sign(self.spec().signing_domain(), key);
         Arc::new(VerifiedTransaction { signed, hash, keys: key.get_public_key().into() })
+    }
+
+    /// Signs `transaction` with `keys`, which belong to the sender's `key_set`.
+    pub fn sign_with_key_set(
+        &self,
+        transaction: Transaction,
+        key_set: &KeySet,
+        keys: &[SecretKey],
+    ) -> Arc<VerifiedTransaction> {
+        let hash = transaction.compute_hash(self.spec().chain_id());
+        let digest =
+            transaction.compute_digest(self.spec().signing_domain(), &hash, transaction.from);
+        let signatures =
+            Signatures::from_iter(
+                keys.iter().map(|key| KeySignature {
+                    signer_index: 0,
+                    key_index: key_set
+                        .find_key_index(key.get_public_key())
+                        .expect("the set must have the key"),
+                    signature: key.sign(&digest),
+                }),
+            );
+        let keys = signatures
+            .as_slice()
+            .iter()
+            .map(|one| key_set.public_keys()[usize::from(one.key_index)])
+            .collect();
+        Arc::new(VerifiedTransaction {
+            signed: SignedTransaction { transaction, signatures },
+            hash,
+            keys,
+        })
     }
 
     /// Signs `operation` with the genesis key of `from`.

@@ -21,13 +21,14 @@
 //! proof of the payment ids against the previous payment set
 //! for each touched leaf, by index: (authority of a sender, otherwise P(17, authority)) || balances
 //!   or, from version 5 on:
-//!     (public key || nonces || v(last_lock_height) of a sender, otherwise P(17, authority))
+//!     (public key || nonces || v(2 * last_lock_height + 1 if an extension follows) || any extension,
+//!      of a signer or of an account to change, otherwise the authority's hash)
 //!     || balances || v(height - last_record_height, or 0 without a record)
 //! proof of the touched leaves against the previous state_root
 //! chunk hash
 //! ```
 //!
-//! The touched leaves are the credited accounts, the signers, the existing same-shard recipients,
+//! The touched leaves are the credited accounts, the signers, the accounts to change, the existing same-shard recipients,
 //! and the last leaf if the chunk has an opening. The validator derives their indexes, the credit
 //! count of each whole batch, the outcomes and the header. A missing, surplus or altered byte after
 //! the hints makes the witness invalid, as does a size above [`get_max_witness_bytes`].
@@ -54,8 +55,8 @@ use crate::signatures::verify_remaining_signatures;
 use crate::witness_reader::WitnessReader;
 use crate::witness_size::{HASH_BYTES, get_max_witness_bytes};
 use crate::{
-    AccountProofError, Authority, BatchError, ChunkContext, ExecutionError, HeaderError,
-    InboxEntry, VerifiedSegment, append_encoded,
+    AccountProofError, BatchError, ChunkContext, ExecutionError, HeaderError, InboxEntry,
+    VerifiedSegment, append_encoded,
 };
 
 /// The first byte of a witness.
@@ -220,11 +221,10 @@ pub(crate) fn write_leaf(
     leaf: &Leaf,
     record_height: Option<Height>,
 ) {
-    if let Some(Authority { public_key, nonces, last_lock_height }) = state.get_authority(leaf) {
-        append_encoded(buffer, &(public_key, nonces));
-        if record_height.is_some() {
-            append_encoded(buffer, last_lock_height);
-        }
+    if let Some(authority) = state.get_authority(leaf) {
+        authority
+            .write_packed(record_height.is_some(), buffer)
+            .expect("writing to a Vec cannot fail");
     } else {
         append_encoded(buffer, &leaf.authority_hash);
     }

@@ -151,9 +151,10 @@ impl<'a> WitnessReader<'a> {
         let mut state = PartialState::with_capacity(&accesses);
         for access in accesses {
             let leaf = if access.has_authority {
-                let (public_key, nonces) = self.read()?;
-                let last_lock_height = record_height.map_or(Ok(Height(0)), |_| self.read())?;
-                state.push_account(access.index, Authority { public_key, nonces, last_lock_height })
+                state.push_account(
+                    access.index,
+                    Authority::read_packed(record_height.is_some(), &mut self.remaining)?,
+                )
             } else {
                 state.push_recipient(access.index, Hash(self.read_hashes(1)?[0]))
             };

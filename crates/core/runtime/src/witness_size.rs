@@ -1,6 +1,6 @@
 //! Upper bounds on witness size: while a chunk is built, and for the mandatory credits of a genesis.
 
-use basalt_ledger::{AccountAccess, Authority, TransactionRules};
+use basalt_ledger::{AccountAccess, TransactionRules};
 use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
@@ -146,10 +146,10 @@ impl<'a> WitnessSizeCounter<'a> {
                 let index = state.find_leaf_index(spec, account);
                 let Some(index) = index.filter(|&index| !has_authority(index)) else { return };
                 // The full authority replaces its hash.
-                let Authority { public_key, nonces, last_lock_height } =
-                    &state.get_leaf(index).authority;
-                item_bytes += count_encoded_bytes(&(public_key, nonces))
-                    + self.record_height.map_or(0, |_| count_encoded_bytes(last_lock_height));
+                item_bytes += state
+                    .get_leaf(index)
+                    .authority
+                    .count_packed_bytes(self.record_height.is_some());
                 item_bytes -= HASH_BYTES;
                 indexes.push(index);
             }

@@ -11,8 +11,8 @@ use std::{
 
 use crate::bls::{BlsScheme, ValidatorScheme};
 use crate::{
-    AccountId, BlockHeader, CertificateError, Commit, Currency, CurrencyId, EpochConfig,
-    EpochError, EpochProof, FinalizedHeader, Genesis, GenesisError, Hash, Height,
+    AccountId, BlockHeader, CertificateError, Commit, Controllers, Currency, CurrencyId,
+    EpochConfig, EpochError, EpochProof, FinalizedHeader, Genesis, GenesisError, Hash, Height,
     MAX_CURRENCY_COUNT, Parameters, Placement, RestartList, ShardId, SigningDomain, SigningPayload,
     ValidatorId, ValidatorSet, VoteCertificate,
 };
@@ -245,6 +245,38 @@ impl ChainSpec {
         let (first, shard_count) = (self.genesis.first_registrar_account, self.shard_count());
         let offset = (shard.0 + shard_count - self.get_shard(first).0) % shard_count;
         AccountId(first.0 + u64::from(offset))
+    }
+
+    /// Calls `read` with the controllers at `height`, provided its epoch is known, and with the first
+    /// height of their term. Returns `None` if the chain has none there.
+    pub fn read_controllers<T>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&Controllers, Height) -> T,
+    ) -> Option<T> {
+        let epochs = self.read_epochs();
+        let started = epochs.iter().rev().filter(|epoch| epoch.validators.first_height() <= height);
+        let mut terms = started
+            .filter_map(|epoch| {
+                Some((epoch.proof.change.find_controllers()?, epoch.validators.first_height()))
+            })
+            .chain(self.genesis.controllers.iter().map(|controllers| (controllers, Height(0))));
+        terms.next().map(|(controllers, first_height)| read(controllers, first_height))
+    }
+
+    /// Returns the controller of `account` at `height`, provided its epoch is known.
+    pub fn find_controller(&self, account: AccountId, height: Height) -> Option<AccountId> {
+        let index = self.get_shard(account).as_index();
+        self.read_controllers(height, |controllers, _| controllers.accounts.get(index).copied())?
+    }
+
+    /// Returns whether `account` is a registrar, a controller or a treasury at `height`. Such an
+    /// account has no status.
+    pub fn is_system_account(&self, account: AccountId, height: Height) -> bool {
+        let mut currencies = self.iter_currencies().take(self.count_currencies(height));
+        account == self.get_registrar_account(self.get_shard(account))
+            || self.find_controller(account, height) == Some(account)
+            || currencies.any(|currency| currency.treasury == account)
     }
 
     /// Iterates over the currencies of the latest known epoch, in the order of their ids.

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::read_bounded_list;
 use crate::genesis::validate_currencies;
 use crate::{
-    AccountId, AggregateSignature, BlsPublicKey, BlsSignature, CertificateError, Currency,
-    GenesisError, GenesisValidator, Hash, HashDomain, Height, MAX_VALIDATOR_COUNT, PublicKey,
-    ShardId, SigningPayload, ValidatorId,
+    AccountId, AggregateSignature, BlsPublicKey, BlsSignature, CertificateError, Controllers,
+    Currency, GenesisError, GenesisValidator, Hash, HashDomain, Height, MAX_VALIDATOR_COUNT,
+    PublicKey, ShardId, SigningPayload, ValidatorId,
 };
 
 /// Maximum number of edits in one change.
@@ -55,6 +55,8 @@ pub enum Edit {
     ActivateVersion { version: u16, is_forced: bool },
     /// Gives the next index to a currency whose treasury, an existing account, holds its whole supply.
     AddCurrency { currency: Currency },
+    /// Replaces the controllers, which cancels every requested recovery. Freezes stay.
+    SetControllers { controllers: Controllers },
 }
 
 impl Edit {
@@ -89,6 +91,14 @@ impl Change {
     /// Returns what a validator signs to approve the change.
     pub fn to_payload(&self) -> SigningPayload {
         SigningPayload::Change { change_hash: self.compute_hash() }
+    }
+
+    /// Returns the controllers that the change names. It then has no other edit.
+    pub fn find_controllers(&self) -> Option<&Controllers> {
+        self.edits.iter().find_map(|edit| match edit {
+            Edit::SetControllers { controllers } => Some(controllers),
+            _ => None,
+        })
     }
 
     /// Returns whether the approvals must show that the network is ready for a new version.
@@ -191,6 +201,10 @@ pub enum ChangeError {
     ReadyReplicas { shard: ShardId, ready_count: usize, required_count: usize },
     #[error(transparent)]
     Currency(GenesisError),
+    #[error(transparent)]
+    Controllers(GenesisError),
+    #[error("a change that names controllers must have no other edit")]
+    CombinedControllers,
     #[error("the treasury account {treasury} has not been opened")]
     UnknownTreasury { treasury: AccountId },
     #[error(
@@ -248,6 +262,10 @@ impl EpochConfig {
         }
         if !(1..=MAX_CHANGE_EDITS).contains(&edit_count) {
             return Err(ChangeError::EditCount { edit_count });
+        }
+        // This keeps the largest change within `MAX_CHANGE_BYTES`.
+        if edit_count > 1 && change.find_controllers().is_some() {
+            return Err(ChangeError::CombinedControllers);
         }
         let mut next = Self { epoch, first_height, ..self.clone() };
         for edit in &change.edits {
@@ -317,6 +335,8 @@ impl EpochConfig {
                 self.min_version = self.min_version.max(version)
             }
             Edit::AddCurrency { ref currency } => self.currencies.push(currency.clone()),
+            // The encoding of a configuration is that of version 3, so `ChainSpec` keeps these.
+            Edit::SetControllers { .. } => {}
         }
         Ok(())
     }

@@ -50,10 +50,13 @@ pub enum Feature {
     DelayedOpenings,
     /// A restart can replace the blocks above a height, and gives signatures a new domain.
     Restarts,
-    /// An account can require several of its keys, and a transaction can have several signatures.
+    /// An account can require several of its keys, and a transaction can have several signatures
+    /// and a sequence number.
     KeySets,
     /// A payment applies up to 16 legs together, and a congested shard grants credits for all of them.
     MultiLegPayments,
+    /// Controllers freeze and recover accounts, and an account can be marked as closed.
+    Controllers,
     /// The API accepts a new key only with its proof of possession.
     KeyProofs,
     /// Members accept a witness as a delta against segments that precede it.
@@ -87,6 +90,7 @@ impl Feature {
             | Self::Restarts
             | Self::KeySets
             | Self::MultiLegPayments
+            | Self::Controllers
             | Self::KeyProofs => ProtocolVersion::V5,
         }
     }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::read_value;
 use crate::{
-    AccountId, Amount, BlsPublicKey, BlsSignature, Feature, Hash, HashDomain, ProtocolVersion,
-    PublicKey, ShardId, ValidatorId,
+    AccountId, Amount, BlsPublicKey, BlsSignature, Controllers, Feature, Hash, HashDomain,
+    ProtocolVersion, PublicKey, ShardId, ValidatorId,
 };
 
 /// Version of a new genesis.
@@ -58,8 +58,11 @@ pub struct Parameters {
     pub repair_after_blocks: Option<u64>,
 }
 
-/// Writes no tag, because the genesis version determines whether `value` is present.
-fn write_if_present(value: &Option<u64>, writer: &mut impl io::Write) -> io::Result<()> {
+/// Writes no tag, because the genesis version or its length shows whether `value` is present.
+fn write_if_present(
+    value: &Option<impl BorshSerialize>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
     value.iter().try_for_each(|value| BorshSerialize::serialize(value, writer))
 }
 
@@ -241,6 +244,11 @@ pub struct Genesis {
     pub shards: Vec<GenesisShard>,
     /// Indexed by `ValidatorId`.
     pub validators: Vec<GenesisValidator>,
+    /// Without them, no account can be frozen or recovered until a change names some. The encoding
+    /// omits an absent value, so nothing may follow a genesis.
+    #[borsh(serialize_with = "write_if_present")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub controllers: Option<Controllers>,
 }
 
 impl BorshDeserialize for Genesis {
@@ -264,6 +272,12 @@ impl BorshDeserialize for Genesis {
         };
         let (committee_sizes, currencies, first_registrar_account, shards, validators) =
             read_value(reader)?;
+        let mut remainder = Vec::new();
+        if version.has(Feature::Controllers) {
+            reader.read_to_end(&mut remainder)?;
+        }
+        let controllers =
+            (!remainder.is_empty()).then(|| borsh::from_slice(&remainder)).transpose()?;
         Ok(Self {
             version,
             name,
@@ -273,6 +287,7 @@ impl BorshDeserialize for Genesis {
             first_registrar_account,
             shards,
             validators,
+            controllers,
         })
     }
 }
@@ -299,9 +314,15 @@ pub enum GenesisError {
     ValidatorShards { validator: ValidatorId },
     #[error("shard {shard} has {replica_count} replicas, expected at least 2")]
     ReplicaCount { shard: ShardId, replica_count: usize },
+    #[error(
+        "the controller of shard {shard} is {account}, expected an opened account of that shard"
+    )]
+    Controller { shard: ShardId, account: AccountId },
+    #[error("version is {version}, but controllers require version 5")]
+    ControllerVersion { version: ProtocolVersion },
 }
 
-fn check_range(
+pub(crate) fn check_range(
     field: &'static str,
     value: impl TryInto<u128>,
     minimum: u64,
@@ -336,6 +357,13 @@ impl Genesis {
         self.validate_parameters()?;
         validate_currencies(&self.currencies)?;
         self.validate_validators()?;
+        if let Some(controllers) = &self.controllers {
+            if !self.version.has(Feature::Controllers) {
+                return Err(GenesisError::ControllerVersion { version: self.version });
+            }
+            controllers
+                .validate(&Vec::from_iter(self.shards.iter().map(|shard| shard.account_count)))?;
+        }
         self.validate_committee_sizes()
     }
 

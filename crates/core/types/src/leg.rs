@@ -102,10 +102,14 @@ impl Transaction {
     /// Returns the latest timestamp of a block that may apply the transaction, if it has a limit.
     #[inline]
     pub fn find_deadline_ms(&self) -> Option<u64> {
-        match &self.operation {
+        let deadline_ms = match &self.operation {
             Operation::Payment(payment) => payment.valid_until_ms,
             _ => None,
-        }
+        };
+        deadline_ms
+            .into_iter()
+            .chain(self.replay_key.get_sequence().map(|one| one.valid_until_ms))
+            .min()
     }
 
     /// Returns the leg that a posting or a decline names. The only leg of a transfer has no `index`.

@@ -6,6 +6,7 @@ extern crate basalt_crypto;
 #[macro_use]
 mod macros;
 
+mod account_change;
 mod address_record;
 mod balances;
 mod bitmap;
@@ -15,6 +16,7 @@ mod chain_spec;
 mod change;
 mod chunk;
 mod confirmation;
+mod controllers;
 pub mod encoding;
 mod epoch_proof;
 mod feature;
@@ -41,6 +43,7 @@ mod transaction;
 mod validator_set;
 mod vote;
 
+pub use account_change::AccountChange;
 pub use address_record::AddressRecord;
 pub use balances::Balances;
 pub use basalt_crypto::{
@@ -64,6 +67,7 @@ pub use chunk::{
 pub use confirmation::{
     MAX_CONFIRMATION_AGE_BLOCKS, MAX_CONFIRMATIONS_PER_BLOCK, ShardConfirmation,
 };
+pub use controllers::{Controllers, DEFAULT_RECOVERY_DELAY_MS};
 pub use epoch_proof::{EpochError, EpochProof};
 pub use feature::Feature;
 pub use genesis::{
@@ -82,7 +86,7 @@ pub use key_set::{KeySet, KeySetError};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
 pub use leg::{Leg, LegCountError, Legs, MAX_LEG_COUNT, Payment};
 pub use outcome::{DeclineReason, Outcome};
-pub use payment_id::{PaymentId, PaymentSetSummary, ReplayKey};
+pub use payment_id::{MAX_APPROVAL_LIFETIME_MS, PaymentId, PaymentSetSummary, ReplayKey, Sequence};
 pub use placement::{Placement, Readiness, ShardPlacement};
 pub use proven_key::ProvenKey;
 pub use receipt::{

@@ -28,6 +28,16 @@ pub enum DeclineReason {
     ShardFull,
     /// The transaction could have become final after its `valid_until_ms`.
     DeadlinePassed,
+    /// The account to change has not been opened.
+    UnknownAccount,
+    /// A debited account is frozen.
+    AccountFrozen,
+    /// A recovery needs a frozen account.
+    AccountNotFrozen,
+    /// No recovery to these keys is requested, or the request has been canceled.
+    RecoveryNotRequested,
+    /// The delay of the requested recovery has not passed.
+    RecoveryNotDue,
 }
 
 /// The final result of an executed transaction.

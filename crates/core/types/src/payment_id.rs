@@ -1,4 +1,4 @@
-//! Payment ids and nonces: the two ways to make a transaction single-use.
+//! Payment ids, nonces and sequence numbers: the ways to make a transaction single-use.
 
 use std::{fmt, str::FromStr};
 
@@ -82,6 +82,23 @@ impl PaymentSetSummary {
     }
 }
 
+/// The longest time for which a transaction with a [`Sequence`] can execute: 7 days.
+pub const MAX_APPROVAL_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
+
+/// The replay key of a transaction whose signatures are collected offline. They do not cover its
+/// expiry height, so whoever has them can submit it again with another, and thus under another id.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Sequence {
+    /// Must equal the sender's sequence number, which any outcome increments.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub number: u64,
+    /// The transaction is invalid after this Unix time.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub valid_until_ms: u64,
+}
+
 /// What a sender can use only once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ReplayKey {
@@ -89,21 +106,31 @@ pub enum ReplayKey {
     Nonce(Nonce),
     /// Recorded in the payment set of the sender's shard.
     Payment(PaymentId),
+    /// Counted in the sender's account.
+    Sequence(Sequence),
 }
 
 impl ReplayKey {
-    /// Returns the nonce, unless this is a payment id.
+    /// Returns the nonce, if this is one.
     pub fn get_nonce(self) -> Option<Nonce> {
         match self {
             Self::Nonce(nonce) => Some(nonce),
-            Self::Payment(_) => None,
+            Self::Payment(_) | Self::Sequence(_) => None,
         }
     }
 
-    /// Returns the payment id, unless this is a nonce.
+    /// Returns the sequence, if this is one.
+    pub fn get_sequence(self) -> Option<Sequence> {
+        match self {
+            Self::Sequence(sequence) => Some(sequence),
+            Self::Nonce(_) | Self::Payment(_) => None,
+        }
+    }
+
+    /// Returns the payment id, if this is one.
     pub fn get_payment_id(self) -> Option<PaymentId> {
         match self {
-            Self::Nonce(_) => None,
+            Self::Nonce(_) | Self::Sequence(_) => None,
             Self::Payment(payment_id) => Some(payment_id),
         }
     }

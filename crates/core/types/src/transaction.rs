@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 
 use crate::{
-    AccountId, Amount, CurrencyId, Feature, Hash, HashDomain, Height, Nonce, ParseError, Payment,
-    PaymentId, PublicKey, ReplayKey, SecretKey, Signature, Signatures, SigningDomain,
-    encoding::build_invalid_data, ids::parse_hex,
+    AccountChange, AccountId, Amount, CurrencyId, Feature, Hash, HashDomain, Height, Nonce,
+    ParseError, Payment, PaymentId, PublicKey, ReplayKey, SecretKey, Sequence, Signature,
+    Signatures, SigningDomain, encoding::build_invalid_data, ids::parse_hex,
 };
 
 /// Maximum length of a [`Reference`] in UTF-8 bytes.
@@ -70,6 +70,8 @@ impl BorshDeserialize for Reference {
 
 /// What a transaction does.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 #[allow(missing_docs)]
 pub enum Operation {
     /// Moves `amount` of `currency` from the sender to `to`.
@@ -81,6 +83,8 @@ pub enum Operation {
     RotateKey { public_key: PublicKey },
     /// Applies several legs together. The box keeps every other transaction small.
     Payment(Box<Payment>),
+    /// Changes the keys or the status of `account`, which is on the sender's shard.
+    ChangeAccount { account: AccountId, change: AccountChange } = 7,
 }
 
 /// The fields that an account signs, together with the chain id.
@@ -98,6 +102,8 @@ pub struct Transaction {
 
 /// Precedes a payment id, in the position of the operation's tag. The nonce field is then 0.
 const PAYMENT_ID_TAG: u8 = 0x80;
+/// The same for a [`Sequence`].
+const SEQUENCE_TAG: u8 = 0x81;
 /// Precedes any other tag of a signed transaction whose [`Signatures`] are not a single one.
 const SIGNATURES_TAG: u8 = 0x82;
 
@@ -130,8 +136,10 @@ impl Transaction {
         if has_signatures_tag {
             writer.write_all(&[SIGNATURES_TAG])?;
         }
-        if let ReplayKey::Payment(payment_id) = self.replay_key {
-            BorshSerialize::serialize(&(PAYMENT_ID_TAG, payment_id), writer)?;
+        match self.replay_key {
+            ReplayKey::Nonce(_) => {}
+            ReplayKey::Payment(id) => BorshSerialize::serialize(&(PAYMENT_ID_TAG, id), writer)?,
+            ReplayKey::Sequence(sequence) => (SEQUENCE_TAG, sequence).serialize(writer)?,
         }
         self.operation.serialize(writer)
     }
@@ -142,8 +150,11 @@ impl Transaction {
         reader: &mut R,
     ) -> io::Result<Self> {
         let mut replay_key = ReplayKey::Nonce(nonce);
-        if (nonce, tag) == (Nonce(0), PAYMENT_ID_TAG) {
-            replay_key = PaymentId::deserialize_reader(reader)?.into();
+        if nonce == Nonce(0) && matches!(tag, PAYMENT_ID_TAG | SEQUENCE_TAG) {
+            replay_key = match tag {
+                PAYMENT_ID_TAG => PaymentId::deserialize_reader(reader)?.into(),
+                _ => ReplayKey::Sequence(Sequence::deserialize_reader(reader)?),
+            };
             tag = u8::deserialize_reader(reader)?;
         }
         let operation = <Operation as borsh::de::EnumExt>::deserialize_variant(reader, tag)?;
@@ -154,16 +165,25 @@ impl Transaction {
     /// That of a co-signer names its account, because several accounts can have one key.
     #[inline]
     pub fn compute_digest(&self, domain: &SigningDomain, hash: &Hash, signer: AccountId) -> Hash {
+        let hash = &match self.replay_key {
+            ReplayKey::Sequence(_) => self.compute_terms_hash(domain.chain_id()),
+            ReplayKey::Nonce(_) | ReplayKey::Payment(_) => *hash,
+        };
         if signer == self.from {
             return domain.compute_transaction_digest(hash);
         }
         Hash::from_value(HashDomain::CoSignature, &(domain, hash, signer))
     }
 
-    /// Returns the rule that introduced the operation, unless every version has it.
+    /// Returns the rule that introduced the replay key or the operation, unless every version has it.
     #[inline]
     pub fn find_feature(&self) -> Option<Feature> {
         match self.operation {
+            _ if self.replay_key.get_sequence().is_some() => Some(Feature::KeySets),
+            Operation::ChangeAccount { change: AccountChange::SetKeys(_), .. } => {
+                Some(Feature::KeySets)
+            }
+            Operation::ChangeAccount { .. } => Some(Feature::Controllers),
             Operation::Transfer { .. }
             | Operation::OpenAccount { .. }
             | Operation::RotateKey { .. } => None,
@@ -174,6 +194,12 @@ impl Transaction {
     /// Returns the hash that identifies the transaction in every incarnation of `chain_id`.
     pub fn compute_hash(&self, chain_id: &Hash) -> Hash {
         Hash::from_value(HashDomain::Transaction, &(chain_id, self))
+    }
+
+    /// Returns the hash with an expiry height of 0, which the signatures of a [`Sequence`] cover.
+    #[cold]
+    pub fn compute_terms_hash(&self, chain_id: &Hash) -> Hash {
+        Self { expiry_height: Height(0), ..self.clone() }.compute_hash(chain_id)
     }
 
     /// Returns the id under which nodes report the transaction's status.

@@ -119,9 +119,6 @@ impl ProofVerifier {
 
 /// Compares everything but the proofs.
 fn check_fields(stated: &AccountResponse, proved: &AccountResponse) -> Result<(), ProofError> {
-    let AccountResponse { id, height, shard, public_key, next_nonce, nonce_floor, .. } = *stated;
-    let (balances, proof) = (stated.balances.clone(), None);
-    let stated =
-        AccountResponse { id, height, shard, public_key, balances, next_nonce, nonce_floor, proof };
-    check_field("account", stated == *proved)
+    let (keys, balances) = (stated.keys.clone(), stated.balances.clone());
+    check_field("account", AccountResponse { keys, balances, proof: None, ..*stated } == *proved)
 }

@@ -5,8 +5,8 @@ use basalt_api::{
 };
 use basalt_ledger::{Effect, Posting, TransactionRules};
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Credit, CurrencyId, Hash, Leg, Outcome, ShardId, Transaction,
-    TransactionId,
+    AccountChange, AccountId, Amount, ChainSpec, Credit, CurrencyId, Hash, Leg, Operation, Outcome,
+    ShardId, Transaction, TransactionId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -102,7 +102,14 @@ impl AccountEvent {
             (_, Some(Effect::Debit(..))) => (EventKind::Debit, None),
             (_, Some(Effect::Credit(..))) => (EventKind::Credit, None),
             (_, Some(Effect::KeyRotation(_))) => (EventKind::KeyRotated, None),
-            (_, Some(Effect::Opening(_)) | None) => (EventKind::Applied, None),
+            (_, Some(Effect::AccountChange))
+                if let Operation::ChangeAccount { change, .. } = operation =>
+            {
+                (get_change_kind(change), None)
+            }
+            (_, Some(Effect::Opening(_) | Effect::AccountChange) | None) => {
+                (EventKind::Applied, None)
+            }
         };
         LedgerEvent {
             cursor: self.cursor,
@@ -120,6 +127,18 @@ impl AccountEvent {
             opened_account,
             balance: self.balance,
         }
+    }
+}
+
+fn get_change_kind(change: &AccountChange) -> EventKind {
+    match change {
+        AccountChange::SetKeys(_) => EventKind::KeyRotated,
+        AccountChange::Freeze => EventKind::Frozen,
+        AccountChange::Unfreeze => EventKind::Unfrozen,
+        AccountChange::RequestRecovery(_) => EventKind::RecoveryRequested,
+        AccountChange::CompleteRecovery(_) => EventKind::Recovered,
+        AccountChange::Close => EventKind::Closed,
+        AccountChange::Reopen => EventKind::Reopened,
     }
 }
 

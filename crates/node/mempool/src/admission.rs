@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_ledger::{Debit, TransactionRules, resolve_signing_keys, validate_sender};
+use basalt_ledger::{
+    Debit, TransactionRules, resolve_signing_keys, validate_sender, validate_sender_status,
+    validate_sequence_time,
+};
 use basalt_runtime::{
     MAX_NONCE_RANGES, NonceError, NonceSet, PaymentRecord, PaymentSetError, ProofEstimate,
     ShardState, TransactionError, VerifiedTransaction, validate_expiry, validate_payment_time,
@@ -49,7 +52,9 @@ impl AdmissionError {
             Self::Transaction(error) => {
                 matches!(
                     error,
-                    TransactionError::Nonce(NonceError::TooManyGaps { .. })
+                    TransactionError::Nonce(
+                        NonceError::TooManyGaps { .. } | NonceError::SequenceAhead { .. }
+                    ) | TransactionError::ApprovalTooLong { .. }
                         | TransactionError::PaymentTooEarly { .. }
                         | TransactionError::Restricted { .. }
                         | TransactionError::InactiveFeature { .. }
@@ -96,9 +101,20 @@ pub fn check_transactions(
         let payment = payment_id.map(|id| (id, records.next().expect("each id has a result")));
         validate_transaction(spec, &signed.transaction)?;
         validate_expiry(spec, expiry_height, height)?;
-        validate_sender(spec, from, height)?;
+        validate_sender(spec, &signed.transaction, height)?;
         let account =
             state.get_account(spec, from).ok_or(TransactionError::UnknownSender { from })?;
+        validate_sender_status(spec, from, &account.authority, height)?;
+        if let Some(sequence) = replay_key.get_sequence() {
+            account
+                .authority
+                .validate_replay_key(replay_key, height, max_expiry_blocks)
+                .map_err(TransactionError::from)?;
+            // The shard learns the time from its first chunks. Until then, the producer decides.
+            if let timestamp_ms @ 1.. = state.payments().summary().timestamp_ms {
+                validate_sequence_time(sequence, timestamp_ms)?;
+            }
+        }
         if let Some(nonce) = replay_key.get_nonce() {
             let nonces = &account.authority.nonces;
             let result = nonces.validate(nonce, height, max_expiry_blocks);

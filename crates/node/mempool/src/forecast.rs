@@ -3,8 +3,10 @@
 //! The forecast only orders and limits work, and execution decides the outcome. A sender that has
 //! any funds can as well send transfers that apply, so overestimating its funds costs nothing.
 
-use basalt_ledger::{LedgerView, TransactionRules};
-use basalt_types::{AccountId, Amount, ChainSpec, Credit, CreditKey, CurrencyId, Transaction};
+use basalt_ledger::{AccountStatus, ExecutionTime, LedgerView, TransactionRules};
+use basalt_types::{
+    AccountId, Amount, ChainSpec, Credit, CreditKey, CurrencyId, Operation, Transaction,
+};
 use foldhash::HashMap;
 
 use crate::policy::Policy;
@@ -50,7 +52,9 @@ pub(crate) struct Forecast<'a> {
 
 impl Forecast<'_> {
     pub fn is_decline(&self) -> bool {
-        self.transaction.decide_outcome(self).get_decline_reason().is_some()
+        // The pool does not know the status on which a change depends.
+        !matches!(self.transaction.operation, Operation::ChangeAccount { .. })
+            && self.transaction.decide_outcome(self).get_decline_reason().is_some()
     }
 }
 
@@ -66,6 +70,14 @@ impl LedgerView for Forecast<'_> {
         let funds = debit.map_or(0, |(_, balance)| balance.0);
         let funds = funds.saturating_add(self.counted_credits.get_amount((account, currency)));
         Amount(funds.saturating_sub(self.policy.backlog.get_pending_debit(account, currency)))
+    }
+
+    fn find_status(&self, account: AccountId) -> Option<AccountStatus> {
+        self.has_account(account).then(AccountStatus::default)
+    }
+
+    fn get_time(&self) -> ExecutionTime {
+        ExecutionTime::default()
     }
 
     fn find_next_account(&self) -> Option<AccountId> {

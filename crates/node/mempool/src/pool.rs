@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_runtime::{
     Effect, LedgerState, MAX_NONCE_RANGES, NonceError, Posting, ShardState, TransactionError,
-    TransactionRules, VerifiedTransaction, validate_payment_time,
+    TransactionRules, VerifiedTransaction, validate_payment_time, validate_sender_status,
 };
 use basalt_types::{
     AccountId, Amount, ChainSpec, Credit, Hash, Height, Outcome, PaymentId, ShardId,
@@ -328,22 +328,35 @@ impl Mempool {
             let repeats = self.payments.range(first..=last).map(|&(.., hash)| hash);
             return self.remove(&Vec::from_iter(repeats));
         }
+        if let Some(used) = executed.replay_key.get_sequence() {
+            let repeats = queue.iter().map(|entry| &entry.transaction).filter(|pooled| {
+                pooled
+                    .signed
+                    .transaction
+                    .replay_key
+                    .get_sequence()
+                    .is_some_and(|one| one.number == used.number)
+            });
+            return self.remove(&Vec::from_iter(repeats.map(|pooled| pooled.hash)));
+        }
         let nonce = executed.replay_key.get_nonce();
         let later = queue.range(queue.partition_point(|entry| entry.key.0 < nonce)..);
         let entries = later.take_while(|entry| entry.key.0 == nonce);
         self.remove(&Vec::from_iter(entries.map(|entry| entry.transaction.hash)));
     }
 
-    /// Removes what cannot execute on `state`: the transactions of a key that one of `executed` has
-    /// replaced, those whose ids have left their window, and those of a heavy sender whose nonces
-    /// need too many gaps. It scans each queue at most once.
+    /// Removes what cannot execute on `state`: the transactions of a sender that one of `executed` has
+    /// frozen or given other keys, those whose ids have left their window, and those of a heavy sender
+    /// whose nonces need too many gaps. It scans each queue at most once.
     pub fn remove_unusable(&mut self, executed: &[SignedTransaction], state: &ShardState) {
         self.chunk_height = state.summary().last_chunk.height;
         let mut has_rotation =
             HashMap::from_iter(self.heavy_senders.iter().map(|&from| (from, false)));
         for SignedTransaction { transaction, .. } in executed {
             transaction.visit_postings(Outcome::Applied, |Posting { account, effect, .. }| {
-                if matches!(effect, Effect::KeyRotation(_)) && self.queues.contains_key(&account) {
+                if matches!(effect, Effect::KeyRotation(_) | Effect::AccountChange)
+                    && self.queues.contains_key(&account)
+                {
                     has_rotation.insert(account, true);
                 }
             });
@@ -362,10 +375,13 @@ impl Mempool {
             if !has_rotation && account.authority.nonces.range_count() < MAX_NONCE_RANGES / 2 {
                 continue;
             }
+            let is_frozen =
+                validate_sender_status(&self.spec, from, &account.authority, height).is_err();
             let mut nonces = account.authority.nonces.clone();
             let unusable = self.queues[&from].iter().filter(|entry| {
                 let insert_nonce = |nonce| nonces.insert(nonce, height, max_expiry_blocks);
-                !entry.transaction.is_authorized(|id| state.find_authority(&self.spec, id))
+                is_frozen
+                    || !entry.transaction.is_authorized(|id| state.find_authority(&self.spec, id))
                     || matches!(
                         entry.key.0.map(insert_nonce),
                         Some(Err(NonceError::TooManyGaps { .. }))

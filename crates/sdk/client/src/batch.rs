@@ -82,7 +82,7 @@ impl Client {
         let mut lowered_attempts = Vec::new();
         for (index, entry) in entries.iter().enumerate() {
             self.validate_operation(sender.account(), entry.get_operation())?;
-            sender.find_key_proof(entry.get_operation())?;
+            sender.list_key_proofs(entry.get_operation())?;
             if let Some(id) = entry.get_payment_id().filter(|&id| !payment_ids.insert(id)) {
                 let cause =
                     format!("entry {index} repeats the payment id {id} of an earlier entry");

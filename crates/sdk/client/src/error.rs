@@ -65,6 +65,8 @@ pub enum Rejection {
     UnknownSender { account: AccountId },
     #[error("the signing key has public key {public_key}, but account {account} has {expected}")]
     WrongKey { account: AccountId, public_key: PublicKey, expected: PublicKey },
+    #[error("account {account} is frozen")]
+    FrozenSender { account: AccountId },
     #[error("account {account} requires {threshold} of its keys, but {key_count} were given")]
     TooFewKeys { account: AccountId, key_count: usize, threshold: u8 },
     #[error("account {account} has another key, {expected}, than the one that signed")]

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use basalt_api::{BatchItem, BatchRequest, BatchResponse, ReadQuery, requires_key_proofs};
+use basalt_api::{BatchItem, BatchRequest, BatchResponse, ReadQuery};
 use basalt_runtime::compute_payment_sort_key;
 use basalt_types::{ChainSpec, Height, ShardId};
 
@@ -148,7 +148,7 @@ async fn submit_batch(
     attempts: &[SignedAttempt],
     query: ReadQuery,
 ) -> Result<BatchResponse, NodeError> {
-    if attempts.iter().any(|signed| signed.key_proof.is_some()) && requires_key_proofs(spec) {
+    if attempts.iter().any(|signed| signed.needs_key_proofs(spec)) {
         let transactions = attempts.iter().map(|signed| signed.to_json(spec)).collect();
         let request = BatchRequest { chain_id: *spec.chain_id(), transactions };
         return node.submit_json_batch(&request, query).await;

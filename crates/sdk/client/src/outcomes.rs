@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use basalt_api::{AccountResponse, PaymentKey, TransactionState, TransactionStatus};
 use basalt_runtime::NonceError;
-use basalt_types::{AccountId, Height, PaymentId, ReplayKey, Transaction, TransactionId};
+use basalt_types::{AccountId, Height, PaymentId, Transaction, TransactionId};
 use tokio::time::Instant;
 
 use crate::{Attempt, Client, ClientError, PaymentStatus, Receipt, Rejection, tracker::Tracker};
@@ -47,8 +47,8 @@ impl OpenAttempts {
 
     pub fn add_attempt(&mut self, client: &Client, index: usize, attempt: Attempt) {
         let id = attempt.transaction.compute_id(client.spec.chain_id());
-        if let ReplayKey::Nonce(nonce) = attempt.transaction.replay_key {
-            self.tracker.add_transaction(id, Some(nonce));
+        if get_payment_id(&attempt).is_none() {
+            self.tracker.add_transaction(id, Some(attempt.transaction.replay_key));
         }
         self.attempts.insert(index, (id, attempt));
     }
@@ -156,12 +156,11 @@ pub(crate) fn get_payment_id(attempt: &Attempt) -> Option<PaymentId> {
 
 /// This evidence needs no history, but disappears when the account's nonce floor passes the nonce.
 fn is_nonce_unused(transaction: &Transaction, account: &AccountResponse) -> bool {
-    let (ReplayKey::Nonce(nonce), Some(proof)) = (transaction.replay_key, &account.proof) else {
-        return false;
-    };
+    let Some(proof) = &account.proof else { return false };
     // At height 0 no gap counts as closed.
-    proof.account.0.authority.nonces.validate(nonce, Height(0), 0)
-        != Err(NonceError::Used { nonce })
+    let result =
+        proof.account.0.authority.validate_replay_key(transaction.replay_key, Height(0), 0);
+    !matches!(result, Err(NonceError::Used { .. } | NonceError::SequenceUsed { .. }))
 }
 
 impl Client {

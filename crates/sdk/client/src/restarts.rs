@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use basalt_api::{
-    PaymentKey, TransactionState, find_new_key, has_suspended_openings, may_be_suspended,
+    PaymentKey, TransactionState, has_suspended_openings, list_new_keys, may_be_suspended,
 };
 use basalt_types::{AccountId, ChainSpec, Height};
 
@@ -98,10 +98,14 @@ impl Client {
         sender: &Sender,
         attempts: &[Attempt],
     ) -> Result<(), ClientError> {
-        let (own_key, mut suspensions) = (sender.public_key, BTreeMap::new());
+        let mut suspensions = BTreeMap::new();
         for transaction in attempts.iter().map(|attempt| &attempt.transaction) {
             let (from, operation) = (transaction.from, &transaction.operation);
-            if !may_be_suspended(&self.spec, operation) || find_new_key(operation) == Some(own_key)
+            if !may_be_suspended(&self.spec, operation)
+                || sender
+                    .signers
+                    .iter()
+                    .any(|(_, signer)| list_new_keys(operation) == [signer.get_public_key()])
             {
                 continue;
             }

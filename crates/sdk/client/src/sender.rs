@@ -8,10 +8,10 @@ use std::{
 };
 
 use basalt_api::{
-    AccountResponse, PaymentKey, TransactionState, compute_min_signing_height, find_new_key,
-    has_window_ended, select_registrar,
+    AccountResponse, PaymentKey, TransactionState, compute_min_signing_height, has_window_ended,
+    list_new_keys, select_registrar,
 };
-use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
+use basalt_runtime::{MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_sender};
 use basalt_types::{
     AccountId, Block, Feature, Height, KeySet, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProvenKey,
     PublicKey, ReplayKey, ShardId, Signature, Transaction,
@@ -79,6 +79,15 @@ impl KeyChecks {
         keys.insert(sender.account, sender.public_key);
     }
 
+    /// Calls [`Self::remove_account`] for any account whose keys or status `operation` changes.
+    pub fn remove_changed_account(&self, from: AccountId, operation: &Operation) {
+        match *operation {
+            Operation::RotateKey { .. } => self.remove_account(from),
+            Operation::ChangeAccount { account, .. } => self.remove_account(account),
+            _ => {}
+        }
+    }
+
     /// Makes the next payment of `account` read it before signing.
     pub fn remove_account(&self, account: AccountId) {
         self.keys.lock().remove(&account);
@@ -140,22 +149,21 @@ impl Sender {
         Self { cosigners: cosigners.into_iter().collect(), ..self.clone() }
     }
 
-    /// Returns a copy that can open accounts with `keys`, or rotate to one of them. It cannot with any other.
+    /// Returns a copy that can give `keys` to an account. It cannot with any other.
     pub fn with_new_keys(&self, keys: impl IntoIterator<Item = ProvenKey>) -> Self {
         let proofs = keys.into_iter().map(|key| (key.public_key(), key.proof()));
         Self { key_proofs: Arc::new(proofs.collect()), ..self.clone() }
     }
 
-    /// Returns the proof of the key that `operation` gives to an account, if it does.
-    pub(crate) fn find_key_proof(
+    /// Returns the proof of each key that `operation` introduces.
+    pub(crate) fn list_key_proofs(
         &self,
         operation: &Operation,
-    ) -> Result<Option<Signature>, Rejection> {
+    ) -> Result<Vec<Signature>, Rejection> {
         let cause = "public_key has no proof of possession, so it may be a secret key; pass its \
             ProvenKey to Sender::with_new_keys";
-        let find_proof = |key| self.key_proofs.get(&key).copied().ok_or(cause);
-        let result = find_new_key(operation).map(find_proof).transpose();
-        result.map_err(|cause| Rejection::InvalidOperation(cause.to_owned()))
+        let proofs = list_new_keys(operation).iter().map(|key| self.key_proofs.get(key).copied());
+        proofs.collect::<Option<_>>().ok_or_else(|| Rejection::InvalidOperation(cause.to_owned()))
     }
 
     /// The sending account.
@@ -169,6 +177,9 @@ impl Sender {
         let (public_key, expected) = (self.public_key, state.public_key);
         if public_key != expected {
             return Err(Rejection::WrongKey { account, public_key, expected });
+        }
+        if state.is_frozen {
+            return Err(Rejection::FrozenSender { account });
         }
         Ok(state)
     }
@@ -185,7 +196,7 @@ fn find_executed(statuses: &[PaymentStatus]) -> Option<usize> {
 }
 
 impl Client {
-    /// Returns the proved account of `sender` after checking that the sender's key controls it.
+    /// Returns the proved account of `sender` after checking that the sender can sign for it.
     pub async fn get_sender_account(
         &self,
         sender: &Sender,
@@ -203,6 +214,9 @@ impl Client {
         let from = sender.account;
         operations.iter().try_for_each(|operation| self.validate_operation(from, operation))?;
         self.refresh_for_signing(sender).await?;
+        for operation in &operations {
+            self.check_roles(from, operation).await?;
+        }
         let build_attempt = |operation| {
             self.build_attempt(from, self.generate_operation_id(from, &operation), operation)
         };
@@ -228,8 +242,10 @@ impl Client {
             {
                 return Ok(self.build_attempt(registrar, payment_id, operation));
             }
-            let check =
-                self.refresh_for_signing(sender).and_then(|()| self.check_supplied_id(payment_id));
+            let check = self
+                .refresh_for_signing(sender)
+                .and_then(|()| self.check_roles(from, &operation))
+                .and_then(|()| self.check_supplied_id(payment_id));
             let rejection = match check.await {
                 Ok(()) => None,
                 Err(ClientError::Rejected(rejection)) => Some(rejection),
@@ -466,6 +482,29 @@ impl Client {
             transaction: Transaction { from, replay_key, expiry_height, operation },
             created_after,
         }
+    }
+
+    /// Checks that the chain lets `from` send an account change. Only a refusal needs the read barrier.
+    pub(crate) async fn check_roles(
+        &self,
+        from: AccountId,
+        operation: &Operation,
+    ) -> Result<(), ClientError> {
+        if !matches!(operation, Operation::ChangeAccount { .. }) {
+            return Ok(());
+        }
+        let transaction =
+            self.build_attempt(from, self.generate_payment_id(), operation.clone()).transaction;
+        let find_error = |height: Height| {
+            let error = validate_sender(&self.spec, &transaction, height.next()).err();
+            error.filter(|error| !matches!(error, TransactionError::Restricted { .. }))
+        };
+        if find_error(self.get_verified_height()).is_some()
+            && let Some(error) = find_error(self.get_head_height().await?)
+        {
+            return Err(Rejection::InvalidOperation(error.to_string()).into());
+        }
+        Ok(())
     }
 
     /// Checks the rules that do not depend on the ledger's state.

@@ -84,8 +84,8 @@ pub struct SignedAttempt {
     pub attempt: Attempt,
     /// Complete once every co-signer has added its own.
     pub signatures: Signatures,
-    /// The proof of possession of the key that the operation gives to an account.
-    pub key_proof: Option<Signature>,
+    /// The proof of possession of each key that the operation introduces.
+    pub key_proofs: Vec<Signature>,
 }
 
 impl SignedAttempt {
@@ -95,11 +95,14 @@ impl SignedAttempt {
     }
 
     pub(crate) fn to_json(&self, spec: &ChainSpec) -> TransactionJson {
-        let key_proof = self.key_proof.filter(|_| requires_key_proofs(spec));
-        TransactionJson {
-            key_proof,
-            ..TransactionJson::from_signed(spec, &self.to_signed_transaction())
-        }
+        let json = TransactionJson::from_signed(spec, &self.to_signed_transaction());
+        if self.needs_key_proofs(spec) { json.with_key_proofs(&self.key_proofs) } else { json }
+    }
+
+    /// Returns whether a request must have `key_proofs`, which a node of release 0.4.0 refuses.
+    pub(crate) fn needs_key_proofs(&self, spec: &ChainSpec) -> bool {
+        !self.key_proofs.is_empty()
+            && (requires_key_proofs(spec) || self.attempt.transaction.find_feature().is_some())
     }
 }
 
@@ -141,12 +144,12 @@ impl Client {
         attempts: Vec<Attempt>,
     ) -> Result<Vec<SignedAttempt>, ClientError> {
         let key_proofs =
-            attempts.iter().map(|one| sender.find_key_proof(&one.transaction.operation));
+            attempts.iter().map(|one| sender.list_key_proofs(&one.transaction.operation));
         let key_proofs = key_proofs.collect::<Result<Vec<_>, _>>()?;
         self.check_openings(sender, &attempts).await?;
         let mut signed =
-            Vec::from_iter(attempts.into_iter().zip(key_proofs).map(|(attempt, key_proof)| {
-                SignedAttempt { attempt, signatures: Signatures::default(), key_proof }
+            Vec::from_iter(attempts.into_iter().zip(key_proofs).map(|(attempt, key_proofs)| {
+                SignedAttempt { attempt, signatures: Signatures::default(), key_proofs }
             }));
         self.add_signatures(sender, &mut signed, |_| Some(0)).await?;
         for cosigner in sender.cosigners.iter() {

@@ -179,9 +179,7 @@ impl Client {
     /// Like [`Self::submit_attempt`], without the key.
     pub async fn submit_signed_attempt(&self, signed: &SignedAttempt) -> SubmissionResult {
         let (chain_id, transaction) = (*self.spec.chain_id(), &signed.attempt.transaction);
-        if matches!(transaction.operation, Operation::RotateKey { .. }) {
-            self.key_checks.remove_account(transaction.from);
-        }
+        self.key_checks.remove_changed_account(transaction.from, &transaction.operation);
         let open = OpenAttempts::new(self, transaction.from, &[(0, signed.attempt.clone())]);
         let submission = Submission {
             client: self,
@@ -216,9 +214,7 @@ impl Client {
     ) -> SubmissionResult {
         let (Receipt { id, status, .. }, transaction) = (&receipt, &signed.attempt.transaction);
         let (id, status) = (*id, *status);
-        if matches!(receipt.operation, Operation::RotateKey { .. }) {
-            self.key_checks.remove_account(id.from);
-        }
+        self.key_checks.remove_changed_account(id.from, &receipt.operation);
         let build_cause = |code, detail| NodeError::Problem(Problem::new(code, detail));
         let rejection = match (status.state, receipt.payment_id) {
             (TransactionState::Unknown, _) => {
@@ -265,6 +261,9 @@ impl Client {
             let Some(state) = self.get_authority(account).await.ok()? else {
                 return Some(Rejection::UnknownSender { account });
             };
+            if state.is_frozen && account == signed.transaction.from {
+                return Some(Rejection::FrozenSender { account });
+            }
             authorities.push((account, state.proof?.account.0.authority));
         }
         let find_authority = |id| authorities.iter().find(|one| one.0 == id).map(|one| &one.1);
@@ -303,9 +302,12 @@ impl Client {
     }
 }
 
-/// Returns whether a node claims that the signature does not belong to the sender's account.
+/// Returns whether a node claims that the signatures do not authorize the transaction.
 pub(crate) fn is_key_refusal(error: &NodeError) -> bool {
-    matches!(error.get_code(), Some(ErrorCode::InvalidSignature | ErrorCode::UnknownSender))
+    matches!(
+        error.get_code(),
+        Some(ErrorCode::InvalidSignature | ErrorCode::UnknownSender | ErrorCode::AccountFrozen)
+    )
 }
 
 struct Submission<'a> {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use basalt_api::{TransactionState, TransactionStatus};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, BatchId, Block, ChainSpec, Chunk, CreditKey, Height, Nonce, Outcome, ReplayKey,
+    AccountId, BatchId, Block, ChainSpec, Chunk, CreditKey, Height, Outcome, ReplayKey,
     TransactionId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,14 +25,22 @@ struct DebitedTransfers {
     transfers: Vec<(CreditKey, TransactionId)>,
 }
 
+/// Two transactions with one sequence number conflict, whatever their deadlines are.
+fn remove_deadline(mut replay_key: ReplayKey) -> ReplayKey {
+    if let ReplayKey::Sequence(sequence) = &mut replay_key {
+        sequence.valid_until_ms = 0;
+    }
+    replay_key
+}
+
 #[derive(Default)]
 pub(crate) struct Tracker {
     sender: AccountId,
     /// The blocks through this height have been applied.
     height: Height,
     /// The transactions that have not executed, in order of expiry.
-    pending: BTreeMap<TransactionId, Option<Nonce>>,
-    pending_by_nonce: HashMap<Nonce, TransactionId>,
+    pending: BTreeMap<TransactionId, Option<ReplayKey>>,
+    pending_by_key: HashMap<ReplayKey, TransactionId>,
     uncredited: BTreeMap<BatchId, DebitedTransfers>,
     /// The number of credits that each debited transaction has in `uncredited`.
     uncredited_counts: HashMap<TransactionId, usize>,
@@ -45,11 +53,12 @@ impl Tracker {
         Self { sender, height, ..Self::default() }
     }
 
-    /// Adds a transaction that has not executed through the tracker's height. With its `nonce`, a
-    /// conflict is detected before the expiry height.
-    pub fn add_transaction(&mut self, id: TransactionId, nonce: Option<Nonce>) {
-        self.pending.insert(id, nonce);
-        self.pending_by_nonce.extend(nonce.map(|nonce| (nonce, id)));
+    /// Adds a transaction that has not executed through the tracker's height. Another one with its
+    /// `replay_key` ends it before the expiry height.
+    pub fn add_transaction(&mut self, id: TransactionId, replay_key: Option<ReplayKey>) {
+        let key = replay_key.map(remove_deadline);
+        self.pending.insert(id, key);
+        self.pending_by_key.extend(key.map(|key| (key, id)));
     }
 
     /// Returns whether every transaction has reached a final state.
@@ -98,8 +107,8 @@ impl Tracker {
             }
             let id = transaction.compute_id(spec.chain_id());
             if !self.remove_pending(&id) {
-                if let ReplayKey::Nonce(nonce) = transaction.replay_key
-                    && let Some(&conflicting_id) = self.pending_by_nonce.get(&nonce)
+                if let Some(&conflicting_id) =
+                    self.pending_by_key.get(&remove_deadline(transaction.replay_key))
                 {
                     self.expire_transaction(conflicting_id);
                 }
@@ -164,8 +173,8 @@ impl Tracker {
 
     fn remove_pending(&mut self, id: &TransactionId) -> bool {
         let removed = self.pending.remove(id);
-        if let Some(Some(nonce)) = removed {
-            self.pending_by_nonce.remove(&nonce);
+        if let Some(Some(replay_key)) = removed {
+            self.pending_by_key.remove(&replay_key);
         }
         removed.is_some()
     }

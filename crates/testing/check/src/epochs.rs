@@ -32,6 +32,7 @@ enum Edit {
     SetRegion,
     RotateKeys,
     ActivateVersion,
+    SetControllers,
     AddCurrency { currency: GenesisCurrency },
 }
 
@@ -82,7 +83,7 @@ fn apply_edit(genesis: &mut Genesis, first_height: Height, edit: Edit) -> Option
         Edit::AddValidator => validators.push(Validator { stake: 0, shards: Vec::new() }),
         Edit::RemoveValidator { validator } => validators.get_mut(validator)?.stake = 0,
         Edit::SetStake { validator, stake } => validators.get_mut(validator)?.stake = stake,
-        Edit::SetRegion | Edit::RotateKeys | Edit::ActivateVersion => {}
+        Edit::SetRegion | Edit::RotateKeys | Edit::ActivateVersion | Edit::SetControllers => {}
     }
     Some(())
 }

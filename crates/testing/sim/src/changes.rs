@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use basalt_types::bls::ShareSigner;
-use basalt_types::{AccountId, Amount, ChainSpec, Currency, Edit, PeerId, SecretKey, ValidatorId};
+use basalt_types::{
+    AccountId, Amount, ChainSpec, Controllers, Currency, Edit, GENESIS_VERSION, PeerId,
+    ProtocolVersion, SecretKey, ValidatorId,
+};
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -48,6 +51,26 @@ impl Scenario {
     /// Appends a change that is submitted as soon as possible.
     pub fn plan_change(&mut self, edits: Vec<Edit>) {
         self.changes.push(PlannedChange { start: Duration::ZERO, edits });
+    }
+
+    /// Returns the controllers of a scenario that has them: the last funded account of each shard, or
+    /// the one that precedes it by `term`.
+    pub fn build_controllers(&self, term: u64) -> Option<Controllers> {
+        let (shard_count, recovery_delay_ms) = (self.shard_count, self.recovery_delay_ms?);
+        let first = self.account_count - (term + 1) * u64::from(shard_count);
+        let accounts = (first..).take(shard_count.into()).map(AccountId);
+        Some(Controllers { recovery_delay_ms, ..Controllers::new(accounts, shard_count) })
+    }
+
+    /// Gives the chain controllers, which a change may name first or replace.
+    pub(crate) fn draw_controllers(&mut self, rng: &mut ChaCha8Rng) {
+        self.recovery_delay_ms = Some(rng.random_range(1000..6000));
+        let has_version =
+            self.genesis_version == GENESIS_VERSION || self.genesis_version == ProtocolVersion::V4;
+        if has_version && !self.changes.is_empty() {
+            let controllers = self.build_controllers(1).expect("the delay is set");
+            self.plan_change(vec![Edit::SetControllers { controllers }]);
+        }
     }
 
     /// Adds a machine, and plans the two changes by which it takes the stake of `validator`. Returns

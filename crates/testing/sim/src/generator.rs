@@ -27,6 +27,8 @@
 //! - Activation: in 14% of seeds, the chain starts at version 4, and a change activates the latest.
 //! - Restarts: in 20% of seeds, up to three from backups that lack up to 60 blocks, with missed nodes,
 //!   wrong clocks, delayed transactions and replayed blocks. `--only-restarts` selects these seeds.
+//! - Controllers: in 40% of seeds, clients also freeze and recover accounts, set several keys and use
+//!   sequences, with and without the right roles and signatures. `--only-controllers` selects these seeds.
 //! - Fault scope: one node, several, a shard's replicas, a region or all, for 0.1 s to longer than
 //!   every retention window.
 //! - Adversary: in 40% of seeds, up to just under a third of stake with a random subset of its
@@ -146,6 +148,9 @@ impl Scenario {
             scenario.genesis_version = ProtocolVersion::V4;
             let version = GENESIS_VERSION.into();
             scenario.plan_change(vec![Edit::ActivateVersion { version, is_forced: true }]);
+        }
+        if matches!(seed % 5, 1 | 3) {
+            scenario.draw_controllers(rng);
         }
         scenario
     }

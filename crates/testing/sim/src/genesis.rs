@@ -6,12 +6,12 @@ use basalt_genesis::{
     CommitteePolicy, CurrencyPlan, GenesisPlan, Host, OpeningState, UserAccounts, ValidatorPlan,
 };
 use basalt_protocol::Role;
-use basalt_runtime::{Account, ShardState};
+use basalt_runtime::{Account, ShardState, TransactionRules};
 use basalt_store::{MemoryFileSystem, Store, StoreError, StoreOptions};
 use basalt_types::{
-    AccountId, Amount, BlsPublicKey, BlsSignature, ChainSpec, Currency, CurrencyId,
-    GENESIS_VERSION, Hash, HashDomain, Height, Nonce, PeerId, PublicKey, SecretKey, ValidatorId,
-    ValidatorKeys,
+    AccountId, Amount, BlsPublicKey, BlsSignature, ChainSpec, Currency, CurrencyId, Feature,
+    GENESIS_VERSION, Hash, HashDomain, Height, KeySignature, Nonce, PeerId, PublicKey, SecretKey,
+    Signatures, SignedTransaction, SigningDomain, Transaction, ValidatorId, ValidatorKeys,
 };
 
 use crate::Scenario;
@@ -31,6 +31,31 @@ pub(crate) static ACCOUNT_KEYS: LazyLock<[(PublicKey, SecretKey); 3]> = LazyLock
 
 pub(crate) fn get_account_key(public_key: PublicKey) -> &'static SecretKey {
     &ACCOUNT_KEYS.iter().find(|(key, _)| *key == public_key).expect("accounts use ACCOUNT_KEYS").1
+}
+
+/// Signs `transaction` for each signer, whose threshold and keys `get_keys` returns. The expiry height
+/// selects among the keys.
+pub(crate) fn sign_with_keys<'a>(
+    transaction: Transaction,
+    domain: &SigningDomain,
+    get_keys: impl Fn(AccountId) -> (u8, &'a [PublicKey]),
+) -> SignedTransaction {
+    let (hash, mut signatures) =
+        (transaction.compute_hash(domain.chain_id()), Signatures::default());
+    for (signer_index, account) in (0..).zip(transaction.list_signers()) {
+        let (digest, (threshold, keys)) =
+            (transaction.compute_digest(domain, &hash, account), get_keys(account));
+        let indexed_keys =
+            (0..).zip(keys).cycle().skip(transaction.expiry_height.0 as usize % keys.len());
+        for (key_index, &key) in indexed_keys.take(threshold.into()) {
+            signatures.insert(KeySignature {
+                signer_index,
+                key_index,
+                signature: get_account_key(key).sign(&digest),
+            });
+        }
+    }
+    SignedTransaction { transaction, signatures }
 }
 
 /// Returns the key with which `validator` signs proposals and witness manifests.
@@ -100,6 +125,7 @@ fn build_plan(scenario: &Scenario) -> GenesisPlan {
         committee.set_seat_count(seat_count);
     }
     GenesisPlan {
+        controllers: None,
         version: GENESIS_VERSION,
         name: format!("simulation-{}", scenario.seed),
         parameters: scenario.parameters.clone(),
@@ -123,6 +149,8 @@ impl TestChain {
             build_plan(scenario).build().expect("the plan is valid");
         genesis.version = scenario.genesis_version;
         genesis.parameters = genesis.parameters.convert_to_version(genesis.version);
+        genesis.controllers =
+            scenario.build_controllers(0).filter(|_| genesis.version.has(Feature::Controllers));
         let scheme = Arc::new(LinearScheme::new(scenario.stakes.len()));
         let spec = ChainSpec::with_scheme(genesis, scheme).expect("the genesis is valid");
         Self { spec: Arc::new(spec), opening_states }

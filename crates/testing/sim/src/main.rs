@@ -39,6 +39,9 @@ struct Arguments {
     /// Runs only the seeds of the range that restart the chain.
     #[arg(long)]
     only_restarts: bool,
+    /// Runs only the seeds of the range whose clients change the keys and statuses of accounts.
+    #[arg(long)]
+    only_controllers: bool,
     /// Sends forged chunks to the committee with the fewest members instead of the most.
     #[arg(long)]
     smallest_committee: bool,
@@ -104,6 +107,7 @@ fn main() -> Result<ExitCode, Box<dyn std::error::Error>> {
         only.is_none_or(|only| only.occurs_in(&scenario))
             && !(arguments.only_changes && scenario.changes.is_empty())
             && !(arguments.only_restarts && scenario.restarts.is_empty())
+            && !(arguments.only_controllers && scenario.recovery_delay_ms.is_none())
     };
     let seeds = (seed..seed.saturating_add(count)).par_bridge().filter(is_selected);
     let results = seeds.map(|seed| run_seed(&arguments, seed));

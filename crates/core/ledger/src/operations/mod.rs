@@ -3,6 +3,7 @@
 //! A new operation needs a variant of [`Operation`], a file that implements `OperationRules`, and
 //! an arm in `with_rules`. The executor, the builder and the mempool use only [`TransactionRules`].
 
+mod change_account;
 mod open_account;
 mod payment;
 mod rotate_key;
@@ -13,10 +14,11 @@ use basalt_types::{
 };
 use smallvec::SmallVec;
 
+pub(crate) use self::change_account::ChangeAccount;
 use self::{
     open_account::OpenAccount, payment::Payment, rotate_key::RotateKey, transfer::Transfer,
 };
-use crate::{Debit, Effect, Posting, TransactionError};
+use crate::{AccountStatus, Debit, Effect, ExecutionTime, Posting, TransactionError};
 
 /// A transfer to this leaf index, which no account can have, is a payout's lock.
 pub const LOCK_LEAF_INDEX: u32 = u32::MAX;
@@ -43,6 +45,13 @@ pub trait LedgerView {
 
     /// Returns the current balance of `account`, which must exist in this shard and be accessed.
     fn get_balance(&self, account: AccountId, currency: CurrencyId) -> Amount;
+
+    /// Returns the current status of `account`, whose authority must be accessed, or `None` if it did
+    /// not exist in this shard before the chunk.
+    fn find_status(&self, account: AccountId) -> Option<AccountStatus>;
+
+    /// Returns when the chunk executes.
+    fn get_time(&self) -> ExecutionTime;
 
     /// Returns the account that an opening creates, or `None` if the shard is full.
     fn find_next_account(&self) -> Option<AccountId>;
@@ -77,6 +86,10 @@ macro_rules! with_rules {
             }
             Operation::OpenAccount { public_key } => {
                 let $rules = OpenAccount { from, public_key };
+                $body
+            }
+            Operation::ChangeAccount { account, ref change } => {
+                let $rules = ChangeAccount { from, account, change };
                 $body
             }
             Operation::RotateKey { public_key } => {

@@ -2,7 +2,7 @@
 //!
 //! Every debited account is on the sender's shard and signs, so that shard alone decides the outcome.
 //! No leg can spend a credit of the same payment. The checks run in a fixed order, each by ascending
-//! leg, so that every role names the same cause and leg: the deadline, the recipients, the funds.
+//! leg, so that every role names the same cause and leg: the deadline, freezes, the recipients, the funds.
 
 use basalt_types::{
     AccountId, Amount, ChainSpec, DeclineReason, Leg, Legs, MAX_LEG_COUNT, Outcome, ReplayKey,
@@ -61,6 +61,13 @@ pub(super) fn list_cosigners(
     accounts
 }
 
+/// Returns the decline for the first leg that debits a frozen account.
+pub(super) fn find_frozen_debtor(legs: &Legs, view: &impl LedgerView) -> Option<Outcome> {
+    let is_frozen = |account| view.find_status(account).is_some_and(|status| status.is_frozen);
+    let (leg, _) = legs.iter_indexed().find(|(_, leg)| is_frozen(leg.from))?;
+    Some(Outcome::LegDeclined { reason: DeclineReason::AccountFrozen, leg })
+}
+
 /// Returns the decline for the first leg whose recipient does not exist.
 pub(super) fn find_unknown_recipient(legs: &Legs, view: &impl LedgerView) -> Option<Outcome> {
     let (leg, _) = legs.iter_indexed().find(|(_, leg)| !view.has_account(leg.to))?;
@@ -105,7 +112,8 @@ impl OperationRules for Payment<'_> {
         {
             return Outcome::Declined(DeclineReason::DeadlinePassed);
         }
-        find_unknown_recipient(self.legs, view)
+        find_frozen_debtor(self.legs, view)
+            .or_else(|| find_unknown_recipient(self.legs, view))
             .or_else(|| find_insufficient_funds(self.legs, view))
             .unwrap_or(Outcome::Applied)
     }

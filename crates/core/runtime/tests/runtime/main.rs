@@ -1,5 +1,6 @@
 //! Tests of the runtime through its public API.
 
+mod authorities;
 mod execution;
 mod fixtures;
 mod grants;

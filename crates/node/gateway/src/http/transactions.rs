@@ -59,7 +59,7 @@ pub(super) async fn submit_transaction(
             gateway.convert_transactions(&[transaction], query.min_height).await?.remove(0),
         ),
         Body::Binary(request) => {
-            gateway.check_key_proof(&request.1.transaction, None).map(|()| request)?
+            gateway.check_key_proofs(&request.1.transaction, &[]).map(|()| request)?
         }
     };
     let transaction = signed.transaction.clone();
@@ -127,7 +127,7 @@ pub(super) async fn submit_batch(
         }
         Body::Binary(batch) => {
             let mut transactions = batch.transactions.iter().map(|signed| &signed.transaction);
-            transactions.try_for_each(|transaction| gateway.check_key_proof(transaction, None))?;
+            transactions.try_for_each(|transaction| gateway.check_key_proofs(transaction, &[]))?;
             batch
         }
     };

@@ -7,8 +7,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_api::{AccountHistoryProof, AccountHistoryQuery, ProvedRecord, StatementOrder};
-use basalt_ledger::{Account, Authority, Effect, TransactionRules, use_nonce};
-use basalt_types::{AccountId, ChainSpec, Height, Operation};
+use basalt_ledger::{
+    Account, Authority, Effect, ExecutionTime, Posting, TransactionRules, change_authority,
+    use_replay_key,
+};
+use basalt_types::{AccountChange, AccountId, ChainSpec, Height, Operation};
 use basalt_verify::check_leaf;
 
 use super::account_history::PageRequest;
@@ -21,7 +24,7 @@ use crate::{Gateway, chain_view::BlockView, routing::Route};
 const MAX_APPLIED_ITEMS: usize = 1 << 16;
 
 /// Applies the transactions of a `record` of `id` to its `authority`, which is absent before its
-/// opening. Returns `None` if they contradict it.
+/// opening. Returns `None` if they contradict it, or do not determine it.
 fn apply_record(
     spec: &ChainSpec,
     id: AccountId,
@@ -31,12 +34,25 @@ fn apply_record(
     let nonce_height = get_last_inclusion_height(entry.chunk.execution_height);
     for (transaction, outcome) in &evidence.transactions {
         if transaction.from == id {
-            use_nonce(authority.as_mut()?, transaction, nonce_height, spec.parameters()).ok()?;
+            use_replay_key(authority.as_mut()?, transaction, nonce_height, spec.parameters())
+                .ok()?;
         }
         for posting in transaction.list_postings(*outcome).filter(|one| one.account == id) {
             match posting.effect {
                 Effect::Opening(public_key) => *authority = Some(Authority::new(public_key)),
-                Effect::KeyRotation(public_key) => authority.as_mut()?.public_key = public_key,
+                Effect::KeyRotation(public_key) => {
+                    let change = AccountChange::SetKeys(public_key.into());
+                    change_authority(authority.as_mut()?, &change, ExecutionTime::default());
+                }
+                Effect::AccountChange => match &transaction.operation {
+                    // A record lacks the time that a request stores.
+                    Operation::ChangeAccount { change, .. }
+                        if !matches!(change, AccountChange::RequestRecovery(_)) =>
+                    {
+                        change_authority(authority.as_mut()?, change, ExecutionTime::default());
+                    }
+                    _ => return None,
+                },
                 Effect::Debit(..) | Effect::Credit(..) => {}
             }
         }
@@ -44,17 +60,16 @@ fn apply_record(
     Some(())
 }
 
-/// Returns whether a record of `proof` above `height` can have changed the key or the nonces of `id`.
+/// Returns whether a record of `proof` above `height` can have changed the authority of `id`.
 fn has_later_change(id: AccountId, height: Height, proof: &AccountHistoryProof) -> bool {
     let records = proof.records.iter().filter(|record| record.entry.height > height);
-    records.flat_map(|record| &record.evidence.transactions).any(|(transaction, _)| {
-        let keeps_key = match transaction.operation {
-            Operation::Transfer { .. } | Operation::Payment(_) | Operation::OpenAccount { .. } => {
-                true
-            }
-            Operation::RotateKey { .. } => false,
+    records.flat_map(|record| &record.evidence.transactions).any(|(transaction, outcome)| {
+        let changes_authority = |posting: Posting| {
+            posting.account == id
+                && matches!(posting.effect, Effect::KeyRotation(_) | Effect::AccountChange)
         };
-        transaction.from == id && !(keeps_key && transaction.replay_key.get_payment_id().is_some())
+        (transaction.from == id && transaction.replay_key.get_payment_id().is_none())
+            || transaction.list_postings(*outcome).any(changes_authority)
     })
 }
 

@@ -10,7 +10,10 @@ use std::{sync::Arc, time::Duration};
 use basalt_api::{
     Disposition, ErrorCode, Problem, TransactionState, TransactionStatus, check_suspension,
 };
-use basalt_runtime::{Account, NonceError, TransactionRules, validate_sender, verify_signatures};
+use basalt_runtime::{
+    Account, NonceError, TransactionError, TransactionRules, validate_sender,
+    validate_sender_status, validate_sequence_time, verify_signatures,
+};
 use basalt_types::{AccountId, Height, SignedTransaction, Transaction};
 use futures::{StreamExt, stream};
 
@@ -74,6 +77,8 @@ impl Gateway {
                 Err(Problem {
                     code: ErrorCode::InvalidSignature
                         | ErrorCode::UnknownSender
+                        | ErrorCode::AccountFrozen
+                        | ErrorCode::NotPermitted
                         | ErrorCode::OpeningsSuspended,
                     ..
                 })
@@ -126,7 +131,12 @@ impl Gateway {
                         "the transaction did not execute through expiry_height {}",
                         transaction.expiry_height
                     );
-                    *status = Err(Problem::new(ErrorCode::Expired, detail));
+                    let mut problem = Problem::new(ErrorCode::Expired, detail);
+                    // The same approvals may execute under another expiry height.
+                    if transaction.replay_key.get_sequence().is_some() {
+                        problem.disposition = Disposition::Unknown;
+                    }
+                    *status = Err(problem);
                 }
                 Ok(TransactionState::Pending)
                     if transaction
@@ -136,7 +146,8 @@ impl Gateway {
                 {
                     let result = (self.check_expiry(transaction, self.chain.get_head_height()))
                         .and_then(|()| self.check_restriction(transaction))
-                        .and_then(|()| self.check_authority(transactions[index], &senders));
+                        .and_then(|()| self.check_authority(transactions[index], &senders))
+                        .and_then(|()| Self::check_deadline(transaction, &view));
                     match result.and_then(|()| self.check_registrar(transaction)) {
                         Err(problem) if problem.retryable => *status = Err(problem),
                         result => invalid.extend(result.err().map(|problem| (index, problem))),
@@ -183,13 +194,28 @@ impl Gateway {
         Ok((view.height(), proof.account))
     }
 
-    /// Fails while a restart lets only the registrars transact.
+    /// Fails if the sender lacks a role, which for most transactions is only needed after a restart.
     fn check_restriction(&self, transaction: &Transaction) -> Result<(), Problem> {
-        validate_sender(&self.spec, transaction.from, self.chain.get_head_height().next())
-            .map_err(|error| Problem::new(ErrorCode::Congested, error))
+        validate_sender(&self.spec, transaction, self.chain.get_head_height().next()).map_err(
+            |error| match error {
+                TransactionError::Restricted { .. } => Problem::new(ErrorCode::Congested, error),
+                _ => Problem::new(ErrorCode::NotPermitted, error),
+            },
+        )
     }
 
-    /// Checks the nonce, the signatures and any suspension of `signed` against `accounts`, which has its signers.
+    /// Checks the deadline of a transaction with a sequence against the time of `view`.
+    fn check_deadline(transaction: &Transaction, view: &BlockView) -> Result<(), Problem> {
+        let Some(sequence) = transaction.replay_key.get_sequence() else { return Ok(()) };
+        validate_sequence_time(sequence, view.finalized.block.header.timestamp_ms).map_err(
+            |error| match error {
+                TransactionError::ApprovalExpired { .. } => Problem::new(ErrorCode::Expired, error),
+                _ => Problem::new(ErrorCode::SequenceAhead, error),
+            },
+        )
+    }
+
+    /// Checks the replay key, the signatures, the status and any suspension of `signed` against `accounts`, which has its signers.
     fn check_authority(
         &self,
         signed: &SignedTransaction,
@@ -203,14 +229,24 @@ impl Gateway {
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks;
         let find_authority = |signer| Some(&accounts[&signer].as_ref().ok()?.1.authority);
         let verify = || verify_signatures(signed, self.spec.signing_domain(), find_authority);
-        let validate_nonce =
-            |nonce| account.authority.nonces.validate(nonce, height.next(), max_expiry_blocks);
-        match signed.transaction.replay_key.get_nonce().map_or(Ok(()), validate_nonce) {
+        let Transaction { from, replay_key, .. } = signed.transaction;
+        match account.authority.validate_replay_key(replay_key, height.next(), max_expiry_blocks) {
+            Err(error @ NonceError::SequenceUsed { .. }) => {
+                Err(Problem::new(ErrorCode::SequenceUsed, error))
+            }
             Err(error @ NonceError::Used { .. }) => Err(Problem::new(ErrorCode::NonceUsed, error)),
             Err(error @ NonceError::TooHigh { .. }) => {
                 Err(Problem::new(ErrorCode::NonceTooHigh, error))
             }
             _ if let Err(error) = verify() => Err(Problem::new(ErrorCode::InvalidSignature, error)),
+            _ if let Err(error) =
+                validate_sender_status(&self.spec, from, &account.authority, height.next()) =>
+            {
+                Err(Problem::new(ErrorCode::AccountFrozen, error))
+            }
+            Err(error @ NonceError::SequenceAhead { .. }) => {
+                Err(Problem::new(ErrorCode::SequenceAhead, error))
+            }
             Err(error @ NonceError::TooManyGaps { .. }) => {
                 Err(Problem::new(ErrorCode::Congested, error))
             }

@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use basalt_api::limits::MAX_BATCH_TRANSACTIONS;
 use basalt_api::{
     BatchItem, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem, TransactionJson,
-    TransactionState, TransactionStatus, find_new_key, may_be_suspended, requires_key_proofs,
+    TransactionState, TransactionStatus, list_new_keys, may_be_suspended, requires_key_proofs,
 };
 use basalt_runtime::{
     MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_feature,
@@ -148,7 +148,7 @@ impl Gateway {
         let mut converted = Vec::with_capacity(transactions.len());
         for json in transactions {
             let signed = json.to_signed(&self.spec)?;
-            self.check_key_proof(&signed.transaction, json.key_proof)?;
+            self.check_key_proofs(&signed.transaction, &json.list_key_proofs())?;
             converted.push(signed);
             // Each item may cost a signature verification.
             tokio::task::coop::consume_budget().await;
@@ -156,23 +156,31 @@ impl Gateway {
         Ok(converted)
     }
 
-    /// Checks the `key_proof` that a request has for `transaction`. A binary body has none.
-    pub(crate) fn check_key_proof(
+    /// Checks the `proofs` that a request has for the new keys of `transaction`. A binary body has none.
+    pub(crate) fn check_key_proofs(
         &self,
         transaction: &Transaction,
-        key_proof: Option<Signature>,
+        proofs: &[Signature],
     ) -> Result<(), Problem> {
-        let detail = match (find_new_key(&transaction.operation), key_proof) {
-            (None, Some(_)) => "key_proof belongs only to open_account and rotate_key",
-            (Some(public_key), Some(proof)) if ProvenKey::new(public_key, proof).is_none() => {
-                "key_proof is not the proof of public_key, which is mistyped or is a secret key"
-            }
-            (Some(_), None) if requires_key_proofs(&self.spec) => {
+        let keys = list_new_keys(&transaction.operation);
+        let is_unproved = |(&key, &proof)| ProvenKey::new(key, proof).is_none();
+        let detail = match (keys.len(), proofs.len()) {
+            (0, 0) => return Ok(()),
+            (0, _) => "key_proof belongs only to an operation with new keys",
+            (_, 0) if requires_key_proofs(&self.spec) || transaction.find_feature().is_some() => {
                 "a new public_key needs its key_proof, in a JSON body; `basalt key show FILE --json` \
                  prints both"
             }
-            (Some(public_key), None) if !public_key.has_prime_order() => {
+            (_, 0) if !keys[0].has_prime_order() => {
                 "public_key belongs to no secret key; it is mistyped, or is a secret key"
+            }
+            (_, 0) => return Ok(()),
+            (1, 1) if is_unproved((&keys[0], &proofs[0])) => {
+                "key_proof is not the proof of public_key, which is mistyped or is a secret key"
+            }
+            (1, 1) => return Ok(()),
+            _ if keys.len() != proofs.len() || keys.iter().zip(proofs).any(is_unproved) => {
+                "key_proofs must have the proof of each new key, in the ascending order of the keys"
             }
             _ => return Ok(()),
         };

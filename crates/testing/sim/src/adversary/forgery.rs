@@ -4,22 +4,23 @@
 
 use std::sync::Arc;
 
-use basalt_ledger::resolve_signing_keys;
 use basalt_runtime::testing::build_payment;
 use basalt_runtime::{
     BatchError, BuiltChunk, ChunkContext, ExecutionError, LedgerState, ShardState, VerifiedBatch,
     VerifiedTransaction, WitnessError, build_chunk, count_retention_chunks, derive_deliveries,
-    validate_witness,
+    resolve_signing_keys, validate_witness,
 };
 use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Credit, CurrencyId, Feature, Height, KeySignature, Operation,
-    PaymentId, Reference, SecretKey, ShardSummary, Signatures, SignedTransaction, Transaction,
+    AccountChange, AccountId, Amount, ChainSpec, Credit, CurrencyId, Feature, Height, KeySignature,
+    Nonce, Operation, PaymentId, Reference, SecretKey, ShardSummary, Signatures, SignedTransaction,
+    Transaction,
 };
 
 use super::Behavior;
 use crate::checker::Checker;
-use crate::genesis::get_account_key;
+use crate::genesis::{get_account_key, sign_with_keys};
+use crate::workload::account_changes::list_key_sets;
 
 /// Exceeds the supply of every simulated currency.
 const FORGED_AMOUNT: Amount = Amount(1 << 40);
@@ -41,8 +42,15 @@ impl Forger<'_> {
         match behavior {
             Behavior::Mint => *batches.first_mut()? = self.inflate_batch(batches.first()?)?,
             Behavior::Overdraw => self.inflate_balance()?,
+            Behavior::ForgeSignature
+                if spec.genesis().controllers.is_some() && self.context.parent_hash.0[0] > 64 =>
+            {
+                return self.exceed_authority(&batches);
+            }
             Behavior::ForgeSignature => {
-                self.set_transfer(&SecretKey::from_seed(&[0; 32]), Amount(1))
+                self.set_transfer(Amount(1));
+                let signature = SecretKey::from_seed(&[0; 32]).sign(&self.context.parent_hash);
+                self.transactions[0].signatures.iter_mut().for_each(|one| *one = signature);
             }
             Behavior::ForgeCoSignature => self.set_forged_payment()?,
             Behavior::RepeatPayment => return self.repeat_payment(&batches),
@@ -94,21 +102,68 @@ impl Forger<'_> {
         let repeat = Transaction { expiry_height, ..original.transaction.clone() };
         let (from, sender) = (repeat.from, self.state.get_account(&spec, repeat.from)?);
         let replay_key = sender.authority.nonces.get_next_nonce().into();
-        let [placeholder, repeat] =
-            [Transaction { replay_key, ..repeat.clone() }, repeat].map(|transaction| {
-                transaction.sign(spec.signing_domain(), get_account_key(sender.public_key()))
-            });
+        let [placeholder, repeat] = [Transaction { replay_key, ..repeat.clone() }, repeat]
+            .map(|transaction| self.sign_transaction(transaction));
         let (pattern, mut replacement) = (encode(&placeholder), encode(&repeat));
         self.transactions = vec![original, placeholder];
         if is_recorded {
             self.transactions.remove(0);
             replacement.extend(self.state.payments().prove_records(&[(from, payment_id)]).ok()?);
         }
-        let candidates = self.list_candidates(&spec);
+        self.build_edited_chunk(batches, &pattern, &replacement)
+    }
+
+    /// Appends a transaction that its sender may not send, with the leaves of a placeholder.
+    fn exceed_authority(mut self, batches: &[Arc<VerifiedBatch>]) -> Option<BuiltChunk> {
+        let (spec, expiry_height) = (self.context.spec.clone(), self.get_min_expiry_height());
+        let account = AccountId::from_leaf_index(self.state.shard(), 2, spec.shard_count());
+        let controller = spec.find_controller(account, self.context.ledger.height().next())?;
+        let sign = |from, nonce_offset, operation, keys: Option<(u8, &[_])>| {
+            let authority = self.state.find_authority(&spec, from)?;
+            let replay_key = Nonce(authority.nonces.get_next_nonce().0 + nonce_offset).into();
+            let transaction = Transaction { from, replay_key, expiry_height, operation };
+            Some(sign_with_keys(transaction, spec.signing_domain(), |_| {
+                keys.unwrap_or(authority.get_keys())
+            }))
+        };
+        let build_change = |change| Operation::ChangeAccount { account, change };
+        let (currency, amount, reference) = (CurrencyId(0), Amount(1), Reference::default());
+        let transfer = Operation::Transfer { to: controller, currency, amount, reference };
+        let [.., keys, _] = list_key_sets();
+        let (first, forged) = match self.context.parent_hash.0[1] % 3 {
+            0 => (
+                sign(controller, 0, build_change(AccountChange::Freeze), None)?,
+                sign(account, 0, transfer, None)?,
+            ),
+            1 => (
+                sign(account, 0, build_change(AccountChange::SetKeys(keys.clone())), None)?,
+                sign(account, 1, transfer, Some((1, keys.public_keys())))?,
+            ),
+            _ => (
+                sign(controller, 0, build_change(AccountChange::Reopen), None)?,
+                sign(account, 0, build_change(AccountChange::Freeze), None)?,
+            ),
+        };
+        let [anchor, placeholder] = [1, 2]
+            .map(|offset| sign(controller, offset, build_change(AccountChange::Reopen), None));
+        let (anchor, placeholder) = (anchor?, placeholder?);
+        let pattern = encode(&placeholder);
+        self.transactions = vec![first, anchor, placeholder];
+        self.build_edited_chunk(batches, &pattern, &encode(&forged))
+    }
+
+    /// Builds the chunk of the transactions, and replaces `pattern` in its witness.
+    fn build_edited_chunk(
+        &self,
+        batches: &[Arc<VerifiedBatch>],
+        pattern: &[u8],
+        replacement: &[u8],
+    ) -> Option<BuiltChunk> {
+        let candidates = self.list_candidates(&self.context.spec);
         let mut built =
             build_chunk(&self.context, &self.state, batches, &candidates, 1 << 20, false).ok()?;
-        replace_bytes(&mut built.witness, &pattern, &replacement)?;
-        // Only a validator without the repeat check gets as far as the chunk hash.
+        replace_bytes(&mut built.witness, pattern, replacement)?;
+        // Only a validator that lacks the violated check gets as far as the chunk hash.
         if let Err(WitnessError::Execution(ExecutionError::ChunkHash { actual, expected })) =
             validate_witness(&self.context, &built.witness)
         {
@@ -116,6 +171,13 @@ impl Forger<'_> {
             built.chunk = validate_witness(&self.context, &built.witness).ok()?;
         }
         Some(built)
+    }
+
+    fn sign_transaction(&self, transaction: Transaction) -> SignedTransaction {
+        let spec = &self.context.spec;
+        let get_keys =
+            |account| self.state.find_authority(spec, account).expect("a signer exists").get_keys();
+        sign_with_keys(transaction, spec.signing_domain(), get_keys)
     }
 
     fn get_min_expiry_height(&self) -> Height {
@@ -147,7 +209,7 @@ impl Forger<'_> {
     }
 
     /// Replaces the transactions by a transfer from the shard's first account to its second.
-    fn set_transfer(&mut self, key: &SecretKey, amount: Amount) {
+    fn set_transfer(&mut self, amount: Amount) {
         let spec = &self.context.spec;
         let [from, to] = [0, 1]
             .map(|index| AccountId::from_leaf_index(self.state.shard(), index, spec.shard_count()));
@@ -159,7 +221,7 @@ impl Forger<'_> {
             expiry_height: self.get_min_expiry_height(),
             operation: Operation::Transfer { to, currency, amount, reference },
         };
-        self.transactions = vec![transaction.sign(spec.signing_domain(), key)];
+        self.transactions = vec![self.sign_transaction(transaction)];
     }
 
     /// Replaces the transactions by a payment that debits the shard's second account. That account's
@@ -183,7 +245,8 @@ impl Forger<'_> {
             (transaction.compute_digest(spec.signing_domain(), &hash, from), Signatures::default());
         for (signer_index, account) in (0..).zip([from, debited]) {
             let signature =
-                get_account_key(self.state.get_account(spec, account)?.public_key()).sign(&digest);
+                get_account_key(self.state.find_authority(spec, account)?.get_keys().1[0])
+                    .sign(&digest);
             signatures.insert(KeySignature { signer_index, key_index: 0, signature });
         }
         self.transactions = vec![SignedTransaction { transaction, signatures }];
@@ -206,15 +269,14 @@ impl Forger<'_> {
                 reference: Reference::default(),
             },
         };
-        self.transactions =
-            vec![transaction.sign(spec.signing_domain(), get_account_key(sender.public_key()))];
+        self.transactions = vec![self.sign_transaction(transaction)];
         Some(())
     }
 
     fn inflate_balance(&mut self) -> Option<()> {
         let mut accounts: Vec<_> = self.state.iter_accounts().cloned().collect();
         accounts[0].balances.set(CurrencyId(0), FORGED_AMOUNT);
-        self.set_transfer(get_account_key(accounts[0].public_key()), FORGED_AMOUNT);
+        self.set_transfer(FORGED_AMOUNT);
         self.state = self.state.replace_accounts(accounts);
         let ledger = self.context.ledger.clone();
         let mut shards = ledger.shards().to_vec();

@@ -37,11 +37,15 @@ fn iter_claims(
     transaction: &Transaction,
 ) -> impl Iterator<Item = Claim> + use<> {
     let replay_claim = match transaction.replay_key {
-        ReplayKey::Nonce(nonce) => state.get_account(spec, transaction.from).and_then(|account| {
-            let max_expiry_blocks = spec.parameters().max_expiry_blocks;
-            let result = account.authority.nonces.validate(nonce, height.next(), max_expiry_blocks);
-            matches!(result, Err(NonceError::Used { .. })).then_some(Claim::NonceUsed)
-        }),
+        key @ (ReplayKey::Nonce(_) | ReplayKey::Sequence(_)) => {
+            state.get_account(spec, transaction.from).and_then(|account| {
+                let max_expiry_blocks = spec.parameters().max_expiry_blocks;
+                let result =
+                    account.authority.validate_replay_key(key, height.next(), max_expiry_blocks);
+                matches!(result, Err(NonceError::Used { .. } | NonceError::SequenceUsed { .. }))
+                    .then_some(Claim::NonceUsed)
+            })
+        }
         ReplayKey::Payment(id) => {
             let result = validate_payment_time(spec, id, timestamp_ms);
             matches!(result, Err(TransactionError::PaymentExpired { .. }))

@@ -24,6 +24,7 @@
 //! - Accusations: No honest node bans an honest peer, reports a rollback of an intact disk, or
 //!   halts without a duplicate.
 
+mod authority_model;
 mod capture_risk;
 mod claims;
 mod counting;
@@ -210,6 +211,7 @@ impl Checker {
         let result =
             result.and(self.counting.check_block(&self.model, head, &finalized.block, chunks));
         self.model.currency_count = head.validators().config().currencies.len() as u8;
+        self.model.roles = authority_model::Roles::new(head.spec(), head.validators().epoch());
         self.capture_risk
             .record_block(&finalized.block, head.spec().starts_incarnation(head.height()));
         self.blocks.push(record);

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use basalt_runtime::{CreditLimits, ShardState};
 use basalt_types::{
-    AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason, Feature, Hash,
-    HashDomain, Height, Leg, Nonce, Operation, Outcome, ProtocolVersion, PublicKey, ReplayKey,
-    ShardId, SignedTransaction, Transaction,
+    AccountChange, AccountId, BatchId, ChainSpec, Chunk, CreditDetails, CurrencyId, DeclineReason,
+    Feature, Hash, Height, Leg, Nonce, Operation, Outcome, Parameters, ProtocolVersion, PublicKey,
+    ReplayKey, Sequence, ShardId, SignedTransaction, Transaction,
 };
 
+use super::authority_model::{AuthorityValue, Roles, has_valid_signatures};
 use super::payment_model::{PaymentModel, is_in_window};
 use crate::changes::{ADDED_SUPPLY, ADDED_TREASURY};
 use crate::genesis::{CURRENCY_CODES, TestChain};
@@ -17,14 +18,20 @@ use crate::{Counters, Violation};
 
 const MAX_CREDIT_DELAY_BLOCKS: u64 = 10;
 const STALL_BLOCKS: u64 = 4;
-const MAX_INCLUSION_DELAY_BLOCKS: u8 = 2;
+pub(super) const MAX_INCLUSION_DELAY_BLOCKS: u8 = 2;
 const MAX_INCLUSION_DELAY_INTERVALS: u64 = 5;
 /// The index of the currency that a change may add. Its treasury holds the supply from the start.
 const ADDED_INDEX: usize = CURRENCY_CODES.len();
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Returns how far the chain's time may advance before the parent of the block that includes a chunk.
+pub(super) fn compute_inclusion_delay_ms(parameters: &Parameters) -> u64 {
+    (MAX_INCLUSION_DELAY_INTERVALS * u64::from(parameters.block_interval_ms))
+        .min(parameters.get_payment_id_window_ms() / 2)
+}
+
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct AccountValue {
-    public_key: PublicKey,
+    authority: Arc<AuthorityValue>,
     balances: [u64; ADDED_INDEX + 1],
 }
 
@@ -41,7 +48,7 @@ pub(super) fn iter_account_values(
         {
             balances[ADDED_INDEX] ^= ADDED_SUPPLY.0;
         }
-        AccountValue { public_key: account.public_key(), balances }
+        AccountValue { authority: AuthorityValue::from_authority(&account.authority), balances }
     })
 }
 
@@ -100,6 +107,7 @@ pub(crate) struct Model {
     pub currency_count: u8,
     /// Whether a transaction has executed with records.
     pub has_records: bool,
+    pub roles: Roles,
     /// Every account, indexed by height, shard and leaf.
     history: Vec<Vec<Vec<AccountValue>>>,
     /// The execution height at which each nonce was used.
@@ -108,7 +116,10 @@ pub(crate) struct Model {
     payments: Vec<PaymentModel>,
     /// Indexed by height.
     timestamps_ms: Vec<u64>,
+    /// The latest height at which each account's keys or status changed.
     rotation_heights: BTreeMap<AccountId, Height>,
+    /// The number of results of each kind of account change, by counter name.
+    change_counts: BTreeMap<&'static str, u64>,
     outcomes: BTreeMap<Hash, (Height, Outcome)>,
     pending_batches: BTreeMap<BatchId, PendingBatch>,
     /// The height from which the balances include each counted one of the pending batches.
@@ -128,11 +139,13 @@ impl Model {
             spec: chain.spec.clone(),
             currency_count: CURRENCY_CODES.len() as u8,
             has_records: false,
+            roles: Roles::new(&chain.spec, 0),
             history: vec![accounts.collect()],
             used_nonces: BTreeMap::new(),
             payments: vec![PaymentModel::default(); chain.opening_states.len()],
             timestamps_ms: vec![0],
             rotation_heights: BTreeMap::new(),
+            change_counts: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             pending_batches: BTreeMap::new(),
             credit_heights: BTreeMap::new(),
@@ -188,8 +201,18 @@ impl Model {
         self.find_account(id, self.height()).map_or(0, |value| value.balances[currency.as_index()])
     }
 
-    pub fn get_public_key(&self, id: AccountId) -> PublicKey {
-        self.find_account(id, self.height()).expect("a sender exists").public_key
+    pub fn find_authority(&self, id: AccountId) -> Option<&AuthorityValue> {
+        self.find_account(id, self.height()).map(|account| &*account.authority)
+    }
+
+    /// Returns the threshold and the keys of the signer `id`.
+    pub fn get_keys(&self, id: AccountId) -> (u8, &[PublicKey]) {
+        let keys = &self.find_authority(id).expect("a signer exists").keys;
+        (keys.threshold(), keys.public_keys())
+    }
+
+    fn get_authority_mut(&mut self, id: AccountId) -> &mut AuthorityValue {
+        Arc::make_mut(&mut self.get_account_mut(id).authority)
     }
 
     pub fn find_outcome(&self, transaction_hash: &Hash) -> Option<(Height, Outcome)> {
@@ -205,12 +228,13 @@ impl Model {
     }
 
     /// Returns whether the nonce of `transaction` is used or lies in a closed gap, its payment id is
-    /// used or outside its window, or the key of a signer changed above `key_height`.
+    /// used or outside its window, or the keys, status or role of a signer changed above `key_height`.
     pub fn is_superseded(&self, transaction: &Transaction, key_height: Height) -> bool {
         let Transaction { from, replay_key, .. } = *transaction;
         let parameters = self.spec.parameters();
         let max_expiry_blocks = parameters.max_expiry_blocks.into();
         let closed_height = self.height().saturating_sub(max_expiry_blocks);
+        let delay_ms = compute_inclusion_delay_ms(parameters);
         let is_unusable = match replay_key {
             ReplayKey::Nonce(nonce) => {
                 let mut higher_nonces =
@@ -219,14 +243,24 @@ impl Model {
             }
             ReplayKey::Payment(id) => {
                 self.payments[self.spec.get_shard(from).as_index()].used_ids.contains(&(id, from))
-                    || [0, self.get_inclusion_delay_ms()].into_iter().any(|delay_ms| {
+                    || [0, delay_ms].into_iter().any(|delay_ms| {
                         !is_in_window(parameters, id, self.timestamp_ms() + delay_ms)
                     })
+            }
+            ReplayKey::Sequence(Sequence { number, valid_until_ms }) => {
+                self.find_authority(from).is_none_or(|authority| authority.sequence != number)
+                    || self.timestamp_ms() + delay_ms > valid_until_ms
             }
         };
         let has_new_key =
             |account| self.rotation_heights.get(account).is_some_and(|&height| height > key_height);
-        is_unusable || list_signers(transaction).iter().any(has_new_key)
+        let depends_on_roles = matches!(transaction.operation, Operation::ChangeAccount { .. })
+            || self.rotation_heights.contains_key(&from);
+        is_unusable
+            || (depends_on_roles
+                && self.roles.controllers.is_some()
+                && self.roles.epoch_height > key_height)
+            || list_signers(transaction).iter().any(has_new_key)
     }
 
     pub fn count_outcomes(&self, counters: &mut Counters) {
@@ -242,6 +276,7 @@ impl Model {
         }
         counters.add("outcome.cosigned_applied", self.cosigned_count);
         self.payments.iter().for_each(|payments| payments.count_ids(counters));
+        self.change_counts.iter().for_each(|(name, &count)| counters.add(name, count));
     }
 
     /// Returns whether a client could have concluded from the parent block that `nonce` lies in a
@@ -299,7 +334,11 @@ impl Model {
                 {
                     return Err(Violation::PrematureDecline { hash, height });
                 }
-                let deadline_ms = find_deadline_ms(&signed.transaction);
+                let sequence = signed.transaction.replay_key.get_sequence();
+                let deadline_ms = find_deadline_ms(&signed.transaction)
+                    .into_iter()
+                    .chain(sequence.map(|one| one.valid_until_ms))
+                    .min();
                 if expected == Outcome::Applied
                     && deadline_ms.is_some_and(|deadline_ms| deadline_ms < timestamp_ms)
                 {
@@ -393,23 +432,23 @@ impl Model {
             execution_height.saturating_add(self.spec.parameters().max_expiry_blocks.into());
         let (signers, domain) =
             (list_signers(&signed.transaction), self.spec.get_signing_domain(height));
-        let signatures = signed.signatures.as_slice();
-        let has_signed = |(index, &account): (usize, &AccountId)| {
-            let digest = match index {
-                0 => domain.compute_transaction_digest(&hash),
-                _ => Hash::from_value(HashDomain::CoSignature, &(domain, hash, account)),
-            };
-            let signer = self.find_account(account, height);
-            self.spec.get_shard(account) == self.spec.get_shard(from)
-                && signer.is_some_and(|signer| {
-                    signer.public_key.verify(&digest, &signatures[index].signature)
-                })
-        };
+        let local_signers =
+            signers.iter().filter(|&&one| self.spec.get_shard(one) == self.spec.get_shard(from));
+        let keys = Vec::from_iter(
+            local_signers.filter_map(|&one| Some((one, &self.find_authority(one)?.keys))),
+        );
         let is_invalid_leg = |leg: &Leg| leg.currency.0 >= self.currency_count || leg.amount.0 == 0;
         let may_have_cosigners =
             find_deadline_ms(&signed.transaction).is_some() && replay_key.get_nonce().is_none();
-        if signatures.len() != signers.len()
-            || !signers.iter().enumerate().all(has_signed)
+        let is_next = |Sequence { number, valid_until_ms }| {
+            self.find_authority(from).is_some_and(|authority| authority.sequence == number)
+                && self.get_parent_timestamp_ms(height) <= valid_until_ms
+        };
+        if keys.len() != signers.len()
+            || !has_valid_signatures(signed, domain, &keys)
+            || self.is_frozen(from)
+            || !replay_key.get_sequence().is_none_or(is_next)
+            || !self.roles.permits(&self.spec, &signed.transaction)
             || (signers.len() > 1 && !may_have_cosigners)
             || list_legs(&signed.transaction).iter().any(is_invalid_leg)
             || !(height..=max_expiry_height).contains(&expiry_height)
@@ -422,6 +461,9 @@ impl Model {
         {
             return Err(Violation::InvalidTransaction { hash, height });
         }
+        if signed.signatures.as_slice().len() > 1 {
+            *self.change_counts.entry("authority.several_signatures").or_default() += 1;
+        }
         let used_ids = &mut self.payments[self.spec.get_shard(from).as_index()].used_ids;
         match replay_key {
             ReplayKey::Nonce(nonce)
@@ -433,6 +475,11 @@ impl Model {
                 Err(Violation::ReusedPaymentId { account: from, payment_id, height })
             }
             ReplayKey::Nonce(_) | ReplayKey::Payment(_) => Ok(hash),
+            ReplayKey::Sequence(_) => {
+                self.get_authority_mut(from).sequence += 1;
+                *self.change_counts.entry("authority.sequence").or_default() += 1;
+                Ok(hash)
+            }
         }
     }
 
@@ -456,7 +503,10 @@ impl Model {
             Operation::OpenAccount { public_key } => {
                 let (leaf_index, shard_count) =
                     (self.count_accounts(source), self.spec.shard_count());
-                let account = AccountValue { public_key, balances: Default::default() };
+                let account = AccountValue {
+                    authority: AuthorityValue::new(public_key),
+                    balances: Default::default(),
+                };
                 self.get_shard_mut(source).push(account);
                 return Outcome::Opened(AccountId::from_leaf_index(
                     source,
@@ -465,8 +515,27 @@ impl Model {
                 ));
             }
             Operation::RotateKey { public_key } => {
-                self.get_account_mut(from).public_key = public_key;
+                self.get_authority_mut(from).keys = public_key.into();
                 self.rotation_heights.insert(from, height);
+            }
+            Operation::ChangeAccount { account, ref change } => {
+                if self.find_account(account, execution_height.saturating_sub(1)).is_none() {
+                    return Outcome::Declined(DeclineReason::UnknownAccount);
+                }
+                let (spec, roles) = (self.spec.clone(), self.roles.clone());
+                let time = (execution_height, self.get_parent_timestamp_ms(execution_height));
+                let outcome =
+                    roles.execute_change(&spec, self.get_authority_mut(account), change, time);
+                self.rotation_heights.insert(account, height);
+                let name = match (change, outcome.get_decline_reason()) {
+                    (_, Some(DeclineReason::RecoveryNotDue)) => "authority.early_recovery",
+                    (_, Some(_)) => "authority.declined",
+                    (AccountChange::CompleteRecovery(_), _) => "authority.recovered",
+                    (AccountChange::Freeze, _) => "authority.frozen",
+                    _ => "authority.changed",
+                };
+                *self.change_counts.entry(name).or_default() += 1;
+                return outcome;
             }
         }
         Outcome::Applied
@@ -480,8 +549,8 @@ impl Model {
         lookup_height: Height,
     ) -> Outcome {
         let (legs, height) = (list_legs(transaction), self.height());
-        let latest_ms =
-            self.get_parent_timestamp_ms(execution_height) + self.get_inclusion_delay_ms();
+        let latest_ms = self.get_parent_timestamp_ms(execution_height)
+            + compute_inclusion_delay_ms(self.spec.parameters());
         if find_deadline_ms(transaction).is_some_and(|deadline_ms| deadline_ms < latest_ms) {
             return Outcome::Declined(DeclineReason::DeadlinePassed);
         }
@@ -489,6 +558,10 @@ impl Model {
             Operation::Transfer { .. } => Outcome::Declined(reason),
             _ => Outcome::LegDeclined { reason, leg: index as u8 },
         };
+        if let Some(index) = legs.iter().position(|leg| self.is_frozen(leg.from)) {
+            *self.change_counts.entry("authority.frozen_cosigner").or_default() += 1;
+            return decline(DeclineReason::AccountFrozen, index);
+        }
         if let Some(index) =
             legs.iter().position(|leg| self.find_account(leg.to, lookup_height).is_none())
         {
@@ -517,10 +590,8 @@ impl Model {
         Outcome::Applied
     }
 
-    fn get_inclusion_delay_ms(&self) -> u64 {
-        let parameters = self.spec.parameters();
-        (MAX_INCLUSION_DELAY_INTERVALS * u64::from(parameters.block_interval_ms))
-            .min(parameters.get_payment_id_window_ms() / 2)
+    fn is_frozen(&self, id: AccountId) -> bool {
+        self.find_authority(id).is_some_and(|authority| self.roles.is_frozen(id, authority))
     }
 
     fn check_supply(&self) -> Result<(), Violation> {

@@ -108,6 +108,9 @@ impl RecordModel {
                 let is_lock = to.0 / u64::from(spec.shard_count()) == (1 << 32) - 1;
                 lock_senders.extend(is_lock.then_some(transaction.from));
             }
+            if let Operation::ChangeAccount { account, .. } = transaction.operation {
+                accounts.extend((outcome == Outcome::Applied).then_some(account));
+            }
             if let Outcome::Opened(account) = outcome {
                 accounts.insert(account);
             }

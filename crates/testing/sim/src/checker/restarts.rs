@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basalt_types::{Hash, Height};
+use basalt_types::{AccountChange, Hash, Height, Operation, Transaction};
 
 use super::{BlockRecord, Checker};
 use crate::Violation;
@@ -42,9 +42,15 @@ impl Checker {
                 return Err(Violation::StaleChunk { shard, height, execution_height });
             }
             let mut transactions = chunk.body.transactions.iter().map(|signed| &signed.transaction);
+            let is_freeze = |one: &Transaction| {
+                matches!(
+                    one.operation,
+                    Operation::ChangeAccount { change: AccountChange::Freeze, .. }
+                )
+            };
             if execution_height < restart.resume_height
-                && let Some(transaction) =
-                    transactions.find(|one| one.from != spec.get_registrar_account(shard))
+                && let Some(transaction) = transactions
+                    .find(|one| one.from != spec.get_registrar_account(shard) && !is_freeze(one))
             {
                 let hash = transaction.compute_hash(spec.chain_id());
                 return Err(Violation::InvalidTransaction { hash, height });

@@ -1,6 +1,7 @@
 //! Seeded and scripted simulations. Every run also applies all safety checks at every height.
 
 mod attacks;
+mod authorities;
 mod byzantine;
 mod clocks;
 mod coalitions;

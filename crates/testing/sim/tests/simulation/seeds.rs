@@ -15,7 +15,16 @@ fn generated_scenarios_keep_every_guarantee() {
         simulation.counters().clone()
     };
     let counters: Vec<_> = (0..64_u64).into_par_iter().map(count_events).collect();
-    for name in ["late.with_newer_conflicting_chunk", "late.with_tight_expiry", "claim.expired"] {
+    for name in [
+        "late.with_newer_conflicting_chunk",
+        "late.with_tight_expiry",
+        "claim.expired",
+        "authority.frozen",
+        "authority.early_recovery",
+        "authority.recovered",
+        "authority.sequence",
+        "authority.several_signatures",
+    ] {
         assert!(counters.iter().any(|counters| counters.get(name) > 0), "no seed has {name}");
     }
 }

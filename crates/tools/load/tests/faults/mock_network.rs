@@ -221,6 +221,11 @@ async fn get_account(
         balances: [("USD".to_owned(), Amount(*ledger.get_balance(id)))].into(),
         next_nonce: Nonce(0),
         nonce_floor: Nonce(0),
+        keys: None,
+        sequence: 0,
+        is_frozen: false,
+        is_closed: false,
+        recovery: None,
         proof: None,
     })
 }

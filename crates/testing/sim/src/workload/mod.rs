@@ -1,11 +1,12 @@
 //! Generates the transactions of simulated clients.
 
+pub(crate) mod account_changes;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use basalt_ledger::LOCK_LEAF_INDEX;
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
-use basalt_runtime::testing::sign_for_signers;
 use basalt_types::{
     AccountId, Amount, ChainSpec, CurrencyId, Height, Leg, Legs, MAX_LEG_COUNT, Nonce, Operation,
     Payment, PaymentId, Reference, ShardId, SignedTransaction, Transaction,
@@ -15,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checker::Model;
-use crate::genesis::{ACCOUNT_KEYS, TestChain, get_account_key};
+use crate::genesis::{ACCOUNT_KEYS, TestChain, sign_with_keys};
 use crate::{OPENING_BALANCE, Scenario};
 
 const MAX_DELAYED_TRANSACTIONS: usize = 64;
@@ -45,6 +46,7 @@ pub(crate) struct Wallets {
     rng: ChaCha8Rng,
     uses_payment_ids: bool,
     leg_payment_share: f64,
+    changes_accounts: bool,
     next_nonces: BTreeMap<AccountId, u64>,
     submitted: Vec<SignedTransaction>,
 }
@@ -58,6 +60,7 @@ impl Wallets {
             rng,
             uses_payment_ids: scenario.uses_payment_ids,
             leg_payment_share: scenario.leg_payment_share,
+            changes_accounts: scenario.recovery_delay_ms.is_some(),
             next_nonces: BTreeMap::new(),
             submitted: Vec::new(),
         }
@@ -78,9 +81,7 @@ impl Wallets {
     }
 
     pub fn sign_transaction(&self, model: &Model, transaction: Transaction) -> SignedTransaction {
-        sign_for_signers(transaction, &self.spec, |account| {
-            get_account_key(model.get_public_key(account))
-        })
+        sign_with_keys(transaction, self.spec.signing_domain(), |account| model.get_keys(account))
     }
 
     /// Returns new transactions of one shard, or a recent transaction for resubmission.
@@ -93,7 +94,11 @@ impl Wallets {
         let first_index = self.submitted.len();
         for _ in 0..self.rng.random_range(1..=workload.max_batch_length) {
             let transaction = self.generate_transaction(model, shard, workload.recipients);
-            self.submitted.push(self.sign_transaction(model, transaction));
+            let mut signed = self.sign_transaction(model, transaction);
+            if self.changes_accounts {
+                signed = self.draw_signatures(model, signed);
+            }
+            self.submitted.push(signed);
         }
         if model.has_records
             && self.leg_payment_share > 0.0
@@ -122,10 +127,14 @@ impl Wallets {
         let (from, operation) = match self.rng.random_range(0..100) {
             0..5 => (self.spec.get_registrar_account(shard), Operation::OpenAccount { public_key }),
             5..8 => (sender, Operation::RotateKey { public_key }),
+            8..50 if self.changes_accounts => self.draw_account_change(model, shard),
             _ => (sender, self.draw_transfer(model, shard, recipients)),
         };
         let expiry_height = self.draw_expiry(model);
         let replay_key = match self.uses_payment_ids && self.rng.random_bool(0.75) {
+            _ if self.changes_accounts && self.rng.random_bool(0.15) => {
+                self.draw_sequence(model, from)
+            }
             true => self.draw_payment_id(model).into(),
             false => self.draw_nonce(from).into(),
         };

@@ -1,0 +1,120 @@
+//! The rarely used fields of an authority, and the status that follows from them at a height.
+//!
+//! Neither a change of the controllers nor a restart edits leaves. So a stored status can be void, and
+//! only [`AccountStatus::new`] may interpret it.
+
+use basalt_types::encoding::{read_varint, write_varint};
+use basalt_types::{
+    AccountId, ChainSpec, Height, KeySet, MAX_INCLUSION_DELAY_BLOCKS, ProtocolVersion, PublicKey,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Authority, RangeList};
+
+/// The point in the chain at which a chunk executes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExecutionTime {
+    /// The execution height.
+    pub height: Height,
+    /// The timestamp of the parent block.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub timestamp_ms: u64,
+}
+
+/// A controller's request to replace the keys of a frozen account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryRequest {
+    /// [`KeySet::compute_id`] of the new keys.
+    pub public_key: PublicKey,
+    /// When the request executed.
+    pub time: ExecutionTime,
+}
+
+/// The fields that most authorities lack. An authority never stores the default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct AuthorityExtension {
+    /// Present if the account has several keys. The authority's `public_key` is then their id.
+    pub keys: Option<KeySet>,
+    /// The number that the next transaction with a sequence must have. Nothing resets it.
+    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
+    pub sequence: u64,
+    pub is_frozen: bool,
+    pub is_closed: bool,
+    pub recovery: Option<RecoveryRequest>,
+}
+
+/// A requested recovery that can still complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PendingRecovery {
+    /// [`KeySet::compute_id`] of the new keys.
+    pub public_key: PublicKey,
+    /// A chunk can complete it once both fields have reached these values.
+    pub due_time: ExecutionTime,
+}
+
+impl PendingRecovery {
+    /// Returns whether a chunk that executes at `time` can complete the recovery.
+    pub fn is_due(&self, time: ExecutionTime) -> bool {
+        time.height >= self.due_time.height && time.timestamp_ms >= self.due_time.timestamp_ms
+    }
+}
+
+/// The effective status of an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct AccountStatus {
+    /// The account sends nothing and is debited by no payment.
+    pub is_frozen: bool,
+    /// Advisory: the account still sends and receives.
+    pub is_closed: bool,
+    pub recovery: Option<PendingRecovery>,
+}
+
+impl AccountStatus {
+    /// Returns the status of `account`, which has `authority`, under the rules of `height`.
+    #[inline]
+    pub fn new<Ranges: RangeList>(
+        spec: &ChainSpec,
+        account: AccountId,
+        authority: &Authority<Ranges>,
+        height: Height,
+    ) -> Self {
+        match authority.extension() {
+            Some(&AuthorityExtension { is_frozen, is_closed, recovery, .. })
+                if (is_frozen || is_closed) && !spec.is_system_account(account, height) =>
+            {
+                let recovery = recovery.and_then(|request| evaluate_request(spec, request, height));
+                Self { is_frozen, is_closed, recovery }
+            }
+            _ => Self::default(),
+        }
+    }
+}
+
+/// Returns `None` if other controllers made `request`, or if the chain has restarted since: the replaced
+/// blocks may have canceled it. The delay starts with the last block that could include the request.
+fn evaluate_request(
+    spec: &ChainSpec,
+    RecoveryRequest { public_key, time }: RecoveryRequest,
+    height: Height,
+) -> Option<PendingRecovery> {
+    let (delay_ms, first_height) = spec.read_controllers(height, |controllers, first_height| {
+        (controllers.recovery_delay_ms, first_height)
+    })?;
+    if time.height < first_height
+        || spec.find_restart(height).is_some_and(|restart| time.height <= restart.height)
+    {
+        return None;
+    }
+    let parameters = spec.parameters();
+    let delay_blocks = delay_ms.div_ceil(parameters.block_interval_ms.into());
+    let inclusion_delay_ms = parameters.get_max_inclusion_delay_ms(ProtocolVersion::V5);
+    let due_time = ExecutionTime {
+        height: time
+            .height
+            .saturating_add(delay_blocks.saturating_add(MAX_INCLUSION_DELAY_BLOCKS.into())),
+        timestamp_ms: time.timestamp_ms.saturating_add(delay_ms).saturating_add(inclusion_delay_ms),
+    };
+    Some(PendingRecovery { public_key, due_time })
+}

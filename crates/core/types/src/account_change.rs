@@ -1,0 +1,36 @@
+//! Changes of an account's keys and status.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::KeySet;
+
+/// What [`crate::Operation::ChangeAccount`] does to its account.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum AccountChange {
+    /// The account replaces its own keys.
+    SetKeys(KeySet),
+    /// The controller stops the account from signing. Credits still land.
+    Freeze,
+    /// The controller ends a freeze, and cancels any requested recovery.
+    Unfreeze,
+    /// The controller names new keys for a frozen account. Each request starts the delay again.
+    RequestRecovery(KeySet),
+    /// After the delay, the controller gives the account the requested keys and unfreezes it.
+    CompleteRecovery(KeySet),
+    /// The account or the controller sets the flag that tells payers not to pay it.
+    Close,
+    /// The account or the controller clears that flag.
+    Reopen,
+}
+
+impl AccountChange {
+    /// Returns the keys that the change names.
+    pub fn find_keys(&self) -> Option<&KeySet> {
+        match self {
+            Self::SetKeys(keys) | Self::RequestRecovery(keys) | Self::CompleteRecovery(keys) => {
+                Some(keys)
+            }
+            Self::Freeze | Self::Unfreeze | Self::Close | Self::Reopen => None,
+        }
+    }
+}
