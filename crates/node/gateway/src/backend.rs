@@ -13,8 +13,6 @@ pub struct NodeHealth {
     pub is_ready: bool,
     /// Whether the head has stopped advancing, or the node is isolated.
     pub is_stalled: bool,
-    /// Whether the node's messages do not reach the validators that finalize blocks.
-    pub is_isolated: bool,
     /// The protocol's description of its activity.
     pub phase: String,
     /// Number of peers with an open connection.

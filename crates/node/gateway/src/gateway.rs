@@ -7,10 +7,11 @@ use basalt_chain::{ChainHead, CommitteeRules};
 use basalt_runtime::{LedgerState, VerifiedBatch};
 use basalt_store::Store;
 use basalt_types::{
-    ChainSpec, Chunk, FinalizedBlock, Hash, Height, Placement, ShardId, ValidatorId,
+    Bitmap, ChainSpec, Chunk, FinalizedBlock, Hash, Height, Placement, ShardId, ValidatorId,
 };
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::Backend;
@@ -60,6 +61,9 @@ pub struct Gateway {
     pub(crate) past_state: Arc<PastStateCache>,
     pub(crate) peer_penalties: PeerPenalties,
     pub(crate) silent_peers: SilentPeers,
+    pub(crate) is_isolated: watch::Sender<bool>,
+    /// The validators that do not answer the protocol's probes.
+    pub(crate) silent_validators: Mutex<Bitmap>,
     pub(crate) departures: Mutex<Arc<Departures>>,
     pub(crate) observer_lists: ObserverListCache,
     pub(crate) validator_probe: Mutex<ValidatorProbe>,
@@ -89,6 +93,8 @@ impl Gateway {
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
             silent_peers: SilentPeers::default(),
+            is_isolated: watch::Sender::default(),
+            silent_validators: Mutex::default(),
             departures: Mutex::default(),
             observer_lists: ObserverListCache::default(),
             validator_probe: Mutex::default(),
@@ -116,6 +122,13 @@ impl Gateway {
     pub fn report_block(&self, block: FinalizedBlock, ledger: Arc<LedgerState>) {
         self.replicas.batches.remove_applied(&ledger);
         self.chain.advance_head(block, ledger);
+    }
+
+    /// Reports whether the node is cut off, and which validators do not answer it. Does not block.
+    pub fn report_reachability(&self, is_isolated: bool, silent_validators: Bitmap) {
+        self.is_isolated
+            .send_if_modified(|known| std::mem::replace(known, is_isolated) != is_isolated);
+        *self.silent_validators.lock() = silent_validators;
     }
 
     /// Reports a batch in the inbox of a stored shard. Does not block.

@@ -51,11 +51,14 @@ impl Gateway {
         peers.retain(|&(peer, _)| self.backend.is_peer_connected(peer));
         peers.shuffle(&mut rand::rng());
         let penalties = self.peer_penalties.0.lock();
+        let silent_validators = self.silent_validators.lock();
         peers.sort_by_cached_key(|&(peer, distance)| {
             let has_penalty = |penalty| is_active(penalties.get(&(peer, penalty)));
             let is_congested = audience == Audience::Mempools && has_penalty(Penalty::Congested);
             // Congested peers stay in random order, so that no region's replicas get every retry.
-            let has_failed = has_penalty(Penalty::Failed) || self.silent_peers.contains_peer(peer);
+            let has_failed = has_penalty(Penalty::Failed)
+                || self.silent_peers.contains_peer(peer)
+                || silent_validators.contains(peer.as_index());
             (has_failed, if is_congested { u8::MAX } else { distance })
         });
         peers.into_iter().map(|(peer, _)| peer).collect()

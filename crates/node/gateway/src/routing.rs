@@ -26,6 +26,9 @@ const MAX_PEER_ATTEMPTS: usize = 4;
 pub(crate) const SLOW_PEER_DURATION: Duration = Duration::from_secs(3);
 /// Time without a reply after which a route pings its [sources](crate::silent_peers).
 const PING_DELAY: Duration = Duration::from_millis(500);
+/// The timeout of an urgent query at its first peer, if another can be asked, and what each item adds.
+const URGENT_TIMEOUT: Duration = Duration::from_millis(400);
+const URGENT_TIME_PER_ITEM: Duration = Duration::from_micros(200);
 const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The sources that a route lists next. Each group is listed on first use, so that a local answer
@@ -128,9 +131,15 @@ impl<'a> Route<'a> {
                         sleep(SILENCE_POLL_INTERVAL).await;
                     }
                 };
+                let duration = match query.count_urgent_items() {
+                    Some(count) if self.attempt_count == 0 && !self.queue.is_empty() => {
+                        URGENT_TIMEOUT + URGENT_TIME_PER_ITEM * count as u32
+                    }
+                    _ => query.get_timeout(),
+                };
                 let result = tokio::select! {
                     biased;
-                    result = self.send_request(source, request.clone(), query.get_timeout()) => result,
+                    result = self.send_request(source, request.clone(), duration) => result,
                     () = wait_for_silence, if may_defer => {
                         self.attempt_count -= 1;
                         self.deferred.push_back(source);

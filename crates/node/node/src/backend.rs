@@ -175,7 +175,6 @@ impl Backend for NodeBackend {
         NodeHealth {
             is_ready: phase.is_ready(),
             is_stalled: matches!(phase, Phase::Stalled | Phase::Isolated),
-            is_isolated: phase == Phase::Isolated,
             phase: <&str>::from(phase).into(),
             connected_peer_count: self.network.count_connected_peers() as u32,
         }

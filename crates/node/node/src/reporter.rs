@@ -59,6 +59,8 @@ impl Reporter {
                 self.halt_signal.notify_one();
             }
             Event::Status(status) => {
+                self.gateway
+                    .report_reachability(status.is_isolated, status.silent_validators.clone());
                 self.status = Some(status);
                 self.update_phase();
             }

@@ -99,7 +99,7 @@ impl Client {
         if self.get_verified_height() < height {
             let hedge_delay = self.get_block_interval() + HEDGE_DELAY;
             let options = build_call_options(None, self.options.transaction_timeout, hedge_delay);
-            self.pool.call_any(options, |node| self.fetch_head(node, Some(height))).await?;
+            self.pool.wait_for_any(options, |node| self.fetch_head(node, Some(height))).await?;
         }
         Ok(self.get_verified_height())
     }

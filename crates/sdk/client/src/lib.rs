@@ -38,6 +38,7 @@ mod feed;
 mod head;
 mod history;
 mod links;
+mod liveness;
 mod lookup;
 mod node_client;
 mod node_error;

@@ -28,6 +28,7 @@ use reqwest::{Method, RequestBuilder, header};
 use crate::{
     NodeError, StreamEvent,
     events::EventDecoder,
+    liveness::Liveness,
     restarts::RestartMonitor,
     transport::{fetch_binary, fetch_bytes, fetch_json, parse_json, redact_url, send_request},
 };
@@ -43,6 +44,7 @@ pub struct NodeClient {
     api_url: Arc<str>,
     timeout: Duration,
     pub(crate) restarts: Option<Arc<RestartMonitor>>,
+    pub(crate) liveness: Arc<Liveness>,
 }
 
 impl fmt::Debug for NodeClient {
@@ -56,7 +58,14 @@ impl NodeClient {
     pub fn new(http_client: reqwest::Client, api_url: &str) -> Self {
         let request_url: Arc<str> = api_url.trim_end_matches('/').into();
         let api_url = redact_url(&request_url).into();
-        Self { http_client, request_url, api_url, timeout: DEFAULT_REQUEST_TIMEOUT, restarts: None }
+        Self {
+            http_client,
+            request_url,
+            api_url,
+            timeout: DEFAULT_REQUEST_TIMEOUT,
+            restarts: None,
+            liveness: Arc::default(),
+        }
     }
 
     /// Names the incarnation of `spec` in every request. After a restart of the chain, a node refuses

@@ -1,14 +1,15 @@
 //! Failover, hedging and the delays between retries.
 //!
 //! A call makes passes over the nodes, the best first. The next node is asked when a request fails
-//! or stays unanswered for the hedge delay. A node that failed or was overtaken ranks last in later
+//! or stays unanswered for the hedge delay, or once the node of a long wait misses a
+//! [probe](crate::liveness). A node that failed or was overtaken ranks last in later
 //! calls, so a dead, slow or lying node delays only the requests that were already sent to it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_api::ErrorCode;
 use basalt_types::{ChainSpec, Height, ShardId};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -144,9 +145,29 @@ impl NodePool {
         options: CallOptions,
         request: impl Fn(&'a NodeClient) -> F,
     ) -> Result<Vec<T>, NodeFailures> {
+        self.run_call(response_count, options, false, request).await
+    }
+
+    /// Like [`Self::call_any`], for a small response that waits for a block.
+    pub(crate) async fn wait_for_any<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        options: CallOptions,
+        request: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, NodeFailures> {
+        Ok(self.run_call(1, options, true, request).await?.remove(0))
+    }
+
+    async fn run_call<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        response_count: usize,
+        options: CallOptions,
+        is_long_wait: bool,
+        request: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<Vec<T>, NodeFailures> {
         let mut call = Call {
             pool: self,
             options,
+            is_long_wait,
             response_count,
             responses: Vec::new(),
             failures: NodeFailures::default(),
@@ -216,6 +237,8 @@ impl NodePool {
 struct Call<'a, T> {
     pool: &'a NodePool,
     options: CallOptions,
+    /// Whether the node of the latest request is probed while that is unanswered.
+    is_long_wait: bool,
     response_count: usize,
     responses: Vec<T>,
     failures: NodeFailures,
@@ -239,6 +262,7 @@ impl<'a, T> Call<'a, T> {
         let (mut last_start, mut earliest_start) = (Instant::now(), Instant::now());
         let (mut due_count, mut retry_time) = (self.response_count, None::<Instant>);
         let (wait_end, mut end_time) = (Instant::now() + self.max_wait, None::<Instant>);
+        let mut probed_index = None;
         while self.responses.len() < self.response_count && indexes.len() + requests.len() > 0 {
             if pool.find_restart_height().is_some() {
                 return None;
@@ -248,13 +272,24 @@ impl<'a, T> Call<'a, T> {
                 let index = indexes.next()?;
                 (last_start, due_count) = (Instant::now(), due_count - 1);
                 self.start_times.insert(index, last_start);
+                probed_index = Some(index).filter(|_| self.is_long_wait && indexes.len() > 0);
                 requests.push(async move { (index, request(&pool.nodes[index]).await) });
                 continue;
             }
             let wake_time = if is_due { earliest_start } else { last_start + hedge_delay };
+            let silence =
+                OptionFuture::from(probed_index.map(|index| {
+                    pool.nodes[index].wait_for_silence(last_start).map(move |()| index)
+                }));
             let (index, result) = tokio::select! {
                 biased;
                 Some(completion) = requests.next() => completion,
+                Some(index) = silence => {
+                    pool.nodes[index].liveness.record_loss();
+                    pool.record_failure(index, true);
+                    (probed_index, due_count) = (None, due_count.max(1));
+                    continue;
+                }
                 () = sleep_until(wake_time.min(end_time.unwrap_or(wake_time))) => {
                     if end_time.is_some_and(|time| time <= Instant::now())
                         || (indexes.len() == 0 && self.responses.len() >= requests.len())
@@ -272,6 +307,7 @@ impl<'a, T> Call<'a, T> {
                 }
             };
             self.start_times.remove(&index);
+            probed_index.take_if(|probed| *probed == index);
             let error = match result {
                 Ok(response) => {
                     pool.selector.set_health(index, NodeHealth::Healthy);
@@ -296,6 +332,11 @@ impl<'a, T> Call<'a, T> {
             } else {
                 failure_count += 1;
                 due_count += usize::from(failure_count % FAILURES_PER_EXTRA_REQUEST == 0);
+            }
+            if matches!(error, NodeError::Connect(_) | NodeError::Transport(_))
+                || error.get_code() == Some(ErrorCode::NodeBehind)
+            {
+                pool.nodes[index].liveness.record_loss();
             }
             pool.record_failure(index, error.get_code().is_none());
             self.failures.record_error(&pool.nodes[index], error);

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use basalt_api::{BatchItem, BatchRequest, BatchResponse, ReadQuery};
 use basalt_runtime::compute_payment_sort_key;
 use basalt_types::{ChainSpec, Height, ShardId};
+use tokio::time::Instant;
 
 use crate::{
     Client, NodeClient, NodeError, NodeFailures, SignedAttempt, client::build_call_options,
@@ -23,10 +24,18 @@ struct PendingTransaction<'a> {
     signed: SignedAttempt,
     /// The height from which the next submission is due.
     due_height: Height,
-    /// The node that answered the last submission.
-    answered_by: Option<&'a NodeClient>,
+    /// The node that answered the last submission, and when.
+    answered_by: Option<(&'a NodeClient, Instant)>,
     /// The error of the last submission.
     refusal: Option<NodeError>,
+}
+
+impl PendingTransaction<'_> {
+    fn is_due(&self, height: Height) -> bool {
+        let is_lost = |(node, time): (&NodeClient, _)| node.liveness.is_lost_since(time);
+        self.due_height <= height
+            || (self.refusal.is_none() && self.answered_by.is_some_and(is_lost))
+    }
 }
 
 /// The transactions that have not executed, by the caller's index.
@@ -75,10 +84,13 @@ impl<'a> Outbox<'a> {
     pub async fn submit_due_transactions(&mut self) -> Result<bool, NodeFailures> {
         let (client, height) = (self.client, self.client.get_verified_height());
         let mut due: Vec<_> =
-            self.pending.iter_mut().filter(|(_, pending)| pending.due_height <= height).collect();
+            self.pending.iter_mut().filter(|(_, pending)| pending.is_due(height)).collect();
         // The last node of an overdue transaction may have dropped it, or refused it falsely.
-        for node in due.iter_mut().filter_map(|(_, pending)| pending.answered_by.take()) {
-            client.pool.demote_node(node);
+        for (_, pending) in &mut due {
+            pending.due_height = height;
+            if let Some((node, _)) = pending.answered_by.take() {
+                client.pool.demote_node(node);
+            }
         }
         due.sort_by_cached_key(|(_, pending)| {
             let transaction = &pending.signed.attempt.transaction;
@@ -128,7 +140,7 @@ impl<'a> Outbox<'a> {
             self.client.pool.demote_node(node);
             self.last_error = Some(NodeError::Problem(problem).to_string());
         }
-        let height = self.client.get_verified_height();
+        let (height, now) = (self.client.get_verified_height(), Instant::now());
         for (index, item) in indexes.iter().zip(results) {
             let retry_after_ms = item.error.as_ref().and_then(|problem| problem.retry_after_ms);
             let delay_blocks = retry_after_ms.map_or(RESUBMISSION_BLOCKS, |delay_ms| {
@@ -136,7 +148,7 @@ impl<'a> Outbox<'a> {
             });
             let pending = self.pending.get_mut(index).expect("a submitted transaction is pending");
             pending.due_height = height.saturating_add(delay_blocks.into());
-            pending.answered_by = Some(node);
+            pending.answered_by = Some((node, now));
             pending.refusal = item.error.map(NodeError::Problem);
         }
     }

@@ -331,7 +331,7 @@ impl Submission<'_> {
             }
         };
         loop {
-            let (api_url, error) = match client.pool.call_any(options, request).await {
+            let (api_url, error) = match client.pool.wait_for_any(options, request).await {
                 Ok(result) => return result,
                 Err(failures) => failures.into_first_cause(),
             };

@@ -24,7 +24,7 @@ const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(200);
 const SLOW_RESPONSE_MARGIN: Duration = Duration::from_millis(150);
 /// Time that a probed node gets to reach the highest known height.
 const CATCH_UP_DELAY: Duration = Duration::from_millis(250);
-const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Nodes are identified by their index in `network.json`.
 pub struct NodeMonitor {

@@ -9,6 +9,7 @@ mod epochs;
 mod events;
 mod history;
 mod incarnation;
+mod isolation;
 mod local;
 mod node;
 mod payments;
@@ -65,10 +66,16 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
     use utoipa_axum::routes as describe;
     let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(describe!(transactions::submit_transaction))
-        .routes(describe!(transactions::submit_batch))
-        .routes(describe!(transactions::get_statuses))
         .routes(describe!(transactions::get_transaction))
         .routes(describe!(payments::get_payment))
+        .routes(describe!(chain::get_head))
+        // The routes above can wait for blocks.
+        .route_layer(middleware::from_fn_with_state(
+            gateway.clone(),
+            isolation::end_wait_when_isolated,
+        ))
+        .routes(describe!(transactions::submit_batch))
+        .routes(describe!(transactions::get_statuses))
         .routes(describe!(payments::get_payment_statuses))
         .routes(describe!(accounts::get_account))
         .routes(describe!(accounts::get_statement))
@@ -78,7 +85,6 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(history::get_shard_history))
         .routes(describe!(history::get_chunk_credits))
         .routes(describe!(events::stream_events))
-        .routes(describe!(chain::get_head))
         .routes(describe!(chain::list_blocks))
         .routes(describe!(chain::get_block))
         .routes(describe!(chain::list_headers))

@@ -125,6 +125,12 @@ pub(crate) trait Query: Clone + Send + Sync + BorshSerialize + BorshDeserialize 
         DEFAULT_QUERY_TIMEOUT
     }
 
+    /// Returns the number of items of a query that a transfer's latency includes. The first other node
+    /// that is asked then gets a short timeout.
+    fn count_urgent_items(&self) -> Option<usize> {
+        None
+    }
+
     fn get_audience(&self) -> Audience {
         Audience::Archives
     }

@@ -51,6 +51,10 @@ impl Query for SubmitQuery {
     const KIND: QueryKind = QueryKind::Submit;
     type Reply = Vec<Admission>;
 
+    fn count_urgent_items(&self) -> Option<usize> {
+        Some(self.transactions.len())
+    }
+
     fn get_audience(&self) -> Audience {
         Audience::Mempools
     }

@@ -198,7 +198,7 @@ impl Gateway {
             return Err(Problem::from_expected_chain(self.spec.chain_id()));
         }
         // Routing would wait for each distant replica in turn.
-        if self.backend.get_health().is_isolated {
+        if *self.is_isolated.borrow() {
             let detail = "the node's messages do not reach the validators; submit to another node";
             return Err(Problem::new(ErrorCode::NodeBehind, detail));
         }

@@ -40,7 +40,6 @@ pub struct Network {
     pub is_stalled: bool,
     pub barrier_count: usize,
     pub disconnected_nodes: BTreeSet<usize>,
-    pub isolated_nodes: BTreeSet<usize>,
     pub nodes_with_replaced_blocks: BTreeSet<usize>,
     pub reply_faults: BTreeMap<usize, ReplyFault>,
     /// These keep their connections, and answer nothing.
@@ -149,12 +148,7 @@ impl Backend for TestBackend {
     fn get_health(&self) -> NodeHealth {
         let is_ready = self.state.read().0 > Height(0);
         let network = self.network.lock();
-        NodeHealth {
-            is_ready,
-            is_stalled: network.is_stalled,
-            is_isolated: network.isolated_nodes.contains(&self.node),
-            ..NodeHealth::default()
-        }
+        NodeHealth { is_ready, is_stalled: network.is_stalled, ..NodeHealth::default() }
     }
 
     fn may_have_replaced_blocks(&self) -> bool {

@@ -133,7 +133,7 @@ async fn answers_arbitrary_peer_queries_without_panicking() {
 async fn isolated_node_refuses_a_submission_without_routing_it() {
     let cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
-    cluster.network.lock().isolated_nodes.insert(0);
+    cluster.nodes[0].gateway.report_reachability(true, Default::default());
     let problem = cluster.submit_transaction(0, &transfer, "").await.unwrap_err();
     assert_eq!(
         (problem.code, problem.disposition, problem.retryable),
@@ -141,6 +141,47 @@ async fn isolated_node_refuses_a_submission_without_routing_it() {
     );
     let network = cluster.network.lock();
     assert!(network.queried_nodes.is_empty() && network.mempool.is_empty());
+}
+
+#[tokio::test]
+async fn isolation_ends_the_wait_of_an_accepted_submission() {
+    let cluster = start_gateways();
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    let isolate_node = async {
+        while cluster.network.lock().mempool.is_empty() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        cluster.nodes[0].gateway.report_reachability(true, Default::default());
+    };
+    let (result, ()) =
+        tokio::join!(cluster.submit_transaction(0, &transfer, "wait=credit"), isolate_node);
+    let problem = result.unwrap_err();
+    assert_eq!(
+        (problem.code, problem.disposition, problem.retryable),
+        (ErrorCode::NodeBehind, Disposition::Unknown, true)
+    );
+}
+
+#[tokio::test]
+async fn submission_leaves_its_first_replica_before_the_timeout_of_other_queries() {
+    let cluster = start_gateways();
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    cluster.network.lock().reply_delays = [(0, Duration::from_millis(1500))].into();
+    cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap();
+    cluster.network.lock().queried_nodes.clear();
+    cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap();
+    assert_ne!(cluster.network.lock().queried_nodes[0], 0);
+}
+
+#[tokio::test]
+async fn asks_a_replica_last_that_does_not_answer_probes() {
+    let cluster = start_gateways();
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    cluster.nodes[OBSERVER]
+        .gateway
+        .report_reachability(false, basalt_types::Bitmap::from_indexes(1, [0]));
+    cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap();
+    assert_ne!(cluster.network.lock().queried_nodes[0], 0);
 }
 
 #[tokio::test]

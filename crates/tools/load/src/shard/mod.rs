@@ -41,6 +41,8 @@ const MAX_CONCURRENT_SUBMISSIONS: usize = 64;
 const MAX_SUBMITTED_TRANSFERS: usize = 16_384;
 /// A request times out this long after it became slow.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
+/// The same for a submission, which does not wait for the replica's state.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_millis(350);
 /// Each failover doubles the timeout up to this factor, until a status request succeeds. A network
 /// in which every node is slow can then still be measured.
 const MAX_TIMEOUT_FACTOR: u32 = 8;
@@ -172,8 +174,8 @@ impl ShardTask {
         self.context.nodes.get_slow_threshold(self.node) + TIME_PER_TRANSFER * transfer_count as u32
     }
 
-    fn build_call(&self, expected_time: Duration) -> Call {
-        let timeout = expected_time + REQUEST_TIMEOUT * self.timeout_factor;
+    fn build_call(&self, expected_time: Duration, timeout: Duration) -> Call {
+        let timeout = expected_time + timeout * self.timeout_factor;
         Call { caller: Caller::Shard(self.shard), node: self.node, timeout }
     }
 
@@ -186,7 +188,7 @@ impl ShardTask {
         self.submitted_count += transfers.len();
         // A replica may verify the earlier submissions first.
         let slow_threshold = self.get_slow_threshold(self.submitted_count);
-        let call = self.build_call(slow_threshold);
+        let call = self.build_call(slow_threshold, SUBMISSION_TIMEOUT);
         let (client, min_height) = (self.context.client.clone(), self.min_height);
         let cancellation = self.cancellation.clone().notified_owned();
         self.submissions.spawn(async move {
@@ -274,7 +276,7 @@ impl ShardTask {
     fn start_head_poll(&mut self) {
         let (context, height) = (self.context.clone(), self.status_height.next());
         let max_lag = self.get_slow_threshold(0) + MAX_HEAD_LAG * self.timeout_factor;
-        let call = self.build_call(self.get_slow_threshold(0));
+        let call = self.build_call(self.get_slow_threshold(0), REQUEST_TIMEOUT);
         self.poll = Box::pin(async move {
             if context.nodes.is_suspended(call.node) {
                 sleep(SUSPENDED_POLL_DELAY).await;
@@ -298,7 +300,7 @@ impl ShardTask {
         let first_sequence = self.status_cursor.map_or(0, |(sequence, _)| sequence);
         let submitted = self.pending.iter_submitted(first_sequence).take(MAX_STATUS_IDS);
         let (sequences, ids): (Vec<_>, Vec<_>) = submitted.unzip();
-        let call = self.build_call(self.get_slow_threshold(ids.len()));
+        let call = self.build_call(self.get_slow_threshold(ids.len()), REQUEST_TIMEOUT);
         self.poll = Box::pin(async move {
             if ids.is_empty() {
                 let response = StatusResponse { height: min_height, statuses: Vec::new() };

@@ -20,8 +20,9 @@ const RESEND_DELAY: Duration = Duration::from_secs(3);
 const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Delays double from the third attempt up to this value, but never undercut `Retry-After`.
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
-/// Number of attempts after which a node's failure no longer causes an immediate retry.
-const MAX_IMMEDIATE_ATTEMPTS: u32 = 3;
+/// Number of immediate retries of a transfer after failures of nodes. It exceeds the replicas of a
+/// region, which fail together.
+const MAX_FAILOVERS: u32 = 6;
 
 /// Position of a transfer in its shard's schedule.
 pub type Sequence = u64;
@@ -31,6 +32,10 @@ struct Entry {
     /// Time of the next submission. `None` during a submission and after the debit.
     due_at: Option<Duration>,
     attempt_count: u32,
+    /// Number of those that were due at once, because a node had failed.
+    failover_count: u32,
+    /// Whether the latest attempt was accepted.
+    is_accepted: bool,
     /// Number of attempts that a node has, or may have, accepted.
     open_attempt_count: u32,
     refusal_count: u32,
@@ -39,7 +44,8 @@ struct Entry {
 
 impl Entry {
     fn compute_backoff(&self, delay: Duration) -> Duration {
-        let factor = 2u32.saturating_pow(self.attempt_count.saturating_sub(2));
+        let factor =
+            2u32.saturating_pow(self.attempt_count.saturating_sub(2 + self.failover_count));
         delay.saturating_mul(factor).min(MAX_BACKOFF).max(delay)
     }
 
@@ -88,6 +94,8 @@ impl PendingTransfers {
             transfer,
             due_at: Some(due_at),
             attempt_count: 0,
+            failover_count: 0,
+            is_accepted: false,
             open_attempt_count: 0,
             refusal_count: 0,
             debit: None,
@@ -113,7 +121,7 @@ impl PendingTransfers {
             if entry.attempt_count == 0 {
                 self.output.submit_delays.push(now - due_at);
             }
-            entry.due_at = None;
+            (entry.due_at, entry.is_accepted) = (None, false);
             entry.attempt_count += 1;
             entry.open_attempt_count += 1;
             (sequence, entry.transfer.clone())
@@ -166,7 +174,10 @@ impl PendingTransfers {
         let credit = status.credit_height.map(build_finality);
         match (status.state, debit, credit, status.decline_reason) {
             (Pending | Unknown, ..) => {}
-            (Accepted, ..) => self.schedule_retry(now, sequence, RESEND_DELAY, false),
+            (Accepted, ..) => {
+                entry.is_accepted = true;
+                self.schedule_retry(now, sequence, RESEND_DELAY, false);
+            }
             (Debited, Some(debit), ..) => {
                 entry.debit = Some(debit);
                 self.set_due_time(sequence, None);
@@ -200,14 +211,14 @@ impl PendingTransfers {
     }
 
     /// Makes the accepted transfers due that have not executed, because a failed node may not have
-    /// forwarded them. The limit on attempts bounds the load that repeated failovers add.
+    /// forwarded them. It has forwarded those that it held for the whole `RESEND_DELAY`.
     pub fn handle_failover(&mut self, now: Duration) {
         for sequence in self.find_sequences(|entry| {
-            (1..MAX_IMMEDIATE_ATTEMPTS).contains(&entry.attempt_count)
-                && entry.open_attempt_count == entry.attempt_count
-                && entry.due_at.is_some()
+            entry.is_accepted
+                && entry.failover_count < MAX_FAILOVERS
+                && entry.open_attempt_count <= 1 + entry.failover_count
         }) {
-            self.set_due_time(sequence, Some(now));
+            self.schedule_retry(now, sequence, RESEND_DELAY, true);
         }
     }
 
@@ -230,8 +241,10 @@ impl PendingTransfers {
         delay: Duration,
         changes_node: bool,
     ) {
-        if let Some(entry) = self.entries.get(&sequence).filter(|entry| entry.debit.is_none()) {
-            let is_immediate = changes_node && entry.attempt_count <= MAX_IMMEDIATE_ATTEMPTS;
+        if let Some(entry) = self.entries.get_mut(&sequence).filter(|entry| entry.debit.is_none()) {
+            let is_immediate = changes_node && entry.failover_count < MAX_FAILOVERS;
+            entry.failover_count += u32::from(is_immediate);
+            entry.is_accepted &= !is_immediate;
             let due_at = if is_immediate { now } else { now + entry.compute_backoff(delay) };
             self.set_due_time(sequence, Some(due_at));
         }

@@ -103,13 +103,29 @@ fn keeps_polling_a_refused_transfer_whose_earlier_attempt_timed_out() {
 }
 
 #[test]
-fn resends_an_accepted_transfer_at_no_more_than_two_failovers() {
+fn resends_an_accepted_transfer_at_no_more_than_six_failovers() {
     let (mut pending, _) = submit_transfer();
-    for expected_count in [1, 1, 0] {
+    for expected_count in [1, 1, 1, 1, 1, 1, 0] {
         pending.handle_status(SECOND, 0, TransactionState::Accepted.into());
         pending.handle_failover(SECOND);
         assert_eq!(pending.take_batch(SECOND, 1).0.len(), expected_count);
     }
+}
+
+#[test]
+fn passes_the_replicas_of_a_cut_off_region_without_a_delay() {
+    let (mut pending, _) = submit_transfer();
+    for has_noticed_cut in [false, true, false, true] {
+        if has_noticed_cut {
+            pending.handle_refusal(SECOND, 0, &Problem::new(ErrorCode::NodeBehind, ""));
+        } else {
+            pending.handle_status(SECOND, 0, TransactionState::Accepted.into());
+        }
+        pending.handle_failover(SECOND);
+        assert_eq!(pending.take_batch(SECOND, 1).0, [0]);
+    }
+    pending.handle_status(SECOND, 0, TransactionState::Accepted.into());
+    assert_eq!(pending.get_next_due_time(), Some(4 * SECOND));
 }
 
 #[test]
