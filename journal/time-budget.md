@@ -52,3 +52,8 @@ At 50,000/s, in ms after the chunks close. The shares are of all cores, from the
 - **A lost region is a problem of capacity.** No chunk was timely, because committees double on three quarters of the machines. A chunk of 800 kB took 1.1 s to its certificate.
 
 So the work goes to spreading bytes and signature checks over the block, to fewer members and cheaper bytes, and only then to hedges.
+
+## Questions for runs on a quarter of the network
+
+Neither the simulator nor one machine has tunnels of one thread, or machines whose CPU time is stolen. On one set of 25 machines, at the full network's load for each,
+what do the pacer, the planner, spare parts and prefetch each change in the steps above?
