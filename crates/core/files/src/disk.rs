@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -70,10 +70,32 @@ pub struct AtomicFile<'a> {
 }
 
 impl<'a> AtomicFile<'a> {
-    /// Starts an empty replacement for `path`. Fails if that is a key file or a journal.
+    /// Starts an empty replacement for `path`, with its group and mode. Fails if that is a key file or a journal.
     pub fn create(path: &'a Path) -> Result<Self, FileError> {
         refuse_protected_file(path)?;
-        Ok(Self { path, file: create_temporary_file(path, 0o666).with_path(path)? })
+        let file = Self { path, file: create_temporary_file(path, 0o666).with_path(path)? };
+        file.copy_access(path)?;
+        Ok(file)
+    }
+
+    /// Copies the group and the mode of `source`, if that exists. If this process may not set the
+    /// group, no group gets access.
+    pub(crate) fn copy_access(&self, source: &Path) -> Result<(), FileError> {
+        let Ok(metadata) = fs::metadata(source) else { return Ok(()) };
+        let has_group = fchown(&self.file, None, Some(metadata.gid())).is_ok();
+        self.set_mode(metadata.mode() & if has_group { 0o666 } else { 0o606 })
+    }
+
+    pub(crate) fn set_mode(&self, mode: u32) -> Result<(), FileError> {
+        self.file.as_file().set_permissions(Permissions::from_mode(mode)).with_path(self.path)
+    }
+
+    /// Writes the indented JSON of `value`, and commits the file.
+    pub(crate) fn commit_json(mut self, value: &impl Serialize) -> Result<(), FileError> {
+        let mut bytes = serde_json::to_vec_pretty(value).with_path(self.path)?;
+        bytes.push(b'\n');
+        self.write_all(&bytes).with_path(self.path)?;
+        self.commit()
     }
 
     /// Syncs the content, and replaces the file.
@@ -97,9 +119,7 @@ impl Write for AtomicFile<'_> {
 
 /// Atomically replaces `path` with the indented JSON of `value`.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    let mut bytes = serde_json::to_vec_pretty(value).with_path(path)?;
-    bytes.push(b'\n');
-    write_atomically(path, &bytes)
+    AtomicFile::create(path)?.commit_json(value)
 }
 
 /// Reads a JSON file, with or without a byte order mark.
@@ -192,6 +212,16 @@ pub(crate) fn sync_parent(path: &Path) -> Result<(), FileError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keeps_the_mode_of_a_replaced_file() {
+        let file = NamedTempFile::new().unwrap();
+        for mode in [0o600, 0o640, 0o664] {
+            fs::set_permissions(&file, Permissions::from_mode(mode)).unwrap();
+            write_atomically(file.path(), b"content").unwrap();
+            assert_eq!(fs::metadata(&file).unwrap().mode() & 0o777, mode);
+        }
+    }
 
     #[test]
     fn replaces_file_and_leaves_no_temporary_file() {

@@ -3,8 +3,7 @@
 //! a replaced branch have signed another.
 
 use std::collections::BTreeMap;
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use basalt_types::encoding::{decode, encode};
@@ -13,7 +12,7 @@ use borsh::BorshDeserialize;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::lock_parent;
-use crate::{FileError, FileErrorKind, WithPath, read_genesis, write_json};
+use crate::{AtomicFile, FileError, FileErrorKind, WithPath, read_genesis};
 
 /// The version of a file without restarts, which release 0.4.0 reads too.
 const FIRST_VERSION: u16 = 1;
@@ -74,16 +73,14 @@ impl TrustFile {
 
     fn write(&self, genesis_path: &Path) -> Result<(), FileError> {
         let path = get_epochs_path(genesis_path);
-        write_json(&path, self)?;
+        let file = AtomicFile::create(&path)?;
         // Other users who read the genesis fail without this file. Its proofs are public.
-        let is_empty =
-            self.proofs.is_empty() && self.block_hashes.is_empty() && self.restarts.is_empty();
-        let permissions = match fs::metadata(genesis_path) {
-            _ if !is_empty => Permissions::from_mode(0o644),
-            Ok(metadata) => metadata.permissions(),
-            Err(_) => return Ok(()),
-        };
-        fs::set_permissions(&path, permissions).with_path(&path)
+        if self.proofs.is_empty() && self.block_hashes.is_empty() && self.restarts.is_empty() {
+            file.copy_access(genesis_path)?;
+        } else {
+            file.set_mode(0o644)?;
+        }
+        file.commit_json(self)
     }
 
     fn decode_restarts(&self) -> Result<RestartList, FileErrorKind> {

@@ -8,7 +8,7 @@ use std::{
     fmt,
     fs::File,
     io::{self, ErrorKind, Read},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::MetadataExt,
     path::Path,
 };
 
@@ -16,6 +16,7 @@ use basalt_types::{
     BlsSecretKey, MIN_REDACTED_DIGITS, ProvenKey, PublicKey, REDACTED_KEY, SECRET_KEY_PREFIX,
     SecretKey, Signature, has_secret_key_prefix, redact_secret_keys,
 };
+use rustix::process::{getegid, geteuid, getgroups};
 
 use crate::{
     FileError, FileErrorKind, WithPath,
@@ -166,7 +167,8 @@ impl KeySeed {
         BlsSecretKey::from_seed(&self.0)
     }
 
-    /// Reads a key file to sign with it. Fails if its mode gives the group or other users any access.
+    /// Reads a key file to sign with it. Fails if its mode gives other users any access, or a group
+    /// that [`is_trusted_group`] refuses.
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
         Self::read_seed(path, true)
     }
@@ -174,8 +176,7 @@ impl KeySeed {
     /// Like [`Self::read_file`], for a key that is about to get control of an account. Fails if the
     /// file may hold a public key, because anyone would then know the secret, or a node's key.
     pub fn read_unambiguous_file(path: &Path) -> Result<Self, FileError> {
-        // A node's key files have the same format, so only their names identify them.
-        if NODE_KEY_NAMES.iter().any(|name| path.ends_with(name)) {
+        if is_node_key(path) {
             return Err(FileErrorKind::NodeKey).with_path(path);
         }
         Self::read_seed(path, false)
@@ -197,8 +198,10 @@ impl KeySeed {
 
     fn read_seed(path: &Path, accepts_ambiguous: bool) -> Result<Self, FileError> {
         let (seed, is_ambiguous) = Self::read_file_of_any_mode(path)?;
-        let mode = path.metadata().with_path(path)?.permissions().mode() & 0o777;
-        let is_exposed = mode & 0o077 != 0;
+        let metadata = path.metadata().with_path(path)?;
+        let mode = metadata.mode() & 0o777;
+        let is_exposed = mode & 0o007 != 0
+            || (mode & 0o070 != 0 && !is_trusted_group(path, metadata.uid(), metadata.gid()));
         if is_ambiguous && (is_exposed || !accepts_ambiguous) {
             return Err(FileErrorKind::KeyAmbiguous).with_path(path);
         }
@@ -221,6 +224,19 @@ impl KeySeed {
     }
 }
 
+/// A node's key files have the format of an account's, so only their names identify them.
+fn is_node_key(path: &Path) -> bool {
+    NODE_KEY_NAMES.iter().any(|name| path.ends_with(name))
+}
+
+/// Returns whether the group of a key file may have access to it. Kubernetes gives a process its
+/// secrets and volumes through one of its groups. A user's own account key has no such reason.
+fn is_trusted_group(path: &Path, owner_id: u32, group_id: u32) -> bool {
+    let mut groups = getgroups().unwrap_or_default().into_iter().chain([getegid()]);
+    groups.any(|group| group.as_raw() == group_id)
+        && (is_node_key(path) || owner_id != geteuid().as_raw())
+}
+
 impl fmt::Debug for KeySeed {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("KeySeed(<redacted>)")
@@ -230,6 +246,7 @@ impl fmt::Debug for KeySeed {
 #[cfg(test)]
 mod tests {
     use std::fs::{self, Permissions};
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 
@@ -308,6 +325,27 @@ mod tests {
             }
         }
         assert!((1..32).contains(&ambiguous_count), "ambiguous_count={ambiguous_count}");
+    }
+
+    #[test]
+    fn reads_a_node_key_that_only_the_group_of_the_process_can_access() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, seed) = (directory.path().join(NODE_KEY_NAMES[0]), KeySeed::generate());
+        seed.create_file(&path).unwrap();
+        for (mode, is_accepted) in [(0o440, true), (0o660, true), (0o444, false), (0o662, false)] {
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            assert_eq!(KeySeed::read_file(&path).is_ok(), is_accepted, "mode={mode:o}");
+        }
+    }
+
+    #[test]
+    fn trusts_the_group_of_an_account_key_only_if_another_user_owns_it() {
+        let (user_id, group_id) = (geteuid().as_raw(), getegid().as_raw());
+        let (account_key, foreign_id) = (Path::new("account.key"), 4_000_000);
+        assert!(is_trusted_group(account_key, foreign_id, group_id));
+        assert!(!is_trusted_group(account_key, user_id, group_id));
+        assert!(!is_trusted_group(account_key, foreign_id, foreign_id));
+        assert!(!is_trusted_group(Path::new(NODE_KEY_NAMES[0]), user_id, foreign_id));
     }
 
     #[test]

@@ -81,6 +81,12 @@ pub struct Exporter {
     min_base_height: Height,
 }
 
+/// The root of a new volume has only `lost+found`, which does not count.
+fn has_entries(directory: &Path) -> bool {
+    let mut entries = directory.read_dir().into_iter().flatten();
+    entries.any(|entry| !entry.is_ok_and(|entry| entry.file_name() == "lost+found"))
+}
+
 impl Exporter {
     /// Creates or extends the backup in `directory`, through `height` or else the current head.
     pub async fn export(
@@ -361,9 +367,7 @@ impl BaseWriter {
                 return Err(AuditError::from_shard_mismatch(&existing, &shards));
             }
             shards = existing;
-        } else if !store_directory.exists()
-            && directory.read_dir().is_ok_and(|mut entries| entries.next().is_some())
-        {
+        } else if !store_directory.exists() && has_entries(directory) {
             return Err(AuditError::OccupiedDirectory { path: directory.into() });
         }
         let defaults = StoreOptions::default();

@@ -165,6 +165,7 @@ async fn refuses_an_occupied_directory_an_unknown_shard_and_a_lower_height() {
     std::fs::write(&path, "unrelated").unwrap();
     assert!(matches!(setup.export_backup(None).await, Err(AuditError::OccupiedDirectory { .. })));
     std::fs::remove_file(path).unwrap();
+    std::fs::create_dir(setup.directory.path().join("lost+found")).unwrap();
     setup.export_backup(None).await.unwrap();
     assert!(matches!(
         setup.export_backup(Some(11)).await,
