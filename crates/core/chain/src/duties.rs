@@ -22,6 +22,9 @@ use crate::{Committee, QuorumTable, Topology};
 /// Number of regions, largest first, that get a vote collector.
 const MAX_COLLECTOR_REGIONS: usize = 4;
 const MIN_COLLECTOR_COUNT: usize = 3;
+/// From this many present validators on, a region has two collectors, so that one slow machine does
+/// not delay all the others.
+const MIN_TWO_COLLECTOR_REGION_SIZE: usize = 32;
 /// Bounds the search for a validator that differs from earlier draws.
 const MAX_REDRAW_COUNT: usize = 16;
 /// Rounds are grouped by this number, and a group avoids repeating a proposer.
@@ -183,8 +186,8 @@ impl Duties {
     }
 
     /// Returns the validators that aggregate the votes of `round`: the proposer, one validator in
-    /// each other large region, and an additional one for each of those that is absent. Voters act
-    /// on the first certificate that reaches them.
+    /// each other large region, and an additional one for each of those that is absent or alone in a
+    /// region of many validators. Voters act on the first certificate that reaches them.
     pub fn get_collectors(&self, round: Round) -> Vec<ValidatorId> {
         let proposer = self.get_proposer(round);
         let mut collectors = vec![proposer];
@@ -201,13 +204,22 @@ impl Duties {
             }
         }
         for index in 0..collectors.len() {
-            let region = &self.present_by_region[self.topology.get_region_index(collectors[index])];
-            if !self.is_present(collectors[index]) && region.total_stake() > 0 {
-                let backup = region.select_validator(fraction);
-                if !collectors.contains(&backup) {
-                    collectors.push(backup);
-                }
-            }
+            let get_region_index = |id: &ValidatorId| self.topology.get_region_index(*id);
+            let region_index = get_region_index(&collectors[index]);
+            let region = &self.present_by_region[region_index];
+            let peer_count =
+                collectors.iter().filter(|id| get_region_index(id) == region_index).count();
+            let backup_fraction = if !self.is_present(collectors[index]) {
+                fraction
+            } else if peer_count == 1 && region.validators().len() >= MIN_TWO_COLLECTOR_REGION_SIZE
+            {
+                fraction.wrapping_add(u64::MAX / 2)
+            } else {
+                continue;
+            };
+            let backup =
+                (region.total_stake() > 0).then(|| region.select_validator(backup_fraction));
+            collectors.extend(backup.filter(|backup| !collectors.contains(backup)));
         }
         collectors
     }

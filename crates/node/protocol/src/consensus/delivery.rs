@@ -184,7 +184,16 @@ impl Consensus {
                     || is_in_region_of(id, &[own_id])
                     || !is_in_region_of(id, collectors)
             });
-        recipients.sort_by_key(|&id| (!collectors.contains(&id), !is_in_region_of(id, &[own_id])));
+        // The two collectors of a region start with different halves of it.
+        let earlier = &collectors[..collectors.iter().position(|&id| id == own_id).unwrap_or(0)];
+        let later = &collectors[earlier.len() + 1..];
+        let is_postponed = |id: ValidatorId| match id.0 % 2 {
+            0 => is_in_region_of(own_id, earlier),
+            _ => is_in_region_of(own_id, later) && !is_in_region_of(own_id, earlier),
+        };
+        recipients.sort_by_key(|&id| {
+            (!collectors.contains(&id), !is_in_region_of(id, &[own_id]), is_postponed(id))
+        });
         let (covered, mut remaining): (Vec<_>, Vec<_>) = others
             .into_iter()
             .partition(|&id| own_id == proposer || is_in_region_of(id, &[proposer]));

@@ -293,8 +293,9 @@ impl Consensus {
     /// Fetches and verifies the blocks that the node needs in order to precommit or to finalize.
     pub fn poll_candidates(&mut self, context: &mut Context) {
         self.adopt_epoch_end(context);
-        let is_late_round = self.round() > Round(0);
-        self.standby.take_if(|standby| is_late_round || standby.poll_timeout(&mut context.timers));
+        let is_needed =
+            self.round() > Round(0) || context.peers.reachability.sum_silent_region_stake() > 0;
+        self.standby.take_if(|standby| is_needed || standby.poll_timeout(&mut context.timers));
         if self.standby.is_none() {
             self.candidates.start_verification(context);
         }

@@ -7,11 +7,16 @@
 //!
 //! | A voter skips a proposer that | Unless |
 //! |---|---|
+//! | Is in a [silent region](basalt_kernel::Reachability) | No other proposer answers |
 //! | Has not answered for 1 s longer than the fastest other takes to answer | No other proposer answers |
 //! | Answers that it does not vote yet, or that its head is over two blocks behind | The voter is slow itself |
 //! | Answers 240 ms later than the fastest other, or that it is slow: it stalls, its writes take over 300 ms, or it fetched three blocks at once in the last 4 s and may still be reconnecting | The voter is slow itself, or the seed bias level has reached 40, because each skip costs a reveal |
 //!
 //! Skipping takes a quorum, so a minority cannot cause it.
+//!
+//! A proposer may fail after those pings. Three of its collectors therefore ping it until its proposal
+//! arrives. One that suspects it alerts all voters, which ping it and its successors again. An alert
+//! causes only pings, so a false one skips nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +24,7 @@ use std::time::Duration;
 use basalt_chain::Duties;
 use basalt_types::{Height, Round, ValidatorId};
 
+use crate::HeightMessage;
 use crate::context::{Context, height_context::HeightContext};
 
 /// Number of consecutive rounds whose proposers may be monitored.
@@ -42,6 +48,14 @@ const UNREACHABLE_MARGIN_MS: u32 = 1000;
 /// The level after eight missing reveals in a row. A fifth of stake rarely causes it.
 const MAX_SPARE_BIAS_LEVEL: u16 = 40;
 
+/// Number of collectors that watch their proposer, and the time between their pings.
+const WATCHER_COUNT: usize = 3;
+const WATCH_INTERVAL_MS: u32 = 100;
+/// A watcher suspects a proposer that answers this much later than the fastest other.
+const SUSPICION_MARGIN_MS: u32 = 100;
+/// Number of consecutive proposers that a voter pings after an alert.
+const ALERT_PING_COUNT: usize = 4;
+
 /// Returns whether a running proposer may be skipped. Each missing seed reveal enlarges the
 /// committees, which in an overloaded network would make further proposers slow.
 pub(crate) fn can_spare_reveal(chain: &HeightContext) -> bool {
@@ -52,6 +66,10 @@ fn list_proposers(duties: &Duties, first_round: Round) -> Vec<ValidatorId> {
     (0..MONITORED_ROUND_COUNT)
         .map(|offset| duties.get_proposer(Round(first_round.0 + offset)))
         .collect()
+}
+
+fn is_watcher(duties: &Duties, round: Round, validator: ValidatorId) -> bool {
+    duties.get_collectors(round).iter().skip(1).take(WATCHER_COUNT).any(|&id| id == validator)
 }
 
 #[derive(Default)]
@@ -65,6 +83,11 @@ pub(crate) struct ProposerMonitor {
     /// When their pings start.
     following_ping_time: Duration,
     monitored: MonitoredPeers,
+    /// The rounds among those of `proposers` that this node watches, until it suspects their proposers.
+    watched_rounds: BTreeSet<Round>,
+    next_watch_time: Duration,
+    /// The rounds of this height about which this node has sent or handled an alert.
+    alerted_rounds: BTreeSet<Round>,
 }
 
 impl ProposerMonitor {
@@ -76,11 +99,12 @@ impl ProposerMonitor {
         context: &mut Context,
         round: Round,
         timeout_count: u32,
+        has_proposal: bool,
         is_slow: bool,
     ) -> Round {
         self.monitored.ignores_declines = is_slow;
         self.update_position(context, round, timeout_count);
-        let min_latency = self.monitored.find_min_latency(context);
+        let min_latency = self.monitored.find_min_latency(context, None);
         let margin_ms = if !is_slow && can_spare_reveal(&context.chain) {
             SLOW_MARGIN_MS
         } else {
@@ -94,7 +118,66 @@ impl ProposerMonitor {
         let is_available =
             |&id: &ValidatorId| self.monitored.is_available(context, id, max_latency);
         let offset = self.proposers.iter().position(is_available).filter(|_| min_latency.is_some());
-        Round(round.0 + offset.unwrap_or(0) as u32)
+        let expected_round = Round(round.0 + offset.unwrap_or(0) as u32);
+        if !has_proposal && timeout_count == 0 {
+            self.watch_proposers(context, expected_round);
+        }
+        expected_round
+    }
+
+    /// Returns the last round whose proposer should get acknowledgements and certificates now, so that it
+    /// need not wait for them if the proposers from `expected_round` on fail.
+    pub fn find_last_likely_round(&self, duties: &Duties, expected_round: Round) -> Round {
+        let successors = &self.proposers[(expected_round.0 - self.position.1.0) as usize..];
+        let absent_count = successors.iter().take_while(|&&id| !duties.is_present(id)).count();
+        let alerted = self.alerted_rounds.last().map(|round| round.0 + ALERT_PING_COUNT as u32 - 1);
+        Round((expected_round.0 + absent_count as u32).max(alerted.unwrap_or(0)))
+    }
+
+    /// Pings the watched proposers through `expected_round`, and alerts the voters about a suspect.
+    fn watch_proposers(&mut self, context: &mut Context, expected_round: Round) {
+        for round in Vec::from_iter(self.watched_rounds.range(..=expected_round).copied()) {
+            let proposer = self.proposers[(round.0 - self.position.1.0) as usize];
+            let min_latency = self.monitored.find_min_latency(context, Some(proposer));
+            let max_latency =
+                min_latency.unwrap_or_default() + context.timers.scale_ms(SUSPICION_MARGIN_MS);
+            if !self.monitored.is_available(context, proposer, max_latency) {
+                self.watched_rounds.remove(&round);
+                // The voters know of a lasting fault from their own pings.
+                if context.chain.head.duties().is_present(proposer) {
+                    let voters = context.chain.head.validators().iter_validators();
+                    context.send_at_height(voters, HeightMessage::ProposalRequest { round });
+                }
+                continue;
+            }
+            if !context.peers.pings.has_pending_ping(proposer)
+                && context.timers.poll_deadline(self.next_watch_time).is_ready()
+            {
+                self.next_watch_time = context.timers.compute_deadline(WATCH_INTERVAL_MS);
+                self.monitored.ping_peer(context, proposer);
+            }
+            if let Some(sent_at) = context.peers.pings.get_unanswered_since(proposer) {
+                let distance = self.monitored.get_distance(context, proposer);
+                context.timers.arm_timer(sent_at + distance + max_latency);
+            }
+        }
+    }
+
+    /// Handles the word of `from` that the proposer of `round` seems to have failed.
+    pub fn handle_alert(&mut self, context: &mut Context, from: ValidatorId, round: Round) {
+        let (height, first_round, _) = self.position;
+        if height == context.chain.height()
+            && let Some(offset) = round.0.checked_sub(first_round.0)
+            && let Some(proposers @ [_, ..]) = self.proposers.get(offset as usize..)
+            && is_watcher(context.chain.head.duties(), round, from)
+            && self.alerted_rounds.insert(round)
+        {
+            for &proposer in proposers.iter().take(ALERT_PING_COUNT) {
+                if !context.peers.pings.has_pending_ping(proposer) {
+                    self.monitored.ping_peer(context, proposer);
+                }
+            }
+        }
     }
 
     fn update_position(&mut self, context: &mut Context, round: Round, timeout_count: u32) {
@@ -104,6 +187,12 @@ impl ProposerMonitor {
             return;
         }
         self.proposers = list_proposers(head.duties(), round);
+        let rounds = (round.0..round.0 + MONITORED_ROUND_COUNT).map(Round);
+        self.alerted_rounds.retain(|_| previous.0 == height);
+        self.watched_rounds = BTreeSet::from_iter(rounds.filter(|round| {
+            !self.alerted_rounds.contains(round)
+                && is_watcher(head.duties(), *round, context.chain.identity().id)
+        }));
         if previous.0 != height {
             self.following_proposers = list_proposers(head.following_duties(), Round(0));
             let delay_ms = PING_SPREAD_MS * u32::from(context.chain.identity().id.0)
@@ -152,7 +241,14 @@ impl MonitoredPeers {
     }
 
     fn ping_once(&mut self, context: &mut Context, peer: ValidatorId) {
-        if peer != context.chain.identity().id && self.pinged.insert(peer) {
+        if !self.pinged.contains(&peer) {
+            self.ping_peer(context, peer);
+        }
+    }
+
+    fn ping_peer(&mut self, context: &mut Context, peer: ValidatorId) {
+        if peer != context.chain.identity().id {
+            self.pinged.insert(peer);
             self.start_times.entry(peer).or_insert(context.timers.now());
             context.send_ping(peer);
         }
@@ -208,9 +304,14 @@ impl MonitoredPeers {
         (pings.get_latency(peer, now).min(now - start_time).saturating_sub(distance), can_propose)
     }
 
-    /// Returns the latency of the fastest peer that has replied that it can propose.
-    fn find_min_latency(&self, context: &Context) -> Option<Duration> {
-        let measurements = self.start_times.keys().map(|&peer| self.measure_peer(context, peer));
+    /// Returns the latency of the fastest peer that has replied that it can propose, except `excluded`.
+    fn find_min_latency(
+        &self,
+        context: &Context,
+        excluded: Option<ValidatorId>,
+    ) -> Option<Duration> {
+        let peers = self.start_times.keys().filter(|&&peer| Some(peer) != excluded);
+        let measurements = peers.map(|&peer| self.measure_peer(context, peer));
         measurements.filter_map(|(latency, can_propose)| can_propose?.then_some(latency)).min()
     }
 
@@ -220,6 +321,9 @@ impl MonitoredPeers {
         let latency = replaced_latency.map_or(latency, |replaced| {
             latency.min(replaced.saturating_sub(self.get_distance(context, peer)))
         });
-        latency < max_latency && can_propose != Some(false)
+        let region_index = context.chain.head.topology().get_region_index(peer);
+        latency < max_latency
+            && can_propose != Some(false)
+            && !context.peers.reachability.is_region_silent(region_index)
     }
 }

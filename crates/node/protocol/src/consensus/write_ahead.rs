@@ -203,10 +203,14 @@ impl WriteAhead {
             && timers.poll_delay(self.written_at, MAX_WRITE_TIME_AGE_MS).is_ready()
     }
 
+    /// Returns how long the running write has taken so far.
+    pub fn get_running_time(&self, timers: &Timers) -> Duration {
+        self.running.as_ref().map_or(Duration::ZERO, |batch| timers.now() - batch.started_at)
+    }
+
     /// Returns whether the running write has taken so long that the disk counts as failed.
     pub fn has_hung_write(&self, timers: &Timers) -> bool {
-        let timeout = timers.scale_ms(HUNG_WRITE_MS).max(MIN_HUNG_WRITE_TIME);
-        self.running.as_ref().is_some_and(|batch| timers.has_passed(batch.started_at + timeout))
+        self.get_running_time(timers) >= timers.scale_ms(HUNG_WRITE_MS).max(MIN_HUNG_WRITE_TIME)
     }
 
     /// Returns whether a record of `height` with `voter` is on disk.

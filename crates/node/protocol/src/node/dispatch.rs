@@ -294,6 +294,9 @@ impl Node {
                 current.consensus.handle_proposal(context, from, (proposal, signature), relay_role);
             }
             HeightMessage::ProposalRequest { round } => {
+                if !current.consensus.has_proposal() {
+                    self.proposer_monitor.handle_alert(context, from, round);
+                }
                 current.consensus.handle_proposal_request(context, from, round)
             }
             HeightMessage::Vote(signed) => current.consensus.handle_vote(context, from, signed),

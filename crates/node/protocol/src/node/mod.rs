@@ -75,7 +75,7 @@ pub struct Node {
     stall_detector: StallDetector,
     isolation_detector: IsolationDetector,
     schedule: HeightSchedule,
-    proposer_monitor: ProposerMonitor,
+    pub(crate) proposer_monitor: ProposerMonitor,
     pub(crate) write_ahead: WriteAhead,
     pub(crate) chunks: ChunkPipelines,
     pub(crate) recovery: Recovery,
@@ -298,7 +298,8 @@ impl Node {
     fn is_slow(&self) -> bool {
         let timers = &self.context.timers;
         self.stall_detector.is_stalling(timers)
-            || self.write_ahead.get_write_time() > timers.scale_ms(MAX_PROPOSER_WRITE_MS)
+            || self.write_ahead.get_write_time().max(self.write_ahead.get_running_time(timers))
+                > timers.scale_ms(MAX_PROPOSER_WRITE_MS)
     }
 
     /// Makes `finalized` the head, unless the head is already there, and starts the next height.
@@ -399,18 +400,22 @@ impl Node {
             self.recovery.may_vote() && context.chain.height() >= self.write_ahead.record().height;
         context.poll_pings();
         context.poll_reachability();
-        let expected_round = if is_voting {
-            self.proposer_monitor.poll(
+        let [expected_round, last_likely_round] = if is_voting {
+            let (consensus, monitor) = (&current.consensus, &mut self.proposer_monitor);
+            let expected_round = monitor.poll(
                 context,
                 round,
-                current.consensus.count_timeout_votes(),
+                consensus.count_timeout_votes(),
+                consensus.has_proposal(),
                 is_slow,
-            )
+            );
+            let duties = context.chain.head.duties();
+            [expected_round, monitor.find_last_likely_round(duties, expected_round)]
         } else {
-            round
+            [round; 2]
         };
         // Other voters may still wait for the current proposer, and the expected one may fail.
-        let likely_rounds = round.0..=expected_round.next().0;
+        let likely_rounds = round.0..=expected_round.next().max(last_likely_round).0;
         let proposal = ProposalState {
             likely_rounds: likely_rounds.clone(),
             is_received: current.consensus.has_proposal(),
@@ -441,7 +446,8 @@ impl Node {
             &self.replicas,
         );
         self.announce_readiness(&likely_rounds);
-        self.acknowledge_head(round.0..=expected_round.0 + u32::from(is_overdue));
+        let last_round = last_likely_round.0.max(expected_round.0 + u32::from(is_overdue));
+        self.acknowledge_head(round.0..=last_round);
     }
 
     /// Sends the acknowledgement to the proposers of `rounds`, and again with each timeout vote and

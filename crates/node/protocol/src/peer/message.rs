@@ -104,7 +104,8 @@ pub enum HeightMessage {
     CandidateRequest { block_hash: Hash },
     /// Answers a `CandidateRequest`.
     Candidate(Arc<Block>),
-    /// Voter to block proposer, if no relay has delivered its proposal.
+    /// Voter to block proposer, if no relay has delivered its proposal. Also collector to all
+    /// voters, as an alert that the proposer seems to have failed.
     ProposalRequest { round: Round },
 }
 

@@ -369,6 +369,7 @@ impl Simulation {
         if let Event::StepReached { step, elapsed, .. } = event {
             let total = self.machines[node.as_index()].step_times.entry(step.into()).or_default();
             *total = (total.0 + elapsed, total.1 + 1);
+            tracing::debug!("{:.3?} node {node}: {step:?} after {elapsed:.0?}", self.now);
         } else {
             tracing::debug!("{:.3?} node {node}: {:.240}", self.now, format!("{event:?}"));
         }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message};
-use basalt_sim::{FaultKind, Outage, Scenario, Simulation};
+use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
 use basalt_types::{PeerId, Round};
 
 use crate::support::*;
@@ -149,5 +149,35 @@ fn three_stopped_proposers_in_a_row_are_skipped_together() -> TestResult {
     let record = &finalize_blocks(&mut simulation, 1)?[0];
     assert_eq!(record.finalized.commit.round, Round(3));
     assert!(record.finalized_at - start < SECOND, "{:?}", record.finalized_at - start);
+    Ok(())
+}
+
+/// Runs until the proposer of the next height's first round has answered the voters' pings, and
+/// injects `kind` into the first `faulty_count` proposers. Returns how long that height takes.
+fn measure_sudden_fault(kind: FaultKind, faulty_count: u32) -> Result<Duration, Violation> {
+    let mut simulation =
+        start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT))?;
+    finalize_blocks(&mut simulation, 8)?;
+    let duties = simulation.head().duties().clone();
+    let faulty = (0..faulty_count).map(|round| duties.get_proposer(Round(round)));
+    let proposer = PeerId::from(duties.get_proposer(Round(faulty_count)));
+    simulation.run_until(SECOND, |state| {
+        state.get_status(proposer).unwrap().height.next() == duties.height()
+    })?;
+    let start = simulation.get_height_start(proposer).unwrap();
+    simulation.run_for(start - SECOND / 4 - simulation.now())?;
+    simulation.inject_fault(kind, faulty, WHOLE_RUN);
+    let record = &finalize_blocks(&mut simulation, 1)?[0];
+    assert_eq!(record.finalized.commit.round, Round(faulty_count));
+    Ok(record.finalized_at - start)
+}
+
+#[test]
+fn proposers_that_stop_just_before_their_height_do_not_delay_the_next_one() -> TestResult {
+    for faulty_count in [1, 3] {
+        let latency = measure_sudden_fault(FaultKind::Pause, faulty_count)?;
+        println!("faulty_count {faulty_count}: {latency:?}");
+        assert!(latency < SECOND);
+    }
     Ok(())
 }
