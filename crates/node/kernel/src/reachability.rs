@@ -5,11 +5,12 @@
 //!
 //! | Subject | Probed | Verdict |
 //! |---|---|---|
-//! | Each other region | Every 200 ms, at the member that answered first last time. If that reply is 40 ms overdue, at five more, drawn by stake | *Silent* from when those are 150 ms overdue until any member replies |
+//! | Each other region | Every 400 ms, at the member that answered first last time. If that reply is 40 ms overdue, at five more, drawn by stake | *Unanswered* from when those are 150 ms overdue until any member replies. *Silent* once it has also sent nothing else for 100 ms |
 //! | One validator | When a caller asks, at most every 500 ms | *Silent* while its reply is 200 ms overdue. *Slow* if it then arrives, or says that the validator is not ready. A verdict expires 3 s after the last request |
 //!
 //! A reply is due after the smoothed round trip of its region, so a slow network makes nobody slow.
-//! These times grow with the block interval, but do not shrink with it.
+//! Each margin grows by the recent [queueing delay](Reachability::get_queueing_delay), so that overload
+//! does not look like a cut. These times grow with the block interval, but do not shrink with it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,10 +22,11 @@ use crate::Timers;
 
 /// Further regions are never silent.
 const MAX_WATCHED_REGIONS: usize = 8;
-const REGION_INTERVAL_MS: u32 = 200;
+const REGION_INTERVAL_MS: u32 = 400;
 const ESCALATION_MARGIN_MS: u32 = 40;
 const ESCALATION_PROBE_COUNT: usize = 5;
 const REGION_MARGIN_MS: u32 = 150;
+const QUIET_MS: u32 = 100;
 const PEER_INTERVAL_MS: u32 = 500;
 const PEER_MARGIN_MS: u32 = 200;
 /// Applies to verdicts about single validators, and to unanswered probes.
@@ -32,6 +34,9 @@ const EXPIRY_MS: u32 = 3000;
 /// Assumed for a region until its first reply.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(200);
 const MAX_ROUND_TRIP_STEP: Duration = Duration::from_millis(50);
+const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(1);
+/// The time for which the longest queueing delay is kept. It spans the bursts of three heights.
+const QUEUEING_WINDOW_MS: u32 = 3500;
 /// A node that is polled this long after a deadline may have unread replies.
 const MAX_POLL_DELAY: Duration = Duration::from_millis(20);
 
@@ -58,9 +63,14 @@ struct Region {
     responder: Option<ValidatorId>,
     /// When the first probe after the latest reply was sent.
     unanswered_since: Option<Duration>,
-    /// When the region becomes silent, once further members have been probed.
+    /// When that probe is overdue, and further members are probed.
+    escalation_time: Option<Duration>,
+    /// When those are overdue too.
     deadline: Option<Duration>,
+    is_unanswered: bool,
     is_silent: bool,
+    /// When a member last sent something that a stopped or cut-off one would not.
+    heard_at: Duration,
     /// Whether a member has been probed in this interval because it sent something to end the silence.
     has_probed_sender: bool,
 }
@@ -85,26 +95,35 @@ impl Region {
     }
 
     /// Returns the members to probe now. `is_due` marks the start of an interval.
-    fn poll(&mut self, timers: &mut Timers, rng: &mut impl Rng, is_due: bool) -> Vec<ValidatorId> {
-        self.is_silent |= poll_expiry(timers, &mut self.deadline);
-        if !is_due || !self.is_watched || self.deadline.is_some() {
+    fn poll(
+        &mut self,
+        timers: &mut Timers,
+        rng: &mut impl Rng,
+        is_due: bool,
+        queueing_delay: Duration,
+    ) -> Vec<ValidatorId> {
+        let due_at = timers.now() + self.get_round_trip() + queueing_delay;
+        self.is_unanswered |= poll_expiry(timers, &mut self.deadline);
+        let quiet_at = self.heard_at + scale_ms(timers, QUIET_MS);
+        self.is_silent |= self.is_unanswered && timers.poll_deadline(quiet_at).is_ready();
+        if poll_expiry(timers, &mut self.escalation_time) {
+            let deadline = due_at + scale_ms(timers, REGION_MARGIN_MS);
+            timers.arm_timer(*self.deadline.insert(deadline));
+            self.responder = None;
+            return self.draw_members(rng, ESCALATION_PROBE_COUNT);
+        }
+        if !is_due || !self.is_watched {
             return Vec::new();
         }
         self.has_probed_sender = false;
-        let age = timers.now() - *self.unanswered_since.get_or_insert(timers.now());
-        if self.is_silent {
-            self.draw_members(rng, 1)
-        } else if age >= self.get_round_trip() + scale_ms(timers, ESCALATION_MARGIN_MS) {
-            let deadline =
-                timers.now() + self.get_round_trip() + scale_ms(timers, REGION_MARGIN_MS);
-            timers.arm_timer(deadline);
-            (self.deadline, self.responder) = (Some(deadline), None);
-            self.draw_members(rng, ESCALATION_PROBE_COUNT)
-        } else if age.is_zero() {
-            self.responder.map_or_else(|| self.draw_members(rng, 1), |responder| vec![responder])
-        } else {
-            Vec::new()
+        if self.unanswered_since.is_none() {
+            self.unanswered_since = Some(timers.now());
+            let escalation_time = due_at + scale_ms(timers, ESCALATION_MARGIN_MS);
+            timers.arm_timer(*self.escalation_time.insert(escalation_time));
+        } else if !self.is_unanswered {
+            return Vec::new();
         }
+        self.responder.map_or_else(|| self.draw_members(rng, 1), |responder| vec![responder])
     }
 }
 
@@ -144,6 +163,8 @@ pub struct Reachability {
     /// The unanswered probes with their send times, oldest first.
     pending: VecDeque<(Probe, Duration)>,
     next_interval_start: Duration,
+    /// Recent queueing delays with their expiry times. Each is longer than the later ones.
+    queueing_delays: VecDeque<(Duration, Duration)>,
     epoch: Option<u32>,
     change_count: u64,
 }
@@ -198,10 +219,15 @@ impl Reachability {
         self.regions.get(region_index).is_some_and(|region| region.is_silent)
     }
 
-    /// Returns the stake of the silent regions.
-    pub fn sum_silent_region_stake(&self) -> u64 {
-        let silent = self.regions.iter().filter(|region| region.is_silent);
-        silent.flat_map(|region| &region.members).map(|member| member.1).sum()
+    /// Returns the stake of the regions that do not answer, even if their other messages arrive.
+    pub fn sum_unanswered_stake(&self) -> u64 {
+        let unanswered = self.regions.iter().filter(|region| region.is_unanswered);
+        unanswered.flat_map(|region| &region.members).map(|member| member.1).sum()
+    }
+
+    /// Returns the most by which a region's first reply has recently exceeded its round trip.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.queueing_delays.front().map_or(Duration::ZERO, |entry| entry.0)
     }
 
     /// Returns the ids for which [`Self::is_silent`] holds.
@@ -229,7 +255,8 @@ impl Reachability {
         rng: &mut impl Rng,
         peer: ValidatorId,
     ) -> Option<Probe> {
-        let round_trip = self.regions[self.find_region_index(peer)?].get_round_trip();
+        let round_trip = self.regions[self.find_region_index(peer)?].get_round_trip()
+            + self.get_queueing_delay();
         let (now, subject) = (timers.now(), self.subjects.entry(peer).or_default());
         subject.expires_at = now + scale_ms(timers, EXPIRY_MS);
         if subject.probed_at.is_some_and(|time| now < time + scale_ms(timers, PEER_INTERVAL_MS)) {
@@ -241,15 +268,20 @@ impl Reachability {
         Some(self.start_probe(timers, rng, peer))
     }
 
-    /// Returns a probe if a message from `peer` suggests that a silence has ended.
+    /// Returns a probe if a message from `peer` suggests that a silence has ended. `is_progress` is
+    /// false for a message that a validator keeps sending while it receives nothing.
     pub fn observe_message(
         &mut self,
         timers: &Timers,
         rng: &mut impl Rng,
         peer: ValidatorId,
+        is_progress: bool,
     ) -> Option<Probe> {
         let index = self.find_region_index(peer)?;
         let region = &mut self.regions[index];
+        if is_progress {
+            region.heard_at = timers.now();
+        }
         if region.is_silent {
             let has_probed = std::mem::replace(&mut region.has_probed_sender, true);
             return (!has_probed).then(|| self.start_probe(timers, rng, peer));
@@ -272,18 +304,25 @@ impl Reachability {
             return;
         };
         let Some(region_index) = self.find_region_index(probe.peer) else { return };
+        let queueing_delay = self.get_queueing_delay();
         let (region, round_trip) = (&mut self.regions[region_index], timers.now() - sent_at);
+        let delay = round_trip.saturating_sub(region.get_round_trip());
         if let Some(subject) = self.subjects.get_mut(&probe.peer) {
-            let is_late = round_trip > region.get_round_trip() + scale_ms(timers, PEER_MARGIN_MS);
+            let is_late = delay > queueing_delay + scale_ms(timers, PEER_MARGIN_MS);
             let verdict = if is_late || !is_ready { Verdict::Slow } else { Verdict::Timely };
             self.change_count += u64::from(subject.verdict != verdict);
             (subject.verdict, subject.deadline) = (verdict, None);
         }
         // The reply to an older probe says nothing about the time since then.
         if region.unanswered_since.take_if(|since| sent_at >= *since).is_some() {
-            region.deadline = None;
+            (region.escalation_time, region.deadline) = (None, None);
+            let delay = delay.min(MAX_QUEUEING_DELAY);
+            while self.queueing_delays.pop_back_if(|entry| entry.0 <= delay).is_some() {}
+            let expires_at = timers.now() + scale_ms(timers, QUEUEING_WINDOW_MS);
+            self.queueing_delays.push_back((delay, expires_at));
             region.responder.get_or_insert(probe.peer);
-            self.change_count += u64::from(std::mem::take(&mut region.is_silent));
+            self.change_count += u64::from(std::mem::take(&mut region.is_unanswered));
+            region.is_silent = false;
         }
         if region.responder == Some(probe.peer) || region.round_trip.is_none() {
             region.record_round_trip(round_trip);
@@ -294,6 +333,7 @@ impl Reachability {
     pub fn poll(&mut self, timers: &mut Timers, rng: &mut impl Rng) -> Vec<Probe> {
         let (now, expiry) = (timers.now(), scale_ms(timers, EXPIRY_MS));
         while self.pending.pop_front_if(|(_, sent_at)| now > *sent_at + expiry).is_some() {}
+        while self.queueing_delays.pop_front_if(|entry| now >= entry.1).is_some() {}
         self.subjects.retain(|_, subject| {
             let (previous, is_expired) = (subject.verdict, now >= subject.expires_at);
             if is_expired {
@@ -312,10 +352,10 @@ impl Reachability {
             self.next_interval_start = now + scale_ms(timers, REGION_INTERVAL_MS);
         }
         timers.arm_timer(self.next_interval_start);
-        let mut peers = Vec::new();
+        let (mut peers, queueing_delay) = (Vec::new(), self.get_queueing_delay());
         for region in &mut self.regions {
             let was_silent = region.is_silent;
-            peers.extend(region.poll(timers, rng, is_due));
+            peers.extend(region.poll(timers, rng, is_due, queueing_delay));
             self.change_count += u64::from(region.is_silent != was_silent);
         }
         peers.into_iter().map(|peer| self.start_probe(timers, rng, peer)).collect()

@@ -42,7 +42,7 @@ fn spreads_producers_relays_and_collectors_evenly() {
             .map(|&id| topology.get_region_index(id))
             .collect();
         regions.sort();
-        assert_eq!(regions, [0, 1, 2, 3]);
+        assert_eq!(regions, [0, 0, 1, 1, 2, 2, 3, 3]);
         chain.append_block(ValidatorId(0), BlockBody::default());
     }
 }

@@ -294,7 +294,7 @@ impl Consensus {
     pub fn poll_candidates(&mut self, context: &mut Context) {
         self.adopt_epoch_end(context);
         let is_needed =
-            self.round() > Round(0) || context.peers.reachability.sum_silent_region_stake() > 0;
+            self.round() > Round(0) || context.peers.reachability.sum_unanswered_stake() > 0;
         self.standby.take_if(|standby| is_needed || standby.poll_timeout(&mut context.timers));
         if self.standby.is_none() {
             self.candidates.start_verification(context);

@@ -68,6 +68,16 @@ fn list_proposers(duties: &Duties, first_round: Round) -> Vec<ValidatorId> {
         .collect()
 }
 
+/// Under overload, the fastest proposer may have been measured between two bursts.
+fn compute_max_latency(
+    context: &Context,
+    min_latency: Option<Duration>,
+    margin_ms: u32,
+) -> Duration {
+    let queueing_delay = context.peers.reachability.get_queueing_delay();
+    min_latency.unwrap_or_default().max(queueing_delay) + context.timers.scale_ms(margin_ms)
+}
+
 fn is_watcher(duties: &Duties, round: Round, validator: ValidatorId) -> bool {
     duties.get_collectors(round).iter().skip(1).take(WATCHER_COUNT).any(|&id| id == validator)
 }
@@ -110,7 +120,7 @@ impl ProposerMonitor {
         } else {
             UNREACHABLE_MARGIN_MS
         };
-        let max_latency = min_latency.unwrap_or_default() + context.timers.scale_ms(margin_ms);
+        let max_latency = compute_max_latency(context, min_latency, margin_ms);
         self.monitored.ping_proposers(context, &self.proposers, max_latency, false);
         if context.timers.poll_deadline(self.following_ping_time).is_ready() {
             self.monitored.ping_proposers(context, &self.following_proposers, max_latency, true);
@@ -139,8 +149,7 @@ impl ProposerMonitor {
         for round in Vec::from_iter(self.watched_rounds.range(..=expected_round).copied()) {
             let proposer = self.proposers[(round.0 - self.position.1.0) as usize];
             let min_latency = self.monitored.find_min_latency(context, Some(proposer));
-            let max_latency =
-                min_latency.unwrap_or_default() + context.timers.scale_ms(SUSPICION_MARGIN_MS);
+            let max_latency = compute_max_latency(context, min_latency, SUSPICION_MARGIN_MS);
             if !self.monitored.is_available(context, proposer, max_latency) {
                 self.watched_rounds.remove(&round);
                 // The voters know of a lasting fault from their own pings.

@@ -1,7 +1,7 @@
 //! Detects that a quorum may be finalizing blocks while what this validator sends is lost.
 //!
-//! Such a validator would accept transactions that it cannot forward. It is *isolated* while silent
-//! regions hold a quorum, which takes about half a second to show.
+//! Such a validator would accept transactions that it cannot forward. It is *isolated* while the
+//! regions that do not answer hold a quorum, which takes about half a second to show.
 //!
 //! A second rule needs no other region, but needs blocks to arrive. If a block has the
 //! acknowledgements of a quorum but not its own, the validator pings a few of those signers, and then
@@ -76,7 +76,7 @@ impl IsolationDetector {
     /// Only a node that `is_voting` acknowledges blocks.
     pub fn poll(&mut self, context: &mut Context, is_voting: bool) {
         let height = context.chain.head.height();
-        let silent_stake = context.peers.reachability.sum_silent_region_stake();
+        let silent_stake = context.peers.reachability.sum_unanswered_stake();
         self.is_quorum_silent =
             is_voting && silent_stake >= context.chain.head.validators().quorum_stake();
         if !is_voting {

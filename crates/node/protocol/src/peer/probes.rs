@@ -3,7 +3,7 @@
 use basalt_kernel::Probe;
 use basalt_types::{Height, ValidatorId};
 
-use crate::{Message, context::Context};
+use crate::{HeightMessage, Message, context::Context};
 
 /// A peer whose head is further behind is not ready for its duties.
 const MAX_READY_LAG_BLOCKS: u64 = 2;
@@ -39,7 +39,13 @@ impl Context {
             let (probe, is_ready) = (Probe { peer: from, nonce }, self.is_ready(ready_height));
             self.peers.reachability.record_reply(&self.timers, probe, is_ready);
         } else {
-            let probe = self.peers.reachability.observe_message(&self.timers, &mut self.rng, from);
+            let is_progress = !matches!(
+                message,
+                Message::Ping { .. } | Message::AtHeight(_, HeightMessage::Vote(_))
+            );
+            let reachability = &mut self.peers.reachability;
+            let probe =
+                reachability.observe_message(&self.timers, &mut self.rng, from, is_progress);
             self.send_probes(probe);
         }
     }
