@@ -322,7 +322,14 @@ impl Reachability {
             self.queueing_delays.push_back((delay, expires_at));
             region.responder.get_or_insert(probe.peer);
             self.change_count += u64::from(std::mem::take(&mut region.is_unanswered));
-            region.is_silent = false;
+            if std::mem::take(&mut region.is_silent) {
+                // The silence of its members had the same cause, but they may have to catch up.
+                for (id, _) in &region.members {
+                    if let Some(subject) = self.subjects.get_mut(id).filter(|_| *id != probe.peer) {
+                        (subject.verdict, subject.deadline) = (Verdict::Slow, None);
+                    }
+                }
+            }
         }
         if region.responder == Some(probe.peer) || region.round_trip.is_none() {
             region.record_round_trip(round_trip);

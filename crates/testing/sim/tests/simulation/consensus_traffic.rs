@@ -58,8 +58,8 @@ fn healthy_validator_gets_one_proposal_and_sends_few_pings() -> TestResult {
     let kinds = ["proposal", "certificate", "acknowledgement", "ping"];
     let counts = measure_messages(&mut start_network()?, kinds)?;
     // Of the two certificates, only the commit has a spare copy, unless voting is slow.
-    // Each of the three other regions gets 2.5 probes a second.
-    let limits = [1.2, 3.8, 1.1, 3.0 + 7.5];
+    // Each of the three other regions gets 2.5 probes a second, and the watchers send up to 32 pings.
+    let limits = [1.2, 3.8, 1.1, 3.0 + 7.5 + 0.5];
     assert!(counts.iter().zip(limits).all(|(&count, limit)| count < limit), "{counts:?}");
     Ok(())
 }
