@@ -9,7 +9,8 @@
 //! - Large messages are fragmented, so a message of higher priority overtakes them.
 //! - An idle TCP connection has no timer and no I/O buffer besides that of rustls. The kernel detects
 //!   silent peers.
-//! - Votes overtake witnesses, witnesses overtake transactions, and sync data comes last.
+//! - Votes overtake witnesses, witnesses overtake transactions, and sync data comes last. Over QUIC,
+//!   short messages of any priority overtake witnesses, with up to an eighth of the bytes.
 //! - A node adapts to a lowered MTU, and listens on IPv6 too if a validator's address is an IPv6
 //!   literal. QUIC handshakes start at up to 200 a second in its first 30 s, and 40 a second later.
 //!
@@ -32,7 +33,7 @@
 //! - Flood with handshakes: Above 2 a second, after a burst of 20, they fail. Above 50 failures a
 //!   second, after a burst of 128 plus one per peer, its IP address is refused before any TLS work.
 //! - Flood with requests: Each peer has a reserved share of the request memory. Responses never
-//!   precede consensus messages or witnesses.
+//!   precede consensus messages, and take at most that eighth from witnesses.
 
 mod config;
 mod connection;

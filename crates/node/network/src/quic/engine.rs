@@ -77,8 +77,9 @@ impl Entry {
 /// peer that loses nothing itself.
 struct Group {
     pacer: RegionPacer,
-    /// For each priority, the connections that wait for the pacer. Each sends one record in turn.
-    waiting: [VecDeque<ConnectionHandle>; PRIORITY_COUNT],
+    /// For each priority, the streams that wait for the pacer. Each sends one record in turn. Short
+    /// messages of lower priorities may wait at the front of the witnesses.
+    waiting: [VecDeque<(ConnectionHandle, Priority)>; PRIORITY_COUNT],
     /// The connections whose retransmissions wait for the pacer, at `RETRANSMISSION_PRIORITY`.
     retransmitting: VecDeque<ConnectionHandle>,
 }
@@ -385,13 +386,22 @@ impl Engine {
         priority: Priority,
         now: Instant,
     ) {
-        let entry = self.get_entry(handle);
+        let entry = self.entries.get_mut(&handle).expect("the entry is active");
         if !entry.is_waiting[priority as usize]
             && entry.link.can_write(mesh, priority)
-            && let Some(index) = entry.get_group_index(mesh, now)
+            && let Some((peer, index)) = entry.link.get_peer().zip(entry.get_group_index(mesh, now))
         {
             entry.is_waiting[priority as usize] = true;
-            self.groups[index].waiting[priority as usize].push_back(handle);
+            let waiting = &mut self.groups[index].waiting;
+            if matches!(priority, Priority::Transactions | Priority::Sync)
+                && self
+                    .pacer
+                    .admit_overtaking(mesh.peers[peer].outbound.lock().count_bytes(priority))
+            {
+                waiting[Priority::Witness as usize].push_front((handle, priority));
+            } else {
+                waiting[priority as usize].push_back((handle, priority));
+            }
         }
     }
 
@@ -422,7 +432,7 @@ impl Engine {
             {
                 self.activate_entry(handle);
                 self.send_pending_packets(mesh, handle, sink, now);
-            } else if let Some(handle) = waiting[priority as usize].pop_front() {
+            } else if let Some((handle, priority)) = waiting[priority as usize].pop_front() {
                 let threshold_bytes = pacer.compute_record_bytes(now);
                 let loss_rate = self.loss_estimator.get_rate(index / 2);
                 let policy = RecordPolicy { threshold_bytes, loss_rate };
@@ -547,8 +557,10 @@ impl Engine {
             self.entries.remove(&handle);
             self.endpoint.handle_event(handle, EndpointEvent::drained());
             for Group { waiting, retransmitting, .. } in &mut self.groups {
-                let queues = waiting.iter_mut().chain([retransmitting]);
-                queues.for_each(|handles| handles.retain(|&other| other != handle));
+                waiting
+                    .iter_mut()
+                    .for_each(|streams| streams.retain(|&(other, _)| other != handle));
+                retransmitting.retain(|&other| other != handle);
             }
         }
     }

@@ -35,6 +35,11 @@ const NODE_LIMITS: [NodeLimits; 3] = [
 const MAX_WINDOW_BYTES: f64 = 350e3;
 /// The window shrinks by the bytes that it admits and the host drops, and then grows at this rate.
 const WINDOW_GROWTH_BYTES_PER_SECOND: f64 = 10e3;
+/// The longest backlog of a connection that may overtake witnesses despite its lower priority.
+const MAX_OVERTAKING_BYTES: usize = 16 << 10;
+/// Such backlogs get at most one in this many sent bytes, and at most `MAX_OVERTAKING_CREDIT` at once.
+const OVERTAKING_DIVISOR: usize = 8;
+const MAX_OVERTAKING_CREDIT: usize = 128 << 10;
 /// The unacknowledged records of one connection whose positions are kept.
 const MAX_TRACKED_RECORDS: usize = 8;
 /// Each period of this length without such an overflow restores the previous limits.
@@ -108,6 +113,8 @@ pub(super) struct NodePacer {
     sent_bytes: u64,
     /// The prefix of `sent_bytes` that is known to have left the host.
     confirmed_bytes: u64,
+    /// The bytes that may still overtake witnesses.
+    overtaking_credit: usize,
     updated_at: Instant,
     average_bytes_per_second: f64,
     /// When the host's drops were last counted, and their number.
@@ -124,6 +131,7 @@ impl NodePacer {
             bucket: Bucket::new(now),
             sent_bytes: 0,
             confirmed_bytes: 0,
+            overtaking_credit: 0,
             updated_at: now,
             average_bytes_per_second: 0.0,
             host_drops: None,
@@ -145,6 +153,14 @@ impl NodePacer {
         let (reduced_at, byte_count) = self.window_reduction;
         MAX_WINDOW_BYTES
             .min(byte_count + WINDOW_GROWTH_BYTES_PER_SECOND * (now - reduced_at).as_secs_f64())
+    }
+
+    /// Returns whether a backlog of `byte_count` may overtake witnesses, and if so takes its credit.
+    pub fn admit_overtaking(&mut self, byte_count: usize) -> bool {
+        let is_admitted =
+            (1..=MAX_OVERTAKING_BYTES.min(self.overtaking_credit)).contains(&byte_count);
+        self.overtaking_credit -= if is_admitted { byte_count } else { 0 };
+        is_admitted
     }
 
     /// Adds the record that was charged last to the `positions` of its connection.
@@ -213,6 +229,8 @@ impl NodePacer {
         self.average_bytes_per_second *= (-elapsed.as_secs_f64() / AVERAGING_SECONDS).exp();
         self.average_bytes_per_second += byte_count as f64 / AVERAGING_SECONDS;
         self.sent_bytes += byte_count;
+        self.overtaking_credit = MAX_OVERTAKING_CREDIT
+            .min(self.overtaking_credit + byte_count as usize / OVERTAKING_DIVISOR);
         let (limits, rate) = (&NODE_LIMITS[self.compute_limits_index(now)], self.compute_rate(now));
         region.max_rate = rate;
         self.bucket.charge_bytes(byte_count, rate, limits, now);

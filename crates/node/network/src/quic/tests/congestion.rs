@@ -150,6 +150,33 @@ fn fills_shared_interface_during_uneven_bursts(#[values(2, 8)] round_trip_ms: u6
     assert!(*max_ms <= 240 + 12 * round_trip_ms, "max_ms {max_ms}");
 }
 
+/// Node 0 relays 5.8 MB at 20 MB/s. Each millisecond, it also sends `byte_count` at `priority` to the
+/// next of 20 other peers. Returns the longest latencies of those messages and of the parts.
+fn send_beside_witnesses(priority: Priority, byte_count: usize) -> [u64; 2] {
+    let mut simulation = Simulation::new(1, 40, 40).connect_nodes();
+    (0..100).for_each(|index| {
+        simulation.send_message(0, 21 + index % 20, Priority::Witness, PART_BYTES)
+    });
+    for index in 0..200 {
+        simulation.advance_time(1);
+        simulation.send_message(0, 1 + index % 20, priority, byte_count);
+    }
+    simulation.advance_time(1000);
+    [&simulation.nodes[1..21], &simulation.nodes[21..]]
+        .map(|nodes| *nodes.iter().flat_map(|node| &node.latencies_ms).max().unwrap())
+}
+
+#[rstest]
+fn short_messages_overtake_witnesses_with_at_most_an_eighth_of_the_bytes(
+    #[values(Priority::Transactions, Priority::Sync)] priority: Priority,
+) {
+    let [light, flood] =
+        [500, 15_000].map(|byte_count| send_beside_witnesses(priority, byte_count));
+    println!("light {light:?}, flood {flood:?}");
+    assert!(light[0] <= 35 && light[1] > 200, "{light:?}");
+    assert!(flood[1] <= light[1] * 8 / 7, "{light:?}, {flood:?}");
+}
+
 #[test]
 fn keeps_full_rate_despite_random_loss_and_a_few_lossy_peers() {
     let mut simulation = Simulation::new(1, 15, 2).connect_nodes();
