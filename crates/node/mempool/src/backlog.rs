@@ -93,6 +93,9 @@ pub(crate) struct DestinationBacklog {
     pub light_transfer_count: usize,
     /// Further transfers, which need a grant only if their funds arrive in time.
     pub decline_count: usize,
+    grant: u16,
+    /// The estimated number of `transfers` whose credits exceed `grant`.
+    ungranted_count: usize,
 }
 
 impl DestinationBacklog {
@@ -100,9 +103,11 @@ impl DestinationBacklog {
         self.credit_count * self.transfers.count_competing(origin) / self.transfers.total.max(1)
     }
 
-    fn estimate_ungranted_transfers(&self, grant: u16) -> usize {
-        let ungranted_credits = self.credit_count.saturating_sub(grant.into());
-        self.transfers.total * ungranted_credits / self.credit_count.max(1)
+    /// Updates `ungranted_count`, and the `sum` of that of all destinations.
+    fn update_ungranted_count(&mut self, sum: &mut usize) {
+        let ungranted_credits = self.credit_count.saturating_sub(self.grant.into());
+        let count = self.transfers.total * ungranted_credits / self.credit_count.max(1);
+        *sum = *sum + count - std::mem::replace(&mut self.ungranted_count, count);
     }
 }
 
@@ -115,6 +120,7 @@ pub(crate) struct Backlog {
     debits: HashMap<(AccountId, CurrencyId), u64>,
     transfer_counts: HashMap<CreditKey, u64>,
     destinations: Vec<DestinationBacklog>,
+    ungranted_count: usize,
     /// The number of entries with each expiry height.
     expiry_counts: HashMap<Height, u64>,
 }
@@ -127,9 +133,18 @@ fn subtract_total<K: Eq + Hash>(totals: &mut HashMap<K, u64>, key: K, amount: u6
 }
 
 impl Backlog {
-    pub fn new(shard_count: u16) -> Self {
-        let destinations = vec![DestinationBacklog::default(); shard_count.into()];
-        Self { destinations, ..Self::default() }
+    /// `grants` is indexed by destination.
+    pub fn new(grants: &[u16]) -> Self {
+        let destinations =
+            grants.iter().map(|&grant| DestinationBacklog { grant, ..Default::default() });
+        Self { destinations: destinations.collect(), ..Self::default() }
+    }
+
+    pub fn set_grants(&mut self, grants: &[u16]) {
+        for (destination, &grant) in self.destinations.iter_mut().zip(grants) {
+            destination.grant = grant;
+            destination.update_ungranted_count(&mut self.ungranted_count);
+        }
     }
 
     pub fn add_entry(&mut self, entry: &Entry) {
@@ -155,6 +170,7 @@ impl Backlog {
             destination.transfers.add_amount(entry.origin, 1);
             destination.light_transfer_count += usize::from(entry.has_light_sender);
             destination.credit_count += usize::from(*transfer_count == 0);
+            destination.update_ungranted_count(&mut self.ungranted_count);
             *transfer_count += 1;
         }
         for credit in entry.credits.iter().filter(|_| entry.expects_decline()) {
@@ -185,6 +201,7 @@ impl Backlog {
             destination.transfers.subtract_amount(entry.origin, 1);
             destination.light_transfer_count -= usize::from(entry.has_light_sender);
             destination.credit_count -= usize::from(is_last);
+            destination.update_ungranted_count(&mut self.ungranted_count);
         }
         for credit in entry.credits.iter().filter(|_| entry.expects_decline()) {
             self.destinations[credit.destination.as_index()].decline_count -= 1;
@@ -223,10 +240,7 @@ impl Backlog {
         if self.bytes.usage.total < limits.byte_budget {
             return limits.byte_budget.min(max_bytes);
         }
-        let ungranted_count: usize = std::iter::zip(&self.destinations, &limits.grants)
-            .map(|(destination, &grant)| destination.estimate_ungranted_transfers(grant))
-            .sum();
-        let granted_count = (self.transaction_count - ungranted_count).max(1);
+        let granted_count = (self.transaction_count - self.ungranted_count).max(1);
         (limits.byte_budget * self.transaction_count / granted_count).min(max_bytes)
     }
 }

@@ -140,6 +140,7 @@ impl CopyBatch {
                 checked.clone(),
                 Origin::Replica(self.origin),
                 self.copies[index].arrival,
+                true,
             )
             .map(|()| true)
         });

@@ -3,6 +3,7 @@
 //! Admission has four steps, so that a refusal costs no signature verification and verification
 //! holds no lock: [`check_transactions`], [`Mempool::screen_batch`], the verification methods of
 //! [`CheckedBatch`], and [`Mempool::insert`]. Before them, [`Mempool::screen_retry`] refuses early retries.
+//! While the pool has spare capacity, [`Mempool::insert_unscreened`] replaces the second and the last.
 //! The pool refuses work that it cannot serve within a few heights. A refusal precedes the debit,
 //! so the client may submit the same bytes again.
 //!

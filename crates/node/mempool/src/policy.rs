@@ -13,7 +13,7 @@
 //! only one height of a full backlog. While the shard cannot decline for insufficient funds, they
 //! wait, and do not count as a backlog.
 
-use basalt_runtime::TransactionError;
+use basalt_runtime::{TransactionError, VerifiedTransaction};
 use basalt_types::{Hash, ShardId, Transaction};
 
 use crate::backlog::Backlog;
@@ -60,7 +60,7 @@ pub(crate) struct Policy {
 impl Policy {
     pub fn new(limits: Limits) -> Self {
         Self {
-            backlog: Backlog::new(limits.grants.len() as u16),
+            backlog: Backlog::new(&limits.grants),
             copies: Copies::default(),
             refusals: Refusals::default(),
             missed_intervals: 0,
@@ -78,6 +78,7 @@ impl Policy {
     /// Adopts the `limits` of a new block, and advances each cutoff by the heights of work that its
     /// backlog lacks.
     pub fn advance_cutoffs(&mut self, limits: Limits) {
+        self.backlog.set_grants(&limits.grants);
         self.limits = limits;
         self.earlier_missed_intervals += std::mem::take(&mut self.missed_intervals);
         let tick = self.get_tick();
@@ -93,6 +94,26 @@ impl Policy {
             let cutoff = &mut self.credit_cutoffs[index];
             *cutoff = advance_cutoff(*cutoff, credit_heights);
         }
+    }
+
+    /// Makes the first check of `entry`, and records the refusal of a client's new transaction.
+    pub fn screen_entry(
+        &mut self,
+        entry: &Entry,
+        has_outdated_state: bool,
+    ) -> Result<(), AdmissionError> {
+        let VerifiedTransaction { signed, hash, .. } = &*entry.transaction;
+        if entry.origin != Origin::Client || self.copies.find_copy(hash).is_some() {
+            return self.check_entry(entry, Stage::Accepted);
+        }
+        self.check_entry(entry, Stage::Submitted).inspect_err(|_| {
+            let (height, tick) = (self.limits.height, self.get_tick());
+            self.refusals.record_refusal(&signed.transaction, hash, height, tick);
+            if has_outdated_state {
+                // A later chunk may have used its replay key, so a retry must read the state.
+                self.refusals.remove_replay_key(&signed.transaction);
+            }
+        })
     }
 
     /// Checks that `entry` may be added to the backlog.

@@ -141,25 +141,9 @@ impl Mempool {
             if let Some(pooled) = self.find_entry(hash) {
                 return Ok(pooled.transaction != checked.transaction);
             }
-            let is_new = origin == Origin::Client && self.policy.copies.find_copy(hash).is_none();
-            let stage = if is_new { Stage::Submitted } else { Stage::Accepted };
-            let (entry, policy) = (
-                self.build_entry(checked.clone(), origin, self.get_next_arrival()),
-                &mut self.policy,
-            );
-            if let Err(error) = policy.check_entry(&entry, stage) {
-                if stage == Stage::Submitted {
-                    let transaction = &checked.transaction.signed.transaction;
-                    let (height, tick) = (policy.limits.height, policy.get_tick());
-                    policy.refusals.record_refusal(transaction, hash, height, tick);
-                    if has_outdated_state {
-                        // A later chunk may have used its replay key, so a retry must read the state.
-                        policy.refusals.remove_replay_key(transaction);
-                    }
-                }
-                return Err(error);
-            }
-            policy.backlog.add_entry(&entry);
+            let entry = self.build_entry(checked.clone(), origin, self.get_next_arrival());
+            self.policy.screen_entry(&entry, has_outdated_state)?;
+            self.policy.backlog.add_entry(&entry);
             admitted.push(entry);
             Ok(true)
         });
@@ -175,9 +159,30 @@ impl Mempool {
         checked: CheckedTransaction,
         origin: Origin,
     ) -> Result<(), AdmissionError> {
-        let copy = self.policy.copies.find_copy(&checked.transaction.hash);
-        let arrival = copy.map_or(self.get_next_arrival(), |(_, copy)| copy.arrival);
-        self.insert_checked(checked, origin, arrival)
+        let arrival = self.find_arrival(&checked.transaction.hash);
+        self.insert_checked(checked, origin, arrival, true)
+    }
+
+    /// Returns whether [`Self::screen_batch`] would probably refuse none of `transaction_count` further
+    /// transactions. It is then cheaper to verify them first, and to call [`Self::insert_unscreened`].
+    pub fn has_spare_capacity(&self, transaction_count: usize) -> bool {
+        self.policy.refusals.is_empty()
+            && self.len() + transaction_count <= self.policy.limits.estimate_transaction_count()
+    }
+
+    /// Like [`Self::insert`], with the refusals of [`Self::screen_batch`].
+    pub fn insert_unscreened(
+        &mut self,
+        checked: CheckedTransaction,
+        origin: Origin,
+    ) -> Result<(), AdmissionError> {
+        let arrival = self.find_arrival(&checked.transaction.hash);
+        self.insert_checked(checked, origin, arrival, false)
+    }
+
+    /// Returns the arrival of the oldest copy with `hash`, or else the next one.
+    fn find_arrival(&self, hash: &Hash) -> Arrival {
+        self.policy.copies.find_copy(hash).map_or(self.get_next_arrival(), |(_, copy)| copy.arrival)
     }
 
     pub(crate) fn insert_checked(
@@ -185,6 +190,7 @@ impl Mempool {
         checked: CheckedTransaction,
         origin: Origin,
         arrival: Arrival,
+        is_screened: bool,
     ) -> Result<(), AdmissionError> {
         let hash = checked.transaction.hash;
         if let Some(pooled) = self.find_entry(&hash) {
@@ -200,7 +206,10 @@ impl Mempool {
             return Ok(());
         }
         let entry = self.build_entry(checked, origin, arrival);
-        self.policy.check_entry(&entry, Stage::Accepted)?;
+        match is_screened {
+            true => self.policy.check_entry(&entry, Stage::Accepted)?,
+            false => self.policy.screen_entry(&entry, true)?,
+        }
         self.policy.refusals.remove_record(&hash);
         self.policy.copies.remove_transaction(&hash);
         self.policy.backlog.add_entry(&entry);

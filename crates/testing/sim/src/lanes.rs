@@ -47,6 +47,7 @@ fn find_transaction_nanoseconds(job_name: &str) -> Option<u64> {
     match job_name {
         "check_transactions" => Some(5000),
         "verify_transactions" => Some(12_000),
+        "admit_transactions" => Some(17_000),
         "find_invalid_signatures" => Some(60_000),
         _ => None,
     }
@@ -58,7 +59,7 @@ fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
         "verify_synced_blocks" => 4000,
         "aggregate_shares" | "verify_certificates" | "build_chunk" | "build_segment" => 1500,
         "encode_growth" | "validate_witness" | "apply_chunks" => 500,
-        "verify_transactions" | "verify_segment" => 150,
+        "admit_transactions" | "verify_transactions" | "verify_segment" => 150,
         "write_snapshot" | "load_snapshot" | "store_snapshot_part" => 20_000,
         "store_slice_part" => 2000,
         _ => 50,

@@ -139,3 +139,31 @@ fn retry_reads_the_state_if_its_payment_executed_between_its_state_read_and_its_
         assert_eq!(pool.screen_retry(&unused), REFUSAL, "a refusal on the latest state is reused");
     }
 }
+
+#[test]
+fn unscreened_transactions_have_the_limits_of_screened_ones() {
+    let accepted_counts = [true, false].map(|is_screened| {
+        let mut producer = Producer::new(400, 512, 10_000);
+        assert!(producer.pool.has_spare_capacity(10) && !producer.pool.has_spare_capacity(100));
+        let is_accepted = |&sender: &u64| {
+            let transfer = producer.sign_transfer(sender, get_account(1, sender), 0);
+            if is_screened {
+                return producer.admit_transaction(transfer, Origin::Client).is_ok();
+            }
+            let Producer { fixture, pool, .. } = &mut producer;
+            let (state, height) = (&fixture.states[0], fixture.ledger().height());
+            let mut batch =
+                check_transactions(fixture.spec(), state, height, vec![transfer.signed.clone()]);
+            batch.verify_valid_prefix();
+            pool.insert_unscreened(batch.into_results().remove(0).unwrap(), Origin::Client).is_ok()
+        };
+        let accepted_count = (10..400).take_while(is_accepted).count();
+        (0..5).for_each(|_| _ = producer.advance());
+        assert!(
+            producer.pool.is_empty() && !producer.pool.has_spare_capacity(0),
+            "a refusal is recorded"
+        );
+        accepted_count
+    });
+    assert_eq!(accepted_counts[0], accepted_counts[1]);
+}

@@ -118,9 +118,13 @@ impl Ingress {
             request.early_refusals.push_mut(refusal).is_none()
         });
         let (sender, chunk_count) = (Sender::Client(request.clone()), self.applied_chunk_count);
-        if let Err(error) =
-            self.verifier.start_batch(context, follower, sender, transactions, chunk_count)
-        {
+        if let Err(error) = self.verifier.start_batch(
+            context,
+            (follower, &self.mempool),
+            sender,
+            transactions,
+            chunk_count,
+        ) {
             context.outbox.push_action(request.build_response(std::iter::repeat(Err(error))));
         }
     }
@@ -152,7 +156,7 @@ impl Ingress {
         // The sender keeps its copy, so a refusal loses nothing.
         _ = self.verifier.start_batch(
             context,
-            follower,
+            (follower, &self.mempool),
             Sender::OtherValidator,
             transactions,
             chunk_count,
@@ -200,7 +204,12 @@ impl Ingress {
         parent: Parent,
     ) {
         for job in self.turn.take_jobs(&self.mempool, height, parent) {
-            self.verifier.start_copies(context, follower, job, self.applied_chunk_count);
+            self.verifier.start_copies(
+                context,
+                (follower, &self.mempool),
+                job,
+                self.applied_chunk_count,
+            );
         }
     }
 
@@ -254,15 +263,14 @@ impl Ingress {
     }
 
     pub(super) fn finish_verification(&mut self, context: &mut Context, output: Verification) {
-        let Some(Verification { sender, batch, start_chunk_count, .. }) =
+        let Some(Verification { sender, batch, start_chunk_count, is_screened, .. }) =
             self.verifier.finish_step(context, &mut self.mempool, output)
         else {
             return;
         };
-        let results = batch
-            .into_results()
-            .into_iter()
-            .map(|result| self.accept_transaction(&context.timers, result?, sender.get_origin()));
+        let results = batch.into_results().into_iter().map(|result| {
+            self.accept_transaction(&context.timers, result?, sender.get_origin(), is_screened)
+        });
         let results = Vec::from_iter(results);
         match sender {
             Sender::Client(request) => context.outbox.push_action(request.build_response(results)),
@@ -288,10 +296,14 @@ impl Ingress {
         timers: &Timers,
         checked: CheckedTransaction,
         origin: Origin,
+        is_screened: bool,
     ) -> Result<(), AdmissionError> {
         let verified = checked.transaction.clone();
         let earlier_origin = self.mempool.find_origin(&verified.hash);
-        self.mempool.insert(checked, origin)?;
+        match is_screened {
+            true => self.mempool.insert(checked, origin)?,
+            false => self.mempool.insert_unscreened(checked, origin)?,
+        }
         if origin != Origin::Client || earlier_origin == Some(Origin::Client) {
             return Ok(());
         }

@@ -1,7 +1,7 @@
 //! The jobs that check and verify submitted and forwarded transactions.
 //!
 //! One job checks a batch against the state. The mempool then refuses what it has no capacity for,
-//! and a second job verifies the remaining signatures. A client's batch with an invalid signature
+//! and a second job verifies the remaining signatures. While it has spare capacity, one job does both. A client's batch with an invalid signature
 //! moves to a separate queue with one short job at a time, so it does not delay valid batches.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -111,8 +111,20 @@ pub(crate) struct Verification {
     pub(super) batch: CheckedBatch,
     /// Number of chunks that had been applied when the first job was queued.
     pub(super) start_chunk_count: usize,
+    /// Whether the mempool has screened the batch between its first two jobs.
+    pub(super) is_screened: bool,
     transaction_count: usize,
     step: Step,
+}
+
+impl Verification {
+    fn verify_signatures(mut self) -> Self {
+        match self.sender.get_origin() {
+            Origin::Client => self.batch.verify_valid_prefix(),
+            Origin::Replica(_) => self.batch.verify_together(),
+        }
+        Self { step: Step::VerifyPrefix, ..self }
+    }
 }
 
 pub(super) struct Verifier {
@@ -134,7 +146,7 @@ impl Verifier {
     pub fn start_batch(
         &mut self,
         context: &mut Context,
-        follower: &Follower,
+        (follower, mempool): (&Follower, &Mempool),
         sender: Sender,
         transactions: Vec<SignedTransaction>,
         start_chunk_count: usize,
@@ -146,7 +158,9 @@ impl Verifier {
             return Err(AdmissionError::Overloaded);
         }
         let (check, count) = (prepare_check(context, follower), transactions.len());
-        self.spawn_check(context, sender, count, start_chunk_count, move || check(transactions));
+        self.spawn_check(context, mempool, sender, count, start_chunk_count, move || {
+            check(transactions)
+        });
         Ok(())
     }
 
@@ -155,7 +169,7 @@ impl Verifier {
     pub fn start_copies(
         &mut self,
         context: &mut Context,
-        follower: &Follower,
+        (follower, mempool): (&Follower, &Mempool),
         CopyJob { batch, lane, is_awaited }: CopyJob,
         start_chunk_count: usize,
     ) {
@@ -163,7 +177,7 @@ impl Verifier {
         if is_awaited || self.has_capacity(Origin::Replica(id), count) {
             let sender = Sender::Replica { id, hashes: batch.list_hashes(), lane, is_awaited };
             let check = prepare_check(context, follower);
-            self.spawn_check(context, sender, count, start_chunk_count, move || {
+            self.spawn_check(context, mempool, sender, count, start_chunk_count, move || {
                 batch.check_copies(check)
             });
         }
@@ -177,21 +191,27 @@ impl Verifier {
     fn spawn_check(
         &mut self,
         context: &mut Context,
+        mempool: &Mempool,
         sender: Sender,
         transaction_count: usize,
         start_chunk_count: usize,
         check: impl FnOnce() -> CheckedBatch + Send + 'static,
     ) {
         *self.verifying_counts.entry(sender.get_origin()).or_default() += transaction_count;
-        self.spawn_step(
-            context,
-            (sender.get_lane(), "check_transactions"),
-            transaction_count,
-            move || {
-                let (batch, step) = (check(), Step::CheckState);
-                Verification { sender, batch, start_chunk_count, transaction_count, step }
-            },
-        );
+        let is_screened = !mempool.has_spare_capacity(transaction_count);
+        let name = if is_screened { "check_transactions" } else { "admit_transactions" };
+        self.spawn_step(context, (sender.get_lane(), name), transaction_count, move || {
+            let (batch, step) = (check(), Step::CheckState);
+            let checked = Verification {
+                sender,
+                batch,
+                start_chunk_count,
+                is_screened,
+                transaction_count,
+                step,
+            };
+            if is_screened { checked } else { checked.verify_signatures() }
+        });
     }
 
     /// Continues after a job. Returns `verification` once it needs no further job.
@@ -202,9 +222,9 @@ impl Verifier {
         mut verification: Verification,
     ) -> Option<Verification> {
         let origin = verification.sender.get_origin();
+        mempool.observe_height_duration(context.get_time_since_height_start());
         match verification.step {
             Step::CheckState => {
-                mempool.observe_height_duration(context.get_time_since_height_start());
                 if let Sender::Replica { id, is_awaited: false, .. } = verification.sender {
                     mempool.screen_new_copies(&mut verification.batch, id);
                 }
@@ -215,12 +235,8 @@ impl Verifier {
                 if count == 0 {
                     return self.finish_step(context, mempool, verification);
                 }
-                self.spawn_step(context, (lane, "verify_transactions"), count, move || {
-                    match origin {
-                        Origin::Client => verification.batch.verify_valid_prefix(),
-                        Origin::Replica(_) => verification.batch.verify_together(),
-                    }
-                    verification
+                self.spawn_step(context, (lane, "verify_transactions"), count, || {
+                    verification.verify_signatures()
                 });
                 return None;
             }

@@ -296,7 +296,7 @@ impl Simulation {
                 }
             }
             Action::Run(job) => {
-                if job.name == "verify_transactions" {
+                if matches!(job.name, "admit_transactions" | "verify_transactions") {
                     let transaction_count =
                         job.input_bytes / basalt_protocol::TYPICAL_TRANSACTION_BYTES;
                     self.counters.add("node.transaction_verified", transaction_count as u64);
