@@ -125,6 +125,7 @@ impl Adversary {
         let is_base_proposer = head.duties().get_base_proposer() == proposer;
         body.seed_reveal =
             is_base_proposer.then(|| self.sign_jointly([proposer].into_iter(), reveal));
+        body.chunks.retain(|chunk| chunk.header.meets_deadlines(timestamp_ms));
         head.build_block(proposer, timestamp_ms, body).expect("only signatures are invalid")
     }
 
