@@ -16,7 +16,7 @@ from urllib.parse import parse_qsl, urlsplit
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from basalt_ledger import create_payment_id, format_payment_id
+from basalt_ledger import create_payment_id, format_account_id, format_payment_id
 
 MARKUP = '<img src="x" onerror="document.title=1"><b>rent</b>'
 
@@ -426,6 +426,23 @@ def test_lookup_shows_parties_time_ids_and_reference_as_text(
         expect(result.locator("img, b")).to_have_count(0)
         check_layout(page, tmp_path / "transfer")
         submit_lookup(page, f"BP92-2 {receipt['payment_id']}")
+
+
+def test_lookup_shows_the_legs_of_a_payment(page, localnet, basalt_binary, tmp_path):
+    legs = ["--leg=560,561,USD,1234.50", "--leg=562,560,USD,2"]
+    receipt = run_wallet(basalt_binary, localnet, "pay", *legs, "--valid-until=2100-01-01T00:00Z")
+    first, second, third = map(format_account_id, (560, 561, 562))
+    result = submit_lookup(page, receipt["id"])
+    expect(result).to_contain_text(f"Leg 01,234.50 USD from {first} to {second}")
+    expect(result).to_contain_text(f"Leg 12.00 USD from {third} to {first}Valid until2100-01-01")
+    check_layout(page, tmp_path / "payment")
+
+    decline = {"state": "declined", "decline_reason": "insufficient_funds", "declined_leg": 0}
+    terms = {"operation": receipt["operation"] | {"valid_until_ms": 2**64 - 1}}
+    edit_responses(page, "**/v1/transactions/*", lambda body: body | decline | terms)
+    page.reload()
+    expect(result).to_contain_text("insufficient fundsDeclined leg0")
+    expect(result).to_contain_text("Valid untilafter the year 9999")
 
 
 def test_statement_has_older_pages_and_names_a_gap(page, localnet, basalt_binary, tmp_path):

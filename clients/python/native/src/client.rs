@@ -16,7 +16,8 @@ use serde_json::json;
 
 use crate::{
     arguments::{
-        parse_account, parse_id_text, parse_payment_id, parse_text, parse_with_currencies,
+        find_currency, parse_account, parse_id_text, parse_payment_id, parse_text,
+        parse_with_currencies,
     },
     call::{Call, Progress},
     connection::Connection,
@@ -24,6 +25,7 @@ use crate::{
     feed::Feed,
     genesis::{EndpointArgument, Genesis, parse_shard},
     keys::KeyArgument,
+    payments::{OrderArgument, format_order_status, resolve_payment},
     payout::{RowArgument, pay_rows},
     results::{PaymentStatusJson, ReceiptJson, format_attempt},
     statement::{Bounds, Statement},
@@ -361,6 +363,77 @@ impl Client {
                 _ => None,
             };
             Err(SubmissionError { error, receipt }.into())
+        })
+    }
+
+    fn cosign_order(
+        &self,
+        cosigner: &str,
+        key: KeyArgument,
+        order: OrderArgument,
+        attempt: AttemptArgument,
+    ) -> Result<Call> {
+        let create_sender = key.bind_account(parse_account(cosigner)?)?;
+        let (order, attempt) = (order.parse_order()?, attempt.parse_attempt()?);
+        create_call(&self.connection, async move |client, progress| {
+            let order = order.resolve_order(&client).await?;
+            let signed = client.cosign_order(&create_sender(progress), &order, attempt).await?;
+            Ok(format_attempt(client.spec().chain_id(), &signed))
+        })
+    }
+
+    fn get_order_status(&self, order: OrderArgument) -> Result<Call> {
+        let order = order.parse_order()?;
+        create_call(&self.connection, async move |client, _| {
+            let status = client.get_order_status(&order.resolve_order(&client).await?).await?;
+            Ok(format_order_status(client.spec(), status))
+        })
+    }
+
+    /// Returns the new payment id.
+    fn renew_order(&self, order: OrderArgument, payment: OperationArgument) -> Result<Call> {
+        let (order, (terms, _)) = (order.parse_order()?, payment.parse_terms()?);
+        create_call(&self.connection, async move |client, _| {
+            let (order, payment) =
+                (order.resolve_order(&client).await?, resolve_payment(&client, &terms).await?);
+            Ok(client.renew_order(&order, payment).await?.payment_id)
+        })
+    }
+
+    fn open_group(
+        &self,
+        registrar_key: KeyArgument,
+        opening: OperationArgument,
+        group_id: &str,
+    ) -> Result<Call> {
+        let create_sender =
+            registrar_key.bind_account(self.trusted.get_registrar_account(ShardId(0)))?;
+        let cause = "public_key has no proof of possession, so it may be a secret key";
+        let key = opening.parse_terms()?.1.ok_or_else(|| Failure::from_value(cause))?;
+        let group_id = parse_id_text(group_id)?.get_unverified_id();
+        create_call(&self.connection, async move |client, progress| {
+            Ok(client.open_group(&create_sender(progress), key, group_id).await?.members().to_vec())
+        })
+    }
+
+    fn rebalance_group(
+        &self,
+        members: Vec<String>,
+        key: KeyArgument,
+        currency: String,
+    ) -> Result<Call> {
+        let members = members.iter().map(|text| parse_account(text)).collect::<Result<Vec<_>>>()?;
+        let create_sender = key.bind_account(Default::default())?;
+        create_call(&self.connection, async move |client, progress| {
+            let sender = create_sender(progress);
+            let senders =
+                Vec::from_iter(members.into_iter().map(|member| sender.with_account(member)));
+            let currency =
+                parse_with_currencies(&client, |codes| find_currency(codes, &currency)).await?;
+            let receipts = client.rebalance_group(&senders, currency).await?;
+            Ok(Vec::from_iter(
+                receipts.iter().map(|receipt| ReceiptJson::new(client.spec(), receipt)),
+            ))
         })
     }
 

@@ -12,6 +12,7 @@ mod feed;
 mod genesis;
 mod ids;
 mod keys;
+mod payments;
 mod payout;
 mod results;
 mod runtime;
@@ -45,6 +46,7 @@ mod native {
         keys::{
             SecretKey, build_possession_message, check_new_key, format_public_key, parse_public_key,
         },
+        payments::{build_exchange, check_payment, sort_group},
         payout::read_payout_file,
         runtime::{pause_runtime, resume_runtime},
         statement::Statement,

@@ -14,30 +14,37 @@ from .errors import (
     UnavailableError,
 )
 from .events import BlockEvents
+from .exchange import AccountGroup, CoSignedOrder, OrderStatus, Quote
 from .keys import Signer, SigningKey
 from .payment_ids import create_payment_id, format_payment_id, parse_payment_id
 from .proofs import ProofVerifier
 from .receipts import Account, PaymentStatus, Period, Receipt
-from .transactions import Attempt, OpenAccount, RotateKey, Transaction, Transfer
+from .transactions import Attempt, Leg, OpenAccount, Payment, RotateKey, Transaction, Transfer
 
 __all__ = [
     "Account",
+    "AccountGroup",
     "AsyncClient",
     "Attempt",
     "BasaltError",
     "BlockEvents",
     "ChainRestartedError",
     "Client",
+    "CoSignedOrder",
     "Endpoint",
     "Genesis",
+    "Leg",
     "NotAcceptedError",
     "OpenAccount",
+    "OrderStatus",
     "OutcomeUnknownError",
+    "Payment",
     "PaymentConflictError",
     "PaymentStatus",
     "Period",
     "ProofError",
     "ProofVerifier",
+    "Quote",
     "Receipt",
     "RejectedError",
     "RotateKey",

@@ -11,6 +11,7 @@ from . import _native
 from ._native import Genesis
 from .calls import Call
 from .errors import BasaltError, create_error
+from .exchange import AccountGroup, CoSignedOrder, OrderStatus, get_order_argument
 from .keys import Signer, get_key_argument
 from .receipts import (
     Account,
@@ -27,6 +28,7 @@ from .transactions import (
     Json,
     OpenAccount,
     Operation,
+    Payment,
     get_operation_argument,
     parse_attempt,
 )
@@ -262,6 +264,58 @@ def execute_order(
     terms = get_operation_argument(operation)
     call = self._native.execute_order(sender, get_key_argument(key), terms, str(payment_id))
     return Call(call, parse_receipt, key)
+
+
+def cosign_order(
+    self: BaseClient, cosigner: str, key: Signer, order: CoSignedOrder, attempt: Attempt
+) -> Call[Attempt]:
+    """Add the signature of `cosigner` to the sender's `attempt`.
+
+    Raises `RejectedError` unless `attempt` has exactly the sender, id and payment of `order`.
+    """
+    call = self._native.cosign_order(
+        cosigner, get_key_argument(key), get_order_argument(order), attempt
+    )
+    return Call(call, parse_attempt, key)
+
+
+def get_order_status(self: BaseClient, order: CoSignedOrder) -> Call[OrderStatus]:
+    """Return the proved status of `order`, or raise `UnavailableError`."""
+
+    def parse_status(fields: Json) -> OrderStatus:
+        return OrderStatus(fields["state"], fields["receipt"] and parse_receipt(fields["receipt"]))
+
+    return Call(self._native.get_order_status(get_order_argument(order)), parse_status)
+
+
+def renew_order(self: BaseClient, order: CoSignedOrder, payment: Payment) -> Call[CoSignedOrder]:
+    """Return the order that continues `order` with a new id and `payment`, such as a new quote.
+
+    Raises `RejectedError` unless `order` is proved unpaid. Replace the stored order atomically, and
+    only if that is still `order`.
+    """
+    call = self._native.renew_order(get_order_argument(order), get_operation_argument(payment))
+    return Call(call, lambda text: CoSignedOrder(order.sender, UUID(text), payment))
+
+
+def open_group(
+    self: BaseClient, registrar_key: Signer, public_key: bytes, *, group_id: UUID | str
+) -> Call[AccountGroup]:
+    """Open an account with `public_key` on each shard.
+
+    `group_id` is a payment id. A repeat with it opens only the missing members.
+    """
+    opening = get_operation_argument(OpenAccount(public_key))
+    call = self._native.open_group(get_key_argument(registrar_key), opening, str(group_id))
+    return Call(call, lambda members: AccountGroup(self.genesis, members), registrar_key)
+
+
+def rebalance_group(
+    self: BaseClient, group: AccountGroup, key: Signer, currency: str
+) -> Call[list[Receipt]]:
+    """Equalize the members' balances in `currency` by transfers among them. A repeat is safe."""
+    call = self._native.rebalance_group(group.members, get_key_argument(key), currency)
+    return Call(call, lambda receipts: list(map(parse_receipt, receipts)), key)
 
 
 def _parse_outcome(attempt: Attempt, fields: Json) -> Receipt:

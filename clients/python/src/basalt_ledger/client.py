@@ -55,6 +55,11 @@ class Client(BaseClient):
     submit_attempt = _make_blocking(base_client.submit_attempt)
     submit_attempts = _make_blocking(base_client.submit_attempts)
     execute_order = _make_blocking(base_client.execute_order)
+    cosign_order = _make_blocking(base_client.cosign_order)
+    get_order_status = _make_blocking(base_client.get_order_status)
+    renew_order = _make_blocking(base_client.renew_order)
+    open_group = _make_blocking(base_client.open_group)
+    rebalance_group = _make_blocking(base_client.rebalance_group)
 
     def __enter__(self) -> Self:
         return self
@@ -70,16 +75,18 @@ class Client(BaseClient):
         to_height: int | None = None,
         from_time_ms: int | None = None,
         until_time_ms: int | None = None,
+        reference: str | None = None,
     ) -> Iterator[Json]:
         """Yield the API's statement entries after verifying them, newest first.
 
-        `to_height` is inclusive and `until_time_ms` is exclusive. Raises `UnavailableError`, which
-        names the heights, at a range that no node retains.
+        `to_height` is inclusive and `until_time_ms` is exclusive. `reference` selects the entries
+        with that text. Raises `UnavailableError`, which names the heights, at a range that no node
+        retains.
         """
         bounds = (from_height, to_height, from_time_ms, until_time_ms)
         statement = self._native.open_statement(account_id, bounds)
         while (entries := Call(statement.read_page(), _keep_value).run_blocking()) is not None:
-            yield from entries
+            yield from (entry for entry in entries if reference in (None, entry["reference"]))
 
     def iter_events(
         self,
@@ -124,6 +131,11 @@ class AsyncClient(BaseClient):
     submit_attempt = _make_async(base_client.submit_attempt)
     submit_attempts = _make_async(base_client.submit_attempts)
     execute_order = _make_async(base_client.execute_order)
+    cosign_order = _make_async(base_client.cosign_order)
+    get_order_status = _make_async(base_client.get_order_status)
+    renew_order = _make_async(base_client.renew_order)
+    open_group = _make_async(base_client.open_group)
+    rebalance_group = _make_async(base_client.rebalance_group)
 
     async def __aenter__(self) -> Self:
         return self
@@ -139,13 +151,15 @@ class AsyncClient(BaseClient):
         to_height: int | None = None,
         from_time_ms: int | None = None,
         until_time_ms: int | None = None,
+        reference: str | None = None,
     ) -> AsyncIterator[Json]:
         """Like `Client.iter_statement`."""
         bounds = (from_height, to_height, from_time_ms, until_time_ms)
         statement = self._native.open_statement(account_id, bounds)
         while (entries := await Call(statement.read_page(), _keep_value).run_async()) is not None:
             for entry in entries:
-                yield entry
+                if reference in (None, entry["reference"]):
+                    yield entry
 
     def iter_events(
         self,

@@ -27,6 +27,8 @@ class Receipt:
     opened_account: str | None = None
     is_repeat: bool = False
     """Whether another attempt with the payment id executed, and not the submitted one."""
+    declined_leg: int | None = None
+    """The index of the leg that caused `decline_reason`."""
 
 
 @dataclass(frozen=True)
@@ -84,6 +86,7 @@ def parse_receipt(fields: Json, expected: Operation | None = None) -> Receipt:
         decline_reason=fields.get("decline_reason"),
         opened_account=fields.get("opened_account"),
         is_repeat=fields["is_repeat"],
+        declined_leg=fields.get("declined_leg"),
     )
 
 

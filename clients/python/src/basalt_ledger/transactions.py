@@ -1,8 +1,9 @@
 """Operations and signed transactions."""
 
 import json
+from collections.abc import Sequence
 from dataclasses import asdict, dataclass
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 from uuid import UUID
 
 from . import _native
@@ -12,8 +13,10 @@ from .keys import ProvenPublicKey, Signer, SigningKey, check_synchronous
 __all__ = [
     "Attempt",
     "Json",
+    "Leg",
     "OpenAccount",
     "Operation",
+    "Payment",
     "RotateKey",
     "SigningKey",
     "Transaction",
@@ -25,6 +28,7 @@ __all__ = [
 ]
 
 Json = dict[str, Any]
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -38,6 +42,63 @@ class Transfer:
 
     def __post_init__(self) -> None:
         _native.check_transfer(self.to, self.amount, self.reference)
+
+
+@dataclass(frozen=True)
+class Leg:
+    """Moves `amount` minor units of `currency` from `from_account` to `to_account`."""
+
+    from_account: str
+    to_account: str
+    currency: str
+    amount: int
+
+    def __post_init__(self) -> None:
+        parse_account_id(self.from_account)
+        _native.check_transfer(self.to_account, self.amount, "")
+
+
+def format_legs(legs: Sequence[Leg]) -> list[Json]:
+    return [
+        {
+            "from": leg.from_account,
+            "to": leg.to_account,
+            "currency": leg.currency,
+            "amount": str(leg.amount),
+        }
+        for leg in legs
+    ]
+
+
+def parse_legs(legs: list[Json]) -> tuple[Leg, ...]:
+    return tuple(
+        _create_unchecked(Leg, leg["from"], leg["to"], leg["currency"], int(leg["amount"]))
+        for leg in legs
+    )
+
+
+def _create_unchecked(data_class: type[T], *values: object) -> T:
+    """A declined transaction can have an amount that the constructor refuses."""
+    instance = object.__new__(data_class)
+    vars(instance).update(zip(data_class.__annotations__, values, strict=True))
+    return instance
+
+
+@dataclass(frozen=True)
+class Payment:
+    """Applies from 1 to 16 `legs` together or not at all.
+
+    Every debited account is on the sender's shard, and signs. No leg can spend another's credit.
+    """
+
+    legs: Sequence[Leg]
+    valid_until_ms: int | None = None
+    """No later block applies the payment. Required if it has a co-signer."""
+    reference: str = ""
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "legs", tuple(self.legs))
+        _native.check_payment(get_operation_argument(self))
 
 
 @dataclass(frozen=True)
@@ -56,20 +117,22 @@ class RotateKey(_KeyOperation):
     """Replaces the sender's key."""
 
 
-Operation = Transfer | OpenAccount | RotateKey
+Operation = Transfer | Payment | OpenAccount | RotateKey
 
 
 def format_operation(operation: Operation) -> Json:
     """Return `operation` as the HTTP API represents it."""
     if isinstance(operation, Transfer):
         return {"type": "transfer", **vars(operation), "amount": str(operation.amount)}
+    if isinstance(operation, Payment):
+        return {"type": "payment", **vars(operation), "legs": format_legs(operation.legs)}
     name = "open_account" if isinstance(operation, OpenAccount) else "rotate_key"
     return {"type": name, "public_key": operation.public_key.hex()}
 
 
 def get_operation_argument(operation: Operation) -> tuple[str, bytes | None]:
     """Return the JSON of `operation`, and the proof of possession of its new key."""
-    key = None if isinstance(operation, Transfer) else operation.public_key
+    key = operation.public_key if isinstance(operation, _KeyOperation) else None
     proof = key.proof if isinstance(key, ProvenPublicKey) else None
     return json.dumps(format_operation(operation)), proof
 
@@ -78,7 +141,13 @@ def parse_operation(fields: Json) -> Operation:
     """The inverse of `format_operation`."""
     if fields["type"] == "transfer":
         amount = int(fields["amount"])
-        return Transfer(fields["to"], fields["currency"], amount, fields["reference"])
+        return _create_unchecked(
+            Transfer, fields["to"], fields["currency"], amount, fields["reference"]
+        )
+    if fields["type"] == "payment":
+        return Payment(
+            parse_legs(fields["legs"]), fields.get("valid_until_ms"), fields["reference"]
+        )
     public_key = bytes.fromhex(fields["public_key"])
     return OpenAccount(public_key) if fields["type"] == "open_account" else RotateKey(public_key)
 

@@ -13,6 +13,7 @@ mod epochs;
 mod faults;
 mod forgery;
 mod harness;
+mod legs;
 mod load;
 mod localnet;
 #[cfg(target_os = "linux")]

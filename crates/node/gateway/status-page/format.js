@@ -24,6 +24,8 @@ export function formatDuration(durationMs) {
 }
 
 export function formatTime(timestampMs) {
+  // A sender chooses its deadline, which may exceed the range of Date.
+  if (timestampMs >= Date.UTC(10000, 0)) return "after the year 9999";
   return timestampMs ? `${new Date(timestampMs).toISOString().slice(0, 19).replace("T", " ")} UTC` : undefined;
 }
 

@@ -26,7 +26,7 @@ const STATE_DESCRIPTIONS = {
 };
 // These errors are answers about the id, like a result. Each maps to whether it is final.
 const ANSWER_FINALITY = { account_not_found: false, transaction_not_found: false, malformed_request: true };
-const OPERATION_NAMES = { transfer: "Transfer", open_account: "Account opening", rotate_key: "Key rotation" };
+const OPERATION_NAMES = { transfer: "Transfer", payment: "Payment", open_account: "Account opening", rotate_key: "Key rotation" };
 
 let lookupCount = 0;
 
@@ -48,18 +48,25 @@ function getSender(transactionId) {
 
 const describePaymentId = ({ id, payment_id }) => payment_id && formatPaymentId(getSender(id), payment_id);
 
+function describeLeg({ from, to, amount, currency }, index) {
+  return [`Leg ${index}`, createElement("span", [formatAmount(amount, currency), " from ", createLink(from), " to ", createLink(to)])];
+}
+
 // Each `describe` function of an id returns its `summary` element, and whether that `isFinal`.
 function describeTransaction(response) {
   const operation = response.operation ?? {};
   const summary = createFieldList({
     State: STATE_DESCRIPTIONS[response.state],
     "Decline reason": response.decline_reason?.replaceAll("_", " "),
+    "Declined leg": response.declined_leg,
     Type: OPERATION_NAMES[operation.type],
     Time: formatTime(response.timestamp_ms),
     Sender: createLink(getSender(response.id)),
     Recipient: createLink(operation.to),
     "Opened account": createLink(response.opened_account),
     Amount: operation.amount && formatAmount(operation.amount, operation.currency),
+    ...Object.fromEntries((operation.legs ?? []).map(describeLeg)),
+    "Valid until": formatTime(operation.valid_until_ms),
     Reference: operation.reference && createUserText(operation.reference),
     "Payment id": describePaymentId(response),
     "Transaction id": response.id,

@@ -69,6 +69,8 @@ pub enum Rejection {
     FrozenSender { account: AccountId },
     #[error("account {account} requires {threshold} of its keys, but {key_count} were given")]
     TooFewKeys { account: AccountId, key_count: usize, threshold: u8 },
+    #[error("the transaction debits account {account}, which has not signed it")]
+    MissingCoSignature { account: AccountId },
     #[error("account {account} has another key, {expected}, than the one that signed")]
     KeyMismatch { account: AccountId, expected: PublicKey },
     #[error(

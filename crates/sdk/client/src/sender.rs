@@ -17,7 +17,7 @@ use basalt_types::{
     PublicKey, ReplayKey, ShardId, Signature, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::TryFutureExt;
+use futures::{TryFutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -143,8 +143,13 @@ impl Sender {
         })
     }
 
+    /// Returns the sender of another `account` with the same keys, such as a member of the same group.
+    pub fn with_account(&self, account: AccountId) -> Self {
+        Self { account, ..self.clone() }
+    }
+
     /// Returns a copy that also signs for each of `cosigners` that a transaction debits. A co-signer
-    /// whose keys are elsewhere uses [`Client::cosign_attempt`].
+    /// whose keys are elsewhere uses [`Client::cosign_order`].
     pub fn with_cosigners(&self, cosigners: impl IntoIterator<Item = Sender>) -> Self {
         Self { cosigners: cosigners.into_iter().collect(), ..self.clone() }
     }
@@ -186,7 +191,7 @@ impl Sender {
 }
 
 /// Returns `payment_id` with the last two bytes that [select](select_registrar) `shard`.
-fn pin_opening_id(mut payment_id: PaymentId, shard: ShardId) -> PaymentId {
+pub(crate) fn pin_opening_id(mut payment_id: PaymentId, shard: ShardId) -> PaymentId {
     payment_id.0[14..].copy_from_slice(&shard.0.to_be_bytes());
     payment_id
 }
@@ -398,10 +403,19 @@ impl Client {
 
     /// Reads a recent head, without a read barrier.
     ///
-    /// Once per `max_staleness`, the sender's account is read at the same time, and is not required.
+    /// Once per `max_staleness`, each signing account is read at the same time, and is not required.
     /// It reveals a wrong or replaced key before anything is signed; afterward, only the expiry
     /// proves that the signature has no effect.
     pub(crate) async fn refresh_for_signing(&self, sender: &Sender) -> Result<(), ClientError> {
+        let shard = self.spec.get_shard(sender.account);
+        let cosigners =
+            sender.cosigners.iter().filter(|one| self.spec.get_shard(one.account) == shard);
+        try_join_all([sender].into_iter().chain(cosigners).map(|one| self.refresh_signer(one)))
+            .await
+            .map(drop)
+    }
+
+    async fn refresh_signer(&self, sender: &Sender) -> Result<(), ClientError> {
         let is_check_due = self.key_checks.start_check(sender, self.options.max_staleness);
         let is_key_suspect = async {
             is_check_due

@@ -89,6 +89,14 @@ pub struct SignedAttempt {
 }
 
 impl SignedAttempt {
+    /// Returns the first co-signer that has not signed.
+    pub fn find_missing_cosigner(&self) -> Option<AccountId> {
+        let has_signed =
+            |index| self.signatures.as_slice().iter().any(|one| one.signer_index == index);
+        let mut cosigners = (0..).zip(self.attempt.transaction.list_signers()).skip(1);
+        cosigners.find(|&(index, _)| !has_signed(index)).map(|(_, account)| account)
+    }
+
     pub(crate) fn to_signed_transaction(&self) -> SignedTransaction {
         let transaction = self.attempt.transaction.clone();
         SignedTransaction { transaction, signatures: self.signatures.clone() }
@@ -161,8 +169,8 @@ impl Client {
 
     /// Adds the signatures of `cosigner`, an account other than the sender that the attempt debits.
     ///
-    /// A co-signer has no replay protection of its own. It must check every term, and may sign another
-    /// attempt for the same order only with the same sender and payment id.
+    /// A co-signer has no replay protection of its own. This call checks no term, so prefer
+    /// [`Client::cosign_order`].
     pub async fn cosign_attempt(
         &self,
         cosigner: &Sender,

@@ -180,6 +180,13 @@ impl Client {
     pub async fn submit_signed_attempt(&self, signed: &SignedAttempt) -> SubmissionResult {
         let (chain_id, transaction) = (*self.spec.chain_id(), &signed.attempt.transaction);
         self.key_checks.remove_changed_account(transaction.from, &transaction.operation);
+        // A repeat gets its first outcome even without the co-signer.
+        if let Some((account, payment_id)) =
+            signed.find_missing_cosigner().zip(get_payment_id(&signed.attempt))
+            && self.is_proved_unused(transaction.from, payment_id).await
+        {
+            return Err(ClientError::from(Rejection::MissingCoSignature { account }).into());
+        }
         let open = OpenAttempts::new(self, transaction.from, &[(0, signed.attempt.clone())]);
         let submission = Submission {
             client: self,

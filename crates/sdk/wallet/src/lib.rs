@@ -2,8 +2,10 @@
 
 mod account;
 mod events;
+mod group;
 mod key;
 mod output;
+mod pay;
 mod payout;
 mod payout_report;
 mod receipt;
@@ -29,6 +31,10 @@ pub enum WalletCommand {
     Account(WithFormat<account::AccountArguments>),
     /// Send money and wait until the credit is final
     Transfer(WithFormat<transfer::TransferArguments>),
+    /// Apply up to 16 legs together or not at all, such as an exchange with a fee
+    Pay(WithFormat<pay::PayArguments>),
+    /// Open, show or rebalance a group, which has one account on each shard
+    Group(WithFormat<group::GroupArguments>),
     /// Show the verified balances of an account
     Balance(WithFormat<account::BalanceArguments>),
     /// List the debits and credits of an account
@@ -69,6 +75,8 @@ impl WalletCommand {
             Self::Key(command) => command.run_command(key::run_key_command).await,
             Self::Account(command) => command.run_command(account::run_account_command).await,
             Self::Transfer(command) => command.run_command(transfer::send_transfer).await,
+            Self::Pay(command) => command.run_command(pay::send_payment).await,
+            Self::Group(command) => command.run_command(group::run_group_command).await,
             Self::Balance(command) => command.run_command(account::show_balance).await,
             Self::Statement(command) => command.run_command(statement::show_statement).await,
             Self::Events(arguments) => events::run_events(arguments).await,

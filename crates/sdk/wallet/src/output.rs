@@ -55,9 +55,9 @@ impl Output {
             }
             _ => None,
         };
-        let (id, decline_reason) = match client_error {
-            Some(ClientError::Rejected(Rejection::Declined { id, reason, .. })) => {
-                (Some(id), Some(reason))
+        let (id, decline) = match client_error {
+            Some(ClientError::Rejected(Rejection::Declined { id, reason, leg, .. })) => {
+                (Some(id), Some((reason, leg)))
             }
             Some(
                 ClientError::Unknown { id, .. }
@@ -66,13 +66,16 @@ impl Output {
             _ => (None, None),
         };
         let message = basalt_files::redact_error_message(format!("{error:#}"));
-        let value = json!({"error": {
+        let mut value = json!({"error": {
             "disposition": disposition,
             "message": message,
             "id": id,
             "payment_id": payment_key.map(|key| key.payment_id),
-            "decline_reason": decline_reason,
+            "decline_reason": decline.map(|(reason, _)| reason),
         }});
+        if let Some((_, Some(leg))) = decline {
+            value["error"]["declined_leg"] = json!(leg);
+        }
         let mut output = Self::new(format!("error: {message}"), &value);
         if disposition != Disposition::Unknown {
             return output.with_exit_status(ExitStatus::Failure);

@@ -43,6 +43,9 @@ pub struct StatementArguments {
     /// List only the newest entries, without opening and closing balances
     #[arg(long, value_name = "COUNT")]
     last: Option<usize>,
+    /// List only the entries with exactly this reference
+    #[arg(long, value_name = "TEXT", conflicts_with = "last")]
+    reference: Option<String>,
     /// Print CSV instead of a table
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -107,7 +110,10 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
     wallet.get_opened_account(account).await?;
     let max_entry_count = arguments.last.unwrap_or(usize::MAX);
     let statement = fetch_pages(&wallet.client, account, query, max_entry_count).await;
-    let statement = statement.map_err(add_history_advice)?;
+    let mut statement = statement.map_err(add_history_advice)?;
+    if let Some(reference) = &arguments.reference {
+        statement.entries.retain(|entry| entry.reference == *reference);
+    }
     let notice = format!(
         "UNFINISHED: the period has not ended, and the latest height is {}\n",
         statement.height

@@ -6,7 +6,7 @@ use basalt_api::{
     TransactionStatus,
 };
 use basalt_client::PaymentStatus;
-use basalt_types::{ChainSpec, Operation, TransactionId};
+use basalt_types::{ChainSpec, Leg, Legs, Operation, TransactionId};
 use clap::Args;
 use serde_json::json;
 
@@ -15,6 +15,7 @@ use crate::{
         Output, UnknownOutcome, escape_controls, format_money, format_table, format_time,
         format_variant,
     },
+    pay::DEFAULT_DEADLINE_MS,
     wallet::{NetworkArguments, Wallet, build_receipt_output},
 };
 
@@ -64,7 +65,8 @@ pub fn describe_status(id: TransactionId, status: &TransactionStatus) -> String 
         TransactionState::Debited => format!("debited at height {height}; the credit will follow"),
         TransactionState::Applied => format!("applied at height {height}"),
         TransactionState::Declined => {
-            format!("declined at height {height}: {}", format_variant(status.decline_reason))
+            let leg = status.declined_leg.map_or(String::new(), |leg| format!(" in leg {leg}"));
+            format!("declined at height {height}: {}{leg}", format_variant(status.decline_reason))
         }
         TransactionState::Expired => {
             "expired; it has not executed and never will. Another transaction \
@@ -119,6 +121,18 @@ async fn show_payment(
     Ok(Output::new(format!("Payment of {from}: {description}"), &value))
 }
 
+pub fn describe_leg(spec: &ChainSpec, Leg { from, to, currency, amount }: Leg) -> String {
+    let currency = spec.get_currency(currency).expect("a parsed or proved currency is known");
+    format!("{} from {from} to {to}", format_money(amount, currency))
+}
+
+/// Returns a line break and a line for each leg.
+pub fn describe_legs(spec: &ChainSpec, legs: &Legs) -> String {
+    legs.iter_indexed()
+        .map(|(index, leg)| format!("\nLeg {index}: {}", describe_leg(spec, leg)))
+        .collect()
+}
+
 pub fn describe_transaction(
     spec: &ChainSpec,
     id: TransactionId,
@@ -129,15 +143,24 @@ pub fn describe_transaction(
     if status.timestamp_ms.is_some() {
         details += &format!("\nTime {}", format_time(status.timestamp_ms));
     }
+    let reference = operation.and_then(Operation::find_reference);
+    if let Some(reference) = reference.filter(|reference| !reference.as_str().is_empty()) {
+        details += &format!("\nReference {}", escape_controls(reference.as_str()));
+    }
     let subject = match (operation, status.opened_account) {
-        (Some(Operation::Transfer { to, currency, amount, reference }), _) => {
-            let reference = escape_controls(&reference.to_string());
-            if !reference.is_empty() {
-                details += &format!("\nReference {reference}");
+        (Some(&Operation::Transfer { to, currency, amount, .. }), _) => {
+            format!(
+                "Transfer of {}",
+                describe_leg(spec, Leg { from: id.from, to, currency, amount })
+            )
+        }
+        (Some(Operation::Payment(payment)), _) => {
+            details.insert_str(0, &describe_legs(spec, &payment.legs));
+            if payment.valid_until_ms.is_some_and(|deadline_ms| deadline_ms != DEFAULT_DEADLINE_MS)
+            {
+                details += &format!("\nValid until {}", format_time(payment.valid_until_ms));
             }
-            let currency = spec.get_currency(*currency).expect("a proved currency is known");
-            let money = format_money(*amount, currency);
-            format!("Transfer of {money} from {} to {to}", id.from)
+            format!("Payment of {}", id.from)
         }
         (Some(Operation::RotateKey { .. }), _) => format!("Key rotation of {}", id.from),
         (_, Some(account)) => format!("Opening of {account}"),

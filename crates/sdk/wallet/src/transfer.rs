@@ -13,6 +13,26 @@ use crate::{
 };
 
 #[derive(Debug, Args)]
+pub struct ReferenceArguments {
+    /// Text of at most 64 bytes for the statements of all parties
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
+    /// Accept a reference of 64 hexadecimal digits, which is public and no secret key
+    #[arg(long)]
+    allow_hex_text: bool,
+}
+
+impl ReferenceArguments {
+    pub fn read_reference(&self) -> anyhow::Result<Reference> {
+        let reference = self.reference.clone().unwrap_or_default();
+        if !self.allow_hex_text {
+            basalt_files::refuse_unmarked_key(reference.as_str()).context("--reference")?;
+        }
+        Ok(reference)
+    }
+}
+
+#[derive(Debug, Args)]
 pub struct TransferArguments {
     /// The sender's account id
     #[arg(long, value_name = "ACCOUNT")]
@@ -26,12 +46,8 @@ pub struct TransferArguments {
     /// The currency code [default: USD on a test network]
     #[arg(long, value_name = "CODE")]
     currency: Option<String>,
-    /// Text of at most 64 bytes for both statements
-    #[arg(long, value_name = "TEXT")]
-    reference: Option<Reference>,
-    /// Accept a reference of 64 hexadecimal digits, which is public and no secret key
-    #[arg(long)]
-    allow_hex_text: bool,
+    #[command(flatten)]
+    reference: ReferenceArguments,
     /// The sender's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
     #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
@@ -42,10 +58,7 @@ pub struct TransferArguments {
 }
 
 pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Output> {
-    let reference = arguments.reference.unwrap_or_default();
-    if !arguments.allow_hex_text {
-        basalt_files::refuse_unmarked_key(reference.as_str()).context("--reference")?;
-    }
+    let reference = arguments.reference.read_reference()?;
     let wallet = Wallet::open(&arguments.network)?;
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
     let to = wallet.parse_account_argument("--to", &arguments.to)?;
@@ -62,15 +75,8 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
         .with_context(|| format!("--amount is {:?}", arguments.amount))?;
     let sender = wallet.load_sender(from, arguments.key.as_deref()).await?;
     arguments.payment.verify_key(from)?;
-    // Accounts are never closed, so only a refusal needs the read barrier.
-    let recipient_check = async {
-        if wallet.client.get_recent_authority(to).await?.is_none() {
-            wallet.get_opened_account(to).await?;
-        }
-        Ok(())
-    };
     wallet
-        .apply_timeout(recipient_check)
+        .apply_timeout(wallet.check_recipient(to))
         .await
         .map_err(|error| arguments.payment.classify_error(error))?;
     let operation = Operation::Transfer { to, currency, amount, reference };

@@ -233,6 +233,15 @@ impl Wallet {
         state.with_context(|| format!("account {account} has not been opened"))
     }
 
+    /// Fails unless `account` can receive money. Accounts are never removed, so only a refusal needs
+    /// the read barrier.
+    pub async fn check_recipient(&self, account: AccountId) -> anyhow::Result<()> {
+        if self.client.get_recent_authority(account).await?.is_none() {
+            self.get_opened_account(account).await?;
+        }
+        Ok(())
+    }
+
     /// Executes `operation`. It prints the ids first, so that an interrupted user can repeat it.
     pub async fn execute_operation(
         &self,

@@ -1,0 +1,117 @@
+//! The orders of a co-signer, which has no replay protection of its own.
+//!
+//! The ledger executes one transaction for each sender and payment id. A co-signer therefore stores
+//! both with its order before it signs, and signs any number of attempts that have them. It gives the
+//! order another id only once the first is proved unpaid.
+
+use basalt_api::TransactionState;
+use basalt_types::{AccountId, Operation, Payment, PaymentId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::lookup::check_decided;
+use crate::outcomes::get_payment_id;
+use crate::{Client, ClientError, PaymentStatus, Receipt, Rejection, Sender, SignedAttempt};
+
+/// What a co-signer has agreed to. Persist it before signing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs)]
+pub struct CoSignedOrder {
+    pub sender: AccountId,
+    pub payment_id: PaymentId,
+    pub payment: Payment,
+}
+
+/// What is proved about a [`CoSignedOrder`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OrderStatus {
+    /// It has not executed, but still may.
+    Open,
+    /// All its legs are debited, so all its credits are certain.
+    Paid(Receipt),
+    /// No leg has applied, and none ever will. The receipt is that of a decline, or of a transaction
+    /// that has used the payment id with other terms.
+    Unpaid(Option<Receipt>),
+}
+
+impl Client {
+    /// Adds the signatures of `cosigner` to `signed`, which must have exactly the terms of `order`.
+    pub async fn cosign_order(
+        &self,
+        cosigner: &Sender,
+        order: &CoSignedOrder,
+        signed: SignedAttempt,
+    ) -> Result<SignedAttempt, ClientError> {
+        let transaction = &signed.attempt.transaction;
+        let field = if transaction.from != order.sender {
+            "sender"
+        } else if get_payment_id(&signed.attempt) != Some(order.payment_id) {
+            "payment_id"
+        } else if transaction.operation != order.payment.clone().into() {
+            "payment"
+        } else {
+            self.validate_operation(order.sender, &transaction.operation)?;
+            return self.cosign_attempt(cosigner, signed).await;
+        };
+        Err(Rejection::InvalidOperation(format!(
+            "the {field} of the attempt differs from that of the order"
+        ))
+        .into())
+    }
+
+    /// Returns the proved status of `order`. It fails if no node has the evidence.
+    pub async fn get_order_status(
+        &self,
+        order: &CoSignedOrder,
+    ) -> Result<OrderStatus, ClientError> {
+        let status = self.get_payment(order.sender, order.payment_id).await?;
+        check_decided(std::slice::from_ref(&status), order.payment_id)?;
+        Ok(match status {
+            // The sender can use the id for one cent, so the id's state alone proves nothing.
+            PaymentStatus::Executed(receipt) => {
+                let is_paid = receipt.status.state != TransactionState::Declined
+                    && receipt.operation == Operation::from(order.payment.clone());
+                if is_paid {
+                    OrderStatus::Paid(receipt)
+                } else {
+                    OrderStatus::Unpaid(Some(receipt))
+                }
+            }
+            // Timestamps increase, and no block applies a payment after its deadline.
+            PaymentStatus::Pending { height } => match order.payment.valid_until_ms {
+                Some(deadline_ms)
+                    if height.0 > 0
+                        && self.get_block(height).await?.header.timestamp_ms >= deadline_ms =>
+                {
+                    OrderStatus::Unpaid(None)
+                }
+                _ => OrderStatus::Open,
+            },
+            PaymentStatus::Expired => OrderStatus::Unpaid(None),
+            PaymentStatus::Unknown => OrderStatus::Open,
+        })
+    }
+
+    /// Returns the order that continues `order` with a new payment id and `payment`, such as a new
+    /// quote. It is rejected unless `order` is proved unpaid. The caller must replace its stored order
+    /// atomically, and only if that is still `order`.
+    pub async fn renew_order(
+        &self,
+        order: &CoSignedOrder,
+        payment: Payment,
+    ) -> Result<CoSignedOrder, ClientError> {
+        let CoSignedOrder { sender, payment_id, .. } = *order;
+        let cause = match self.get_order_status(order).await? {
+            OrderStatus::Unpaid(_) => {
+                return Ok(CoSignedOrder {
+                    sender,
+                    payment_id: self.create_payment_id().await?,
+                    payment,
+                });
+            }
+            OrderStatus::Open => "may still execute",
+            OrderStatus::Paid(_) => "is paid",
+        };
+        Err(Rejection::InvalidOperation(format!("the order with payment id {payment_id} {cause}"))
+            .into())
+    }
+}
