@@ -260,6 +260,6 @@ impl Policy {
         if origin != Origin::Client || pooled_count == 0 {
             return capacity;
         }
-        (capacity * pooled_count).div_ceil(pooled_count + self.copies.count_copies(pooled_count))
+        (capacity * pooled_count / (pooled_count + self.copies.count_copies(pooled_count))).max(1)
     }
 }

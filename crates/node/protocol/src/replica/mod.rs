@@ -144,7 +144,7 @@ impl Replica {
         ShardStatus {
             shard: self.shard,
             height: self.follower.get_view_height(),
-            pending_count: self.ingress.mempool.len(),
+            pending_count: self.ingress.mempool.len() + self.ingress.mempool.count_copies(),
             byte_budget: self.planner.plan().byte_budget,
             lead_time: self.planner.plan().lead_time,
         }

@@ -39,9 +39,13 @@ fn forwarding_does_not_grow_with_a_backlog() {
 }
 
 fn start_small_chunk_simulation() -> Result<Simulation, Violation> {
+    start_chunk_simulation(MAX_CHUNK_BYTES)
+}
+
+fn start_chunk_simulation(max_chunk_bytes: usize) -> Result<Simulation, Violation> {
     let mut scenario = Scenario { account_count: 20_000, ..Scenario::new(get_seed(), 8, 2) };
     scenario.workload.requests_per_second = 0;
-    scenario.config.max_chunk_bytes = MAX_CHUNK_BYTES;
+    scenario.config.max_chunk_bytes = max_chunk_bytes;
     start_simulation(scenario)
 }
 
@@ -102,7 +106,8 @@ fn early_retry_is_refused_without_a_job() -> TestResult {
 
 #[test]
 fn backlog_whose_copies_are_lost_is_resent() -> TestResult {
-    let mut simulation = start_small_chunk_simulation()?;
+    // An idle shard's budget, and so its limit of admission, is a fraction of the maximum.
+    let mut simulation = start_chunk_simulation(4 * MAX_CHUNK_BYTES)?;
     let replica = list_replicas(&simulation, SHARD)[0];
     let build_interceptor = |drops_transactions: bool| {
         build_filter(move |from, _, message| {
