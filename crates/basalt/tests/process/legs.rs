@@ -81,5 +81,5 @@ async fn exchanges_through_a_group_once_and_passes_the_audit() {
         "DeadlinePassed",
     );
     workspace.run_command(&format!("audit {NETWORK}"));
-    workspace.run_command(&format!("trial-balance {NETWORK}"));
+    workspace.run_command(&format!("trial-balance {NETWORK} --output balances.csv"));
 }
