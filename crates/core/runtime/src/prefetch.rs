@@ -17,8 +17,7 @@ use basalt_ledger::{AccountAccess, visit_signature_claims};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::encoding::{build_invalid_data, count_encoded_bytes};
 use basalt_types::{
-    BatchId, ChainSpec, Chunk, Hash, Height, PublicKey, ReceiptBatch, ReceiptDelivery,
-    SignedTransaction,
+    BatchId, ChainSpec, Hash, Height, PublicKey, ReceiptBatch, ReceiptDelivery, SignedTransaction,
 };
 use foldhash::{HashMap, HashSet};
 
@@ -40,14 +39,16 @@ pub struct SegmentInput<'a> {
     pub spec: &'a ChainSpec,
     /// The execution height of that chunk.
     pub height: Height,
-    /// The state before or after `previous_chunk`.
+    /// The latest final state.
     pub state: &'a ShardState,
-    /// The chunk that will probably precede it.
-    pub previous_chunk: Option<&'a Chunk>,
-    /// They may include what `previous_chunk` applies.
+    /// The changes of a chunk that will probably follow `state`.
+    pub update: Option<&'a StateUpdate>,
+    /// The credit batches that remain after `update`.
     pub deliveries: &'a [ReceiptDelivery],
-    /// The same, in order of priority.
+    /// In order of priority. They may include the transactions of `update`.
     pub candidates: &'a [Arc<VerifiedTransaction>],
+    /// What remains of the witness's budget after the earlier segments.
+    pub byte_budget: usize,
     /// Whether the witness will have signature hints.
     pub has_hints: bool,
 }
@@ -55,8 +56,6 @@ pub struct SegmentInput<'a> {
 /// Builds the segments of one chunk. None repeats what an earlier one has.
 #[derive(Default)]
 pub struct SegmentBuilder {
-    /// The changes of the previous chunk.
-    update: Option<StateUpdate>,
     /// Those of the segments and of the previous chunk.
     transaction_hashes: HashSet<Hash>,
     batch_ids: HashSet<BatchId>,
@@ -82,20 +81,11 @@ impl SegmentBuilder {
         min_bytes: usize,
         max_bytes: usize,
     ) -> Option<Vec<u8>> {
-        self.observe_previous_chunk(input);
+        self.transaction_hashes
+            .extend(input.update.iter().flat_map(|one| one.transaction_hashes()));
         let selection = self.select_elements(input, max_bytes);
         (selection.estimated_bytes >= min_bytes.max(1))
             .then(|| self.write_segment(input, selection))
-    }
-
-    fn observe_previous_chunk(&mut self, input: &SegmentInput) {
-        self.update.take_if(|update| !update.follows_state(input.state));
-        if let Some(chunk) = input.previous_chunk.filter(|_| self.update.is_none()) {
-            self.update = input.state.execute_certified(input.spec, chunk).ok();
-            let hashes = self.update.iter().flat_map(StateUpdate::transaction_hashes);
-            self.transaction_hashes.extend(hashes);
-            self.batch_ids.extend(chunk.body.incoming.iter().map(|batch| batch.id));
-        }
     }
 
     fn select_elements<'a>(&self, input: &SegmentInput<'a>, max_bytes: usize) -> Selection<'a> {
@@ -120,9 +110,13 @@ impl SegmentBuilder {
             }
         };
         let mut selection = Selection::default();
+        // A full chunk prefers its credits.
+        let max_transaction_bytes =
+            max_bytes.min(input.byte_budget.saturating_sub(credit_count * leaf_bytes));
+        let max_bytes = max_bytes.min(input.byte_budget);
         // Transactions go first, because members need the most time for their signatures.
         for candidate in candidates {
-            if selection.estimated_bytes >= max_bytes {
+            if selection.estimated_bytes >= max_transaction_bytes {
                 break;
             }
             candidate.signed.transaction.visit_accesses(|access| match access {
@@ -158,7 +152,7 @@ impl SegmentBuilder {
         let accesses =
             leaves.iter().map(|(&index, &has_authority)| LeafAccess { index, has_authority });
         let mut state = input.state.extract_leaves(accesses.collect());
-        self.update.iter().for_each(|update| update.apply_to_leaves(&mut state));
+        input.update.iter().for_each(|update| update.apply_to_leaves(&mut state));
         let mut key_offsets = HashMap::default();
         for leaf in &state.leaves {
             let offset = rest.len();
@@ -169,7 +163,7 @@ impl SegmentBuilder {
         let added = leaves.into_keys().filter(|&index| self.leaf_indexes.insert(index));
         paths.extend(added.map(|index| (index, true)));
         paths.sort_unstable();
-        let trie_update = self.update.as_ref().and_then(StateUpdate::trie_update);
+        let trie_update = input.update.and_then(StateUpdate::trie_update);
         input.state.trie.visit_added_proof(trie_update, paths, |hash| rest.extend(hash.0));
 
         let mut segment = Vec::with_capacity(estimated_bytes);

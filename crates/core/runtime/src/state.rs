@@ -63,10 +63,6 @@ impl StateUpdate {
             .then(|| Self { after: header.compute_summary(), ..self })
     }
 
-    pub(crate) fn follows_state(&self, state: &ShardState) -> bool {
-        self.before == state.summary()
-    }
-
     pub(crate) fn trie_update(&self) -> Option<&TrieUpdate> {
         self.trie_update.as_ref()
     }

@@ -41,7 +41,8 @@ fn build_input<'a>(ledger: &'a TestLedger, candidates: &'a Candidates) -> Segmen
         spec: ledger.spec(),
         height: ledger.ledger().height().next(),
         state: &ledger.states[0],
-        previous_chunk: None,
+        update: None,
+        byte_budget: usize::MAX,
         deliveries: &[],
         candidates,
         has_hints: false,
@@ -62,9 +63,10 @@ fn segments_before_the_parent_block_leave_a_tenth_of_the_witness_to_the_delta() 
         let (mut builder, mut segments) = (SegmentBuilder::default(), Vec::new());
         // The pool has the previous chunk's transactions until that chunk is applied.
         let pool = [&previous[..40], &first].concat();
+        let update = ledger.states[0].execute_certified(ledger.spec(), &previous_chunks[0].chunk);
         let input = SegmentInput {
             height: Height(2),
-            previous_chunk: Some(&previous_chunks[0].chunk),
+            update: Some(&update.unwrap()),
             deliveries: &previous_chunks[1].deliveries,
             has_hints,
             ..build_input(&ledger, &pool)
@@ -94,6 +96,19 @@ fn segments_before_the_parent_block_leave_a_tenth_of_the_witness_to_the_delta() 
         let result = validate_prefetched_witness(&ledger.context, &built.witness, &verified);
         assert_eq!(result, Ok(built.chunk));
     }
+}
+
+#[test]
+fn transactions_leave_the_budget_of_a_full_chunk_to_its_credits() {
+    let ledger = create_ledger();
+    let deliveries = ledger.build_all_chunks(&sign_transfers(&ledger, 1, 0)).remove(1).deliveries;
+    let (candidates, no_candidates) = (sign_transfers(&ledger, 0, 0), Vec::new());
+    let [with_backlog, without_backlog] = [&candidates, &no_candidates].map(|candidates| {
+        let input = build_input(&ledger, candidates);
+        let input = SegmentInput { deliveries: &deliveries, byte_budget: 5000, ..input };
+        SegmentBuilder::default().build_segment(&input, 0, usize::MAX).unwrap()
+    });
+    assert_eq!(with_backlog, without_backlog);
 }
 
 #[test]

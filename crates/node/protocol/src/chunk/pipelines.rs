@@ -137,15 +137,17 @@ impl ChunkPipelines {
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
         {
-            prefetcher.poll(context, &current.height, source, None);
+            prefetcher.poll(context, &current.height, source);
         }
         if let Some(ChunkPipeline { height, prefetchers, .. }) = next
             && let Some(prefetcher) = prefetchers.get_mut(&shard)
             && let Some(proposed) =
                 proposed_block.as_ref().and_then(|one| one.body.find_chunk(shard))
-            && let Some(chunk) = source.find_proposed_chunk(&proposed.header).cloned()
+            && source
+                .find_prepared_header()
+                .is_some_and(|one| one.state_root == proposed.header.state_root)
         {
-            prefetcher.poll(context, height, source, Some(chunk));
+            prefetcher.poll(context, height, source);
         }
     }
 

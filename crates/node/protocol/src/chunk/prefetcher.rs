@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 
 use basalt_kernel::HeightJob;
 use basalt_runtime::{SegmentBuilder, SegmentInput};
-use basalt_types::{Chunk, Hash, ShardId};
+use basalt_types::{Hash, ShardId};
 use basalt_witness::{
     ChunkHeight, DeltaHeader, Dissemination, MAX_SEGMENT_COUNT, Recipients, encode_delta,
     get_max_segment_bytes, hash_segment_roots,
@@ -23,7 +23,7 @@ use super::payloads::PayloadEncoder;
 use super::recipients::choose_recipients;
 use super::{ChunkJobResult, ChunkSource, source::PrefetchInput};
 use crate::context::Context;
-use crate::{PayloadFormat, WitnessPart};
+use crate::{Lane, PayloadFormat, WitnessPart};
 
 const INTERVAL_MS: u32 = 200;
 /// A later segment would delay the delta by as much as it shortens it.
@@ -98,13 +98,12 @@ impl Prefetcher {
         self.sent.clone()
     }
 
-    /// Builds a segment if one is due. `previous_chunk` precedes the chunk, and is not applied yet.
+    /// Builds a segment if one is due.
     pub fn poll(
         &mut self,
         context: &mut Context,
         height: &ChunkHeight,
         source: &mut impl ChunkSource,
-        previous_chunk: Option<Arc<Chunk>>,
     ) {
         let (plan, timers) = (source.planner().plan(), &mut context.timers);
         let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
@@ -120,7 +119,8 @@ impl Prefetcher {
             }
         };
         // A chunk cannot close before its parent is final, whatever the plan.
-        let is_closing = previous_chunk.is_none() && timers.has_passed(last_time + interval / 4);
+        let is_closing = height.height() == context.chain.height()
+            && timers.has_passed(last_time + interval / 4);
         if self.is_closed
             || is_closing
             || self.builder.is_none()
@@ -132,13 +132,12 @@ impl Prefetcher {
             return;
         }
         self.started_at = Some(timers.now());
-        let [expected_bytes, budget_bytes] = [plan.expected_bytes, plan.byte_budget]
-            .map(|byte_count| byte_count.saturating_sub(self.sent.count_bytes()));
+        let expected_bytes = plan.expected_bytes.saturating_sub(self.sent.count_bytes());
         let max_bytes = match count_later_segments(timers.now()) {
-            0 => budget_bytes,
-            count => (expected_bytes / (count as usize + 1)).max(2 * min_bytes).min(budget_bytes),
+            0 => usize::MAX,
+            count => (expected_bytes / (count as usize + 1)).max(2 * min_bytes),
         };
-        self.start_job(context, height, source, previous_chunk, (min_bytes, max_bytes));
+        self.start_job(context, height, source, (min_bytes, max_bytes));
     }
 
     fn start_job(
@@ -146,7 +145,6 @@ impl Prefetcher {
         context: &mut Context,
         height: &ChunkHeight,
         source: &mut impl ChunkSource,
-        previous_chunk: Option<Arc<Chunk>>,
         (min_bytes, max_bytes): (usize, usize),
     ) {
         let (shard, plan) = (self.shard, source.planner().plan());
@@ -168,18 +166,22 @@ impl Prefetcher {
             return;
         };
         // The candidates may include the transactions of the previous chunk.
-        let PrefetchInput { view, deliveries, candidates } =
+        let PrefetchInput { view, update, deliveries, candidates } =
             source.select_prefetch_input(plan.byte_budget + plan.expected_bytes);
         let (execution_height, has_hints) = (height.height(), context.chain.config.signature_hints);
         let format = PayloadFormat::Segment(self.sent.segments.len() as u8);
-        context.spawn_chunk_job(height, shard, HeightJob::new_urgent("build_segment"), move || {
+        let byte_budget = plan.byte_budget.saturating_sub(self.sent.count_bytes());
+        let job =
+            HeightJob { lane: Lane::ShardExecution, ..HeightJob::new_urgent("build_segment") };
+        context.spawn_chunk_job(height, shard, job, move || {
             let segment = {
-                let guard = view.read();
+                let (guard, update) = (view.read(), update.lock());
                 let input = SegmentInput {
                     spec: &encoder.spec,
                     height: execution_height,
                     state: &guard.as_ref()?.state,
-                    previous_chunk: previous_chunk.as_deref(),
+                    update: update.as_ref(),
+                    byte_budget,
                     deliveries: &deliveries,
                     candidates: &candidates,
                     has_hints,

@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, task::Poll};
 
-use basalt_runtime::{VerifiedBatch, VerifiedTransaction};
-use basalt_types::{Chunk, ChunkHeader, Hash, ReceiptDelivery};
+use basalt_runtime::{StateUpdate, VerifiedBatch, VerifiedTransaction};
+use basalt_types::{ChunkHeader, Hash, ReceiptDelivery};
+use parking_lot::Mutex;
 
 use super::Planner;
 use crate::SharedShardView;
@@ -20,7 +21,9 @@ pub(crate) struct BuildInput {
 /// The material of a segment.
 pub(crate) struct PrefetchInput {
     pub view: SharedShardView,
-    /// The batches of the inbox, and those that the next block will probably add.
+    /// The changes of an includable chunk, for jobs on [`crate::Lane::ShardExecution`].
+    pub update: Arc<Mutex<Option<StateUpdate>>>,
+    /// The batches of the inbox after that chunk, and those that the next block will probably add.
     pub deliveries: Vec<ReceiptDelivery>,
     pub candidates: Vec<Arc<VerifiedTransaction>>,
 }
@@ -42,8 +45,8 @@ pub(crate) trait ChunkSource {
     /// Returns the material for a witness of about `byte_budget`.
     fn select_input(&self, byte_budget: usize) -> BuildInput;
 
-    /// Returns a chunk that claims the result of the proposed `header`, if one has arrived.
-    fn find_proposed_chunk(&self, header: &ChunkHeader) -> Option<&Arc<Chunk>>;
+    /// Returns the header of the includable chunk that [`PrefetchInput::update`] is for.
+    fn find_prepared_header(&self) -> Option<&ChunkHeader>;
 
     /// Like [`Self::select_input`], before the parent block is final.
     fn select_prefetch_input(&self, byte_budget: usize) -> PrefetchInput;

@@ -13,7 +13,7 @@ use crate::context::{Context, job::JobResult};
 use crate::{Lane, Manifest, PayloadFormat};
 
 /// Execution takes this fraction of a validation's time, and signatures take the rest.
-const EXECUTION_COST_DIVISOR: usize = 4;
+const EXECUTION_COST_DIVISOR: usize = 3;
 
 /// The payloads of a chunk whose validation has not started.
 #[derive(Default)]

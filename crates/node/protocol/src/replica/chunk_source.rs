@@ -1,8 +1,8 @@
 //! A replica as the source of its shard's chunks.
 
-use std::{sync::Arc, task::Poll};
+use std::task::Poll;
 
-use basalt_types::{Chunk, ChunkHeader, Hash};
+use basalt_types::{ChunkHeader, Hash};
 
 use super::Replica;
 use crate::chunk::{BuildInput, ChunkSource, Planner, PrefetchInput};
@@ -33,14 +33,15 @@ impl ChunkSource for Replica {
         }
     }
 
-    fn find_proposed_chunk(&self, header: &ChunkHeader) -> Option<&Arc<Chunk>> {
-        self.follower.find_proposed_chunk(header)
+    fn find_prepared_header(&self) -> Option<&ChunkHeader> {
+        self.follower.find_prepared_header()
     }
 
     fn select_prefetch_input(&self, byte_budget: usize) -> PrefetchInput {
         PrefetchInput {
             view: self.follower.view.clone(),
-            deliveries: self.receipts.list_expected_deliveries(),
+            update: self.follower.prepared_update.clone(),
+            deliveries: self.receipts.list_expected_deliveries(self.find_prepared_header()),
             candidates: self.ingress.mempool.select_candidates(byte_budget),
         }
     }

@@ -69,14 +69,14 @@ pub(crate) struct Follower {
     unfinalized_chunks: BTreeMap<(Height, PeerId), Arc<Chunk>>,
     /// The highest execution height of a chunk that was executed before its block.
     prepared_height: Height,
-    prepared_update: PreparedUpdate,
+    pub(super) prepared_update: PreparedUpdate,
     retry: Retry,
     state: FollowerState,
 }
 
 /// The result of a chunk that is not final, on the view's current state. Only jobs on
 /// [`Lane::ShardExecution`] access it, and each that changes that state clears it.
-type PreparedUpdate = Arc<Mutex<Option<StateUpdate>>>;
+pub(super) type PreparedUpdate = Arc<Mutex<Option<StateUpdate>>>;
 
 #[derive(Default)]
 pub(crate) struct AppliedChunks {
@@ -132,12 +132,10 @@ impl Follower {
         chunks.rfind(|chunk| heights.contains(&chunk.header.height))
     }
 
-    /// Returns an includable chunk with the execution height and the state root of `header`.
-    pub(super) fn find_proposed_chunk(&self, header: &ChunkHeader) -> Option<&Arc<Chunk>> {
-        self.unfinalized_chunks.values().find(|chunk| {
-            chunk.header.height == header.get_execution_height()
-                && chunk.header.state_root == header.state_root
-        })
+    /// Returns the header of the includable chunk whose update is prepared, or is queued for that.
+    pub(super) fn find_prepared_header(&self) -> Option<&ChunkHeader> {
+        self.find_pending_chunk(self.prepared_height..self.prepared_height.next())
+            .map(|one| &one.header)
     }
 
     /// Returns whether every chunk below the head's block is on disk.

@@ -73,9 +73,14 @@ impl ReceiptPool {
         self.inbox.keys().filter_map(|id| self.verified.get(id).cloned()).collect()
     }
 
-    /// Returns the available batches of the inbox, and those that the latest proposal adds to it.
-    pub(super) fn list_expected_deliveries(&self) -> Vec<ReceiptDelivery> {
-        let inbox = self.inbox.keys().filter_map(|id| self.verified.get(id));
+    /// Returns the available batches of the inbox after `chunk`, and those that the latest proposal adds.
+    pub(super) fn list_expected_deliveries(
+        &self,
+        chunk: Option<&ChunkHeader>,
+    ) -> Vec<ReceiptDelivery> {
+        let inbox =
+            self.inbox.keys().filter(|&&id| chunk.is_none_or(|one| !one.covers_inbox_batch(id)));
+        let inbox = inbox.filter_map(|id| self.verified.get(id));
         let proposed = self.proposed.values().filter_map(|(_, batch)| batch.as_ref());
         inbox.chain(proposed).map(|batch| batch.delivery().clone()).collect()
     }
