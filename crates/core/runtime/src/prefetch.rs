@@ -74,7 +74,8 @@ struct Selection<'a> {
 }
 
 impl SegmentBuilder {
-    /// Returns a segment of about `max_bytes` at most, or `None` if it would have under `min_bytes`.
+    /// Returns a segment of about `max_bytes` at most, or `None` if it would have under `min_bytes`
+    /// or the chunk cannot apply all of `input`.
     pub fn build_segment(
         &mut self,
         input: &SegmentInput,
@@ -83,6 +84,10 @@ impl SegmentBuilder {
     ) -> Option<Vec<u8>> {
         self.transaction_hashes
             .extend(input.update.iter().flat_map(|one| one.transaction_hashes()));
+        // The selection of a full chunk is unpredictable, and unused bytes would lower its rate.
+        if self.select_elements(input, usize::MAX).estimated_bytes > input.byte_budget {
+            return None;
+        }
         let selection = self.select_elements(input, max_bytes);
         (selection.estimated_bytes >= min_bytes.max(1))
             .then(|| self.write_segment(input, selection))
@@ -110,13 +115,9 @@ impl SegmentBuilder {
             }
         };
         let mut selection = Selection::default();
-        // A full chunk prefers its credits.
-        let max_transaction_bytes =
-            max_bytes.min(input.byte_budget.saturating_sub(credit_count * leaf_bytes));
-        let max_bytes = max_bytes.min(input.byte_budget);
         // Transactions go first, because members need the most time for their signatures.
         for candidate in candidates {
-            if selection.estimated_bytes >= max_transaction_bytes {
+            if selection.estimated_bytes >= max_bytes {
                 break;
             }
             candidate.signed.transaction.visit_accesses(|access| match access {

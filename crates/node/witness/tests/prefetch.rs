@@ -99,16 +99,14 @@ fn segments_before_the_parent_block_leave_a_tenth_of_the_witness_to_the_delta() 
 }
 
 #[test]
-fn transactions_leave_the_budget_of_a_full_chunk_to_its_credits() {
+fn backlog_above_the_budget_gets_no_segment() {
     let ledger = create_ledger();
-    let deliveries = ledger.build_all_chunks(&sign_transfers(&ledger, 1, 0)).remove(1).deliveries;
-    let (candidates, no_candidates) = (sign_transfers(&ledger, 0, 0), Vec::new());
-    let [with_backlog, without_backlog] = [&candidates, &no_candidates].map(|candidates| {
-        let input = build_input(&ledger, candidates);
-        let input = SegmentInput { deliveries: &deliveries, byte_budget: 5000, ..input };
-        SegmentBuilder::default().build_segment(&input, 0, usize::MAX).unwrap()
-    });
-    assert_eq!(with_backlog, without_backlog);
+    let candidates = sign_transfers(&ledger, 0, 0);
+    let witness_bytes = ledger.build_chunk(SHARD, &candidates, usize::MAX).witness.len();
+    for (byte_budget, expected) in [(witness_bytes * 3 / 4, false), (witness_bytes * 3 / 2, true)] {
+        let input = SegmentInput { byte_budget, ..build_input(&ledger, &candidates) };
+        assert_eq!(SegmentBuilder::default().build_segment(&input, 0, 1000).is_some(), expected);
+    }
 }
 
 #[test]

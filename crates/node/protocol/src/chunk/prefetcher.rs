@@ -6,6 +6,7 @@
 //!
 //! - Time: Then every [`INTERVAL_MS`], and last [`FINAL_LEAD_MS`] before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
+//! - The pending work exceeds the chunk's budget: No segments, because only the rate matters then.
 //! - Recipients: Those of the first segment. Any that replace failed ones get the whole witness.
 
 use std::{sync::Arc, time::Duration};
@@ -78,7 +79,7 @@ pub(crate) struct BuiltSegment {
 
 pub(super) struct Prefetcher {
     shard: ShardId,
-    /// `None` while a job has it, and once a job has exceeded a limit.
+    /// `None` while a job has it, and after a backlog or a limit has ended the segments.
     builder: Option<SegmentBuilder>,
     /// When the latest job started.
     started_at: Option<Duration>,
@@ -166,8 +167,8 @@ impl Prefetcher {
             return;
         };
         // The candidates may include the transactions of the previous chunk.
-        let PrefetchInput { view, update, deliveries, candidates } =
-            source.select_prefetch_input(plan.byte_budget + plan.expected_bytes);
+        let input = source.select_prefetch_input(plan.byte_budget + plan.expected_bytes);
+        let Some(PrefetchInput { view, update, deliveries, candidates }) = input else { return };
         let (execution_height, has_hints) = (height.height(), context.chain.config.signature_hints);
         let format = PayloadFormat::Segment(self.sent.segments.len() as u8);
         let byte_budget = plan.byte_budget.saturating_sub(self.sent.count_bytes());

@@ -48,8 +48,8 @@ pub(crate) trait ChunkSource {
     /// Returns the header of the includable chunk that [`PrefetchInput::update`] is for.
     fn find_prepared_header(&self) -> Option<&ChunkHeader>;
 
-    /// Like [`Self::select_input`], before the parent block is final.
-    fn select_prefetch_input(&self, byte_budget: usize) -> PrefetchInput;
+    /// Like [`Self::select_input`], before the parent block is final. Returns `None` during a backlog.
+    fn select_prefetch_input(&self, byte_budget: usize) -> Option<PrefetchInput>;
 
     /// Forgets transactions that a build has found invalid.
     fn remove_transactions(&mut self, hashes: &[Hash]);
