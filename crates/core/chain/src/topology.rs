@@ -85,6 +85,11 @@ impl Topology {
         self.region_indexes.get(validator.as_index()).copied().unwrap_or(0)
     }
 
+    /// Returns the total stake of a region, which must exist.
+    pub fn get_region_stake(&self, region_index: usize) -> u64 {
+        self.regions[region_index].total_stake()
+    }
+
     /// The number of regions that have a validator.
     pub fn region_count(&self) -> usize {
         self.regions.len()

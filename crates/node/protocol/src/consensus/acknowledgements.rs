@@ -2,6 +2,9 @@
 //!
 //! A block that cannot wait for the late ones marks all acknowledgements as late. Proposers ignore
 //! the requests of stalling validators to be marked as late if no timely quorum would remain.
+//!
+//! A quorum can take as long as a slow validator near the proposer does, so each validator is also
+//! compared with its own region. One that is slower than that counts as stalling.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,6 +19,8 @@ use crate::context::job::HeightJobResult;
 
 /// An acknowledgement that arrives this long after the quorum is late.
 const LATE_AFTER_MS: u32 = 180;
+/// So is one that arrives this long after half of its region's stake.
+const REGIONAL_LATE_AFTER_MS: u32 = 150;
 /// Time after the first acknowledgement at which even less than a quorum is aggregated.
 const PARTIAL_AFTER_MS: u32 = 450;
 /// No block closes earlier in its height, unless it is complete.
@@ -27,8 +32,10 @@ pub(crate) struct AcknowledgementPool {
     first_arrival: Option<Duration>,
     late_after: Option<Duration>,
     late_signers: Vec<ValidatorId>,
-    /// Signers that have asked to be recorded as late.
+    /// Signers that have asked to be recorded as late, or are later than their regions.
     stalling_signers: Vec<ValidatorId>,
+    /// By region index: the stake that has arrived, and when that became half of the region's.
+    regions: BTreeMap<usize, (u64, Option<Duration>)>,
     next_aggregation: Duration,
     /// Whether the latest aggregation started while further signers could still be on time. Its
     /// record marks all as late, so it confirms chunks and reads but counts no misses.
@@ -48,6 +55,7 @@ impl AcknowledgementPool {
             late_after: None,
             late_signers: Vec::new(),
             stalling_signers: Vec::new(),
+            regions: BTreeMap::new(),
             next_aggregation: context.timers.now(),
             is_provisional: false,
             latest: None,
@@ -92,6 +100,13 @@ impl AcknowledgementPool {
         self.tally.has_share(signer)
     }
 
+    /// Returns whether `signer` has acknowledged the parent block, and is neither late nor stalling.
+    pub fn has_timely_share(&self, signer: ValidatorId) -> bool {
+        self.has_share(signer)
+            && !self.late_signers.contains(&signer)
+            && !self.stalling_signers.contains(&signer)
+    }
+
     pub fn handle_share(
         &mut self,
         context: &mut Context,
@@ -107,7 +122,8 @@ impl AcknowledgementPool {
         ) {
             return;
         }
-        self.stalling_signers.extend(is_stalling.then_some(from));
+        let is_behind_region = self.record_arrival(context, from);
+        self.stalling_signers.extend((is_stalling || is_behind_region).then_some(from));
         self.first_arrival.get_or_insert(context.timers.now());
         if self.tally.weight() >= context.chain.head.validators().quorum_stake()
             && context.timers.now()
@@ -116,6 +132,18 @@ impl AcknowledgementPool {
             self.late_signers.push(from);
         }
         self.poll(context);
+    }
+
+    /// Returns whether `signer` is late by the measure of its region.
+    fn record_arrival(&mut self, context: &Context, signer: ValidatorId) -> bool {
+        let (head, now) = (&context.chain.head, context.timers.now());
+        let region_index = head.topology().get_region_index(signer);
+        let (stake, median_arrival) = self.regions.entry(region_index).or_default();
+        *stake += head.validators().get_validator(signer).stake;
+        *stake > head.topology().get_region_stake(region_index) / 2
+            && now
+                > *median_arrival.get_or_insert(now)
+                    + context.timers.scale_ms(REGIONAL_LATE_AFTER_MS)
     }
 
     pub fn poll(&mut self, context: &mut Context) {

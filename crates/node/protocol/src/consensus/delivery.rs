@@ -297,7 +297,7 @@ fn list_group_members(chain: &HeightContext) -> Vec<ValidatorId> {
 }
 
 /// Returns the primary and the backup relay of each group, among its members that have acknowledged the parent to this
-/// node: the fastest, and one drawn by stake, because faulty validators may be the fastest.
+/// node in time: the fastest, and one drawn by stake, because faulty validators may be the fastest.
 fn choose_relays(
     context: &mut Context,
     acknowledgements: &AcknowledgementPool,
@@ -309,12 +309,12 @@ fn choose_relays(
         group.sort_by_key(|&id| {
             (
                 id != own_id,
-                !acknowledgements.has_share(id),
+                !acknowledgements.has_timely_share(id),
                 context.get_latency_class(id, Duration::ZERO),
             )
         });
         fastest_relays.push(group.remove(0));
-        prefer_candidates(&mut group, |id| acknowledgements.has_share(id));
+        prefer_candidates(&mut group, |id| acknowledgements.has_timely_share(id));
         let get_stake = |&id: &ValidatorId| head.validators().get_validator(id).stake;
         drawn_relays.extend(group.choose_weighted(&mut context.rng, get_stake).ok());
     }

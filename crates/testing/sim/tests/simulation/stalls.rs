@@ -86,3 +86,25 @@ fn two_long_pauses_are_not_stalling() -> TestResult {
     }
     Ok(())
 }
+
+/// The quorum of acknowledgements needs the most distant region, which takes almost as long.
+#[test]
+fn validators_whose_messages_leave_300_ms_late_stay_absent_wherever_the_proposer_is() -> TestResult
+{
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 40, 2))?;
+    simulation.set_interceptor(build_filter(|from, _, _| {
+        Some(Duration::from_millis(if from.0 < 8 { 300 } else { 0 }))
+    }));
+    finalize_blocks(&mut simulation, 8)?;
+    for record in finalize_blocks(&mut simulation, 30)? {
+        assert_eq!(
+            list_absent_ids(record),
+            Vec::from_iter(0..8),
+            "height {}",
+            record.head.height()
+        );
+    }
+    simulation.set_interceptor(None);
+    assert!(list_absent_ids(&finalize_blocks(&mut simulation, 5)?[4]).is_empty());
+    Ok(())
+}
