@@ -101,6 +101,21 @@ impl ChunkPipeline {
         pipeline
     }
 
+    /// Returns whether the block of this height will probably include its chunk of `shard`.
+    pub fn expects_chunk(&self, context: &Context, shard: ShardId) -> bool {
+        let (start, deadline) = (self.height.start, self.height.get_deadline());
+        let is_complete = |block: &Arc<Block>| {
+            block.body.count_timely_chunks() == usize::from(context.chain.spec.shard_count())
+        };
+        match self.progress.get(&shard).and_then(Progress::get_certificate_time) {
+            Some(time) => time < deadline,
+            None => {
+                self.height.recent_blocks.last().is_some_and(is_complete)
+                    && context.timers.now() < (start + deadline) / 2
+            }
+        }
+    }
+
     pub fn add_producer(&mut self, context: &Context, shard: ShardId) {
         self.producers.insert(shard, Producer::new(&context.timers, shard));
         self.aggregators.insert(shard, Aggregator::new(shard, context.chain.identity().id));

@@ -137,17 +137,21 @@ impl ChunkPipelines {
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
         {
-            prefetcher.poll(context, &current.height, source);
+            prefetcher.poll(context, &current.height, source, true);
         }
         if let Some(ChunkPipeline { height, prefetchers, .. }) = next
             && let Some(prefetcher) = prefetchers.get_mut(&shard)
-            && let Some(proposed) =
-                proposed_block.as_ref().and_then(|one| one.body.find_chunk(shard))
-            && source
-                .find_prepared_header()
-                .is_some_and(|one| one.state_root == proposed.header.state_root)
+            && let Some(prepared) = source.find_prepared_header()
+            && match proposed_block {
+                Some(block) => (block.body.find_chunk(shard))
+                    .is_some_and(|proposed| proposed.header.state_root == prepared.state_root),
+                None => {
+                    prepared.height == current.height.height()
+                        && current.expects_chunk(context, shard)
+                }
+            }
         {
-            prefetcher.poll(context, height, source);
+            prefetcher.poll(context, height, source, proposed_block.is_some());
         }
     }
 

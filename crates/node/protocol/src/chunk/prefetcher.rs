@@ -4,7 +4,7 @@
 //! block is being decided. They start once the producer has verified its proposal, which fixes the
 //! shard's previous chunk and the credits. Earlier ones would delay that block.
 //!
-//! - Time: Then every [`INTERVAL_MS`], and last [`FINAL_LEAD_MS`] before the chunk closes.
+//! - Time: Then every [`INTERVAL_MS`], and last `prefetch_margin_ms` before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
 //! - The pending work exceeds the chunk's budget: No segments, because only the rate matters then.
 //! - Recipients: Those of the first segment. Any that replace failed ones get the whole witness.
@@ -27,8 +27,6 @@ use crate::context::Context;
 use crate::{Lane, PayloadFormat, WitnessPart};
 
 const INTERVAL_MS: u32 = 200;
-/// A later segment would delay the delta by as much as it shortens it.
-const FINAL_LEAD_MS: u32 = 100;
 /// In units of `part_bytes`. Every payload costs each member at least four messages.
 const MIN_SEGMENT_PARTS: usize = 3;
 
@@ -99,17 +97,21 @@ impl Prefetcher {
         self.sent.clone()
     }
 
-    /// Builds a segment if one is due.
+    /// Builds a segment if one is due. Unless the parent `is_proposed`, that is only within the window.
     pub fn poll(
         &mut self,
         context: &mut Context,
         height: &ChunkHeight,
         source: &mut impl ChunkSource,
+        is_proposed: bool,
     ) {
         let (plan, timers) = (source.planner().plan(), &mut context.timers);
         let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
         let interval = timers.scale_ms(INTERVAL_MS);
-        let lead = plan.lead_time + plan.build_time + timers.scale_ms(FINAL_LEAD_MS);
+        let config = &context.chain.config;
+        let [window, margin] = [config.prefetch_window_ms, config.prefetch_margin_ms]
+            .map(|duration_ms| timers.scale_ms(duration_ms.into()));
+        let lead = plan.lead_time + plan.build_time + margin;
         let last_time = height.start.saturating_sub(lead);
         let count_later_segments =
             |time| last_time.saturating_sub(time).div_duration_f64(interval).round() as u32;
@@ -124,6 +126,9 @@ impl Prefetcher {
             && timers.has_passed(last_time + interval / 4);
         if self.is_closed
             || is_closing
+            || !(is_proposed
+                || (!window.is_zero()
+                    && timers.poll_deadline(last_time.saturating_sub(window)).is_ready()))
             || self.builder.is_none()
             || self.sent.segments.len() == MAX_SEGMENT_COUNT
             || plan.expected_bytes < min_bytes
@@ -167,7 +172,8 @@ impl Prefetcher {
             return;
         };
         // The candidates may include the transactions of the previous chunk.
-        let input = source.select_prefetch_input(plan.byte_budget + plan.expected_bytes);
+        let input =
+            source.select_prefetch_input(&context.chain, plan.byte_budget + plan.expected_bytes);
         let Some(PrefetchInput { view, update, deliveries, candidates }) = input else { return };
         let (execution_height, has_hints) = (height.height(), context.chain.config.signature_hints);
         let format = PayloadFormat::Segment(self.sent.segments.len() as u8);

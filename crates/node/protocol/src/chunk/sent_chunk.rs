@@ -84,6 +84,13 @@ impl SentChunk {
         let aggregators = height.duties().list_aggregators(shard, setup.encoder.is_backup);
         context.send_chunk_message(height, aggregators, announcement);
         send_batches(context, height, built.deliveries);
+        let chunk = Arc::new(built.chunk);
+        if context.chain.config.prefetch_window_ms > 0
+            && witness_bytes >= context.chain.config.part_bytes
+        {
+            let next_producer = height.parent.following_duties().get_chunk_producer(shard);
+            context.send([next_producer], Message::Chunks(vec![chunk.clone()]));
+        }
         context.report_step_at(height.height(), HeightStep::ChunkBuilt);
         context.outbox.report_event(Event::ChunkProduced {
             shard,
@@ -97,7 +104,7 @@ impl SentChunk {
             setup,
             witness,
             reported: Reported::Nothing,
-            body: Some((Arc::new(built.chunk), receipts)),
+            body: Some((chunk, receipts)),
         }
     }
 

@@ -49,7 +49,11 @@ pub(crate) trait ChunkSource {
     fn find_prepared_header(&self) -> Option<&ChunkHeader>;
 
     /// Like [`Self::select_input`], before the parent block is final. Returns `None` during a backlog.
-    fn select_prefetch_input(&self, byte_budget: usize) -> Option<PrefetchInput>;
+    fn select_prefetch_input(
+        &self,
+        chain: &HeightContext,
+        byte_budget: usize,
+    ) -> Option<PrefetchInput>;
 
     /// Forgets transactions that a build has found invalid.
     fn remove_transactions(&mut self, hashes: &[Hash]);

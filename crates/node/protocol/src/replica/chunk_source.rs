@@ -37,11 +37,15 @@ impl ChunkSource for Replica {
         self.follower.find_prepared_header()
     }
 
-    fn select_prefetch_input(&self, byte_budget: usize) -> Option<PrefetchInput> {
+    fn select_prefetch_input(
+        &self,
+        chain: &HeightContext,
+        byte_budget: usize,
+    ) -> Option<PrefetchInput> {
         (!self.ingress.mempool.has_copy_backlog()).then(|| PrefetchInput {
             view: self.follower.view.clone(),
             update: self.follower.prepared_update.clone(),
-            deliveries: self.receipts.list_expected_deliveries(self.find_prepared_header()),
+            deliveries: self.receipts.list_expected_deliveries(chain, self.find_prepared_header()),
             candidates: self.ingress.mempool.select_candidates(byte_budget),
         })
     }

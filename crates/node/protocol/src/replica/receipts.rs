@@ -73,16 +73,37 @@ impl ReceiptPool {
         self.inbox.keys().filter_map(|id| self.verified.get(id).cloned()).collect()
     }
 
-    /// Returns the available batches of the inbox after `chunk`, and those that the latest proposal adds.
+    /// Returns the available batches of the inbox after `chunk`, and those that the next block will
+    /// probably add.
     pub(super) fn list_expected_deliveries(
         &self,
+        chain: &HeightContext,
         chunk: Option<&ChunkHeader>,
     ) -> Vec<ReceiptDelivery> {
         let inbox =
             self.inbox.keys().filter(|&&id| chunk.is_none_or(|one| !one.covers_inbox_batch(id)));
         let inbox = inbox.filter_map(|id| self.verified.get(id));
         let proposed = self.proposed.values().filter_map(|(_, batch)| batch.as_ref());
-        inbox.chain(proposed).map(|batch| batch.delivery().clone()).collect()
+        let mut deliveries = Vec::from_iter(inbox.chain(proposed).map(|batch| batch.delivery()));
+        if self.proposed.is_empty() && chunk.is_some() {
+            deliveries.extend(self.list_announced_deliveries(chain));
+        }
+        deliveries.into_iter().cloned().collect()
+    }
+
+    /// Returns the unverified batches that their producers have sent for the current height, without
+    /// those above twice the median size. A forged one then costs about as much as a real one.
+    fn list_announced_deliveries(&self, chain: &HeightContext) -> Vec<&ReceiptDelivery> {
+        let mut deliveries = Vec::from_iter(chain.spec.iter_shards().filter_map(|source| {
+            let id = BatchId { height: chain.height(), source, destination: self.shard };
+            let producer = chain.head.duties().get_chunk_producer(source);
+            self.unverified.get(&(id, producer.into(), false)).map(|(delivery, _)| delivery)
+        }));
+        let mut counts = Vec::from_iter(deliveries.iter().map(|one| one.transfers.len()));
+        counts.resize(chain.spec.shard_count().into(), 0);
+        counts.sort_unstable();
+        deliveries.retain(|one| one.transfers.len() <= 2 * counts[counts.len() / 2]);
+        deliveries
     }
 
     /// Returns whether a counted batch is missing, and one of its first requests is outstanding.
