@@ -24,6 +24,8 @@ pub enum LoadCase {
     PowerLoss,
     /// Every fourth validator is paused.
     Pause,
+    /// Half of the validators are paused, so the chain halts.
+    Halt,
     /// A fifth of the hosts send everything 300 ms late, and lose 2% of their packets.
     DelayedHosts,
     /// A fifth of the hosts are slow: by 300 ms of delay, 10% loss, CPU or disk, in rotation.
@@ -138,10 +140,10 @@ impl LoadCase {
                 let nodes = list_host_nodes(&scenario, 9, 10);
                 simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), nodes, duration);
             }
-            Self::Pause => {
+            Self::Pause | Self::Halt => {
                 simulation.inject_fault(
                     FaultKind::Pause,
-                    scenario.iter_nodes().step_by(4),
+                    scenario.iter_nodes().step_by(if self == Self::Halt { 2 } else { 4 }),
                     duration,
                 );
             }

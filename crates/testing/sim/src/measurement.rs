@@ -9,8 +9,6 @@ use serde_json::{Map, Value};
 
 /// The length of the interval before the fault. The load starts with it.
 const BEFORE_SECONDS: u32 = 5;
-/// The length of the interval after the fault.
-const AFTER_SECONDS: u32 = 8;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Load measurement")]
@@ -39,6 +37,9 @@ pub struct LoadArguments {
     /// Starts the load and the fault this long after a block is final.
     #[arg(long, default_value_t = 0, requires = "case")]
     phase_ms: u16,
+    /// Duration of the load after the fault.
+    #[arg(long, default_value_t = 8, requires = "case", value_parser = clap::value_parser!(u32).range(1..=3600))]
+    after_seconds: u32,
     /// Adds a coalition with this percentage of the stake to the fault. It crashes unless it attacks.
     #[arg(long, value_name = "PERCENT", requires = "case", value_parser = clap::value_parser!(u8).range(1..=33))]
     coalition: Option<u8>,
@@ -144,7 +145,7 @@ impl LoadArguments {
         // Attacks do not end.
         if self.coalition.is_none() {
             generator.simulation.set_interceptor(None);
-            print_report("after", generator.run_for(AFTER_SECONDS)?);
+            print_report("after", generator.run_for(self.after_seconds)?);
         }
         let times = [load_start, fault_start, fault_start + duration, generator.simulation.now()];
         for (name, pair) in ["before", "during", "after"].into_iter().zip(times.windows(2)) {
