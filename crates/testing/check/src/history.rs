@@ -100,7 +100,7 @@ impl History {
     fn add_request(&mut self, request: &Record) {
         self.request_count += 1;
         for transfer in &request.transfers {
-            self.get_transfer(transfer.id).add_submission(transfer.to_payment());
+            self.get_transfer(transfer.id).add_submission(transfer.to_terms());
         }
     }
 
@@ -171,7 +171,7 @@ impl History {
                     if let Some(transfer) = request.transfers.get(index)
                         && let Some(payment_id) = transfer.payment_id
                     {
-                        let (height, terms) = (response.height, Some(transfer.to_payment()));
+                        let (height, terms) = (response.height, transfer.to_terms());
                         let key = PaymentKey { from: id.from, payment_id };
                         self.add_payment_answer(key, PaymentAnswer { status, height, terms });
                         if status.debit_height.is_some() {
@@ -186,7 +186,7 @@ impl History {
                     return Err("the response does not have one status for each payment");
                 }
                 for (key, item) in request.payments.iter().zip(response.payments) {
-                    let terms = item.operation.and_then(|operation| operation.to_payment());
+                    let terms = item.operation.and_then(|operation| operation.to_terms(key.from));
                     let answer =
                         PaymentAnswer { status: item.status, height: Some(height?), terms };
                     self.add_payment_answer(*key, answer);

@@ -11,7 +11,7 @@ use crate::{
     record::{Record, RequestKind, Response},
     replay::{BatchId, Posting, ShardReplay},
     report::require,
-    values::{Account, Currency, Decimal, Height, Operation, Payment, TransactionId},
+    values::{Account, Currency, Decimal, Height, Leg, Operation, TransactionId},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -20,7 +20,7 @@ pub enum EntryKind {
     Debit,
     Credit,
     Declined,
-    #[serde(alias = "account_opened", alias = "key_rotated")]
+    #[serde(alias = "account_opened", alias = "key_rotated", alias = "applied")]
     Administrative,
 }
 
@@ -33,6 +33,7 @@ pub struct StatementEntry {
     currency: Currency,
     amount: Decimal,
     balance: Decimal,
+    leg: Option<u8>,
 }
 
 #[derive(Deserialize)]
@@ -42,6 +43,7 @@ pub struct Event {
     id: TransactionId,
     from: Account,
     operation: Operation,
+    leg: Option<u8>,
 }
 
 /// The common form of statement entries and events.
@@ -50,8 +52,9 @@ pub struct Entry {
     pub height: Height,
     pub kind: EntryKind,
     pub id: TransactionId,
-    pub from: Account,
-    pub payment: Option<Payment>,
+    /// The leg of a debit or a credit, or that of a declined transfer.
+    pub leg: Option<Leg>,
+    pub leg_index: Option<u8>,
 }
 
 /// An entry with the resulting balance, if that is known.
@@ -114,15 +117,15 @@ impl Listings {
             } else {
                 (counterparty, account)
             };
-            let payment = Some(Payment { to, currency, amount: row.amount.0 });
-            listing
-                .rows
-                .push((Entry { height, kind, id, from, payment }, Some(row.balance.0.into())));
+            let leg = Some(Leg { from, to, currency, amount: row.amount.0 });
+            listing.rows.push((
+                Entry { height, kind, id, leg, leg_index: row.leg },
+                Some(row.balance.0.into()),
+            ));
         }
-        for Event { height, kind, id, from, operation } in response.events {
-            listing
-                .rows
-                .push((Entry { height, kind, id, from, payment: operation.to_payment() }, None));
+        for Event { height, kind, id, from, operation, leg: leg_index } in response.events {
+            let leg = operation.to_terms(from).and_then(|terms| terms.find_leg(leg_index));
+            listing.rows.push((Entry { height, kind, id, leg, leg_index }, None));
         }
         Ok(())
     }
@@ -168,15 +171,15 @@ fn build_expected_rows(
         subjects.into_iter().map(|subject| (subject, Vec::new())).collect();
     let mut changes = FxHashMap::<(Account, Currency), i128>::default();
     let mut add_entry = |shard, entry: Entry| {
-        let (account, amount) = match (entry.kind, entry.payment) {
-            (EntryKind::Credit, Some(payment)) => (payment.to, i128::from(payment.amount)),
-            (EntryKind::Debit, Some(payment)) => (entry.from, -i128::from(payment.amount)),
-            _ => (entry.from, 0),
+        let (account, amount) = match (entry.kind, entry.leg) {
+            (EntryKind::Credit, Some(leg)) => (leg.to, i128::from(leg.amount)),
+            (EntryKind::Debit, Some(leg)) => (leg.from, -i128::from(leg.amount)),
+            _ => (entry.id.from, 0),
         };
-        let balance = entry.payment.filter(|_| *chain.heights.start() == 1).and_then(|payment| {
-            let change = changes.entry((account, payment.currency)).or_default();
+        let balance = entry.leg.filter(|_| *chain.heights.start() == 1).and_then(|leg| {
+            let change = changes.entry((account, leg.currency)).or_default();
             *change += amount;
-            Some(network.get_genesis_balance(account, payment.currency)? + *change)
+            Some(network.get_genesis_balance(account, leg.currency)? + *change)
         });
         for subject in [Subject::Account(account), Subject::Shard(shard)] {
             rows.entry(subject).and_modify(|rows| rows.push((entry, balance)));
@@ -198,12 +201,12 @@ fn build_expected_rows(
             };
             for id in ids {
                 let debits = replays.get(id.source).and_then(|source| source.listed_debits.get(id));
-                let is_listed = |payment| {
-                    replay.find_credit_height(chain, id, payment) == Some(height)
-                        && (replay.find_applied_height(id, payment) == Some(height)) == is_applied
+                let is_listed = |leg| {
+                    replay.find_credit_height(chain, id, leg) == Some(height)
+                        && (replay.find_applied_height(id, leg) == Some(height)) == is_applied
                 };
                 for &debit in debits.into_iter().flatten() {
-                    if debit.payment.is_some_and(is_listed) {
+                    if debit.leg.is_some_and(is_listed) {
                         add_entry(replay.shard, Entry { height, kind: EntryKind::Credit, ..debit });
                     }
                 }

@@ -68,6 +68,12 @@ pub struct Parameters {
 }
 
 impl Parameters {
+    /// Returns how far a deadline must be after the parent block of its chunk.
+    pub fn get_inclusion_delay_ms(&self) -> u64 {
+        let window_ms = self.payment_id_window_ms.unwrap_or(DEFAULT_PAYMENT_ID_WINDOW_MS);
+        (5 * u64::from(self.block_interval_ms)).min(window_ms / 2)
+    }
+
     /// Returns the timestamps of the blocks whose child may execute `payment_id`.
     pub fn get_payment_window(&self, payment_id: PaymentId) -> RangeInclusive<u64> {
         let created_ms = payment_id.get_created_ms();

@@ -10,7 +10,7 @@ use crate::{
     chain::Chain,
     replay::{BatchId, ShardReplay},
     report::require,
-    values::{Account, Currency, Height, Payment},
+    values::{Account, Currency, Height, Leg},
 };
 
 /// One balance that clients have read at version-5 heights.
@@ -43,9 +43,9 @@ pub fn check_counted_credits(
 ) -> usize {
     let check_shard = |replay: &ShardReplay| {
         let mut balances = replay.read_balances.clone();
-        let sent = replays.iter().flat_map(|source| &source.sent_payments);
-        for (id, payments) in sent.filter(|(id, _)| id.destination == replay.shard) {
-            add_unapplied_credits(chain, replay, (id, payments), &mut balances, report);
+        let sent = replays.iter().flat_map(|source| &source.sent_legs);
+        for (id, legs) in sent.filter(|(id, _)| id.destination == replay.shard) {
+            add_unapplied_credits(chain, replay, (id, legs), &mut balances, report);
         }
         // The credits of an unreplayed debit are known once their deadline has passed.
         let (first_height, last_height) = (*chain.heights.start(), *chain.heights.end());
@@ -68,22 +68,22 @@ pub fn check_counted_credits(
     replays.iter().map(check_shard).sum()
 }
 
-/// Adds the counted `payments` of batch `id` that no replayed chunk has applied.
+/// Adds the counted `legs` of batch `id` that no replayed chunk has applied.
 fn add_unapplied_credits(
     chain: &Chain,
     replay: &ShardReplay,
-    (id, payments): (&BatchId, &[Payment]),
+    (id, legs): (&BatchId, &[Leg]),
     balances: &mut FxHashMap<(Account, Currency), ReadBalance>,
     report: &Report,
 ) {
     let Some(credit_height) = chain.find_counting_height(replay.shard, id.debit_height) else {
         return;
     };
-    for &payment in payments {
-        if replay.find_applied_height(id, payment).is_none() {
+    for &leg in legs {
+        if replay.find_applied_height(id, leg).is_none() {
             check_declines(replay, id, credit_height, report);
-            if let Some(balance) = balances.get_mut(&(payment.to, payment.currency)) {
-                balance.add_credit(payment.amount, credit_height, Height::MAX);
+            if let Some(balance) = balances.get_mut(&(leg.to, leg.currency)) {
+                balance.add_credit(leg.amount, credit_height, Height::MAX);
             }
         }
     }

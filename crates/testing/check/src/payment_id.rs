@@ -12,7 +12,7 @@ use crate::{
     record::{ErrorCode, State, Status},
     report::require,
     transfer::Transfer,
-    values::{Account, Height, Payment, PaymentId, TransactionId},
+    values::{Account, Height, PaymentId, Terms, TransactionId},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
@@ -26,7 +26,7 @@ pub struct PaymentAnswer {
     pub status: Status,
     pub height: Option<Height>,
     /// The terms of the submitted transaction, or those that a look-up returned.
-    pub terms: Option<Payment>,
+    pub terms: Option<Terms>,
 }
 
 impl PaymentAnswer {
@@ -62,11 +62,11 @@ pub fn describe_answers<'a>(answers: impl Iterator<Item = &'a PaymentAnswer>) ->
 }
 
 /// The transaction that used a payment id on the chain.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct FirstUse {
     pub id: TransactionId,
     pub height: Height,
-    pub terms: Option<Payment>,
+    pub terms: Option<Terms>,
 }
 
 #[derive(Default)]
@@ -79,8 +79,13 @@ pub struct PaymentAnswers {
 impl PaymentAnswers {
     /// Checks that the answers agree with each other.
     pub fn check_answers(&self, key: &PaymentKey, report: &Report) {
-        let mut outcomes = (self.answers.iter())
-            .filter_map(|answer| Some((answer.status.debit_height?, answer.status.decline_reason)));
+        let mut outcomes = (self.answers.iter()).filter_map(|answer| {
+            Some((
+                answer.status.debit_height?,
+                answer.status.decline_reason,
+                answer.status.declined_leg,
+            ))
+        });
         let Some(first) = outcomes.next() else { return };
         let other = outcomes.find(|outcome| *outcome != first);
         require!(report, P1, other.is_none(), "{key:?} changed from {first:?} to {other:?}");
@@ -118,9 +123,9 @@ impl PaymentAnswers {
         transfers: &mut FxHashMap<TransactionId, Transfer>,
         report: &Report,
     ) {
-        for answer @ &PaymentAnswer { status, height, terms } in &self.answers {
+        for answer @ &PaymentAnswer { status, height, ref terms } in &self.answers {
             let is_conflict = answer.has_code(ErrorCode::PaymentConflict);
-            let Some(first) = self.first_use else {
+            let Some(first) = &self.first_use else {
                 let min_use_height = status.debit_height.or(is_conflict.then_some(1));
                 let is_possible = min_use_height < Some(first_height);
                 require!(
@@ -143,13 +148,13 @@ impl PaymentAnswers {
                     continue;
                 }
                 _ if answer.is_final_absence() => false,
-                _ if is_conflict => terms != first.terms,
+                _ if is_conflict => *terms != first.terms,
                 _ => {
                     transfers
                         .entry(first.id)
                         .or_default()
                         .add_status(&first.id, status, height, report);
-                    terms == first.terms
+                    *terms == first.terms
                 }
             };
             require!(

@@ -17,7 +17,7 @@ use crate::{
     listing::{Event, StatementEntry},
     payment_id::PaymentKey,
     values::{
-        Account, Currency, Decimal, DeclineReason, Hash, Height, Operation, Payment, PaymentId,
+        Account, Currency, Decimal, DeclineReason, Hash, Height, Leg, Operation, PaymentId, Terms,
         TransactionId,
     },
 };
@@ -75,15 +75,20 @@ pub struct Record {
 #[derive(Deserialize)]
 pub struct SubmittedTransfer {
     pub id: TransactionId,
-    pub to: Account,
-    pub currency: Currency,
-    pub amount: Decimal,
     pub payment_id: Option<PaymentId>,
+    // These are the fields of `Operation`. Flattening it would buffer every transfer.
+    to: Option<Account>,
+    currency: Option<Currency>,
+    amount: Option<Decimal>,
+    legs: Option<Vec<Leg>>,
+    valid_until_ms: Option<u64>,
 }
 
 impl SubmittedTransfer {
-    pub fn to_payment(&self) -> Payment {
-        Payment { to: self.to, currency: self.currency, amount: self.amount.0 }
+    pub fn to_terms(&self) -> Option<Terms> {
+        let Self { to, currency, amount, valid_until_ms, .. } = *self;
+        Operation { to, currency, amount, legs: self.legs.clone(), valid_until_ms }
+            .to_terms(self.id.from)
     }
 }
 
@@ -127,6 +132,7 @@ pub struct Status {
     pub debit_height: Option<Height>,
     pub credit_height: Option<Height>,
     pub decline_reason: Option<DeclineReason>,
+    pub declined_leg: Option<u8>,
     pub error: Option<Problem>,
 }
 

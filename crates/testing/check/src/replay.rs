@@ -19,7 +19,7 @@ use crate::{
     report::require,
     transfer::Execution,
     values::{
-        Account, Currency, Decimal, DeclineReason, Hash, Height, Operation, Payment, PaymentId,
+        Account, Currency, Decimal, DeclineReason, Hash, Height, Leg, Operation, PaymentId, Terms,
         TransactionId,
     },
 };
@@ -52,6 +52,7 @@ struct ExecutedTransaction {
     id: TransactionId,
     transaction: Transaction,
     decline_reason: Option<DeclineReason>,
+    declined_leg: Option<u8>,
 }
 
 #[derive(Deserialize)]
@@ -78,7 +79,7 @@ pub struct CreditTotals {
 }
 
 impl CreditTotals {
-    fn add_payment(&mut self, Payment { to, currency, amount }: Payment) {
+    fn add_credit(&mut self, to: Account, currency: Currency, amount: u64) {
         let weight = BuildHasherDefault::<DefaultHasher>::default().hash_one((to, currency));
         self.amount += i128::from(amount);
         self.checksum = self.checksum.wrapping_add(u128::from(weight) * u128::from(amount));
@@ -131,7 +132,7 @@ pub struct ShardReplay {
     pub compared_read_count: usize,
     pub sent_batches: FxHashMap<BatchId, CreditTotals>,
     /// The transfers of `sent_batches`, if the chain reaches version 5.
-    pub sent_payments: FxHashMap<BatchId, Vec<Payment>>,
+    pub sent_legs: FxHashMap<BatchId, Vec<Leg>>,
     /// The balances of the accounts that clients have read at version-5 heights.
     pub read_balances: FxHashMap<(Account, Currency), ReadBalance>,
     /// The last height so far with a decline for insufficient funds.
@@ -153,20 +154,15 @@ impl ShardReplay {
         (account.0, self.currencies.iter().position(|&code| code == currency))
     }
 
-    /// Returns the height at which this shard applied `payment`, a transfer of batch `id`.
-    pub fn find_applied_height(&self, id: &BatchId, payment: Payment) -> Option<Height> {
-        let key = self.get_credit_key(payment.to, payment.currency);
+    /// Returns the height at which this shard applied `leg`, a transfer of batch `id`.
+    pub fn find_applied_height(&self, id: &BatchId, leg: Leg) -> Option<Height> {
+        let key = self.get_credit_key(leg.to, leg.currency);
         self.applied_batches.get(id)?.find_applied_height(key)
     }
 
-    /// Returns the height from which the recipient's balance includes `payment`.
-    pub fn find_credit_height(
-        &self,
-        chain: &Chain,
-        id: &BatchId,
-        payment: Payment,
-    ) -> Option<Height> {
-        let applied_height = self.find_applied_height(id, payment);
+    /// Returns the height from which the recipient's balance includes `leg`.
+    pub fn find_credit_height(&self, chain: &Chain, id: &BatchId, leg: Leg) -> Option<Height> {
+        let applied_height = self.find_applied_height(id, leg);
         (applied_height.filter(|&height| !chain.has_credit_overlay(height)))
             .or_else(|| chain.find_counting_height(self.shard, id.debit_height))
     }
@@ -354,7 +350,7 @@ impl ShardModel<'_> {
                 account.get_shard(self.shard_count) == destination,
                 "{id:?} credits {account} of another shard"
             );
-            applied.totals.add_payment(Payment { to: account, currency, amount });
+            applied.totals.add_credit(account, currency, amount);
             self.get_balance(account, currency).change += i128::from(amount);
         }
         let keys = batch.credits.iter();
@@ -392,8 +388,8 @@ impl ShardModel<'_> {
     }
 
     fn apply_transaction(&mut self, height: Height, executed: &ExecutedTransaction) {
-        let ExecutedTransaction { id, decline_reason, .. } = *executed;
-        let Transaction { from, nonce, payment_id, operation } = executed.transaction;
+        let ExecutedTransaction { id, decline_reason, declined_leg, .. } = *executed;
+        let Transaction { from, nonce, payment_id, ref operation } = executed.transaction;
         self.replay.transaction_count += 1;
         require!(
             self.report,
@@ -411,29 +407,37 @@ impl ShardModel<'_> {
             is_valid,
             "{id:?} has the wrong sender, shard or expiry at height {height}"
         );
-        let payment = operation.to_payment();
+        let terms = operation.to_terms(from);
         if let Some(payment_id) = payment_id {
             self.use_payment_id(
                 PaymentKey { from, payment_id },
-                FirstUse { id, height, terms: payment },
+                FirstUse { id, height, terms: terms.clone() },
             );
         }
-        let kind = match (decline_reason, payment) {
-            (Some(_), _) => EntryKind::Declined,
-            (None, Some(_)) => EntryKind::Debit,
-            (None, None) => EntryKind::Administrative,
+        let applied = terms.as_ref().filter(|_| decline_reason.is_none());
+        let list_entries = |kind| {
+            let legs = applied.into_iter().flat_map(Terms::iter_legs);
+            legs.map(move |(leg_index, leg)| {
+                (Entry { height, kind, id, leg: Some(leg), leg_index }, leg)
+            })
         };
-        let entry = Entry { height, kind, id, from, payment };
-        if self.is_listed(from) {
-            self.replay.postings.push(Posting::Local(entry));
+        if self.is_listed(from) && list_entries(EntryKind::Debit).all(|(_, leg)| leg.from != from) {
+            let kind = decline_reason.map_or(EntryKind::Administrative, |_| EntryKind::Declined);
+            let leg = terms.as_ref().and_then(|terms| terms.find_leg(None));
+            self.replay.postings.push(Posting::Local(Entry {
+                height,
+                kind,
+                id,
+                leg,
+                leg_index: None,
+            }));
         }
-        let Some(payment) = payment else { return };
-        let execution = Execution { height, decline_reason };
-        self.match_submission(id, payment, execution);
-        self.check_outcome(id, payment, execution);
-        if kind == EntryKind::Debit {
-            self.apply_debit(entry, payment);
-        }
+        let Some(terms) = &terms else { return };
+        let execution = Execution { height, decline_reason, declined_leg };
+        self.match_submission(id, terms, execution);
+        self.check_outcome(id, terms, execution);
+        list_entries(EntryKind::Debit).for_each(|(entry, leg)| self.apply_debit(entry, leg));
+        list_entries(EntryKind::Credit).for_each(|(entry, leg)| self.send_credit(entry, leg));
     }
 
     fn use_payment_id(&mut self, key: PaymentKey, usage: FirstUse) {
@@ -453,10 +457,10 @@ impl ShardModel<'_> {
         }
     }
 
-    fn match_submission(&mut self, id: TransactionId, payment: Payment, execution: Execution) {
+    fn match_submission(&mut self, id: TransactionId, terms: &Terms, execution: Execution) {
         let submitted = self.history.transfers.get_mut(&id).and_then(|transfer| {
             transfer.chain_execution.get_or_insert(execution);
-            transfer.payment
+            transfer.terms.as_ref()
         });
         let height = execution.height;
         let is_required =
@@ -467,36 +471,82 @@ impl ShardModel<'_> {
         require!(
             self.report,
             P6,
-            submitted.map_or(!is_required, |submitted| submitted == payment),
-            "{id:?} executed {payment:?} at height {height}, but clients submitted {submitted:?}"
+            submitted.map_or(!is_required, |submitted| submitted == terms),
+            "{id:?} executed {terms:?} at height {height}, but clients submitted {submitted:?}"
         );
     }
 
-    fn check_outcome(&mut self, id: TransactionId, payment: Payment, execution: Execution) {
-        let Payment { to, currency, amount } = payment;
-        let destination = to.get_shard(self.shard_count);
-        let is_unknown = execution.decline_reason == Some(DeclineReason::UnknownRecipient);
-        let chain = self.context.chain;
-        let execution_height = chain.get_execution_height(self.replay.shard, execution.height);
-        if let Some(count) = chain.get_account_count_before(destination, execution_height) {
-            require!(
-                self.report,
-                P6,
-                is_unknown == (to.get_leaf_index(self.shard_count) >= count),
-                "{id:?} to {to} has {execution:?}; the destination has {count} accounts"
-            );
-        }
-        if is_unknown {
+    /// Checks the deadline, then the recipients, then the funds, each up to the leg that a decline names.
+    fn check_outcome(&mut self, id: TransactionId, terms: &Terms, execution: Execution) {
+        let Execution { height, decline_reason, declined_leg } = execution;
+        let ReplayContext { network, chain, .. } = self.context;
+        let execution_height = chain.get_execution_height(self.replay.shard, height);
+        let is_late = decline_reason == Some(DeclineReason::DeadlinePassed);
+        let deadline_ms = terms.find_deadline_ms().unwrap_or(u64::MAX);
+        let latest_ms = chain
+            .get_timestamp_ms(execution_height - 1)
+            .map(|parent_ms| parent_ms + network.genesis.parameters.get_inclusion_delay_ms());
+        let timestamp_ms = chain.get_timestamp_ms(height).filter(|_| decline_reason.is_none());
+        require!(
+            self.report,
+            P6,
+            latest_ms.is_none_or(|latest_ms| is_late == (deadline_ms < latest_ms))
+                && timestamp_ms <= Some(deadline_ms),
+            "{id:?} with deadline_ms {deadline_ms} has {execution:?}, in a block with timestamp_ms {timestamp_ms:?}"
+        );
+        if is_late {
             return;
         }
-        let is_applied = execution.decline_reason.is_none();
-        if !is_applied {
-            self.replay.last_decline_height = execution.height;
+        require!(
+            self.report,
+            P6,
+            decline_reason.is_none() || terms.find_leg(declined_leg).is_some(),
+            "{id:?} has {execution:?}, which names none of its legs"
+        );
+        let names_leg = |reason, index| decline_reason == Some(reason) && declined_leg == index;
+        for (index, Leg { to, .. }) in terms.iter_legs() {
+            let is_unknown = names_leg(DeclineReason::UnknownRecipient, index);
+            if let Some(count) =
+                chain.get_account_count_before(to.get_shard(self.shard_count), execution_height)
+            {
+                require!(
+                    self.report,
+                    P6,
+                    is_unknown == (to.get_leaf_index(self.shard_count) >= count),
+                    "{id:?} to {to} has {execution:?}; the destination has {count} accounts"
+                );
+            }
+            if is_unknown {
+                return;
+            }
         }
-        let Balance { opening, change, possible_openings } = self.get_balance(id.from, currency);
+        for (index, Leg { from, currency, .. }) in terms.iter_legs() {
+            let debits = terms.iter_legs().filter(|(other, leg)| {
+                *other <= index && (leg.from, leg.currency) == (from, currency)
+            });
+            let amount = debits.map(|(_, leg)| i128::from(leg.amount)).sum();
+            let is_covered = decline_reason.is_none() || declined_leg != index;
+            self.check_funds(id, execution, (from, currency), amount, is_covered);
+            if !is_covered {
+                self.replay.last_decline_height = height;
+                return;
+            }
+        }
+    }
+
+    /// Checks that the balance of `account` covers `amount` exactly if `is_covered`.
+    fn check_funds(
+        &mut self,
+        id: TransactionId,
+        execution: Execution,
+        (account, currency): (Account, Currency),
+        amount: i128,
+        is_covered: bool,
+    ) {
+        let Balance { opening, change, possible_openings } = self.get_balance(account, currency);
         let Some(balance) = opening.map(|opening| opening + *change) else {
-            let min_opening = i128::from(amount) - *change;
-            match is_applied {
+            let min_opening = amount - *change;
+            match is_covered {
                 true => possible_openings.start = possible_openings.start.max(min_opening),
                 false => possible_openings.end = possible_openings.end.min(min_opening),
             }
@@ -505,31 +555,37 @@ impl ShardModel<'_> {
         require!(
             self.report,
             P3,
-            is_applied == (balance >= i128::from(amount)),
-            "{id:?} with amount {amount} has {execution:?}; the sender's balance is {balance}"
+            is_covered == (balance >= amount),
+            "{id:?} with amount {amount} has {execution:?}; the balance of {account} is {balance}"
         );
     }
 
-    fn apply_debit(&mut self, debit: Entry, payment: Payment) {
-        let Payment { to, currency, amount } = payment;
-        self.get_balance(debit.from, currency).change -= i128::from(amount);
+    fn apply_debit(&mut self, debit: Entry, Leg { from, currency, amount, .. }: Leg) {
+        let is_local = from.get_shard(self.shard_count) == self.replay.shard;
+        require!(self.report, P3, is_local, "{:?} debits {from} of another shard", debit.id);
+        self.get_balance(from, currency).change -= i128::from(amount);
+        if self.is_listed(from) {
+            self.replay.postings.push(Posting::Local(debit));
+        }
+    }
+
+    fn send_credit(&mut self, credit: Entry, leg: Leg) {
+        let Leg { to, currency, amount, .. } = leg;
         let (source, destination) = (self.replay.shard, to.get_shard(self.shard_count));
         if source == destination {
             self.get_balance(to, currency).change += i128::from(amount);
             if self.is_listed(to) {
-                self.replay
-                    .postings
-                    .push(Posting::Local(Entry { kind: EntryKind::Credit, ..debit }));
+                self.replay.postings.push(Posting::Local(credit));
             }
             return;
         }
-        let id = BatchId { debit_height: debit.height, source, destination };
-        self.replay.sent_batches.entry(id).or_default().add_payment(payment);
+        let id = BatchId { debit_height: credit.height, source, destination };
+        self.replay.sent_batches.entry(id).or_default().add_credit(to, currency, amount);
         if self.context.chain.has_credit_overlay(*self.context.chain.heights.end()) {
-            self.replay.sent_payments.entry(id).or_default().push(payment);
+            self.replay.sent_legs.entry(id).or_default().push(leg);
         }
         if self.is_listed(to) {
-            self.replay.listed_debits.entry(id).or_default().push(debit);
+            self.replay.listed_debits.entry(id).or_default().push(credit);
         }
     }
 }

@@ -1,22 +1,23 @@
-//! Everything that clients were told about one transfer, and its comparison with the chain.
+//! Everything that clients were told about one transfer or payment, and its comparison with the chain.
 
 use crate::{
     Report,
     record::{Disposition, Problem, State, Status},
     report::require,
-    values::{DeclineReason, Height, Payment, TransactionId},
+    values::{DeclineReason, Height, Terms, TransactionId},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Execution {
     pub height: Height,
     pub decline_reason: Option<DeclineReason>,
+    pub declined_leg: Option<u8>,
 }
 
 #[derive(Debug, Default)]
 pub struct Transfer {
     /// Absent if the history has status requests but no submission.
-    pub payment: Option<Payment>,
+    pub terms: Option<Terms>,
     /// Submissions that were not answered with `not_accepted`.
     effective_submission_count: u32,
     is_rejected: bool,
@@ -31,8 +32,8 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    pub fn add_submission(&mut self, payment: Payment) {
-        self.payment = Some(payment);
+    pub fn add_submission(&mut self, terms: Option<Terms>) {
+        self.terms = terms;
         self.effective_submission_count += 1;
     }
 
@@ -55,11 +56,13 @@ impl Transfer {
         height: Option<Height>,
         report: &Report,
     ) {
-        let Status { state, debit_height, credit_height, decline_reason, error } = status;
+        let Status { state, debit_height, credit_height, decline_reason, declined_leg, error } =
+            status;
         let is_consistent = debit_height.is_some()
             == matches!(state, State::Debited | State::Credited | State::Declined)
             && credit_height.is_some() == (state == State::Credited)
             && decline_reason.is_some() == (state == State::Declined)
+            && (declined_leg.is_none() || state == State::Declined)
             && (height.is_none() || debit_height.max(credit_height) <= height)
             && (state != State::Expired || height.is_none_or(|height| height >= id.expiry_height));
         require!(report, P6, is_consistent, "{id:?} has {status:?} at height {height:?}");
@@ -75,7 +78,7 @@ impl Transfer {
             self.add_refusal(problem);
         }
         if let Some(height) = debit_height {
-            let execution = Execution { height, decline_reason };
+            let execution = Execution { height, decline_reason, declined_leg };
             let first = *self.reported_execution.get_or_insert(execution);
             require!(
                 report,
@@ -120,7 +123,7 @@ impl Transfer {
             pending_height < height,
             "{id:?} was pending at height {pending_height}, and executed at height {height}"
         );
-        let Some(payment) = self.payment else { return };
+        let Some(terms) = &self.terms else { return };
         require!(
             report,
             P6,
@@ -128,7 +131,9 @@ impl Transfer {
             "{id:?} executed at height {height}, but every submission was not_accepted"
         );
         if let Some(credit_height) = self.reported_credit_height {
-            let is_local = id.from.get_shard(shard_count) == payment.to.get_shard(shard_count);
+            let is_local = terms
+                .iter_legs()
+                .all(|(_, leg)| id.from.get_shard(shard_count) == leg.to.get_shard(shard_count));
             let is_ordered =
                 if is_local { credit_height == height } else { credit_height >= height };
             require!(
@@ -157,7 +162,7 @@ impl Transfer {
         );
     }
 
-    /// Compares the answers with `actual`, the height from which the credit counts.
+    /// Compares the answers with `actual`, the height from which all credits count.
     pub fn check_credit(&self, id: &TransactionId, actual: Option<Height>, report: &Report) {
         let Self { reported_credit_height: reported, uncredited_height, .. } = *self;
         require!(

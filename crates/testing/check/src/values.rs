@@ -191,25 +191,70 @@ impl fmt::Debug for PaymentId {
     }
 }
 
-/// The fields of a transfer that determine its effect on the recipient.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Payment {
+/// One movement of money. A transfer has one, and a payment up to 16.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Leg {
+    pub from: Account,
     pub to: Account,
     pub currency: Currency,
+    #[serde(deserialize_with = "deserialize_amount")]
     pub amount: u64,
 }
 
-/// The `operation` of a transaction. Only a transfer has these fields.
-#[derive(Clone, Copy, Deserialize)]
+fn deserialize_amount<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Decimal::deserialize(deserializer).map(|amount| amount.0)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentTerms {
+    legs: Vec<Leg>,
+    valid_until_ms: Option<u64>,
+}
+
+/// The fields of a transaction that determine its effect on balances.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Terms {
+    Transfer(Leg),
+    Payment(Box<PaymentTerms>),
+}
+
+impl Terms {
+    /// Iterates over the legs, each with the index by which the API names it.
+    pub fn iter_legs(&self) -> impl Iterator<Item = (Option<u8>, Leg)> {
+        let (legs, has_indexes) = match self {
+            Self::Transfer(leg) => (std::slice::from_ref(leg), false),
+            Self::Payment(payment) => (&payment.legs[..], true),
+        };
+        (0..).zip(legs).map(move |(index, &leg)| (has_indexes.then_some(index), leg))
+    }
+
+    pub fn find_leg(&self, index: Option<u8>) -> Option<Leg> {
+        self.iter_legs().find(|leg| leg.0 == index).map(|(_, leg)| leg)
+    }
+
+    pub fn find_deadline_ms(&self) -> Option<u64> {
+        let Self::Payment(payment) = self else { return None };
+        payment.valid_until_ms
+    }
+}
+
+/// The `operation` of a transaction: the fields of a transfer, those of a payment, or none.
+#[derive(Clone, Deserialize)]
 pub struct Operation {
-    to: Option<Account>,
-    currency: Option<Currency>,
-    amount: Option<Decimal>,
+    pub to: Option<Account>,
+    pub currency: Option<Currency>,
+    pub amount: Option<Decimal>,
+    pub legs: Option<Vec<Leg>>,
+    pub valid_until_ms: Option<u64>,
 }
 
 impl Operation {
-    pub fn to_payment(self) -> Option<Payment> {
-        Some(Payment { to: self.to?, currency: self.currency?, amount: self.amount?.0 })
+    pub fn to_terms(&self, from: Account) -> Option<Terms> {
+        let Self { to, currency, amount, valid_until_ms, .. } = *self;
+        Some(match self.legs.clone() {
+            Some(legs) => Terms::Payment(PaymentTerms { legs, valid_until_ms }.into()),
+            None => Terms::Transfer(Leg { from, to: to?, currency: currency?, amount: amount?.0 }),
+        })
     }
 }
 
@@ -219,4 +264,5 @@ pub enum DeclineReason {
     InsufficientFunds,
     UnknownRecipient,
     ShardFull,
+    DeadlinePassed,
 }

@@ -3,6 +3,7 @@
 mod divided_batches;
 mod fixture;
 mod late;
+mod legs;
 mod overlay;
 mod payment_ids;
 mod same_block;

@@ -151,8 +151,14 @@ impl Probe {
         probe.final_errors.opening_heights.extend(openings);
         let sender = Sender::new(treasury, probe.secret_key.clone());
         let fundings = probe.accounts.iter().map(async |&account| {
-            let receipt =
-                probe.transfer_with_sdk("funding", &sdk, &sender, account, OPENING_BALANCE).await?;
+            let receipt = probe
+                .transfer_with_sdk(
+                    "funding",
+                    &sdk,
+                    &sender,
+                    transfers::build_transfer(account, OPENING_BALANCE),
+                )
+                .await?;
             receipt.with_context(|| format!("cannot fund probe account {account}"))
         });
         try_join_all(fundings).await?;

@@ -1,10 +1,11 @@
-//! Transfers through the SDK.
+//! Transfers and payments through the SDK.
 
 use anyhow::Result;
 use basalt_api::{AccountResponse, TransactionState, TransactionStatus};
 use basalt_client::{Client, ClientError, Rejection, Sender};
 use basalt_types::{
-    AccountId, Amount, CurrencyId, Height, Operation, Outcome, Reference, Transaction,
+    AccountId, Amount, CurrencyId, Feature, Height, Leg, Legs, Operation, Outcome, Payment,
+    Reference, Transaction,
 };
 use serde_json::{Value, json};
 
@@ -12,6 +13,7 @@ use super::{OPENING_BALANCE, Probe, ProbeClient, REQUEST_INTERVAL, history::Call
 
 const UNKNOWN_RECIPIENT: AccountId = AccountId(1 << 40);
 const UNKNOWN_RECIPIENT_PROBABILITY: f64 = 0.05;
+const PAYMENT_PROBABILITY: f64 = 0.3;
 
 pub(super) fn build_transfer(to: AccountId, amount: u64) -> Operation {
     Operation::Transfer {
@@ -20,6 +22,19 @@ pub(super) fn build_transfer(to: AccountId, amount: u64) -> Operation {
         amount: Amount(amount),
         reference: Reference::default(),
     }
+}
+
+fn draw_recipient(opened_account: AccountId) -> AccountId {
+    if rand::random_bool(UNKNOWN_RECIPIENT_PROBABILITY) {
+        UNKNOWN_RECIPIENT
+    } else {
+        opened_account
+    }
+}
+
+/// Amounts of every magnitude give declines without leaving a sender unable to pay.
+fn draw_amount() -> u64 {
+    1 + (rand::random_range(..4 * OPENING_BALANCE) >> rand::random_range(0..16))
 }
 
 fn describe_sdk_outcome(result: &Result<TransactionStatus, ClientError>) -> Value {
@@ -45,6 +60,21 @@ fn describe_sdk_read(result: &Result<Option<AccountResponse>, ClientError>) -> V
 }
 
 impl Probe {
+    /// Returns a payment that debits some of `signers`. Some deadlines are near the inclusion delay.
+    fn draw_payment(&self, signers: &[AccountId], now_ms: u64) -> Operation {
+        let legs = (0..rand::random_range(1..=4)).map(|_| Leg {
+            from: signers[rand::random_range(..signers.len())],
+            to: draw_recipient(self.choose_account()),
+            currency: CurrencyId(0),
+            amount: Amount(draw_amount().div_ceil(4)),
+        });
+        let lifetime_blocks = if rand::random_bool(0.3) { rand::random_range(4..10) } else { 1000 };
+        let valid_until_ms =
+            Some(now_ms + lifetime_blocks * u64::from(self.spec.parameters().block_interval_ms));
+        let legs = Legs::new(legs).expect("the count is within the limit");
+        Payment { legs, valid_until_ms, reference: Reference::default() }.into()
+    }
+
     pub(super) fn describe_submission(
         &self,
         transaction: &Transaction,
@@ -58,16 +88,15 @@ impl Probe {
         json!({ "min_height": min_height, "transfers": [transfer] })
     }
 
-    /// Signs one transfer and submits it until its outcome is known. Returns its credit height.
+    /// Signs one transfer or payment, and submits it until its outcome is known. Returns its credit height.
     pub(super) async fn transfer_with_sdk(
         &self,
         client: &str,
         sdk: &Client,
         sender: &Sender,
-        to: AccountId,
-        amount: u64,
+        operation: Operation,
     ) -> Result<Option<Height>> {
-        let attempts = sdk.prepare_attempts(sender, vec![build_transfer(to, amount)]).await;
+        let attempts = sdk.prepare_attempts(sender, vec![operation]).await;
         let attempt = match attempts {
             Err(ClientError::Unavailable { .. }) => return Ok(None),
             attempts => attempts?.remove(0),
@@ -77,14 +106,14 @@ impl Probe {
             let request = self.describe_submission(&attempt.transaction, None);
             let outcome = async {
                 match sdk.submit_attempt(sender, &attempt).await {
-                    Err(ClientError::Rejected(Rejection::Declined { height, reason, .. })) => {
-                        Ok(TransactionStatus::from_outcome(
-                            Outcome::Declined(reason),
-                            true,
-                            height,
-                            None,
-                        ))
-                    }
+                    Err(ClientError::Rejected(Rejection::Declined {
+                        height, reason, leg, ..
+                    })) => Ok(TransactionStatus::from_outcome(
+                        Outcome::from_decline(reason, leg),
+                        true,
+                        height,
+                        None,
+                    )),
                     result => result.map(|receipt| receipt.status),
                 }
             };
@@ -112,18 +141,21 @@ impl ProbeClient<'_> {
         let probe = self.probe;
         let sdk = probe.create_sdk_client()?;
         let sender = Sender::new(account, probe.secret_key.clone());
+        let shard = probe.spec.get_shard(account);
+        let signers = Vec::from_iter(
+            probe.accounts.iter().copied().filter(|&one| probe.spec.get_shard(one) == shard),
+        );
+        let sender = sender.with_cosigners(signers.iter().map(|&one| sender.with_account(one)));
         loop {
             let read_account = probe.choose_account();
-            let to = if rand::random_bool(UNKNOWN_RECIPIENT_PROBABILITY) {
-                UNKNOWN_RECIPIENT
+            let has_payments = probe.spec.genesis().version.has(Feature::MultiLegPayments);
+            let operation = if has_payments && rand::random_bool(PAYMENT_PROBABILITY) {
+                probe.draw_payment(&signers, sdk.get_verified_timestamp_ms())
             } else {
-                read_account
+                build_transfer(draw_recipient(read_account), draw_amount())
             };
-            // Amounts of every magnitude give declines without leaving a sender unable to pay.
-            let amount =
-                1 + (rand::random_range(..4 * OPENING_BALANCE) >> rand::random_range(0..16));
             if let Some(height) =
-                probe.transfer_with_sdk(&self.name, &sdk, &sender, to, amount).await?
+                probe.transfer_with_sdk(&self.name, &sdk, &sender, operation).await?
             {
                 self.report_completion(height);
             }
