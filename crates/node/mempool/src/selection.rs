@@ -75,9 +75,10 @@ pub(crate) fn select_candidates<'a>(
     let ranked = rank_entries(queues);
     let mut orders = [(); 2].map(|()| Vec::from_iter(0..ranked.len()));
     orders[COST_ORDER].sort_by_key(|&index| ranked[index].class);
+    let mut selection = Selection::new(spec, policy);
+    orders[COST_ORDER].splice(..0, selection.find_due_payment(&ranked));
     let mut orders = orders.map(Vec::into_iter);
     let mut is_visited = vec![false; ranked.len()];
-    let mut selection = Selection::new(spec, policy);
     let (mut witness_bytes, mut charged_bytes) = (0, [0; 2]);
     let is_waiting = |entry: &Entry| policy.limits.defers_declines && entry.expects_decline();
     while witness_bytes < byte_budget + byte_budget / SURPLUS_DIVISOR {
@@ -140,6 +141,33 @@ impl Selection {
         });
         let quotas = quotas.collect();
         Self { candidates: Vec::new(), quotas, granted_credits: HashSet::default() }
+    }
+
+    /// Returns the index of the oldest entry with several credits that a congested destination's grant
+    /// would cover in pure age order. It must go first, because the other orders divide each grant.
+    fn find_due_payment(&self, ranked: &[RankedEntry]) -> Option<usize> {
+        let quotas =
+            self.quotas.iter().map(|quota| Some(usize::from(quota.as_ref()?.granted_credits)));
+        let mut grants = Vec::from_iter(quotas);
+        if grants.iter().all(Option::is_none) {
+            return None;
+        }
+        ranked.iter().position(|RankedEntry { entry, .. }| {
+            let destinations =
+                entry.get_expected_credits().iter().map(|credit| credit.destination.as_index());
+            let is_covered = destinations.clone().all(|index| {
+                grants[index].is_none_or(|grant| {
+                    destinations.clone().filter(|&other| other == index).count() <= grant
+                })
+            });
+            let mut is_congested = false;
+            for index in destinations.clone().filter(|_| is_covered) {
+                if let Some(grant) = &mut grants[index] {
+                    (*grant, is_congested) = (*grant - 1, true);
+                }
+            }
+            is_congested && destinations.len() > 1
+        })
     }
 
     /// Returns the quota from which `credit` needs one unit, if any.

@@ -249,6 +249,32 @@ fn transfers_without_a_grant_do_not_use_the_byte_budget() {
 }
 
 #[test]
+fn reserves_the_grants_of_the_oldest_payment_that_needs_them_whole() {
+    let mut producer = Producer::new(512, 4, usize::MAX);
+    let from = get_account(0, 500);
+    // The recipients on its own shard put the payment in a later cost class than the transfers.
+    let legs = [0, 1, 2]
+        .map(|shard| (0..4).map(move |index| (from.0, get_account(shard, 500 + index).0, 0, 1)));
+    let operation =
+        basalt_runtime::testing::build_payment(&Vec::from_iter(legs.into_iter().flatten()), None);
+    let payment = producer.fixture.sign_operation(from, 7, operation);
+    let heights = (0..8).map(|step| {
+        for index in 12 * step..12 * (step + 1) {
+            _ = producer.submit_transfer(index, get_account(1 + index % 2, index), 0);
+        }
+        if step == 1 {
+            assert_eq!(producer.admit_transaction(payment.clone(), FORWARDER), Ok(()));
+        }
+        producer.advance()
+    });
+    // It follows the transfers that arrived before it, and precedes the later ones.
+    assert_eq!(
+        Vec::from_iter(heights).iter().position(|executed| executed.contains(&(500, 7))),
+        Some(3)
+    );
+}
+
+#[test]
 fn refuses_clients_while_the_source_or_destination_is_stalled() {
     for shard in [SHARD, ShardId(1)] {
         let mut producer = Producer::new(16, 2048, usize::MAX);
