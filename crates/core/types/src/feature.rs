@@ -61,6 +61,8 @@ pub enum Feature {
     KeyProofs,
     /// Members accept a witness as a delta against segments that precede it.
     Prefetch,
+    /// Relays forward a minimum for each shard that carries a step from idle.
+    MinimumAllowance,
 }
 
 impl Feature {
@@ -87,6 +89,7 @@ impl Feature {
             | Self::AccountRecords
             | Self::DelayedOpenings
             | Self::Prefetch
+            | Self::MinimumAllowance
             | Self::Restarts
             | Self::KeySets
             | Self::MultiLegPayments

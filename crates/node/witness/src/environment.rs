@@ -84,12 +84,4 @@ impl Environment<'_> {
     pub(crate) fn get_round_trip(&self, peer: ValidatorId) -> Option<Duration> {
         self.pings.get_round_trip(peer).filter(|_| self.config.route_by_round_trip)
     }
-
-    /// Returns a sort key that is lower for peers that reply sooner after `base_latency`.
-    pub(crate) fn get_latency_class(&self, peer: ValidatorId, base_latency: Duration) -> u32 {
-        if !self.config.route_by_round_trip {
-            return 0;
-        }
-        self.pings.get_latency_class(self.timers, peer, base_latency)
-    }
 }

@@ -44,6 +44,8 @@ const MAX_LOAD_SPREAD: f64 = 1.4;
 pub(super) struct Growth {
     /// When the first recipients were sent the witness.
     started_at: Duration,
+    /// The time from the first segment until then.
+    prefetch_time: Duration,
     /// All validators that have been sent the witness.
     served: BTreeSet<ValidatorId>,
     /// When the latest of them were sent it.
@@ -58,10 +60,15 @@ pub(super) struct Growth {
 }
 
 impl Growth {
-    pub fn new(recipients: &Recipients, sent_at: Duration) -> Self {
+    pub fn new(
+        recipients: &Recipients,
+        prefetched_at: Option<Duration>,
+        sent_at: Duration,
+    ) -> Self {
         let served = recipients.members.iter().copied().collect();
         Self {
             started_at: sent_at,
+            prefetch_time: sent_at - prefetched_at.unwrap_or(sent_at),
             served,
             sent_at,
             majority_latency: None,
@@ -71,12 +78,14 @@ impl Growth {
         }
     }
 
-    /// Returns the time from sending to the certificate, without any wait for missing members. That
+    /// Returns the time from the first byte to the certificate, without any wait for missing members. That
     /// wait would be as long for a smaller chunk. It is zero while unknown.
     pub fn estimate_load_latency(&self, timers: &Timers, is_certified: bool) -> Duration {
         let certificate_latency = is_certified.then(|| timers.now() - self.started_at);
         let bound = self.majority_latency.map(|latency| latency.mul_f64(MAX_LOAD_SPREAD));
         let latency = certificate_latency.into_iter().chain(bound).min();
+        // Segments leave gaps, unless the network is so loaded that the rest is slow too.
+        let latency = latency.map(|latency| latency + self.prefetch_time.min(latency / 2));
         latency.map_or(Duration::ZERO, |latency| latency.max(Duration::from_millis(1)))
     }
 
@@ -105,7 +114,7 @@ impl Growth {
         }
         let (duties, change_count) = (height.duties(), context.peers.reachability.count_changes());
         if self.change_count.replace(change_count) != Some(change_count) {
-            recipients.unreachable = list_unreachable(context, duties);
+            recipients.unreachable = list_unreachable(context, duties, shard);
             recipients.uncounted.extend(&recipients.unreachable);
             let may_endorse = |id| {
                 aggregator.has_endorsed(id)

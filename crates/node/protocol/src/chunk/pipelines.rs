@@ -1,7 +1,7 @@
 //! The pipelines of all heights whose chunks the next block may include, and what connects them.
 
 use std::collections::BTreeMap;
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use basalt_types::{Block, Height, ShardId, ValidatorId};
 
@@ -171,18 +171,23 @@ impl ChunkPipelines {
         context: &mut Context,
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
         block: &Block,
-        proposal_received_at: Option<Duration>,
     ) {
-        let proposal_delay =
-            proposal_received_at.map(|time| time.saturating_sub(self.current.height.start));
         for (&shard, source) in sources.iter_mut() {
             let heads = [&*self.current.height.parent, &context.chain.head];
             let mut observation = Observation::new(heads, shard, block);
-            observation.proposal_delay = proposal_delay;
             observation.reported_latency = block.body.find_chunk(shard).and_then(|chunk| {
                 let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
                 pipeline.progress.get(&shard)?.find_latency(chunk.compute_endorsed_hash())
             });
+            if let Some(chunk) = block.body.find_chunk(shard) {
+                // A shard builds once a block has included its previous chunk.
+                let mut blocks = context.chain.recent_blocks.iter().rev();
+                let parent = blocks.nth(1 + usize::from(chunk.header.delay_blocks));
+                let builder_count =
+                    parent.map_or(usize::MAX, |recent| recent.finalized.block.body.chunks.len());
+                observation.builder_ratio =
+                    block.body.chunks.len() as f64 / builder_count.max(1) as f64;
+            }
             let deadline = self.current.height.get_deadline();
             observation.has_timely_certificate = (self.iter_pipelines())
                 .filter_map(|pipeline| pipeline.progress.get(&shard)?.get_certificate_time())

@@ -36,6 +36,8 @@ pub(super) struct SentSegments {
     /// `None` before the first segment.
     pub recipients: Option<Recipients>,
     pub next_relay_index: u16,
+    /// When the first one was sent.
+    pub started_at: Option<Duration>,
     /// Each with its `parts_root`.
     segments: Vec<(Hash, Bytes)>,
 }
@@ -217,6 +219,7 @@ impl Prefetcher {
     ) {
         self.builder = Some(builder);
         let Some((bytes, parts)) = payload.filter(|_| !self.is_closed) else { return };
+        self.sent.started_at.get_or_insert(context.timers.now());
         self.sent.next_relay_index += parts.len() as u16;
         self.sent.segments.push((parts[0].parts_root, bytes));
         let recipients = self.sent.recipients.insert(recipients);

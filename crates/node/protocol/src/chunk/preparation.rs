@@ -1,6 +1,6 @@
 //! The jobs that build a chunk and encode its witness, again for a committee that has grown.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use basalt_kernel::HeightJob;
 use basalt_runtime::{BuiltChunk, VerifiedBatch, build_chunk};
@@ -18,6 +18,8 @@ use crate::{Manifest, PayloadFormat, WitnessPart};
 pub(super) struct ChunkSetup {
     pub recipients: Recipients,
     pub encoder: PayloadEncoder,
+    /// When the first segment was sent, if there is any.
+    pub prefetched_at: Option<Duration>,
 }
 
 /// A chunk with what its producer has yet to send.
@@ -109,7 +111,7 @@ pub(super) fn start_build(
     if context.is_chain_time_behind() {
         candidates.clear();
     }
-    let setup = ChunkSetup { recipients, encoder };
+    let setup = ChunkSetup { recipients, encoder, prefetched_at: segments.started_at };
     let audiences = setup.split_recipients(height, &segments);
     let (parent, has_hints) =
         (height.parent.get_chunk_context(), context.chain.config.signature_hints);

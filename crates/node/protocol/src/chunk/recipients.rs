@@ -13,8 +13,9 @@
 //! - No prefix of that has a quorum of counted members, but all validators have: The full committee.
 //! - A validator is missing from nearly all recent certificates of its committees: Its seats are not
 //!   counted, but it gets the witness.
-//! - A validator or its region answers probes late or not at all: It is *unreachable*. Its seats are
-//!   not counted, and it is sent nothing.
+//! - A validator or its region does not answer probes, or answers late and blocks record it as late or
+//!   absent: It is *unreachable*. Its seats are not counted, and it is sent nothing.
+//! - Most members do not answer: This node is overloaded itself, so only the recorded ones count.
 
 use std::collections::BTreeSet;
 
@@ -26,12 +27,14 @@ use basalt_witness::Recipients;
 
 use crate::context::{Context, height_context::HeightContext};
 
+/// One record may be that of a slow proposer, or lack a timely quorum.
+const SUSPECT_RECORD_COUNT: usize = 3;
 /// Weighs copies against spare seats. From 2 on, healthy committees would lose spare seats too.
 const COPY_COST_EXPONENT: f64 = 1.5;
 
 /// Returns the fewest recipients that are likely to certify the chunk of `shard` under `duties`.
 pub(super) fn choose_recipients(context: &Context, duties: &Duties, shard: ShardId) -> Recipients {
-    let (chain, unreachable) = (&context.chain, list_unreachable(context, duties));
+    let (chain, unreachable) = (&context.chain, list_unreachable(context, duties, shard));
     let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
     let is_counted = |id| !uncounted.contains(&id);
     let committee = match chain.config.fixed_seat_count {
@@ -55,9 +58,22 @@ pub(super) fn choose_recipients(context: &Context, duties: &Duties, shard: Shard
     Recipients { committee, members, uncounted, unreachable }
 }
 
-pub(super) fn list_unreachable(context: &Context, duties: &Duties) -> BTreeSet<ValidatorId> {
-    let validators = duties.validators().iter_validators();
-    validators.filter(|&id| !context.peers.reachability.is_timely(id)).collect()
+/// Returns the validators that fail this node's probes, unless its own load probably explains that.
+pub(super) fn list_unreachable(
+    context: &Context,
+    duties: &Duties,
+    shard: ShardId,
+) -> BTreeSet<ValidatorId> {
+    let (reachability, suspects) = (&context.peers.reachability, list_suspects(&context.chain));
+    let shortest = duties.draw_committee(shard, 0);
+    let unconfirmed = (shortest.iter_validators())
+        .filter(|id| reachability.is_silent(*id) && !suspects.contains(id));
+    let is_plausible = 2 * unconfirmed.count() <= shortest.members.len();
+    let is_unreachable = |&id: &ValidatorId| match suspects.contains(&id) {
+        true => !reachability.is_timely(id),
+        false => is_plausible && reachability.is_silent(id),
+    };
+    duties.validators().iter_validators().filter(is_unreachable).collect()
 }
 
 /// Returns whether the selected validators have a quorum of `committee` or of one of its prefixes.
@@ -80,14 +96,16 @@ pub(super) fn find_timely_record<'a>(
     record.filter(|record| record.sum_timely_stake(validators) >= validators.quorum_stake())
 }
 
-/// Returns the validators that are absent, or missing from the head's acknowledgements.
+/// Returns the validators that are absent, or missing from the latest acknowledgements.
 pub(super) fn list_suspects(chain: &HeightContext) -> BTreeSet<ValidatorId> {
     let validators = chain.head.validators();
-    let record = (chain.recent_blocks.back())
-        .and_then(|recent| find_timely_record(validators, &recent.finalized.block));
+    let blocks = chain.recent_blocks.iter().rev().take(SUSPECT_RECORD_COUNT);
+    let records = Vec::from_iter(
+        blocks.filter_map(|recent| find_timely_record(validators, &recent.finalized.block)),
+    );
     let is_suspect = |&id: &ValidatorId| {
         !chain.head.following_duties().is_present(id)
-            || record.is_some_and(|record| !record.is_timely(id.as_index()))
+            || records.iter().any(|record| !record.is_timely(id.as_index()))
     };
     validators.iter_validators().filter(is_suspect).collect()
 }

@@ -99,7 +99,7 @@ impl SentChunk {
         });
         Self {
             shard,
-            growth: Growth::new(&setup.recipients, context.timers.now()),
+            growth: Growth::new(&setup.recipients, setup.prefetched_at, context.timers.now()),
             first_committee: setup.recipients.committee.clone(),
             setup,
             witness,

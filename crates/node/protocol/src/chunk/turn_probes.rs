@@ -1,8 +1,8 @@
 //! The probes with which a replica prepares its turn as a producer or as a backup.
 //!
 //! A chunk that starts only after a failure has shown in an earlier chunk would miss its block too.
-//! During the previous height, a producer therefore probes its committee and pings its relays, and
-//! a backup probes the producer. A false takeover costs the work of one chunk: a proposer ignores a
+//! During the previous height, a producer therefore probes its committee, and a backup probes the
+//! producer. A false takeover costs the work of one chunk: a proposer ignores a
 //! backup if it has the producer's acknowledgement.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,18 +81,18 @@ pub(super) fn should_take_over(context: &Context, duties: &Duties, shard: ShardI
         && context.peers.reachability.is_silent(duties.get_chunk_producer(shard))
 }
 
-/// Probes the likely members, and the suspects among those that may have to replace them.
+/// Probes the likely members, and the suspects among the relays and the further members.
 fn probe_recipients(context: &mut Context, duties: &Duties, shard: ShardId, payload_bytes: usize) {
     let (recipients, suspects) =
         (choose_recipients(context, duties, shard), list_suspects(&context.chain));
-    let longest = duties.iter_longest_committees(shard).flat_map(|committee| committee.members);
-    let suspected = longest.map(|member| member.validator).filter(|id| suspects.contains(id));
-    for member in recipients.committee.iter_validators().chain(suspected) {
-        context.probe_peer(member);
-    }
     let (config, turn) =
         (context.chain.config.get_dissemination(), (shard, context.chain.identity().id));
-    for relay in list_candidate_relays(&config, duties, turn, payload_bytes, &recipients.members) {
-        context.send_ping(relay);
+    let relays = list_candidate_relays(&config, duties, turn, payload_bytes, &recipients.members);
+    let longest = duties.iter_longest_committees(shard).flat_map(|committee| committee.members);
+    let others = longest.map(|member| member.validator).chain(relays);
+    for peer in
+        recipients.committee.iter_validators().chain(others.filter(|id| suspects.contains(id)))
+    {
+        context.probe_peer(peer);
     }
 }

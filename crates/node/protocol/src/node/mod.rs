@@ -332,13 +332,7 @@ impl Node {
             &finalized.block,
             self.current.consensus.proposal_received_at,
         );
-        let proposal_received_at = self.current.consensus.proposal_received_at;
-        self.chunks.observe_block(
-            context,
-            &mut self.replicas,
-            &finalized.block,
-            proposal_received_at,
-        );
+        self.chunks.observe_block(context, &mut self.replicas, &finalized.block);
         self.replicas
             .values_mut()
             .for_each(|replica| replica.observe_block(context, &finalized.block));

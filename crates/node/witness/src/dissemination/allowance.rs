@@ -15,6 +15,8 @@
 //! - Proven demand: 1 KiB for each transaction and incoming credit of the shard's busiest block
 //!   since its last two chunks, and for each credit in its inbox. A shard that turns hot grows
 //!   several times over in each block.
+//! - Minimum: 5 MiB per validator for both together, so that the first chunks after a step from idle
+//!   to 100,000 transfers/s fit. Demand exceeds it from about 16,000/s on.
 //! - Prefetch: Segments use at most the first half of the relays.
 //! - Growth: The payloads for added members use further relays of the same allowance. The producer
 //!   sends what does not fit itself.
@@ -26,13 +28,15 @@
 //! - Order: Once a relay has sent 4 MiB for a shard, that shard's further parts leave at 1 Gbit/s.
 //!   The shard that has sent least goes first.
 
-use basalt_types::{BlockBody, ShardId};
+use basalt_types::{BlockBody, Feature, ShardId};
 
 use super::routes::PREFERRED_MIN_PART_COUNT;
 use crate::{ChunkHeight, Manifest, PartLayout, coding::MAX_DATA_PART_COUNT};
 
 /// The base allowances of all shards together give each validator this much to receive.
 const BASE_BYTES_PER_VALIDATOR: usize = 2 << 20;
+/// They give it at least this much together with the proven demand.
+const MIN_BYTES_PER_VALIDATOR: usize = 5 << 20;
 /// A backup producer has relays of its own, so that it cannot use up the producer's, but fewer.
 const BACKUP_DIVISOR: usize = 2;
 /// Two to five times the usual size, by which factor a shard's chunks can grow in each block.
@@ -49,6 +53,8 @@ const FULL_PART_BYTES: usize = 64 << 10;
 struct Demand {
     /// The shard's share of the base allowance, for all copies together.
     base_bytes: usize,
+    /// The same of the minimum.
+    min_bytes: usize,
     /// Number of recipients in a healthy network.
     usual_recipient_count: usize,
     /// The most transactions and credits that a recent block had for the shard, plus the credits in
@@ -58,8 +64,8 @@ struct Demand {
     forced_credit_count: usize,
 }
 
-fn compute_base_bytes(height: &ChunkHeight) -> usize {
-    BASE_BYTES_PER_VALIDATOR * height.parent.validators().validator_count()
+fn compute_shard_bytes(height: &ChunkHeight, bytes_per_validator: usize) -> usize {
+    bytes_per_validator * height.parent.validators().validator_count()
         / usize::from(height.parent.spec().shard_count())
 }
 
@@ -72,7 +78,8 @@ pub(super) fn is_small_payload(
     let PartLayout { witness_bytes, data_part_count } = manifest.layout;
     (manifest.growth_index, manifest.first_relay_index) == (0, 0)
         && usize::from(data_part_count) <= PREFERRED_MIN_PART_COUNT
-        && witness_bytes as usize * recipient_count <= compute_base_bytes(height)
+        && witness_bytes as usize * recipient_count
+            <= compute_shard_bytes(height, BASE_BYTES_PER_VALIDATOR)
 }
 
 /// The layouts that relays forward.
@@ -113,7 +120,9 @@ impl RelayAllowance {
         let mandatory_count = ledger.count_due_credits(height.parent.spec(), shard);
         let shortest_size = height.duties().get_quorum_table().round_up_size(0);
         let demand = Demand {
-            base_bytes: compute_base_bytes(height),
+            base_bytes: compute_shard_bytes(height, BASE_BYTES_PER_VALIDATOR),
+            min_bytes: compute_shard_bytes(height, MIN_BYTES_PER_VALIDATOR)
+                * usize::from(height.duties().rules().has(Feature::MinimumAllowance)),
             usual_recipient_count: validator_count.min(2 * usize::from(shortest_size.seat_count)),
             operation_count: recent_count + credit_counts().sum::<usize>(),
             forced_credit_count: credit_counts().fold(mandatory_count, usize::max),
@@ -155,6 +164,7 @@ impl RelayAllowance {
             |witness_bytes: usize| FULL_PART_BYTES.min(witness_bytes / MIN_DATA_PART_COUNT);
         let witness_bytes = demand.base_bytes / demand.usual_recipient_count
             + BYTES_PER_OPERATION * demand.operation_count;
+        let witness_bytes = witness_bytes.max(demand.min_bytes / demand.usual_recipient_count);
         let part_bytes = compute_part_bytes(witness_bytes) * demand.usual_recipient_count
             / recipient_count.max(1);
         let forced_part_bytes =
@@ -207,9 +217,15 @@ mod tests {
         forced_credit_count: usize,
         recipient_count: usize,
     ) -> RelayAllowance {
-        let base_bytes = BASE_BYTES_PER_VALIDATOR * 800 / 64;
-        let demand =
-            Demand { base_bytes, usual_recipient_count: 78, operation_count, forced_credit_count };
+        let [base_bytes, min_bytes] =
+            [BASE_BYTES_PER_VALIDATOR, MIN_BYTES_PER_VALIDATOR].map(|bytes| bytes * 800 / 64);
+        let demand = Demand {
+            base_bytes,
+            min_bytes,
+            usual_recipient_count: 78,
+            operation_count,
+            forced_credit_count,
+        };
         RelayAllowance::from_demand(&demand, recipient_count)
     }
 
@@ -218,7 +234,7 @@ mod tests {
         for recipient_count in [1, 39, 61, 220] {
             let byte_count =
                 compute_allowance(0, 0, recipient_count).get_max_witness_bytes() * recipient_count;
-            assert!((26_000_000..26_500_000).contains(&byte_count), "{byte_count}");
+            assert!((65_000_000..66_000_000).contains(&byte_count), "{byte_count}");
         }
     }
 

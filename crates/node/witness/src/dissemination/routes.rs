@@ -3,7 +3,7 @@
 //! The duties fix one relay for each region and part. Any `data_part_count` parts decode, so the
 //! producer chooses relays by choosing parts.
 //!
-//! It uses those whose relays answer its pings fastest. A producer that suspects a tenth of its own
+//! It uses those whose relays are nearest and have failed no probe. A producer that suspects a tenth of its own
 //! region's relays doubles the standby parts. A region with fewer than 4 members is served by the
 //! relays of the producer's region.
 
@@ -29,7 +29,9 @@ const MIN_PART_DIVISOR: usize = 10;
 /// A member pulls only after its first part, so even a small payload needs several relays.
 const MIN_ACTIVE_COUNT: usize = 3;
 const MIN_STANDBY_COUNT: usize = 2;
-const MAX_PINGED_RELAYS_PER_REGION: usize = 32;
+/// Relays whose round trips fall into one class of this width count as equally near.
+const ROUND_TRIP_CLASS_MS: u32 = 50;
+const MAX_PROBED_RELAYS_PER_REGION: usize = 32;
 
 /// An instruction to the relay of one part in one region.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -139,7 +141,7 @@ pub fn choose_layout(
     )
 }
 
-/// Returns the relays that a payload of about `payload_bytes` may use, so that `producer` can ping them
+/// Returns the relays that a payload of about `payload_bytes` may use, so that `producer` can probe them
 /// before it needs them.
 pub fn list_candidate_relays(
     config: &DisseminationConfig,
@@ -149,12 +151,12 @@ pub fn list_candidate_relays(
     members: &[ValidatorId],
 ) -> BTreeSet<ValidatorId> {
     let mut relays = BTreeSet::new();
-    if !config.route_by_round_trip || is_direct(config, payload_bytes, members.len()) {
+    if is_direct(config, payload_bytes, members.len()) {
         return relays;
     }
     let part_count = choose_layout(config, payload_bytes, members.len()).count_parts();
     for region_index in group_members(duties, producer, members).into_keys() {
-        let indexes = 0..part_count.min(MAX_PINGED_RELAYS_PER_REGION) as u16;
+        let indexes = 0..part_count.min(MAX_PROBED_RELAYS_PER_REGION) as u16;
         relays.extend(indexes.map(|index| duties.get_relay(shard, region_index.into(), index)));
     }
     relays.remove(&producer);
@@ -193,7 +195,12 @@ impl RegionRelays {
         let relay = self.relays[index];
         let is_suspect =
             recipients.uncounted.contains(&relay) || environment.relay_history.is_suspect(relay);
-        (is_suspect, environment.get_latency_class(relay, self.round_trip))
+        let excess =
+            environment.get_round_trip(relay).unwrap_or_default().saturating_sub(self.round_trip);
+        (
+            is_suspect,
+            excess.div_duration_f64(environment.timers.scale_ms(ROUND_TRIP_CLASS_MS)) as u32,
+        )
     }
 }
 

@@ -438,6 +438,8 @@ fn check_takeover(scenario: Scenario) -> TestResult {
 /// The producers' replies to pings are lost, so every backup builds a chunk, and is faster.
 #[test]
 fn backup_does_not_replace_a_running_producer() -> TestResult {
+    // Both may build the same chunk, so this unsigned size marks the offers of the backup.
+    const MARKER_BYTES: u32 = 1;
     let mut simulation = start_simulation(Scenario {
         region_count: 1,
         ..Scenario::new(get_seed(), 48, SHARD_COUNT)
@@ -446,7 +448,8 @@ fn backup_does_not_replace_a_running_producer() -> TestResult {
     let recorded_chunks = backup_chunks.clone();
     let mut backup_heights = BTreeSet::new();
     let replicas = list_replicas(&simulation, SHARD);
-    simulation.set_interceptor(build_filter(move |from, to, message| {
+    simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+        let mut forwarded = message.clone();
         let manifest = find_manifest(message).filter(|manifest| manifest.shard == SHARD);
         backup_heights.extend(
             manifest
@@ -454,26 +457,25 @@ fn backup_does_not_replace_a_running_producer() -> TestResult {
                 .filter(|manifest| manifest.is_backup)
                 .map(|manifest| (manifest.height, from)),
         );
-        if let Message::AtHeight(height, HeightMessage::CertifiedChunk(chunk)) = message
+        if let Message::AtHeight(height, HeightMessage::CertifiedChunk(chunk)) = &mut forwarded
             && backup_heights.contains(&(*height, from))
             && chunk.header.shard == SHARD
         {
             recorded_chunks.borrow_mut().insert(chunk.header.compute_hash());
+            chunk.witness_bytes = MARKER_BYTES;
         }
         let is_lost = matches!(message, Message::Pong { .. })
             && replicas.contains(&from)
             && replicas.contains(&to);
         let is_slow = manifest.is_some_and(|manifest| !manifest.is_backup);
-        (!is_lost).then_some(SECOND / 5 * is_slow.into())
-    }));
+        Vec::from_iter((!is_lost).then_some((SECOND / 5 * is_slow.into(), forwarded)))
+    })));
     finalize_blocks(&mut simulation, 3)?;
     let chunks = list_chunks(finalize_blocks(&mut simulation, 10)?, SHARD);
     assert!(backup_chunks.borrow().len() >= 8);
 
     assert_eq!(chunks.len(), 10);
-    assert!(
-        chunks.iter().all(|chunk| !backup_chunks.borrow().contains(&chunk.compute_endorsed_hash()))
-    );
+    assert!(chunks.iter().all(|chunk| chunk.witness_bytes != MARKER_BYTES));
     Ok(())
 }
 

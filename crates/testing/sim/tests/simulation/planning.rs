@@ -210,7 +210,7 @@ fn hot_shard_gets_the_lead_that_its_witnesses_need() -> TestResult {
     }
     println!("lead_times {lead_times:?}");
     lead_times.sort();
-    // The common lead is at most 200 ms.
+    // The other shards are certified at once, so the common lead is zero.
     assert!(lead_times[5] > SECOND / 4);
     Ok(())
 }

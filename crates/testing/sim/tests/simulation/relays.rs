@@ -16,8 +16,8 @@ use crate::support::*;
 #[test]
 fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
     const FAULTY_COUNT: u16 = 21;
-    // Data and recovery parts of 2 MiB per validator and height, and a tenth for proofs and demand.
-    const MAX_BYTES_PER_TURN: usize = 2 * (2 << 20) * 64 / 4 * 11 / 10;
+    // Data and recovery parts of 5 MiB per validator and height, and a tenth for proofs and demand.
+    const MAX_BYTES_PER_TURN: usize = 2 * (5 << 20) * 64 / 4 * 11 / 10;
     let behaviors =
         [Behavior::IncompleteWitness, Behavior::PaddedWitness, Behavior::ConflictingLayouts];
     behaviors.into_par_iter().try_for_each(|behavior| {
@@ -90,9 +90,9 @@ fn manifest_with_a_padded_bitmap_is_not_relayed() -> TestResult {
 
 #[test]
 fn shard_that_turns_hot_grows_past_its_base_allowance_without_an_omission() -> TestResult {
-    const SHARD_COUNT: u64 = 16;
+    const SHARD_COUNT: u64 = 40;
     const TRANSFER_COUNT: u64 = 6000;
-    const BASE_WITNESS_BYTES: u32 = (2 << 20) / SHARD_COUNT as u32;
+    const BASE_WITNESS_BYTES: u32 = (5 << 20) / SHARD_COUNT as u32;
     let mut scenario = Scenario::new(get_seed(), 4, SHARD_COUNT as u16);
     (scenario.account_count, scenario.region_count) = (1000 * SHARD_COUNT, 1);
     (scenario.config.max_direct_bytes, scenario.workload.requests_per_second) = (0, 0);

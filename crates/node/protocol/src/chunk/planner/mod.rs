@@ -11,20 +11,22 @@
 //! is many turns old, so all shards would overshoot whenever operations become cheaper. Nobody verifies
 //! the reports, but one false report moves the median no further than to one of the true values.
 //!
-//! The budget aims at a certificate 1,250 ms into the height. If the network has one region and only
+//! The budget aims at a certificate 1,250 ms into the height. A chunk's queueing time is scaled up if more
+//! shards build the next chunks than built beside it. If the network has one region and only
 //! this shard is late, it aims at 420 ms from sending until another shard is late. Without wide-area
 //! delays the second cycle carries no more.
 //!
-//! The lead costs no latency while all shards have the same one, because it also brings the block
-//! forward. It never starts before the parent is final and applied.
+//! The lead costs no latency while all shards have the same one and no certificate precedes its height,
+//! because it also brings the block forward. It leaves more of the timeout to slow chunks. Each
+//! decrease lengthens the time between two chunks, so it stays constant while certificates are on target.
 //!
-//! - By default: What the block's last certificate needs to arrive 300 ms into the height, but at
-//!   least 200 ms, and at most 10% less than for the previous block.
-//! - A block has any late chunk: `protocol.max_lead_ms`.
-//! - The proposal arrives less than 120 ms into the height: Shorter by the difference, because no
-//!   block precedes its height.
-//! - The last block lacks the shard: `protocol.max_lead_ms`.
-//! - The shard is hot: What its certificate needs to arrive 300 ms into the height.
+//! - The block's 90th percentile certificate arrived over 150 ms into the height: Longer by half of
+//!   the excess. A late chunk counts as 600 ms.
+//! - It arrived within 50 ms: Shorter by twice the difference.
+//! - The shard's chunk was late or is missing: `protocol.max_lead_ms`.
+//! - The shard is hot: What its own certificate needs to arrive 150 ms into the height.
+//!
+//! A chunk is never sent before its parent is final and applied.
 
 mod budget;
 #[cfg(test)]
@@ -55,17 +57,17 @@ const MIN_SAMPLE_OPERATIONS: usize = 16;
 const MAX_REPORTED_BYTES_FACTOR: f64 = 2.0;
 const EMPTY_WITNESS_BYTES: usize = 512;
 
-/// The lead of a network without late chunks. It costs no latency if all shards have the same.
+/// The lead of a node that has just started.
 const BASE_LEAD_MS: u32 = 200;
-/// The share by which a longer lead falls in each block without a late chunk.
-const LEAD_DECREASE_GAIN: f64 = 0.1;
-/// A lead that makes proposals arrive earlier than this after the start of their height only adds
-/// latency, because no block precedes its height.
-const PROPOSAL_TARGET_MS: u32 = 120;
+/// A lead on target moves this share of the way to that one, so that all nodes converge on one value.
+const LEAD_CONVERGENCE_GAIN: f64 = 0.03;
+/// The range of times after the start of their height at which certificates should arrive.
+const LEAD_TARGETS_MS: [u32; 2] = [50, 150];
+const LATE_CERTIFICATE_MS: u32 = 600;
+/// A single hot or slow shard does not move this percentile of a block's certificate times.
+const CERTIFICATE_PERCENTILE: usize = 90;
 /// A shard with this multiple of the mean number of operations is hot.
 const HOT_FACTOR: usize = 3;
-/// Chunks are sent early enough for a certificate at this time after the start of their height.
-const LEAD_TARGET_MS: u32 = 300;
 
 const BUILD_MS_PER_MEGABYTE: u32 = 40;
 const MIN_REPAIR_DELAY_MS: u32 = 30;
@@ -113,9 +115,10 @@ pub(super) struct Observation {
     is_network_fast: bool,
     /// Whether this block or its parent lacks the chunk of another shard.
     pub is_loaded: bool,
-    /// When the last certificate reached the proposer, according to the block.
-    last_certificate_delay: Duration,
-    pub proposal_delay: Option<Duration>,
+    /// How many times as many shards build the next chunks as built beside the shard's chunk.
+    pub builder_ratio: f64,
+    /// When most certificates had reached the proposer, according to the block.
+    certificate_delay: Option<Duration>,
     /// The load latency of the shard's chunk, according to its producer.
     pub reported_latency: Option<Duration>,
     /// Whether an includable chunk of the shard was certified before this block's deadline.
@@ -138,7 +141,9 @@ impl Observation {
             let mut summaries = head.spec().iter_shards().zip(head.ledger().shards());
             summaries.any(|(id, summary)| id != shard && summary.last_chunk.height < head.height())
         };
-        let certified_ms = body.chunks.iter().map(|chunk| chunk.certified_after_ms).max();
+        let mut times_ms = Vec::from_iter(body.chunks.iter().map(|chunk| chunk.certified_after_ms));
+        times_ms.sort_unstable();
+        let time_ms = times_ms.get(times_ms.len() * CERTIFICATE_PERCENTILE / 100);
         Self {
             is_network_fast: head.topology().region_count() == 1
                 && timely_count + usize::from(!is_timely) == usize::from(head.spec().shard_count()),
@@ -151,7 +156,7 @@ impl Observation {
             age_blocks: block.header.height.count_blocks_since(latest_height),
             has_late_chunk: body.has_late_chunk(),
             is_loaded: heads.into_iter().any(lacks_other_shard),
-            last_certificate_delay: Duration::from_millis(certified_ms.unwrap_or(0).into()),
+            certificate_delay: time_ms.map(|&time_ms| Duration::from_millis(time_ms.into())),
             ..Self::default()
         }
     }
@@ -186,9 +191,7 @@ pub(crate) struct Planner {
     reported_operation_bytes: [Option<f64>; 2],
     /// The lead of all shards that are neither hot nor omitted. It should be the same on all nodes,
     /// because a block waits for its last chunk.
-    common_lead_time: Duration,
-    /// Its upper bound, which follows from the blocks alone and so is the same on all nodes.
-    lead_limit: Duration,
+    common_lead_time: Option<Duration>,
     /// The load latency of the shard's latest chunk.
     latency: Duration,
     plan: Plan,
@@ -201,8 +204,7 @@ impl Planner {
             keeps_short_cycle: false,
             own_operation_bytes: INITIAL_OPERATION_BYTES,
             reported_operation_bytes: [None; 2],
-            common_lead_time: Duration::ZERO,
-            lead_limit: Duration::ZERO,
+            common_lead_time: None,
             latency: Duration::ZERO,
             plan: Plan {
                 byte_budget: config.max_chunk_bytes,
@@ -291,7 +293,11 @@ impl Planner {
             false => lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS),
         };
         let ratio = match observation.reported_latency {
-            Some(latency) => window.div_duration_f64(latency),
+            Some(latency) => {
+                let queueing_time = latency.saturating_sub(timers.scale_ms(FIXED_LATENCY_MS));
+                let added_time = queueing_time.mul_f64((observation.builder_ratio - 1.0).max(0.0));
+                window.div_duration_f64(latency + added_time)
+            }
             None if age_blocks == 0 => TIMELY_RATIO,
             None => 1.0,
         };
@@ -313,25 +319,24 @@ impl Planner {
         observation: Observation,
         max_lead_time: Duration,
     ) -> Duration {
-        if observation.has_late_chunk {
-            (self.lead_limit, self.common_lead_time) = (max_lead_time, max_lead_time);
-        } else {
-            let decayed = self.lead_limit.mul_f64(1.0 - LEAD_DECREASE_GAIN);
-            let needed = (self.lead_limit + observation.last_certificate_delay)
-                .saturating_sub(timers.scale_ms(LEAD_TARGET_MS));
-            self.lead_limit =
-                decayed.max(needed).max(timers.scale_ms(BASE_LEAD_MS)).min(max_lead_time);
-            let target = timers.scale_ms(PROPOSAL_TARGET_MS);
-            let lead_time = self.common_lead_time + observation.proposal_delay.unwrap_or(target);
-            self.common_lead_time = lead_time.saturating_sub(target).min(self.lead_limit);
-        }
-        match observation.operation_count {
-            None => max_lead_time,
-            Some(_) if observation.is_hot() => {
-                let lead_time = self.latency.saturating_sub(timers.scale_ms(LEAD_TARGET_MS));
-                lead_time.clamp(self.common_lead_time, max_lead_time)
+        let [base, late] = [BASE_LEAD_MS, LATE_CERTIFICATE_MS].map(|time| timers.scale_ms(time));
+        let [earliest, latest] = LEAD_TARGETS_MS.map(|time_ms| timers.scale_ms(time_ms));
+        let previous = self.common_lead_time.unwrap_or(base);
+        let delay = observation.has_late_chunk.then_some(late).or(observation.certificate_delay);
+        let common = match delay {
+            Some(delay) if delay > latest => previous + (delay - latest) / 2,
+            Some(delay) if delay < earliest => previous.saturating_sub(2 * (earliest - delay)),
+            _ => {
+                previous.mul_f64(1.0 - LEAD_CONVERGENCE_GAIN) + base.mul_f64(LEAD_CONVERGENCE_GAIN)
             }
-            Some(_) => self.common_lead_time,
+        };
+        let common = *self.common_lead_time.insert(common.min(max_lead_time));
+        if observation.age_blocks > 0 {
+            max_lead_time
+        } else if observation.is_hot() {
+            self.latency.saturating_sub(latest).clamp(common, max_lead_time)
+        } else {
+            common
         }
     }
 }

@@ -29,8 +29,8 @@ fn build_omission(age_blocks: u64) -> Observation {
     Observation { age_blocks, ..Observation::default() }
 }
 
-fn build_proposal(delay_ms: u64) -> Observation {
-    Observation { proposal_delay: Some(Duration::from_millis(delay_ms)), ..build_block(10, 1) }
+fn build_certificates(delay_ms: u64) -> Observation {
+    Observation { certificate_delay: Some(Duration::from_millis(delay_ms)), ..build_block(10, 1) }
 }
 
 impl TestPlanner {
@@ -131,6 +131,12 @@ fn budget_rises_slowly_or_to_a_recent_size_while_other_shards_miss_blocks() {
 }
 
 #[test]
+fn queueing_time_counts_more_if_more_shards_build_next() {
+    let build_wave = |builder_ratio| Observation { builder_ratio, ..build_block(2000, 500) };
+    TestPlanner::new().check_budgets(&[(build_wave(0.5), 5000), (build_wave(3.0), 2451)]);
+}
+
+#[test]
 fn chunk_without_a_report_doubles_the_budget_only_if_it_is_timely() {
     let build_unreported =
         |age_blocks| Observation { reported_latency: None, age_blocks, ..build_block(2000, 0) };
@@ -159,7 +165,7 @@ fn omission_of_a_timely_certificate_does_not_lower_the_budget() {
 
 #[test]
 fn ratio_includes_the_lead_of_the_next_chunk() {
-    let block = Observation { has_late_chunk: true, ..build_block(1000, 1000) };
+    let block = Observation { age_blocks: 1, ..build_block(1000, 1000) };
     TestPlanner::with_idle_time().check_budgets(&[(block, 1750)]);
 }
 
@@ -233,40 +239,35 @@ fn only_late_shard_of_a_fast_network_returns_to_the_one_block_cycle_until_anothe
 }
 
 #[test]
-fn lead_grows_to_its_base_value_unless_proposals_arrive_early() {
+fn lead_moves_until_certificates_arrive_early_in_their_height() {
     TestPlanner::with_idle_time().check_leads(&[
-        (build_proposal(120), 0),
-        (build_proposal(220), 100),
-        (build_proposal(600), 200),
-        (build_proposal(20), 100),
+        (build_certificates(150), 200),
+        (build_certificates(350), 300),
+        (build_certificates(50), 297),
+        (build_certificates(30), 257),
     ]);
 }
 
 #[test]
-fn late_chunk_of_any_shard_gives_the_whole_lead_which_then_decays() {
+fn lead_after_late_chunks_returns_within_three_blocks() {
+    let late = Observation { has_late_chunk: true, ..build_certificates(0) };
+    let early = build_certificates(0);
     TestPlanner::with_idle_time().check_leads(&[
-        (Observation { has_late_chunk: true, ..build_proposal(0) }, 500),
-        (build_proposal(300), 450),
-        (build_proposal(300), 405),
+        (late, 425),
+        (late, 500),
+        (early, 400),
+        (early, 300),
+        (early, 200),
     ]);
 }
 
 #[test]
-fn lead_rises_before_certificates_are_late() {
-    let build_slow = |delay_ms| Observation {
-        last_certificate_delay: Duration::from_millis(delay_ms),
-        ..build_proposal(delay_ms + 50)
-    };
+fn omitted_or_late_shard_takes_the_whole_lead() {
     TestPlanner::with_idle_time().check_leads(&[
-        (build_slow(300), 200),
-        (build_slow(450), 350),
-        (build_slow(300), 350),
+        (build_omission(1), 500),
+        (Observation { age_blocks: 1, ..build_certificates(100) }, 500),
+        (build_certificates(100), 200),
     ]);
-}
-
-#[test]
-fn omitted_shard_takes_the_whole_lead() {
-    TestPlanner::with_idle_time().check_leads(&[(build_omission(1), 500), (build_proposal(0), 0)]);
 }
 
 #[test]
@@ -274,22 +275,21 @@ fn hot_shard_takes_the_lead_that_its_certificates_need() {
     let build_hot_block =
         |size| Observation { mean_operation_count: 100, ..build_block(size, 500) };
     TestPlanner::with_idle_time()
-        .check_leads(&[(build_hot_block(300), 0), (build_hot_block(301), 200)]);
+        .check_leads(&[(build_hot_block(300), 200), (build_hot_block(301), 350)]);
 }
 
 #[test]
 fn hot_lead_is_between_the_common_lead_and_the_maximum() {
-    for (delay_ms, has_late_chunk) in [(1, true), (2000, false)] {
-        let block =
-            Observation { mean_operation_count: 0, has_late_chunk, ..build_block(100, delay_ms) };
-        TestPlanner::with_idle_time().check_leads(&[(block, 500)]);
+    for (latency_ms, expected_ms) in [(1, 200), (2000, 500)] {
+        let block = Observation { mean_operation_count: 0, ..build_block(100, latency_ms) };
+        TestPlanner::with_idle_time().check_leads(&[(block, expected_ms)]);
     }
 }
 
 #[test]
 fn few_operations_in_an_idle_network_are_not_hot() {
     let block = Observation { mean_operation_count: 0, ..build_block(MIN_SAMPLE_OPERATIONS, 500) };
-    TestPlanner::with_idle_time().check_leads(&[(block, 0)]);
+    TestPlanner::with_idle_time().check_leads(&[(block, 200)]);
 }
 
 #[test]
