@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use basalt_runtime::{Account, AccountStatus, Balances};
 use basalt_types::{AccountId, Amount, ChainSpec, Height, KeySet, Nonce, PublicKey, ShardId};
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -107,6 +108,31 @@ impl AccountResponse {
     pub fn get_key_set(&self) -> KeySet {
         self.keys.clone().unwrap_or_else(|| self.public_key.into())
     }
+}
+
+/// Asks which of many accounts are frozen or closed.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, BorshSerialize, BorshDeserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct AccountFlagsRequest {
+    /// At most 4,096 accounts, of any shards.
+    #[schema(value_type = Vec<schema::AccountId>)]
+    pub accounts: Vec<AccountId>,
+}
+
+/// The requested accounts that have a flag, as replicas state them. An account read proves each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountFlagsResponse {
+    /// The flags are those of this finalized height or of a later one.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// In ascending order.
+    #[schema(value_type = Vec<schema::AccountId>)]
+    pub frozen: Vec<AccountId>,
+    /// In ascending order.
+    #[schema(value_type = Vec<schema::AccountId>)]
+    pub closed: Vec<AccountId>,
 }
 
 /// Returns the minor units of `account` by currency code, for every currency at `height`.

@@ -263,6 +263,10 @@ pub struct ShardOverview {
     pub inbox_credit_count: u32,
     /// Whether transfers to the shard are suspended because its recent chunks were omitted.
     pub is_stalled: bool,
+    /// The account that may freeze and recover the shard's accounts, if the chain has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::AccountId>)]
+    pub controller: Option<AccountId>,
     /// The validators that store the shard now.
     #[serde(default)]
     #[schema(value_type = Vec<u16>)]

@@ -28,7 +28,9 @@ mod status;
 pub mod testing;
 mod transaction;
 
-pub use account::{AccountResponse, RecoveryJson, describe_balances};
+pub use account::{
+    AccountFlagsRequest, AccountFlagsResponse, AccountResponse, RecoveryJson, describe_balances,
+};
 pub use account_change::ChangeKind;
 pub use chain::{
     BlockRangeResponse, BlockResponse, BlockSummary, CheckpointListResponse, ChunkResponse,

@@ -28,3 +28,5 @@ pub const MIN_HEIGHT_WAIT_MS: u32 = 2000;
 pub const MAX_LISTED_SNAPSHOTS: usize = 4096;
 /// Maximum number of checkpoints in one page.
 pub const MAX_LISTED_CHECKPOINTS: usize = 65_536;
+/// Maximum number of accounts in one request for their flags.
+pub const MAX_FLAG_ACCOUNTS: usize = 4096;

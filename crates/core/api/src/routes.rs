@@ -31,6 +31,8 @@ pub const PAYMENT: &str = "/v1/accounts/{id}/payments/{payment_id}";
 pub const PAYMENT_STATUS: &str = "/v1/payments/status";
 /// `GET` [`crate::AccountQuery`] -> [`crate::AccountResponse`].
 pub const ACCOUNT: &str = "/v1/accounts/{id}";
+/// `POST` [`crate::AccountFlagsRequest`], [`crate::ReadQuery`] -> [`crate::AccountFlagsResponse`].
+pub const ACCOUNT_FLAGS: &str = "/v1/accounts/flags";
 /// `GET` [`crate::StatementQuery`] -> [`crate::StatementResponse`].
 pub const STATEMENT: &str = "/v1/accounts/{id}/statement";
 /// `GET` [`crate::AccountHistoryQuery`] -> a binary [`crate::AccountHistoryProof`].

@@ -1,14 +1,23 @@
 //! Verified reads of an account's current state.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
-use basalt_api::{AccountProof, AccountQuery, AccountResponse, Encoded, ErrorCode};
+use basalt_api::{
+    AccountProof, AccountQuery, AccountResponse, Encoded, ErrorCode, ReadQuery,
+    limits::MAX_FLAG_ACCOUNTS,
+};
 use basalt_runtime::InboxProof;
 use basalt_types::{AccountId, Feature, Hash, Height, ShardId};
 use basalt_verify::ProofError;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::{Client, ClientError, NodeClient, NodeError, verification::check_min_height};
+
+const MAX_CONCURRENT_READS: usize = 16;
 
 /// The last verified inbox of each shard, with its root. All balances of a shard and height share one.
 #[derive(Default)]
@@ -50,6 +59,36 @@ impl Client {
     ) -> Result<Option<AccountResponse>, ClientError> {
         let shard = Some(self.spec.get_shard(account));
         self.call_any(shard, |node| self.fetch_account(node, account, None, false)).await
+    }
+
+    /// Returns those of `accounts` that are proved to be closed. The flag is advisory, so one node
+    /// selects the accounts to prove, and could omit some.
+    pub async fn list_closed_accounts(
+        &self,
+        accounts: &[AccountId],
+    ) -> Result<Vec<AccountId>, ClientError> {
+        let (min_height, mut closed) = (Some(self.get_head_height().await?), Vec::new());
+        if !self.verifier.proofs.has_feature(Feature::Controllers) {
+            return Ok(closed);
+        }
+        for accounts in accounts.chunks(MAX_FLAG_ACCOUNTS) {
+            let flags = self
+                .call_any(None, |node| node.get_account_flags(accounts, ReadQuery { min_height }))
+                .await?;
+            let stated = HashSet::<AccountId>::from_iter(flags.closed);
+            let reads = Vec::from_iter(
+                accounts
+                    .iter()
+                    .filter(|id| stated.contains(id))
+                    .map(|&id| self.get_recent_authority(id)),
+            );
+            let states: Vec<_> =
+                stream::iter(reads).buffered(MAX_CONCURRENT_READS).try_collect().await?;
+            closed.extend(
+                states.into_iter().flatten().filter(|state| state.is_closed).map(|state| state.id),
+            );
+        }
+        Ok(closed)
     }
 
     /// Returns the proved number of accounts in `shard`. An account exists exactly if its leaf

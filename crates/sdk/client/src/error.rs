@@ -65,9 +65,21 @@ pub enum Rejection {
     UnknownSender { account: AccountId },
     #[error("the signing key has public key {public_key}, but account {account} has {expected}")]
     WrongKey { account: AccountId, public_key: PublicKey, expected: PublicKey },
+    #[error("public key {public_key} is not among the keys of account {account}")]
+    UnlistedKey { account: AccountId, public_key: PublicKey },
+    #[error("sequence {sequence} was used by transaction {id}, which is another proposal")]
+    SequenceConflict { sequence: u64, id: TransactionId },
+    #[error("the proposal has sequence {sequence}, but the one with {expected} must execute first")]
+    SequenceAhead { sequence: u64, expected: u64 },
+    #[error(
+        "the proposal has not executed, and never will: valid_until_ms {valid_until_ms} has passed"
+    )]
+    ProposalExpired { valid_until_ms: u64 },
     #[error("account {account} is frozen")]
     FrozenSender { account: AccountId },
-    #[error("account {account} requires {threshold} of its keys, but {key_count} were given")]
+    #[error(
+        "account {account} requires {threshold} of its keys, but has the signatures of {key_count}"
+    )]
     TooFewKeys { account: AccountId, key_count: usize, threshold: u8 },
     #[error("the transaction debits account {account}, which has not signed it")]
     MissingCoSignature { account: AccountId },

@@ -69,7 +69,9 @@ impl Client {
             }
             let mut page = self.fetch_event_page(&mut scanner, account, request).await?;
             request.advance(&page);
-            page.events.retain(|event| !event.is_credit);
+            // Others' transactions can debit or freeze the account, and one transaction can have several events.
+            page.events.retain(|event| !event.is_credit && event.transaction.from == account);
+            page.events.dedup_by_key(|event| event.id);
             Ok(Some((page.events, (request, scanner))))
         })
     }

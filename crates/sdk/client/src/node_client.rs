@@ -3,14 +3,15 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use basalt_api::{
-    AccountHistoryProof, AccountHistoryQuery, AccountQuery, AccountResponse, ArchiveListQuery,
-    BatchRequest, BatchResponse, BlockRangeQuery, BlockRangeResponse, ChangeQuery, ChangeRequest,
-    ChangeResponse, CheckpointListResponse, EpochListResponse, EpochQuery, EventsQuery, HeadQuery,
-    HeadResponse, HeaderRangeQuery, HeaderRangeResponse, LockHistoryProof, LockQuery,
-    NodeStatusResponse, PaymentKey, PaymentResponse, PaymentStatusQuery, PaymentStatusResponse,
-    ReadQuery, ShardHistoryProof, ShardHistoryQuery, ShardListResponse, SnapshotListResponse,
-    StatementQuery, StatementResponse, StatusResponse, SubmitRequest, TimeProof, TimeQuery,
-    TransactionQuery, TransactionResponse, ValidatorListResponse,
+    AccountFlagsRequest, AccountFlagsResponse, AccountHistoryProof, AccountHistoryQuery,
+    AccountQuery, AccountResponse, ArchiveListQuery, BatchRequest, BatchResponse, BlockRangeQuery,
+    BlockRangeResponse, ChangeQuery, ChangeRequest, ChangeResponse, CheckpointListResponse,
+    EpochListResponse, EpochQuery, EventsQuery, HeadQuery, HeadResponse, HeaderRangeQuery,
+    HeaderRangeResponse, LockHistoryProof, LockQuery, NodeStatusResponse, PaymentKey,
+    PaymentResponse, PaymentStatusQuery, PaymentStatusResponse, ReadQuery, ShardHistoryProof,
+    ShardHistoryQuery, ShardListResponse, SnapshotListResponse, StatementQuery, StatementResponse,
+    StatusResponse, SubmitRequest, TimeProof, TimeQuery, TransactionQuery, TransactionResponse,
+    ValidatorListResponse,
     limits::{DEFAULT_WAIT_MS, MAX_WAIT_MS},
     routes::{self, BINARY_MEDIA_TYPE},
 };
@@ -161,6 +162,16 @@ impl NodeClient {
             self.post_binary(routes::PAYMENT_STATUS, query, &keys).await?;
         check_item_count(response.payments.len(), keys.len())?;
         Ok(response)
+    }
+
+    /// Asks which of `accounts` are frozen or closed.
+    pub async fn get_account_flags(
+        &self,
+        accounts: &[AccountId],
+        query: ReadQuery,
+    ) -> Result<AccountFlagsResponse, NodeError> {
+        let request = self.build_request(Method::POST, routes::ACCOUNT_FLAGS, 0).query(&query);
+        fetch_json(request.json(&AccountFlagsRequest { accounts: accounts.to_vec() })).await
     }
 
     /// Reads an account.

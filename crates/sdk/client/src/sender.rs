@@ -1,7 +1,7 @@
 //! Senders, and the preparation of their transactions with payment ids.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     fmt,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
@@ -28,6 +28,9 @@ use crate::{
 
 /// A generated id's creation time is at most this far after the latest verified block.
 const MAX_CLOCK_LEAD_MS: u64 = 5000;
+
+/// After this time without an answer, a sender with one key assumes that its account has no other.
+const KEY_SET_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// [`KeyChecks`] forgets all accounts when it has this many.
 const MAX_CHECKED_KEYS: usize = 65_536;
@@ -122,9 +125,9 @@ impl Sender {
         let (mut indexed, threshold) = (Vec::<(u8, Arc<dyn Signer>)>::new(), keys.threshold());
         for signer in signers {
             let public_key = signer.get_public_key();
-            let wrong_key =
-                Rejection::WrongKey { account, public_key, expected: keys.compute_id() };
-            let key_index = keys.find_key_index(public_key).ok_or(wrong_key)?;
+            let key_index = keys
+                .find_key_index(public_key)
+                .ok_or(Rejection::UnlistedKey { account, public_key })?;
             if indexed.len() < threshold.into() && indexed.iter().all(|other| other.0 != key_index)
             {
                 indexed.push((key_index, signer));
@@ -181,6 +184,13 @@ impl Sender {
         let state = state.ok_or(Rejection::UnknownSender { account })?;
         let (public_key, expected) = (self.public_key, state.public_key);
         if public_key != expected {
+            if let Some(keys) = &state.keys {
+                Self::from_key_set(
+                    account,
+                    keys,
+                    self.signers.iter().map(|(_, signer)| signer.clone()),
+                )?;
+            }
             return Err(Rejection::WrongKey { account, public_key, expected });
         }
         if state.is_frozen {
@@ -201,6 +211,34 @@ fn find_executed(statuses: &[PaymentStatus]) -> Option<usize> {
 }
 
 impl Client {
+    /// Returns the sender of `account` with `signers`, which may be one key or some of several.
+    ///
+    /// It does not fail if they cannot sign, because a repeat must still get its first outcome. The call
+    /// that signs then names the cause.
+    pub async fn create_sender(
+        &self,
+        account: AccountId,
+        signers: Vec<Arc<dyn Signer>>,
+    ) -> Result<Sender, ClientError> {
+        let state = match signers.len() {
+            1 => apply_deadline(KEY_SET_TIMEOUT, self.get_recent_authority(account))
+                .await
+                .ok()
+                .flatten(),
+            _ => self.get_authority(account).await?,
+        };
+        let keys = state.and_then(|state| state.keys);
+        if let Some(sender) =
+            keys.and_then(|keys| Sender::from_key_set(account, &keys, signers.clone()).ok())
+        {
+            return Ok(sender);
+        }
+        let public_keys = BTreeSet::from_iter(signers.iter().map(|signer| signer.get_public_key()));
+        let own_keys = KeySet::new(public_keys.len() as u8, public_keys);
+        let own_keys = own_keys.map_err(|error| Rejection::InvalidOperation(error.to_string()))?;
+        Ok(Sender::from_key_set(account, &own_keys, signers)?)
+    }
+
     /// Returns the proved account of `sender` after checking that the sender can sign for it.
     pub async fn get_sender_account(
         &self,
@@ -302,7 +340,7 @@ impl Client {
     }
 
     /// With random expiries, processes that race for one id can usually tell which of them won.
-    fn draw_expiry_height(&self, height: Height, expiry_blocks: Option<u32>) -> Height {
+    pub(crate) fn draw_expiry_height(&self, height: Height, expiry_blocks: Option<u32>) -> Height {
         let max_lifetime = self.limit_expiry_blocks(expiry_blocks);
         height.saturating_add((max_lifetime - rand::random_range(0..=max_lifetime / 3)).into())
     }

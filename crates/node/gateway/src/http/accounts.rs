@@ -2,14 +2,15 @@
 
 use axum::{Json, extract::State};
 use basalt_api::{
-    AccountQuery, AccountResponse, StatementQuery, StatementResponse, routes, schema,
+    AccountFlagsRequest, AccountFlagsResponse, AccountQuery, AccountResponse, ReadQuery,
+    StatementQuery, StatementResponse, routes, schema,
 };
 use basalt_types::AccountId;
 
 use super::GatewayState;
-use super::codec::{ApiResult, Path, Query};
+use super::codec::{ApiResult, Body, Path, Query};
 
-/// Get an account's balances, key and nonces
+/// Get an account's balances, keys, status and nonces
 #[utoipa::path(get, path = routes::ACCOUNT, tag = "accounts",
     params(("id" = schema::AccountId, Path, example = "BP95-1"), AccountQuery),
     responses((status = 200, description = "The account", body = AccountResponse)),
@@ -20,6 +21,20 @@ pub(super) async fn get_account(
     Query(query): Query<AccountQuery>,
 ) -> ApiResult<Json<AccountResponse>> {
     Ok(Json(gateway.read_account(id, query).await?))
+}
+
+/// List which of many accounts are frozen or closed
+#[utoipa::path(post, path = routes::ACCOUNT_FLAGS, tag = "accounts", params(ReadQuery),
+    request_body = AccountFlagsRequest,
+    responses((status = 200, description = "The accounts with each flag", body = AccountFlagsResponse)),
+)]
+pub(super) async fn get_account_flags(
+    State(gateway): GatewayState,
+    Query(query): Query<ReadQuery>,
+    body: Body<AccountFlagsRequest, AccountFlagsRequest>,
+) -> ApiResult<Json<AccountFlagsResponse>> {
+    let (Body::Json(request) | Body::Binary(request)) = body;
+    Ok(Json(gateway.read_account_flags(&request.accounts, query.min_height).await?))
 }
 
 /// Get one page of an account's debits and credits

@@ -49,6 +49,9 @@ pub(super) async fn list_shards(
             inbox_batch_count: inbox.len() as u32,
             inbox_credit_count: inbox.iter().map(|entry| u32::from(entry.credit_count)).sum(),
             is_stalled: head.ledger.is_stalled(shard),
+            controller: gateway
+                .spec
+                .find_controller(gateway.spec.get_registrar_account(shard), head.ledger.height()),
             replicas: placement.get_replicas(shard).to_vec(),
             learners: placement.get_learners(shard).to_vec(),
             certified_snapshot_height: chain_head

@@ -154,6 +154,9 @@ impl Gateway {
             QueryKind::CheckpointSummaries => {
                 self.answer_query::<CheckpointSummariesQuery>(request, is_stored).await
             }
+            QueryKind::AccountFlags => {
+                self.answer_query::<super::AccountFlagsQuery>(request, is_stored).await
+            }
             QueryKind::Batches => self.answer_query::<BatchesQuery>(request, is_stored).await,
             QueryKind::Records => self.answer_query::<RecordsQuery>(request, is_stored).await,
             QueryKind::SnapshotAccount => {

@@ -2,6 +2,7 @@
 //! the HTTP request, or on a peer.
 
 mod account;
+mod account_flags;
 mod archive;
 mod batches;
 mod checkpoints;
@@ -36,6 +37,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 pub(crate) use account::{AccountQuery, PastStateCache};
+pub(crate) use account_flags::AccountFlagsQuery;
 pub(crate) use archive::{
     BlockQuery, BlockReply, ChunkQuery, CreditDetailsPageQuery, CreditDetailsQuery, MAX_PAGE_BYTES,
     SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,
@@ -102,6 +104,7 @@ pub(crate) enum QueryKind {
     Records,
     CheckpointLeaves,
     SnapshotAccount,
+    AccountFlags,
 }
 
 /// The nodes that a query goes to.

@@ -1,15 +1,24 @@
 //! Account reads.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_api::{AccountHistoryQuery, AccountResponse, Encoded, ErrorCode, Problem};
+use basalt_api::{
+    AccountFlagsResponse, AccountHistoryQuery, AccountResponse, Encoded, ErrorCode, Problem,
+    limits::MAX_FLAG_ACCOUNTS,
+};
 use basalt_runtime::AccountProof;
-use basalt_types::{AccountId, Height, ShardId, compute_inbox_root};
+use basalt_types::{AccountId, Feature, Height, ShardId, compute_inbox_root};
 use basalt_verify::{check_leaf, sum_balances};
+use futures::future::try_join_all;
 
 use super::account_history::{MAX_READ_ATTEMPTS, PageRequest};
 use crate::routing::{Route, build_unavailable_problem};
-use crate::{Gateway, chain_view::BlockView, replica::AccountQuery};
+use crate::{
+    Gateway,
+    chain_view::BlockView,
+    concurrency::check_item_count,
+    replica::{AccountFlagsQuery, AccountQuery},
+};
 
 impl Gateway {
     pub(crate) async fn read_account(
@@ -101,6 +110,48 @@ impl Gateway {
             history,
         });
         Ok(AccountResponse { proof, ..response })
+    }
+
+    pub(crate) async fn read_account_flags(
+        self: &Arc<Self>,
+        accounts: &[AccountId],
+        min_height: Option<Height>,
+    ) -> Result<AccountFlagsResponse, Problem> {
+        check_item_count("accounts", accounts.len(), MAX_FLAG_ACCOUNTS)?;
+        let view = self.select_head(min_height).await?.view;
+        let height = view.height();
+        if !view.finalized.block.header.version.has(Feature::Controllers) {
+            return Ok(AccountFlagsResponse { height, ..Default::default() });
+        }
+        let groups = self.group_by_shard(accounts.iter().copied().enumerate());
+        let reads = groups.into_iter().map(|(shard, indexes)| {
+            let min_chunk_height = view.summaries[shard.as_index()].last_chunk.height;
+            let accounts = indexes.into_iter().map(|index| accounts[index]).collect();
+            self.fetch_account_flags(
+                shard,
+                AccountFlagsQuery { min_chunk_height, height, accounts },
+            )
+        });
+        let flags = BTreeMap::from_iter(try_join_all(reads).await?.into_iter().flatten());
+        let [frozen, closed] = [0, 1].map(|index| {
+            flags.iter().filter(|(_, flags)| flags[index]).map(|(&id, _)| id).collect()
+        });
+        Ok(AccountFlagsResponse { height, frozen, closed })
+    }
+
+    async fn fetch_account_flags(
+        self: &Arc<Self>,
+        shard: ShardId,
+        query: AccountFlagsQuery,
+    ) -> Result<Vec<(AccountId, [bool; 2])>, Problem> {
+        let mut route = Route::new(self, shard);
+        while let Some(flags) = route.fetch_next_reply(&query).await {
+            if flags.len() == query.accounts.len() {
+                return Ok(query.accounts.into_iter().zip(flags).collect());
+            }
+            route.reject_reply();
+        }
+        Err(describe_current_state_error(shard, route.build_problem()))
     }
 
     /// Chunk headers have account counts, so this needs no replica.

@@ -1,0 +1,181 @@
+//! A transaction whose approvals are collected offline. Nothing here needs a node.
+
+use std::collections::BTreeMap;
+
+use basalt_api::{OperationJson, list_new_keys};
+use basalt_runtime::{TransactionRules, validate_transaction};
+use basalt_types::{
+    AccountId, ChainSpec, Hash, Height, KeySet, KeySignature, ProvenKey, PublicKey, ReplayKey,
+    Sequence, Signature, Signatures, Transaction, ed25519::build_message,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClientError, Rejection, Signer};
+
+pub(crate) const PROPOSAL_VERSION: u16 = 1;
+
+/// An account that must approve a [`Proposal`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Approver {
+    pub account: AccountId,
+    /// The keys that the account had when the proposal was created.
+    pub keys: KeySet,
+    /// The signature of each key that has approved.
+    pub approvals: BTreeMap<PublicKey, Signature>,
+}
+
+impl Approver {
+    /// Returns how many further keys must approve.
+    pub fn count_missing_approvals(&self) -> usize {
+        usize::from(self.keys.threshold()).saturating_sub(self.approvals.len())
+    }
+}
+
+/// A transaction with a sequence number, and the approvals that it has so far. It holds no secret, and
+/// its JSON is the format of a proposal file.
+///
+/// Whoever has all approvals can execute it, once, until `valid_until_ms`. Only another transaction
+/// with the same sequence number, or new keys, revoke them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Proposal {
+    pub version: u16,
+    pub chain_id: Hash,
+    /// A restart of the chain voids the approvals.
+    pub incarnation_id: Hash,
+    pub from: AccountId,
+    pub sequence: u64,
+    pub valid_until_ms: u64,
+    pub operation: OperationJson,
+    /// A finalized height at which the sequence number was unused.
+    pub created_after: Height,
+    /// The proof of possession of each key that the operation introduces.
+    pub key_proofs: Vec<Signature>,
+    /// The sender, then any co-signers.
+    pub approvers: Vec<Approver>,
+}
+
+fn build_rejection(cause: impl ToString) -> Rejection {
+    Rejection::InvalidOperation(cause.to_string())
+}
+
+impl Proposal {
+    /// Checks every field that the chain's description determines, and every approval. Returns the
+    /// transaction that the approvals cover, whose expiry height is 0.
+    pub fn verify(&self, spec: &ChainSpec) -> Result<Transaction, Rejection> {
+        if self.version != PROPOSAL_VERSION {
+            return Err(build_rejection(format!(
+                "the proposal has version {}, expected {PROPOSAL_VERSION}",
+                self.version
+            )));
+        }
+        if self.chain_id != *spec.chain_id() {
+            return Err(build_rejection(format!(
+                "the proposal is for chain {}, expected {}",
+                self.chain_id,
+                spec.chain_id()
+            )));
+        }
+        let operation =
+            self.operation.to_operation(spec).map_err(|problem| build_rejection(problem.detail))?;
+        let replay_key = ReplayKey::Sequence(Sequence {
+            number: self.sequence,
+            valid_until_ms: self.valid_until_ms,
+        });
+        let transaction =
+            Transaction { from: self.from, replay_key, expiry_height: Height(0), operation };
+        validate_transaction(spec, &transaction).map_err(build_rejection)?;
+        let new_keys = list_new_keys(&transaction.operation);
+        let is_proved = |(&key, &proof)| ProvenKey::new(key, proof).is_some();
+        if new_keys.len() != self.key_proofs.len()
+            || !new_keys.iter().zip(&self.key_proofs).all(is_proved)
+        {
+            return Err(build_rejection("key_proofs must have the proof of each new key"));
+        }
+        if !self.approvers.iter().map(|approver| approver.account).eq(transaction.list_signers()) {
+            return Err(build_rejection("approvers must be the sender and then the co-signers"));
+        }
+        for Approver { account, keys, approvals } in &self.approvers {
+            let digest = self.compute_digest(&transaction, *account);
+            for (&public_key, signature) in approvals {
+                if keys.find_key_index(public_key).is_none()
+                    || !public_key.verify(&digest, signature)
+                {
+                    return Err(build_rejection(format!(
+                        "the approval of key {public_key} does not cover these terms of account {account}"
+                    )));
+                }
+            }
+        }
+        Ok(transaction)
+    }
+
+    fn compute_digest(&self, transaction: &Transaction, account: AccountId) -> Hash {
+        let domain = basalt_types::SigningDomain::new(self.chain_id, self.incarnation_id);
+        transaction.compute_digest(&domain, &transaction.compute_hash(&self.chain_id), account)
+    }
+
+    /// Adds the approval of `signer` for `account`. The caller must have checked the terms.
+    pub async fn approve(
+        &mut self,
+        spec: &ChainSpec,
+        account: AccountId,
+        signer: &(impl Signer + ?Sized),
+    ) -> Result<(), ClientError> {
+        let (digest, public_key) =
+            (self.compute_digest(&self.verify(spec)?, account), signer.get_public_key());
+        let approver = self.approvers.iter_mut().find(|approver| approver.account == account);
+        let approver = approver.ok_or_else(|| {
+            build_rejection(format!("account {account} does not sign the proposal"))
+        })?;
+        if approver.keys.find_key_index(public_key).is_none() {
+            return Err(Rejection::UnlistedKey { account, public_key }.into());
+        }
+        let signature = signer
+            .sign_messages(&[build_message(&digest)])
+            .await
+            .map_err(ClientError::Signer)?
+            .pop();
+        let signature = signature.filter(|signature| public_key.verify(&digest, signature));
+        approver
+            .approvals
+            .insert(public_key, signature.ok_or(Rejection::InvalidSignature { public_key })?);
+        Ok(())
+    }
+
+    /// Adds the approvals of `copy`, which must be the same proposal.
+    pub fn merge(&mut self, spec: &ChainSpec, copy: &Self) -> Result<(), Rejection> {
+        copy.verify(spec)?;
+        let remove_approvals = |mut proposal: Self| {
+            proposal.approvers.iter_mut().for_each(|approver| approver.approvals.clear());
+            proposal
+        };
+        if remove_approvals(self.clone()) != remove_approvals(copy.clone()) {
+            return Err(build_rejection("the copies are different proposals"));
+        }
+        for (approver, other) in self.approvers.iter_mut().zip(&copy.approvers) {
+            approver.approvals.extend(&other.approvals);
+        }
+        Ok(())
+    }
+
+    /// Returns exactly the required number of the verified approvals of each account.
+    pub(crate) fn select_signatures(&self) -> Result<Signatures, Rejection> {
+        let mut signatures = Signatures::default();
+        for (signer_index, Approver { account, keys, approvals }) in (0..).zip(&self.approvers) {
+            let (account, key_count, threshold) = (*account, approvals.len(), keys.threshold());
+            if key_count < threshold.into() {
+                return Err(Rejection::TooFewKeys { account, key_count, threshold });
+            }
+            for (&public_key, &signature) in approvals.iter().take(threshold.into()) {
+                let key_index =
+                    keys.find_key_index(public_key).expect("the approvals are verified");
+                signatures.insert(KeySignature { signer_index, key_index, signature });
+            }
+        }
+        Ok(signatures)
+    }
+}
