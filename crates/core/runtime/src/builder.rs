@@ -11,8 +11,8 @@ use basalt_ledger::{
 };
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountChange, BatchId, Chunk, CreditKey, DeclineReason, Hash, Operation, Outcome,
-    ReceiptDelivery, SignedTransaction, Transaction,
+    BatchId, Chunk, CreditKey, DeclineReason, Hash, Outcome, ReceiptDelivery, SignedTransaction,
+    Transaction,
 };
 use foldhash::{HashMap, HashMapExt, HashSet};
 use smallvec::SmallVec;
@@ -263,15 +263,8 @@ impl<'a> Selector<'a> {
     ) -> (Vec<SignedTransaction>, Vec<Hash>) {
         let (mut selected, mut invalid) = (Vec::with_capacity(candidates.len()), Vec::new());
         let max_witness_bytes = self.context.spec.parameters().max_witness_bytes as usize;
-        // A freeze precedes the account's pending transactions, and keeps its order with an unfreeze.
         let is_urgent = |candidate: &&Arc<VerifiedTransaction>| {
-            matches!(
-                candidate.signed.transaction.operation,
-                Operation::ChangeAccount {
-                    change: AccountChange::Freeze | AccountChange::Unfreeze,
-                    ..
-                }
-            )
+            candidate.signed.transaction.operation.is_urgent()
         };
         let others = candidates.iter().filter(|candidate| !is_urgent(candidate));
         for candidate in candidates.iter().filter(is_urgent).chain(others) {

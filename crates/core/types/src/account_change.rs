@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::KeySet;
+use crate::{KeySet, Operation};
 
-/// What [`crate::Operation::ChangeAccount`] does to its account.
+/// What [`Operation::ChangeAccount`] does to its account.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum AccountChange {
     /// The account replaces its own keys.
@@ -32,5 +32,17 @@ impl AccountChange {
             }
             Self::Freeze | Self::Unfreeze | Self::Close | Self::Reopen => None,
         }
+    }
+}
+
+impl Operation {
+    /// Returns whether honest producers execute this before all other pending transactions. A freeze
+    /// thus precedes those of its account, and keeps its order with an unfreeze.
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        matches!(
+            self,
+            Self::ChangeAccount { change: AccountChange::Freeze | AccountChange::Unfreeze, .. }
+        )
     }
 }

@@ -66,6 +66,8 @@ pub(crate) struct Entry {
     pub class: usize,
     /// Whether the sender had few pending transactions on arrival.
     pub has_light_sender: bool,
+    /// See [`basalt_types::Operation::is_urgent`].
+    pub is_urgent: bool,
     /// The distinct credits that it sends to other shards if it is applied.
     pub credits: SmallVec<[CreditKey; 1]>,
     /// See [`crate::CheckedTransaction::balances`].

@@ -140,6 +140,7 @@ impl Policy {
     ) -> Result<(), AdmissionError> {
         let Some(first_tick) = self.refusals.find_first_tick(hash) else { return Ok(()) };
         if transaction.expiry_height <= self.limits.height
+            || transaction.operation.is_urgent()
             || self.copies.find_copy(hash).is_some()
             || !self.refusals.has_replay_key(transaction)
             || (first_tick < self.byte_cutoff
@@ -171,7 +172,7 @@ impl Policy {
                     .find_higher_limit(entry, stage, self.byte_cutoff)
                     .is_some_and(|limit| self.count_byte_heights(entry.origin) < limit)
         };
-        let max_count = if is_open && entry.class == 0 {
+        let max_count = if entry.is_urgent || (is_open && entry.class == 0) {
             MAX_POOL_TRANSACTIONS
         } else {
             MAX_SHARED_TRANSACTIONS
@@ -179,7 +180,7 @@ impl Policy {
         let is_sender_full = sender.transaction_count >= MAX_SENDER_TRANSACTIONS;
         if backlog.transaction_count < max_count
             && !is_sender_full
-            && (is_open || has_extra_capacity())
+            && (is_open || entry.is_urgent || has_extra_capacity())
         {
             Ok(())
         } else if is_sender_full || sender.byte_count + entry.sender_bytes >= open_bytes {

@@ -256,6 +256,7 @@ impl Mempool {
             sender_bytes,
             charged_bytes,
             class: if expects_decline { DECLINE_CLASS } else { class },
+            is_urgent: transaction.operation.is_urgent(),
             has_light_sender: sender.transaction_count < LIGHT_SENDER_TRANSACTIONS,
             credits,
             balances: checked.balances,

@@ -3,6 +3,7 @@
 //! Two orders get equal numbers of witness bytes. The cost order serves senders by the bytes that
 //! they need, so a light sender does not wait for heavy ones. The age order serves the oldest
 //! first, so nothing that is accepted waits more than twice as long as in a FIFO queue.
+//! Freezes precede both orders, with up to half of the bytes.
 //!
 //! While the shard defers declines for insufficient funds, the producer skips most expected
 //! declines. They then follow all other candidates, with a budget of their own.
@@ -80,6 +81,12 @@ pub(crate) fn select_candidates<'a>(
     let mut orders = orders.map(Vec::into_iter);
     let mut is_visited = vec![false; ranked.len()];
     let (mut witness_bytes, mut charged_bytes) = (0, [0; 2]);
+    for (index, RankedEntry { entry, .. }) in ranked.iter().enumerate() {
+        if entry.is_urgent && witness_bytes < byte_budget / 2 {
+            is_visited[index] = selection.add_entry(entry);
+            witness_bytes += entry.sender_bytes + entry.byte_count;
+        }
+    }
     let is_waiting = |entry: &Entry| policy.limits.defers_declines && entry.expects_decline();
     while witness_bytes < byte_budget + byte_budget / SURPLUS_DIVISOR {
         let prefers_age =

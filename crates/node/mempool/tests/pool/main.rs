@@ -4,6 +4,7 @@ mod copies;
 mod counted_credits;
 mod currencies;
 mod fairness;
+mod freezes;
 mod payments;
 mod retries;
 
