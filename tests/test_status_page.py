@@ -16,7 +16,8 @@ from urllib.parse import parse_qsl, urlsplit
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from basalt_ledger import create_payment_id, format_account_id, format_payment_id
+from basalt_ledger import SigningKey, create_payment_id, format_account_id, format_payment_id
+from basalt_ledger.keys import format_public_key
 
 MARKUP = '<img src="x" onerror="document.title=1"><b>rent</b>'
 
@@ -443,6 +444,21 @@ def test_lookup_shows_the_legs_of_a_payment(page, localnet, basalt_binary, tmp_p
     page.reload()
     expect(result).to_contain_text("insufficient fundsDeclined leg0")
     expect(result).to_contain_text("Valid untilafter the year 9999")
+
+
+def test_lookup_shows_a_freeze_and_its_recovery(page, localnet, basalt_binary, tmp_path):
+    account = format_account_id(873)
+    keys = [format_public_key(SigningKey(bytes([byte]) * 32).public_key) for byte in (1, 2)]
+    run_wallet(basalt_binary, localnet, "account", "freeze", account)
+    options = ["--threshold=2", *(f"--public-key={key}" for key in keys)]
+    receipt = run_wallet(basalt_binary, localnet, "account", "request-recovery", account, *options)
+    result = submit_lookup(page, receipt["id"])
+    expect(result).to_contain_text("TypeRecovery request")
+    expect(result).to_contain_text(f"Changed account{account}New keys2 of these must sign:")
+    check_layout(page, tmp_path / "request")
+    result.get_by_role("link", name=account).click()
+    expect(result).to_contain_text("StatusFrozen: it receives, but cannot payRecovery requestedTo ")
+    check_layout(page, tmp_path / "frozen")
 
 
 def test_statement_has_older_pages_and_names_a_gap(page, localnet, basalt_binary, tmp_path):

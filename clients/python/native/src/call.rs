@@ -71,7 +71,11 @@ pub struct Progress {
     signing_requests: Mutex<Vec<SigningRequest>>,
 }
 
+/// A public key, and the messages that it is to sign.
+type Messages<'py> = (Bound<'py, PyBytes>, Vec<Bound<'py, PyBytes>>);
+
 struct SigningRequest {
+    public_key: PublicKey,
     messages: Vec<Vec<u8>>,
     reply: oneshot::Sender<Vec<Signature>>,
 }
@@ -100,7 +104,8 @@ impl Signer for CallerSigner {
         messages: &'a [Vec<u8>],
     ) -> BoxFuture<'a, Result<Vec<Signature>, SignerError>> {
         let (reply, signatures) = oneshot::channel();
-        let request = SigningRequest { messages: messages.to_vec(), reply };
+        let request =
+            SigningRequest { public_key: self.public_key, messages: messages.to_vec(), reply };
         lock_mutex(&self.progress.signing_requests).push(request);
         self.progress.notify_caller();
         async { Ok(signatures.await?) }.boxed()
@@ -189,16 +194,18 @@ impl Call {
         }
     }
 
-    fn take_messages<'py>(
-        &self,
-        python: Python<'py>,
-    ) -> PyResult<Option<Vec<Bound<'py, PyBytes>>>> {
+    fn take_messages<'py>(&self, python: Python<'py>) -> PyResult<Option<Messages<'py>>> {
         let messages = self.access_started(|call| {
             let request = lock_mutex(&call.progress.signing_requests).pop()?;
             call.signature_reply = Some(request.reply);
-            Some(request.messages)
+            Some((request.public_key, request.messages))
         })?;
-        Ok(messages.map(|messages| messages.iter().map(|one| PyBytes::new(python, one)).collect()))
+        Ok(messages.map(|(key, messages)| {
+            (
+                PyBytes::new(python, &key.0),
+                messages.iter().map(|one| PyBytes::new(python, one)).collect(),
+            )
+        }))
     }
 
     fn send_signatures(&self, signatures: Vec<Vec<u8>>) -> PyResult<()> {

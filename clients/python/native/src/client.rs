@@ -4,8 +4,8 @@ use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use basalt_api::{StatementQuery, TransactionResponse};
 use basalt_client::{
-    ClientError, ClientOptions, Endpoint, FeedQuery, PaymentStatus, Rejection, SubmissionError,
-    TransportOptions,
+    ClientError, ClientOptions, Endpoint, FeedQuery, PaymentStatus, Proposal, Rejection,
+    SubmissionError, TransportOptions,
 };
 use basalt_files::{WithPath, format_epochs};
 use basalt_payout::PayoutOptions;
@@ -302,9 +302,10 @@ impl Client {
     ) -> Result<Call> {
         let from = parse_account(sender)?;
         let payment_id = payment_id.map(|text| parse_payment_id(text, from)).transpose()?;
-        let (create_sender, (terms, new_key)) = (key.bind_account(from)?, operation.parse_terms()?);
+        let (create_sender, (terms, new_keys)) =
+            (key.bind_account(from)?, operation.parse_terms()?);
         create_call(&self.connection, async move |client, progress| {
-            let sender = create_sender(progress).with_new_keys(new_key);
+            let sender = create_sender(progress).with_new_keys(new_keys);
             let operation =
                 parse_with_currencies(&client, |codes| resolve_operation(&terms, codes)).await?;
             let attempt =
@@ -347,9 +348,10 @@ impl Client {
     ) -> Result<Call> {
         let from = parse_account(sender)?;
         let payment_id = parse_payment_id(payment_id, from)?;
-        let (create_sender, (terms, new_key)) = (key.bind_account(from)?, operation.parse_terms()?);
+        let (create_sender, (terms, new_keys)) =
+            (key.bind_account(from)?, operation.parse_terms()?);
         create_call(&self.connection, async move |client, progress| {
-            let sender = create_sender(progress).with_new_keys(new_key);
+            let sender = create_sender(progress).with_new_keys(new_keys);
             let operation =
                 parse_with_currencies(&client, |codes| resolve_operation(&terms, codes)).await?;
             let error = match client.execute_order(&sender, payment_id, operation, |_| {}).await {
@@ -409,7 +411,7 @@ impl Client {
         let create_sender =
             registrar_key.bind_account(self.trusted.get_registrar_account(ShardId(0)))?;
         let cause = "public_key has no proof of possession, so it may be a secret key";
-        let key = opening.parse_terms()?.1.ok_or_else(|| Failure::from_value(cause))?;
+        let key = opening.parse_terms()?.1.pop().ok_or_else(|| Failure::from_value(cause))?;
         let group_id = parse_id_text(group_id)?.get_unverified_id();
         create_call(&self.connection, async move |client, progress| {
             Ok(client.open_group(&create_sender(progress), key, group_id).await?.members().to_vec())
@@ -434,6 +436,48 @@ impl Client {
             Ok(Vec::from_iter(
                 receipts.iter().map(|receipt| ReceiptJson::new(client.spec(), receipt)),
             ))
+        })
+    }
+
+    fn get_controller(&self, account_id: &str) -> Result<Call> {
+        let account = parse_account(account_id)?;
+        create_call(&self.connection, async move |client, _| {
+            let height = client.get_head_height().await?;
+            Ok(client.spec().find_controller(account, height.next()))
+        })
+    }
+
+    fn list_closed_accounts(&self, account_ids: Vec<String>) -> Result<Call> {
+        let accounts =
+            account_ids.iter().map(|text| parse_account(text)).collect::<Result<Vec<_>>>()?;
+        create_call(&self.connection, async move |client, _| {
+            client.get_head_height().await?;
+            Ok(client.list_closed_accounts(&accounts).await?)
+        })
+    }
+
+    fn create_proposal(
+        &self,
+        sender: &str,
+        operation: OperationArgument,
+        lifetime_seconds: f64,
+        sequence: Option<u64>,
+    ) -> Result<Call> {
+        let (from, (terms, new_keys)) = (parse_account(sender)?, operation.parse_terms()?);
+        let lifetime = parse_timeout("lifetime_seconds", lifetime_seconds)?;
+        create_call(&self.connection, async move |client, _| {
+            let operation =
+                parse_with_currencies(&client, |codes| resolve_operation(&terms, codes)).await?;
+            Ok(client.create_proposal(from, operation, &new_keys, lifetime, sequence).await?)
+        })
+    }
+
+    fn submit_proposal(&self, proposal_json: &str) -> Result<Call> {
+        let proposal: Proposal = serde_json::from_str(proposal_json)?;
+        create_call(&self.connection, async move |client, _| {
+            parse_with_currencies(&client, |codes| resolve_operation(&proposal.operation, codes))
+                .await?;
+            Ok(ReceiptJson::new(client.spec(), &client.submit_proposal(&proposal).await?))
         })
     }
 

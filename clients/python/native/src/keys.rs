@@ -2,9 +2,9 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use basalt_client::Sender;
+use basalt_client::{Sender, Signer};
 use basalt_files::{DerivedKeys, FileErrorKind, KeySeed};
-use basalt_types::{AccountId, ProvenKey, PublicKey, Signature, ed25519::build_message};
+use basalt_types::{AccountId, KeySet, ProvenKey, PublicKey, Signature, ed25519::build_message};
 use pyo3::prelude::*;
 
 use crate::{
@@ -64,31 +64,60 @@ impl SecretKey {
     }
 }
 
+/// Creates a value once the call runs.
+type Constructor<T> = Box<dyn Fn(Arc<Progress>) -> T + Send>;
+
 /// A key in this process's memory, or the public key of a signer in Python.
 #[derive(FromPyObject)]
-pub enum KeyArgument {
+pub enum SignerArgument {
     Secret(Py<SecretKey>),
     Public(Vec<u8>),
 }
 
-impl KeyArgument {
-    /// Returns a function that creates the sender once the call runs.
-    pub fn bind_account(
-        self,
-        account: AccountId,
-    ) -> Result<Box<dyn FnOnce(Arc<Progress>) -> Sender + Send>> {
+impl SignerArgument {
+    fn get_public_key(&self) -> Result<PublicKey> {
+        Ok(match self {
+            Self::Secret(key) => key.get().0.get_public_key(),
+            Self::Public(bytes) => PublicKey(parse_bytes("public_key", bytes)?),
+        })
+    }
+
+    pub fn parse_signer(&self) -> Result<Constructor<Arc<dyn Signer>>> {
+        let public_key = self.get_public_key()?;
         Ok(match self {
             Self::Secret(key) => {
-                let secret_key = key.get().0.clone();
-                Box::new(move |_| Sender::new(account, secret_key))
+                let secret_key = Arc::new(key.get().0.clone());
+                Box::new(move |_| secret_key.clone())
             }
-            Self::Public(bytes) => {
-                let public_key = PublicKey(parse_bytes("public_key", &bytes)?);
-                Box::new(move |progress| {
-                    Sender::new(account, CallerSigner { public_key, progress })
-                })
+            Self::Public(_) => {
+                Box::new(move |progress| Arc::new(CallerSigner { public_key, progress }))
             }
         })
+    }
+}
+
+/// One signer, or the JSON of a key set with some of its signers.
+#[derive(FromPyObject)]
+pub enum KeyArgument {
+    Single(SignerArgument),
+    Several(String, Vec<SignerArgument>),
+}
+
+impl KeyArgument {
+    pub fn bind_account(self, account: AccountId) -> Result<Constructor<Sender>> {
+        let (keys, signers): (KeySet, _) = match self {
+            Self::Single(signer) => (signer.get_public_key()?.into(), vec![signer]),
+            Self::Several(keys_json, signers) => (serde_json::from_str(&keys_json)?, signers),
+        };
+        let public_keys =
+            signers.iter().map(SignerArgument::get_public_key).collect::<Result<Vec<_>>>()?;
+        Sender::select_keys(account, &keys, public_keys).map_err(Failure::from_value)?;
+        let signers =
+            signers.iter().map(SignerArgument::parse_signer).collect::<Result<Vec<_>>>()?;
+        Ok(Box::new(move |progress| {
+            let signers = signers.iter().map(|create_signer| create_signer(progress.clone()));
+            Sender::from_key_set(account, &keys, signers).expect("the keys are checked")
+        }))
     }
 }
 

@@ -14,6 +14,7 @@ mod ids;
 mod keys;
 mod payments;
 mod payout;
+mod proposals;
 mod results;
 mod runtime;
 mod statement;
@@ -46,8 +47,9 @@ mod native {
         keys::{
             SecretKey, build_possession_message, check_new_key, format_public_key, parse_public_key,
         },
-        payments::{build_exchange, check_payment, sort_group},
+        payments::{build_exchange, check_operation, sort_group},
         payout::read_payout_file,
+        proposals::{approve_proposal, check_key_set, merge_proposals},
         runtime::{pause_runtime, resume_runtime},
         statement::Statement,
         transactions::{

@@ -54,9 +54,9 @@ pub fn build_exchange(genesis: &Genesis, quote: QuoteArgument, rate: &str) -> Re
     Ok(json!(OperationJson::from_operation(spec, &payment.into())).to_string())
 }
 
-/// Checks what the types of the JSON of a payment do not: the number of legs.
+/// Checks what the types of the JSON of an operation do not, such as the number of legs.
 #[pyfunction]
-pub fn check_payment(operation: OperationArgument) -> Result<()> {
+pub fn check_operation(operation: OperationArgument) -> Result<()> {
     let terms = operation.parse_terms()?.0;
     terms
         .resolve_operation(|_| Some(Default::default()))

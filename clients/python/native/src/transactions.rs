@@ -22,21 +22,27 @@ use crate::{
     results::format_attempt,
 };
 
-/// The JSON of an operation, and the proof of possession of its new key.
+/// The JSON of an operation, and the concatenated proofs of possession of its new keys.
 #[derive(FromPyObject)]
 pub struct OperationArgument(String, Option<Vec<u8>>);
 
 impl OperationArgument {
-    pub fn parse_terms(&self) -> Result<(OperationJson, Option<ProvenKey>)> {
+    pub fn parse_terms(&self) -> Result<(OperationJson, Vec<ProvenKey>)> {
         let terms = serde_json::from_str(&self.0)?;
-        let new_key = match (&terms, &self.1) {
-            (
-                OperationJson::OpenAccount { public_key } | OperationJson::RotateKey { public_key },
-                Some(proof),
-            ) => Some(verify_possession(*public_key, proof)?),
-            _ => None,
+        let keys = match &terms {
+            OperationJson::OpenAccount { public_key } | OperationJson::RotateKey { public_key } => {
+                std::slice::from_ref(public_key)
+            }
+            OperationJson::ChangeAccount { keys: Some(keys), .. } => keys.public_keys(),
+            _ => &[],
         };
-        Ok((terms, new_key))
+        let proofs = self.1.as_deref().unwrap_or_default().chunks(size_of::<Signature>());
+        let new_keys = keys
+            .iter()
+            .zip(proofs)
+            .map(|(&key, proof)| verify_possession(key, proof))
+            .collect::<Result<_>>()?;
+        Ok((terms, new_keys))
     }
 }
 
@@ -151,8 +157,12 @@ pub fn encode_transaction(
 #[pyfunction]
 pub fn decode_transaction(encoded: &[u8], currency_codes: Vec<String>) -> Result<String> {
     let Transaction { from, replay_key, expiry_height, operation } = parse_transaction(encoded)?;
-    let fields = json!({
-        "sender": from,
+    if replay_key.get_sequence().is_some() {
+        return Err(Failure::from_value(
+            "the transaction has a sequence, which only a Proposal represents",
+        ));
+    }
+    let fields = json!({ "sender": from,
         "nonce": replay_key.get_nonce().unwrap_or_default().0,
         "expiry_height": expiry_height,
         "operation": describe_operation(operation, &currency_codes)?,

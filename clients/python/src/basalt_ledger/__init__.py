@@ -15,11 +15,21 @@ from .errors import (
 )
 from .events import BlockEvents
 from .exchange import AccountGroup, CoSignedOrder, OrderStatus, Quote
-from .keys import Signer, SigningKey
+from .keys import KeySet, KeySetSigner, Signer, SigningKey
 from .payment_ids import create_payment_id, format_payment_id, parse_payment_id
 from .proofs import ProofVerifier
-from .receipts import Account, PaymentStatus, Period, Receipt
-from .transactions import Attempt, Leg, OpenAccount, Payment, RotateKey, Transaction, Transfer
+from .proposals import Proposal
+from .receipts import Account, PaymentStatus, Period, Receipt, Recovery
+from .transactions import (
+    Attempt,
+    ChangeAccount,
+    Leg,
+    OpenAccount,
+    Payment,
+    RotateKey,
+    Transaction,
+    Transfer,
+)
 
 __all__ = [
     "Account",
@@ -29,10 +39,13 @@ __all__ = [
     "BasaltError",
     "BlockEvents",
     "ChainRestartedError",
+    "ChangeAccount",
     "Client",
     "CoSignedOrder",
     "Endpoint",
     "Genesis",
+    "KeySet",
+    "KeySetSigner",
     "Leg",
     "NotAcceptedError",
     "OpenAccount",
@@ -44,8 +57,10 @@ __all__ = [
     "Period",
     "ProofError",
     "ProofVerifier",
+    "Proposal",
     "Quote",
     "Receipt",
+    "Recovery",
     "RejectedError",
     "RotateKey",
     "Signer",

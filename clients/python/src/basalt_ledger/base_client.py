@@ -12,7 +12,8 @@ from ._native import Genesis
 from .calls import Call
 from .errors import BasaltError, create_error
 from .exchange import AccountGroup, CoSignedOrder, OrderStatus, get_order_argument
-from .keys import Signer, get_key_argument
+from .keys import AccountKey, get_key_argument
+from .proposals import MAX_LIFETIME_SECONDS, Proposal
 from .receipts import (
     Account,
     PaymentStatus,
@@ -197,7 +198,7 @@ def choose_expiry_height(self: BaseClient, expiry_blocks: int | None = None) -> 
 def prepare_attempt(
     self: BaseClient,
     sender: str,
-    key: Signer,
+    key: AccountKey,
     operation: Operation,
     expiry_blocks: int | None = None,
     *,
@@ -216,7 +217,7 @@ def prepare_attempt(
 
 
 def prepare_opening(
-    self: BaseClient, registrar_key: Signer, public_key: bytes, *, payment_id: UUID | str
+    self: BaseClient, registrar_key: AccountKey, public_key: bytes, *, payment_id: UUID | str
 ) -> Call[Attempt]:
     """Sign an opening from the registrar account that `payment_id` selects.
 
@@ -254,7 +255,7 @@ def submit_attempts(
 
 
 def execute_order(
-    self: BaseClient, sender: str, key: Signer, operation: Operation, *, payment_id: UUID | str
+    self: BaseClient, sender: str, key: AccountKey, operation: Operation, *, payment_id: UUID | str
 ) -> Call[Receipt]:
     """Execute the order whose first id is `payment_id` at most once, and return its outcome.
 
@@ -267,7 +268,7 @@ def execute_order(
 
 
 def cosign_order(
-    self: BaseClient, cosigner: str, key: Signer, order: CoSignedOrder, attempt: Attempt
+    self: BaseClient, cosigner: str, key: AccountKey, order: CoSignedOrder, attempt: Attempt
 ) -> Call[Attempt]:
     """Add the signature of `cosigner` to the sender's `attempt`.
 
@@ -299,7 +300,7 @@ def renew_order(self: BaseClient, order: CoSignedOrder, payment: Payment) -> Cal
 
 
 def open_group(
-    self: BaseClient, registrar_key: Signer, public_key: bytes, *, group_id: UUID | str
+    self: BaseClient, registrar_key: AccountKey, public_key: bytes, *, group_id: UUID | str
 ) -> Call[AccountGroup]:
     """Open an account with `public_key` on each shard.
 
@@ -311,11 +312,46 @@ def open_group(
 
 
 def rebalance_group(
-    self: BaseClient, group: AccountGroup, key: Signer, currency: str
+    self: BaseClient, group: AccountGroup, key: AccountKey, currency: str
 ) -> Call[list[Receipt]]:
     """Equalize the members' balances in `currency` by transfers among them. A repeat is safe."""
     call = self._native.rebalance_group(group.members, get_key_argument(key), currency)
     return Call(call, lambda receipts: list(map(parse_receipt, receipts)), key)
+
+
+def get_controller(self: BaseClient, account_id: str) -> Call[str | None]:
+    """Return the account that may now freeze and recover `account_id`, if the chain has one."""
+    return Call(self._native.get_controller(account_id), lambda controller: controller)
+
+
+def list_closed_accounts(self: BaseClient, account_ids: Iterable[str]) -> Call[list[str]]:
+    """Return those of `account_ids` that are proved to be closed. A faulty node could omit some."""
+    return Call(self._native.list_closed_accounts(list(account_ids)), list)
+
+
+def create_proposal(
+    self: BaseClient,
+    sender: str,
+    operation: Operation,
+    *,
+    lifetime_seconds: float = MAX_LIFETIME_SECONDS,
+    sequence: int | None = None,
+) -> Call[Proposal]:
+    """Return a proposal without approvals. It submits nothing.
+
+    It has the next sequence number of `sender`, so it excludes any other open proposal, unless
+    `sequence` names a later number.
+    """
+    terms = get_operation_argument(operation)
+    return Call(self._native.create_proposal(sender, terms, lifetime_seconds, sequence), Proposal)
+
+
+def submit_proposal(self: BaseClient, proposal: Proposal) -> Call[Receipt]:
+    """Execute an approved `proposal`. A repeat, from any process, returns the first outcome.
+
+    Raises `RejectedError` or `OutcomeUnknownError`.
+    """
+    return Call(self._native.submit_proposal(proposal.to_json()), parse_receipt)
 
 
 def _parse_outcome(attempt: Attempt, fields: Json) -> Receipt:

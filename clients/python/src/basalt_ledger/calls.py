@@ -15,7 +15,7 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from . import _native
-from .keys import Signer, check_synchronous
+from .keys import AccountKey, check_synchronous, request_signatures
 
 T = TypeVar("T")
 
@@ -30,7 +30,7 @@ class Call(Generic[T]):
     """A call that has not started. `parse_result` converts its decoded JSON."""
 
     def __init__(
-        self, call: _native.Call, parse_result: Callable[[Any], T], signer: Signer | None = None
+        self, call: _native.Call, parse_result: Callable[[Any], T], signer: AccountKey | None = None
     ) -> None:
         self._call, self._parse_result, self._signer = call, parse_result, signer
 
@@ -42,8 +42,8 @@ class Call(Generic[T]):
             try:
                 call.start(notifier, 0)
                 while (text := call.poll_result()) is None:
-                    if self._signer and (messages := call.take_messages()) is not None:
-                        signatures = self._signer.sign_messages(messages)
+                    if self._signer and (request := call.take_messages()) is not None:
+                        signatures = request_signatures(self._signer, *request)
                         call.send_signatures(check_synchronous(signatures))
                     else:
                         # A fork copies a waiting greenlet, which must not take the notification.
@@ -62,8 +62,8 @@ class Call(Generic[T]):
         try:
             call.start(listener.notifier, token)
             while (text := call.poll_result()) is None:
-                if self._signer and (messages := call.take_messages()) is not None:
-                    signatures = self._signer.sign_messages(messages)
+                if self._signer and (request := call.take_messages()) is not None:
+                    signatures = request_signatures(self._signer, *request)
                     if inspect.isawaitable(signatures):
                         signatures = await signatures
                     call.send_signatures(list(signatures))

@@ -60,6 +60,10 @@ class Client(BaseClient):
     renew_order = _make_blocking(base_client.renew_order)
     open_group = _make_blocking(base_client.open_group)
     rebalance_group = _make_blocking(base_client.rebalance_group)
+    get_controller = _make_blocking(base_client.get_controller)
+    list_closed_accounts = _make_blocking(base_client.list_closed_accounts)
+    create_proposal = _make_blocking(base_client.create_proposal)
+    submit_proposal = _make_blocking(base_client.submit_proposal)
 
     def __enter__(self) -> Self:
         return self
@@ -136,6 +140,10 @@ class AsyncClient(BaseClient):
     renew_order = _make_async(base_client.renew_order)
     open_group = _make_async(base_client.open_group)
     rebalance_group = _make_async(base_client.rebalance_group)
+    get_controller = _make_async(base_client.get_controller)
+    list_closed_accounts = _make_async(base_client.list_closed_accounts)
+    create_proposal = _make_async(base_client.create_proposal)
+    submit_proposal = _make_async(base_client.submit_proposal)
 
     async def __aenter__(self) -> Self:
         return self

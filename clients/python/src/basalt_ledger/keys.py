@@ -1,14 +1,19 @@
 """The signer interface, keys in memory, and the text form of public keys."""
 
 import inspect
+import json
 from collections.abc import Awaitable, Sequence
+from dataclasses import dataclass
 from os import PathLike
-from typing import Protocol, Self
+from typing import Any, Protocol, Self
 
 from . import _native
 from ._native import redact_secret_keys
 
 __all__ = [
+    "AccountKey",
+    "KeySet",
+    "KeySetSigner",
     "ProvenPublicKey",
     "Signer",
     "SigningKey",
@@ -84,6 +89,42 @@ class SigningKey:
         return list(map(self._secret_key.sign_message, messages))
 
 
+@dataclass(frozen=True)
+class KeySet:
+    """From 1 to 8 distinct `public_keys`, of which `threshold` sign."""
+
+    threshold: int
+    public_keys: Sequence[bytes]
+    """A tuple in ascending order. New keys need their proofs of possession."""
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "public_keys", tuple(sorted(self.public_keys)))
+        for key in self.public_keys:
+            _native.check_new_key(key, getattr(key, "is_ambiguous", False))
+        _native.check_key_set(json.dumps(format_key_set(self)))
+
+
+def format_key_set(keys: KeySet) -> dict[str, Any]:
+    return {"threshold": keys.threshold, "public_keys": [key.hex() for key in keys.public_keys]}
+
+
+def parse_key_set(fields: dict[str, Any] | None) -> KeySet | None:
+    if fields is None:
+        return None
+    return KeySet(fields["threshold"], list(map(bytes.fromhex, fields["public_keys"])))
+
+
+@dataclass(frozen=True)
+class KeySetSigner:
+    """Signs for an account with `keys`, with the first `signers` that reach the threshold."""
+
+    keys: KeySet
+    signers: Sequence[Signer]
+
+
+AccountKey = Signer | KeySetSigner
+
+
 def prove_public_key(signer: Signer) -> ProvenPublicKey:
     """Sign the proof of possession, for an opening, a rotation or `format_public_key`."""
     message = _native.build_possession_message(signer.public_key)
@@ -106,9 +147,24 @@ def parse_public_key(text: str) -> ProvenPublicKey:
     return ProvenPublicKey.from_parts(*_native.parse_public_key(text))
 
 
-def get_key_argument(key: Signer) -> _native.SecretKey | bytes:
+def get_signer_argument(key: Signer) -> _native.SecretKey | bytes:
     """Return the secret key if the extension can sign by itself, and otherwise the public key."""
     return key._secret_key if type(key) is SigningKey else key.public_key
+
+
+def get_key_argument(
+    key: AccountKey,
+) -> _native.SecretKey | bytes | tuple[str, list[_native.SecretKey | bytes]]:
+    if isinstance(key, KeySetSigner):
+        return json.dumps(format_key_set(key.keys)), list(map(get_signer_argument, key.signers))
+    return get_signer_argument(key)
+
+
+def request_signatures(key: AccountKey, public_key: bytes, messages: list[bytes]) -> Signatures:
+    """Pass `messages` to the signer of `key` that has `public_key`."""
+    if isinstance(key, KeySetSigner):
+        key = next(signer for signer in key.signers if signer.public_key == public_key)
+    return key.sign_messages(messages)
 
 
 def check_synchronous(signatures: Signatures) -> list[bytes]:

@@ -5,7 +5,7 @@ from typing import Self
 
 from .base_client import BaseClient, FilePath
 from .calls import Call
-from .keys import Signer, get_key_argument
+from .keys import AccountKey, get_key_argument
 from .payout_files import read_rows
 from .payout_ids import Row
 from .receipts import Receipt, parse_receipt
@@ -47,7 +47,7 @@ class Payout:
         if self._owns_client:
             self._client.close()
 
-    def pay_rows(self, key: Signer) -> list[Receipt | None]:
+    def pay_rows(self, key: AccountKey) -> list[Receipt | None]:
         """Send the unpaid rows. Return the credit or decline of each row, or None if it is unsent.
 
         Raises `ValueError` if the payout has other rows or its history is unavailable, and
@@ -56,11 +56,11 @@ class Payout:
         """
         return self._create_call(key).run_blocking()
 
-    async def pay_rows_async(self, key: Signer) -> list[Receipt | None]:
+    async def pay_rows_async(self, key: AccountKey) -> list[Receipt | None]:
         """Like `pay_rows`, for asyncio."""
         return await self._create_call(key).run_async()
 
-    def _create_call(self, key: Signer) -> Call[list[Receipt | None]]:
+    def _create_call(self, key: AccountKey) -> Call[list[Receipt | None]]:
         def parse_result(result: Json) -> list[Receipt | None]:
             self.start_height = result["start_height"]
             pairs = zip(result["receipts"], self._rows, strict=True)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Literal
 from uuid import UUID
 
+from .keys import KeySet, parse_key_set
 from .transactions import Json, Operation, parse_operation
 
 ExecutedState = Literal["debited", "credited", "applied", "declined"]
@@ -46,6 +47,16 @@ class PaymentStatus:
 
 
 @dataclass(frozen=True)
+class Recovery:
+    """A requested recovery, which can complete after a block with this height and time."""
+
+    public_key: bytes
+    """The `public_key` that the account will have."""
+    due_height: int
+    due_time_ms: int
+
+
+@dataclass(frozen=True)
 class Account:
     """An account as of the finalized block at `height`. A past height has only `balances`."""
 
@@ -53,10 +64,19 @@ class Account:
     balances: dict[str, int]
     """Minor units by currency code."""
     public_key: bytes | None = None
+    """The only key, or the hash of `keys`."""
     next_nonce: int | None = None
     """The lowest nonce above all used ones."""
     nonce_floor: int | None = None
     """Every nonce below this one is unavailable."""
+    keys: KeySet | None = None
+    """Present if the account has several keys."""
+    sequence: int | None = None
+    """The number of the next proposal."""
+    is_frozen: bool | None = None
+    is_closed: bool | None = None
+    """Whether payers should not pay the account."""
+    recovery: Recovery | None = None
 
 
 @dataclass(frozen=True)
@@ -102,7 +122,19 @@ def parse_account(fields: Json | None) -> Account | None:
     if "public_key" not in fields:
         return Account(height, balances)
     nonces = int(fields["next_nonce"]), int(fields["nonce_floor"])
-    return Account(height, balances, bytes.fromhex(fields["public_key"]), *nonces)
+    if recovery := fields.get("recovery"):
+        recovery = Recovery(**recovery | {"public_key": bytes.fromhex(recovery["public_key"])})
+    return Account(
+        height,
+        balances,
+        bytes.fromhex(fields["public_key"]),
+        *nonces,
+        keys=parse_key_set(fields.get("keys")),
+        sequence=fields.get("sequence", 0),
+        is_frozen=fields.get("is_frozen", False),
+        is_closed=fields.get("is_closed", False),
+        recovery=recovery,
+    )
 
 
 def parse_period(page: Json) -> Period:

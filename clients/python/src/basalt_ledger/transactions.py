@@ -3,15 +3,24 @@
 import json
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
-from typing import Any, Self, TypeVar
+from typing import Any, Literal, Self, TypeVar
 from uuid import UUID
 
 from . import _native
 from ._native import format_account_id, parse_account_id
-from .keys import ProvenPublicKey, Signer, SigningKey, check_synchronous
+from .keys import (
+    KeySet,
+    ProvenPublicKey,
+    Signer,
+    SigningKey,
+    check_synchronous,
+    format_key_set,
+    parse_key_set,
+)
 
 __all__ = [
     "Attempt",
+    "ChangeAccount",
     "Json",
     "Leg",
     "OpenAccount",
@@ -98,7 +107,7 @@ class Payment:
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "legs", tuple(self.legs))
-        _native.check_payment(get_operation_argument(self))
+        _native.check_operation(get_operation_argument(self))
 
 
 @dataclass(frozen=True)
@@ -117,7 +126,26 @@ class RotateKey(_KeyOperation):
     """Replaces the sender's key."""
 
 
-Operation = Transfer | Payment | OpenAccount | RotateKey
+@dataclass(frozen=True)
+class ChangeAccount:
+    """Changes the keys or the status of `account`.
+
+    The account sends `set_keys`, and either it or its controller `close` and `reopen`. Only the
+    controller sends the others.
+    """
+
+    account: str
+    change: Literal[
+        "set_keys", "freeze", "unfreeze", "request_recovery", "complete_recovery", "close", "reopen"
+    ]
+    keys: KeySet | None = None
+    """Present exactly for `set_keys`, `request_recovery` and `complete_recovery`."""
+
+    def __post_init__(self) -> None:
+        _native.check_operation(get_operation_argument(self))
+
+
+Operation = Transfer | Payment | OpenAccount | RotateKey | ChangeAccount
 
 
 def format_operation(operation: Operation) -> Json:
@@ -126,15 +154,25 @@ def format_operation(operation: Operation) -> Json:
         return {"type": "transfer", **vars(operation), "amount": str(operation.amount)}
     if isinstance(operation, Payment):
         return {"type": "payment", **vars(operation), "legs": format_legs(operation.legs)}
+    if isinstance(operation, ChangeAccount):
+        keys = {"keys": format_key_set(operation.keys)} if operation.keys else {}
+        return {
+            "type": "change_account",
+            "account": operation.account,
+            "change": operation.change,
+        } | keys
     name = "open_account" if isinstance(operation, OpenAccount) else "rotate_key"
     return {"type": name, "public_key": operation.public_key.hex()}
 
 
 def get_operation_argument(operation: Operation) -> tuple[str, bytes | None]:
-    """Return the JSON of `operation`, and the proof of possession of its new key."""
-    key = operation.public_key if isinstance(operation, _KeyOperation) else None
-    proof = key.proof if isinstance(key, ProvenPublicKey) else None
-    return json.dumps(format_operation(operation)), proof
+    """Return the JSON of `operation`, and the concatenated proofs of its new keys."""
+    keys: Sequence[bytes] = [operation.public_key] if isinstance(operation, _KeyOperation) else []
+    if isinstance(operation, ChangeAccount) and operation.change != "complete_recovery":
+        keys = operation.keys.public_keys if operation.keys else []
+    proofs = [key.proof for key in keys if isinstance(key, ProvenPublicKey)]
+    is_proved = proofs and len(proofs) == len(keys)
+    return json.dumps(format_operation(operation)), b"".join(proofs) if is_proved else None
 
 
 def parse_operation(fields: Json) -> Operation:
@@ -148,6 +186,8 @@ def parse_operation(fields: Json) -> Operation:
         return Payment(
             parse_legs(fields["legs"]), fields.get("valid_until_ms"), fields["reference"]
         )
+    if fields["type"] == "change_account":
+        return ChangeAccount(fields["account"], fields["change"], parse_key_set(fields.get("keys")))
     public_key = bytes.fromhex(fields["public_key"])
     return OpenAccount(public_key) if fields["type"] == "open_account" else RotateKey(public_key)
 
@@ -181,7 +221,7 @@ class Attempt:
 
 @dataclass(frozen=True)
 class KeyAttempt(Attempt):
-    """An opening or a rotation, with the proof of possession that nodes require for its key."""
+    """An attempt with the proofs of possession that nodes require for its new keys."""
 
     key_proof_hex: str
 

@@ -6,6 +6,7 @@
 mod abuse;
 mod archive;
 mod audit;
+mod authorities;
 mod back_ends;
 mod changes;
 mod duplicate;

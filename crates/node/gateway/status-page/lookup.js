@@ -28,6 +28,16 @@ const STATE_DESCRIPTIONS = {
 const ANSWER_FINALITY = { account_not_found: false, transaction_not_found: false, malformed_request: true };
 const OPERATION_NAMES = { transfer: "Transfer", payment: "Payment", open_account: "Account opening", rotate_key: "Key rotation" };
 
+const CHANGE_NAMES = {
+  set_keys: "Key change",
+  freeze: "Freeze",
+  unfreeze: "Unfreeze",
+  request_recovery: "Recovery request",
+  complete_recovery: "Recovery",
+  close: "Closure",
+  reopen: "Reopening",
+};
+
 let lookupCount = 0;
 
 const createLink = (id, text = id) => id && createElement("a", [text], { href: `#${id}` });
@@ -52,6 +62,16 @@ function describeLeg({ from, to, amount, currency }, index) {
   return [`Leg ${index}`, createElement("span", [formatAmount(amount, currency), " from ", createLink(from), " to ", createLink(to)])];
 }
 
+function describeKeys(keys) {
+  const lines = keys && [`${keys.threshold} of these must sign:`, ...keys.public_keys];
+  return lines && createElement("div", lines.map((line) => createElement("div", [line])));
+}
+
+function describeAccountStatus({ is_frozen, is_closed }) {
+  const flags = [is_frozen && "Frozen: it receives, but cannot pay", is_closed && "Closed: do not pay it"].filter(Boolean);
+  return flags.length ? createElement("span", [flags.join(". ")], { className: "error" }) : undefined;
+}
+
 // Each `describe` function of an id returns its `summary` element, and whether that `isFinal`.
 function describeTransaction(response) {
   const operation = response.operation ?? {};
@@ -59,10 +79,12 @@ function describeTransaction(response) {
     State: STATE_DESCRIPTIONS[response.state],
     "Decline reason": response.decline_reason?.replaceAll("_", " "),
     "Declined leg": response.declined_leg,
-    Type: OPERATION_NAMES[operation.type],
+    Type: OPERATION_NAMES[operation.type] ?? CHANGE_NAMES[operation.change],
     Time: formatTime(response.timestamp_ms),
     Sender: createLink(getSender(response.id)),
     Recipient: createLink(operation.to),
+    "Changed account": createLink(operation.account),
+    "New keys": describeKeys(operation.keys),
     "Opened account": createLink(response.opened_account),
     Amount: operation.amount && formatAmount(operation.amount, operation.currency),
     ...Object.fromEntries((operation.legs ?? []).map(describeLeg)),
@@ -162,11 +184,15 @@ function createStatement(id, height) {
 
 async function describeAccount(id) {
   const account = await fetchJson(`accounts/${id}`, { min_height: chain.height });
+  const { keys, recovery } = account;
   const balances = Object.entries(account.balances).map(([code, amount]) => formatAmount(amount, code));
   const summary = createFieldList({
     Account: `${account.id} on shard ${account.shard}`,
     Balances: createElement("div", balances.map((balance) => createElement("div", [balance]))),
-    "Public key": account.public_key,
+    Status: describeAccountStatus(account),
+    "Recovery requested": recovery && `To ${recovery.public_key}, due at height ${recovery.due_height} and ${formatTime(recovery.due_time_ms)}`,
+    "Public key": keys ? undefined : account.public_key,
+    Keys: describeKeys(keys),
     "As of height": account.height,
   });
   return { summary, isFinal: false, account };

@@ -67,7 +67,7 @@ impl Client {
         &self,
         accounts: &[AccountId],
     ) -> Result<Vec<AccountId>, ClientError> {
-        let (min_height, mut closed) = (Some(self.get_head_height().await?), Vec::new());
+        let (min_height, mut closed) = (Some(self.get_recent_height().await?), Vec::new());
         if !self.verifier.proofs.has_feature(Feature::Controllers) {
             return Ok(closed);
         }

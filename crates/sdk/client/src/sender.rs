@@ -1,7 +1,7 @@
 //! Senders, and the preparation of their transactions with payment ids.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fmt,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
@@ -122,20 +122,14 @@ impl Sender {
         keys: &KeySet,
         signers: impl IntoIterator<Item = Arc<dyn Signer>>,
     ) -> Result<Self, Rejection> {
-        let (mut indexed, threshold) = (Vec::<(u8, Arc<dyn Signer>)>::new(), keys.threshold());
-        for signer in signers {
-            let public_key = signer.get_public_key();
-            let key_index = keys
-                .find_key_index(public_key)
-                .ok_or(Rejection::UnlistedKey { account, public_key })?;
-            if indexed.len() < threshold.into() && indexed.iter().all(|other| other.0 != key_index)
-            {
-                indexed.push((key_index, signer));
-            }
-        }
-        if indexed.len() < threshold.into() {
-            return Err(Rejection::TooFewKeys { account, key_count: indexed.len(), threshold });
-        }
+        let signers = Vec::from_iter(signers);
+        let selected =
+            Self::select_keys(account, keys, signers.iter().map(|signer| signer.get_public_key()))?;
+        let indexed = Vec::from_iter(
+            selected
+                .into_iter()
+                .map(|(key_index, position)| (key_index, signers[position].clone())),
+        );
         let (cosigners, key_proofs) = Default::default();
         Ok(Self {
             account,
@@ -149,6 +143,27 @@ impl Sender {
     /// Returns the sender of another `account` with the same keys, such as a member of the same group.
     pub fn with_account(&self, account: AccountId) -> Self {
         Self { account, ..self.clone() }
+    }
+
+    /// Returns the position in `public_keys` of each key that signs for `account`, by `key_index`.
+    pub fn select_keys(
+        account: AccountId,
+        keys: &KeySet,
+        public_keys: impl IntoIterator<Item = PublicKey>,
+    ) -> Result<BTreeMap<u8, usize>, Rejection> {
+        let (mut selected, threshold) = (BTreeMap::new(), keys.threshold());
+        for (position, public_key) in public_keys.into_iter().enumerate() {
+            let key_index = keys
+                .find_key_index(public_key)
+                .ok_or(Rejection::UnlistedKey { account, public_key })?;
+            if selected.len() < threshold.into() {
+                selected.insert(key_index, position);
+            }
+        }
+        if selected.len() < threshold.into() {
+            return Err(Rejection::TooFewKeys { account, key_count: selected.len(), threshold });
+        }
+        Ok(selected)
     }
 
     /// Returns a copy that also signs for each of `cosigners` that a transaction debits. A co-signer
@@ -185,10 +200,10 @@ impl Sender {
         let (public_key, expected) = (self.public_key, state.public_key);
         if public_key != expected {
             if let Some(keys) = &state.keys {
-                Self::from_key_set(
+                Self::select_keys(
                     account,
                     keys,
-                    self.signers.iter().map(|(_, signer)| signer.clone()),
+                    self.signers.iter().map(|(_, signer)| signer.get_public_key()),
                 )?;
             }
             return Err(Rejection::WrongKey { account, public_key, expected });

@@ -29,6 +29,18 @@ impl Payout<'_> {
         report_rows("the payout", &errors)
     }
 
+    /// Checks that no unpaid row has a closed recipient. The rows must be [reconciled](Self::reconcile_rows).
+    pub async fn check_closed_recipients(&self) -> Result<(), PayoutError> {
+        let recipients = BTreeSet::from_iter(self.iter_unsent_rows().map(|payment| payment.to));
+        let closed = BTreeSet::from_iter(
+            self.client.list_closed_accounts(&Vec::from_iter(recipients)).await?,
+        );
+        let rows = self.matcher.rows.iter().filter(|row| closed.contains(&row.payment.to));
+        let errors =
+            rows.map(|row| format!("line {}: account {} is closed", row.line, row.payment.to));
+        report_rows("the payout", &Vec::from_iter(errors))
+    }
+
     /// [Reconciles](Self::reconcile_rows) the rows, and checks that the sender can fund the unpaid
     /// ones. Returns their total for each currency.
     pub async fn check_funds(&mut self) -> Result<BTreeMap<CurrencyId, Amount>, PayoutError> {

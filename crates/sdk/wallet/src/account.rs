@@ -9,6 +9,7 @@ use basalt_types::{Operation, ProvenKey, ShardId};
 use clap::{Args, Subcommand};
 
 use crate::{
+    account_change::{ChangeCommand, describe_account_status, run_change_command},
     output::Output,
     wallet::{NetworkArguments, PaymentArguments, Wallet, build_receipt_output},
 };
@@ -25,6 +26,8 @@ enum AccountCommand {
     Open(OpenArguments),
     /// Replace the key of an account
     RotateKey(RotateKeyArguments),
+    #[command(flatten)]
+    Change(ChangeCommand),
 }
 
 #[derive(Debug, Args)]
@@ -36,9 +39,9 @@ struct OpenArguments {
     /// The shard of the new account [default: any, or the one that --payment-id selects]
     #[arg(long)]
     shard: Option<ShardId>,
-    /// The registrar's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
-    #[arg(long, value_name = "KEY")]
-    key: Option<PathBuf>,
+    /// The registrar's key file, pkcs11: URI or command:PROGRAM; repeat it for several [default: derived on a test network]
+    #[arg(long = "key", value_name = "KEY")]
+    keys: Vec<PathBuf>,
     #[command(flatten)]
     payment: PaymentArguments,
     #[command(flatten)]
@@ -49,9 +52,9 @@ struct OpenArguments {
 struct RotateKeyArguments {
     /// The account id
     account: String,
-    /// The current key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
-    #[arg(long, value_name = "KEY")]
-    key: Option<PathBuf>,
+    /// The current key file, pkcs11: URI or command:PROGRAM; repeat it for several [default: derived on a test network]
+    #[arg(long = "key", value_name = "KEY")]
+    keys: Vec<PathBuf>,
     #[command(flatten)]
     new_key: NewKeyArguments,
     #[command(flatten)]
@@ -93,6 +96,7 @@ pub async fn run_account_command(arguments: AccountArguments) -> anyhow::Result<
     match arguments.command {
         AccountCommand::Open(arguments) => open_account(arguments).await,
         AccountCommand::RotateKey(arguments) => rotate_key(arguments).await,
+        AccountCommand::Change(command) => run_change_command(command).await,
     }
 }
 
@@ -116,8 +120,15 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
         arguments.shard.is_none_or(|shard| shard == selected_shard),
         "--payment-id selects shard {selected_shard}, so that it opens only one account; omit --shard"
     );
-    let registrar = wallet.load_sender(from, arguments.key.as_deref()).await?.with_new_keys([key]);
     let operation = Operation::OpenAccount { public_key: key.public_key() };
+    if let Some(output) = wallet.write_proposal(&payment, from, &operation, &[key]).await? {
+        return Ok(output);
+    }
+    let registrar = wallet
+        .load_sender(from, &arguments.keys)
+        .await
+        .map_err(|error| payment.classify_error(error))?
+        .with_new_keys([key]);
     let receipt = wallet.execute_operation(&registrar, &payment, operation).await?;
     let account = receipt.status.opened_account.context("the outcome names no account")?;
     Ok(build_receipt_output(wallet.spec(), account.to_string(), &receipt))
@@ -127,14 +138,17 @@ async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
     let key = arguments.new_key.read_key()?;
-    let sender = wallet.load_sender(account, arguments.key.as_deref()).await?.with_new_keys([key]);
-    let receipt = wallet
-        .execute_operation(
-            &sender,
-            &arguments.payment,
-            Operation::RotateKey { public_key: key.public_key() },
-        )
-        .await?;
+    let (operation, payment) =
+        (Operation::RotateKey { public_key: key.public_key() }, &arguments.payment);
+    if let Some(output) = wallet.write_proposal(payment, account, &operation, &[key]).await? {
+        return Ok(output);
+    }
+    let sender = wallet
+        .load_sender(account, &arguments.keys)
+        .await
+        .map_err(|error| payment.classify_error(error))?
+        .with_new_keys([key]);
+    let receipt = wallet.execute_operation(&sender, payment, operation).await?;
     let key_text = format_public_key(key);
     let text = if receipt.is_repeat {
         format!(
@@ -155,6 +169,9 @@ pub async fn show_balance(arguments: BalanceArguments) -> anyhow::Result<Output>
     let mut text = format!("Account {account}, verified at height {}\n", state.height);
     for (code, &amount) in &state.balances {
         text += &format!("{:>24}\n", wallet.format_money(amount, wallet.parse_currency(code)?));
+    }
+    if state.is_frozen || state.is_closed || state.keys.is_some() {
+        text += &format!("Status: {}\n", describe_account_status(&state));
     }
     Ok(Output::new(text, &AccountResponse { proof: None, ..state }))
 }

@@ -1,6 +1,6 @@
 //! `basalt group`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use basalt_api::{OperationJson, PaymentIdText};
@@ -45,9 +45,9 @@ enum GroupCommand {
         /// The currency code
         #[arg(long, value_name = "CODE")]
         currency: String,
-        /// The members' key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
-        #[arg(long, value_name = "KEY")]
-        key: Option<PathBuf>,
+        /// The members' key file, pkcs11: URI or command:PROGRAM; repeat it for several [default: derived on a test network]
+        #[arg(long = "key", value_name = "KEY")]
+        keys: Vec<PathBuf>,
     },
 }
 
@@ -62,9 +62,9 @@ struct OpenArguments {
     /// A UUIDv7 or ULID; a repeat with it opens only the missing members [default: new]
     #[arg(long, value_name = "ID")]
     payment_id: Option<PaymentIdText>,
-    /// The registrar's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
-    #[arg(long, value_name = "KEY")]
-    key: Option<PathBuf>,
+    /// The registrar's key file, pkcs11: URI or command:PROGRAM; repeat it for several [default: derived on a test network]
+    #[arg(long = "key", value_name = "KEY")]
+    keys: Vec<PathBuf>,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -103,8 +103,8 @@ pub async fn run_group_command(arguments: GroupArguments) -> anyhow::Result<Outp
             Ok(Output::new(member.to_string(), &json!({ "member": member })))
         }
         GroupCommand::Show(group) => show_group(&group).await,
-        GroupCommand::Rebalance { group, currency, key } => {
-            rebalance_group(&group, &currency, key.as_deref()).await
+        GroupCommand::Rebalance { group, currency, keys } => {
+            rebalance_group(&group, &currency, &keys).await
         }
     }
 }
@@ -126,7 +126,7 @@ async fn open_group(arguments: OpenArguments) -> anyhow::Result<Output> {
         }
     };
     let registrar = wallet.spec().get_registrar_account(ShardId(0));
-    let registrar = wallet.load_sender(registrar, arguments.key.as_deref()).await?;
+    let registrar = wallet.load_sender(registrar, &arguments.keys).await?;
     print_progress(format_args!("Payment id {group_id}"));
     let advice =
         format!("some members may be open; repeat the command with --payment-id {group_id}");
@@ -166,18 +166,14 @@ async fn show_group(path: &GroupPath) -> anyhow::Result<Output> {
     ))
 }
 
-async fn rebalance_group(
-    path: &GroupPath,
-    code: &str,
-    key: Option<&Path>,
-) -> anyhow::Result<Output> {
+async fn rebalance_group(path: &GroupPath, code: &str, keys: &[PathBuf]) -> anyhow::Result<Output> {
     let (wallet, group) = path.open_wallet()?;
     let currency = wallet.parse_with_current_currencies(|| wallet.parse_currency(code)).await?;
-    let mut senders = vec![wallet.load_sender(group.members()[0], key).await?];
+    let mut senders = vec![wallet.load_sender(group.members()[0], keys).await?];
     for &member in &group.members()[1..] {
-        senders.push(match key {
+        senders.push(match keys.first() {
             Some(_) => senders[0].with_account(member),
-            None => wallet.load_sender(member, None).await?,
+            None => wallet.load_sender(member, keys).await?,
         });
     }
     let receipts = wallet.apply_timeout(wallet.client.rebalance_group(&senders, currency)).await?;

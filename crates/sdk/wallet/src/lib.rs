@@ -1,6 +1,7 @@
 //! The wallet subcommands of the `basalt` command line. `docs/wallet.md` describes them.
 
 mod account;
+mod account_change;
 mod events;
 mod group;
 mod key;
@@ -8,6 +9,7 @@ mod output;
 mod pay;
 mod payout;
 mod payout_report;
+mod proposal;
 mod receipt;
 mod saved_height;
 mod signers;
@@ -27,7 +29,7 @@ use clap::{Args, Subcommand};
 pub enum WalletCommand {
     /// Generate a key file or show its public key
     Key(WithFormat<key::KeyArguments>),
-    /// Open an account or rotate its key
+    /// Open, freeze, recover or close an account, or replace its keys
     Account(WithFormat<account::AccountArguments>),
     /// Send money and wait until the credit is final
     Transfer(WithFormat<transfer::TransferArguments>),
@@ -35,6 +37,8 @@ pub enum WalletCommand {
     Pay(WithFormat<pay::PayArguments>),
     /// Open, show or rebalance a group, which has one account on each shard
     Group(WithFormat<group::GroupArguments>),
+    /// Approve and submit a transaction that a command wrote with --propose
+    Proposal(WithFormat<proposal::ProposalArguments>),
     /// Show the verified balances of an account
     Balance(WithFormat<account::BalanceArguments>),
     /// List the debits and credits of an account
@@ -77,6 +81,7 @@ impl WalletCommand {
             Self::Transfer(command) => command.run_command(transfer::send_transfer).await,
             Self::Pay(command) => command.run_command(pay::send_payment).await,
             Self::Group(command) => command.run_command(group::run_group_command).await,
+            Self::Proposal(command) => command.run_command(proposal::run_proposal_command).await,
             Self::Balance(command) => command.run_command(account::show_balance).await,
             Self::Statement(command) => command.run_command(statement::show_statement).await,
             Self::Events(arguments) => events::run_events(arguments).await,

@@ -1,6 +1,6 @@
 //! `basalt pay`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use basalt_client::Sender;
@@ -25,10 +25,10 @@ pub struct LegArguments {
     /// Up to 16 legs, with amounts in major units. The first FROM is the sender, and every FROM must be on its shard
     #[arg(long = "leg", value_name = "FROM,TO,CURRENCY,AMOUNT", required = true, num_args = 1..)]
     legs: Vec<String>,
-    /// The sender's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
-    #[arg(long, value_name = "KEY")]
-    key: Option<PathBuf>,
-    /// The key of another debited account; repeat it for each [default: derived on a test network]
+    /// The sender's key file, pkcs11: URI or command:PROGRAM; repeat it for several [default: derived on a test network]
+    #[arg(long = "key", value_name = "KEY")]
+    keys: Vec<PathBuf>,
+    /// The key of another debited account; repeat it for each key [default: derived on a test network]
     #[arg(long = "cosigner-key", value_name = "ACCOUNT=KEY")]
     cosigner_keys: Vec<String>,
 }
@@ -44,9 +44,12 @@ fn parse_leg(wallet: &Wallet, text: &str) -> anyhow::Result<Leg> {
 }
 
 impl LegArguments {
-    /// Returns the legs, and their sender with the keys of all debited accounts. It refuses a leg that
-    /// would be declined for its recipient, which would use up the payment id.
-    pub async fn load_legs(&self, wallet: &Wallet) -> anyhow::Result<(Legs, Sender)> {
+    /// Returns the legs. It refuses a closed recipient, and one whose decline would use up the payment id.
+    pub async fn load_legs(
+        &self,
+        wallet: &Wallet,
+        payment: &PaymentArguments,
+    ) -> anyhow::Result<Legs> {
         let parse_legs = || {
             let legs = self.legs.iter().enumerate();
             let legs = legs.map(|(index, text)| {
@@ -55,16 +58,20 @@ impl LegArguments {
             Ok(Legs::new(legs.collect::<anyhow::Result<Vec<_>>>()?)?)
         };
         let legs = wallet.apply_timeout(wallet.parse_with_current_currencies(parse_legs)).await?;
-        let sender = self.load_signers(wallet, &legs).await?;
+        let from = legs[0].from;
         let checks = legs.iter_indexed().map(|(index, leg)| async move {
-            wallet.check_recipient(leg.to).await.with_context(|| format!("leg {index}"))
+            wallet
+                .check_recipient(payment, from, leg.to)
+                .await
+                .with_context(|| format!("leg {index}"))
         });
         wallet.apply_timeout(try_join_all(checks)).await?;
-        Ok((legs, sender))
+        Ok(legs)
     }
 
-    async fn load_signers(&self, wallet: &Wallet, legs: &Legs) -> anyhow::Result<Sender> {
-        let (from, mut keys) = (legs[0].from, Vec::<(AccountId, &Path)>::new());
+    /// Returns the sender of `legs` with the keys of all debited accounts.
+    pub async fn load_signers(&self, wallet: &Wallet, legs: &Legs) -> anyhow::Result<Sender> {
+        let (from, mut keys) = (legs[0].from, Vec::<(AccountId, PathBuf)>::new());
         for text in &self.cosigner_keys {
             // The value is not quoted, because it may contain a secret key or a PIN.
             let (account, key) =
@@ -74,20 +81,22 @@ impl LegArguments {
                 account != from && legs.iter().any(|leg| leg.from == account),
                 "--cosigner-key names account {account}, which is not a co-signer"
             );
-            keys.push((account, Path::new(key)));
+            keys.push((account, key.into()));
         }
         let mut cosigners = Vec::<Sender>::new();
         for &Leg { from: account, .. } in legs.iter().filter(|leg| leg.from != from) {
-            let key = keys.iter().find(|entry| entry.0 == account).map(|entry| entry.1);
+            let own_keys = Vec::from_iter(
+                keys.iter().filter(|entry| entry.0 == account).map(|entry| entry.1.clone()),
+            );
             ensure!(
-                key.is_some() || wallet.is_test_network(),
+                !own_keys.is_empty() || wallet.is_test_network(),
                 "--cosigner-key {account}=KEY is required"
             );
             if cosigners.iter().all(|known| known.account() != account) {
-                cosigners.push(wallet.load_sender(account, key).await?);
+                cosigners.push(wallet.load_sender(account, &own_keys).await?);
             }
         }
-        Ok(wallet.load_sender(from, self.key.as_deref()).await?.with_cosigners(cosigners))
+        Ok(wallet.load_sender(from, &self.keys).await?.with_cosigners(cosigners))
     }
 }
 
@@ -109,9 +118,9 @@ pub struct PayArguments {
 pub async fn send_payment(arguments: PayArguments) -> anyhow::Result<Output> {
     let reference = arguments.reference.read_reference()?;
     let wallet = Wallet::open(&arguments.network)?;
-    let loaded = arguments.legs.load_legs(&wallet).await;
-    let (legs, sender) = loaded.map_err(|error| arguments.payment.classify_error(error))?;
-    let has_cosigner = legs.iter().any(|leg| leg.from != sender.account());
+    let loaded = arguments.legs.load_legs(&wallet, &arguments.payment).await;
+    let legs = loaded.map_err(|error| arguments.payment.classify_error(error))?;
+    let has_cosigner = legs.iter().any(|leg| leg.from != legs[0].from);
     let valid_until_ms = match arguments.valid_until {
         Some(time) => {
             Some(time.as_millisecond().try_into().context("--valid-until is before 1970")?)
@@ -119,7 +128,17 @@ pub async fn send_payment(arguments: PayArguments) -> anyhow::Result<Output> {
         None => has_cosigner.then_some(DEFAULT_DEADLINE_MS),
     };
     let description = describe_legs(wallet.spec(), &legs);
-    let operation = Operation::from(Payment { legs, valid_until_ms, reference });
+    let operation = Operation::from(Payment { legs: legs.clone(), valid_until_ms, reference });
+    if let Some(output) =
+        wallet.write_proposal(&arguments.payment, legs[0].from, &operation, &[]).await?
+    {
+        return Ok(output);
+    }
+    let sender = arguments
+        .legs
+        .load_signers(&wallet, &legs)
+        .await
+        .map_err(|error| arguments.payment.classify_error(error))?;
     let receipt = wallet.execute_operation(&sender, &arguments.payment, operation).await?;
     let verb = if receipt.is_repeat { "Already paid" } else { "Paid" };
     let text = format!("{verb}: {}{description}", describe_status(receipt.id, &receipt.status));

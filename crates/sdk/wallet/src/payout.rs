@@ -41,9 +41,9 @@ pub struct PayoutArguments {
     accept_changed_references: bool,
     #[command(flatten)]
     format: FormatArguments,
-    /// The sender's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
-    #[arg(long, value_name = "KEY")]
-    key: Option<PathBuf>,
+    /// The sender's key file, pkcs11: URI or command:PROGRAM; repeat it for several [default: derived on a test network]
+    #[arg(long = "key", value_name = "KEY")]
+    keys: Vec<PathBuf>,
     /// The record of what was paid [default: FILE with the extension payout-journal]
     #[arg(long, value_name = "FILE")]
     journal: Option<PathBuf>,
@@ -120,7 +120,7 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     };
     let wallet = Wallet::open(&arguments.network)?;
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
-    let sender = wallet.load_sender(from, arguments.key.as_deref()).await?;
+    let sender = wallet.load_sender(from, &arguments.keys).await?;
     let format = arguments.format.to_format(&wallet);
     let read_file = || Ok(basalt_payout::read_file(wallet.spec(), file, &format)?);
     let content = wallet.parse_with_current_currencies(read_file).await?;
@@ -138,7 +138,11 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     })?;
     payout.check_recipients().await.map_err(convert_error)?;
     wallet.client.get_sender_account(&sender).await?;
-    let totals = payout.check_funds().await;
+    let totals = async {
+        let totals = payout.check_funds().await?;
+        payout.check_closed_recipients().await.map(|()| totals)
+    };
+    let totals = totals.await;
     if totals.is_err() && !arguments.dry_run {
         payout.save_progress().map_err(convert_error)?;
     }

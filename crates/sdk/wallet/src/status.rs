@@ -6,11 +6,12 @@ use basalt_api::{
     TransactionStatus,
 };
 use basalt_client::PaymentStatus;
-use basalt_types::{ChainSpec, Leg, Legs, Operation, TransactionId};
+use basalt_types::{AccountId, ChainSpec, Leg, Legs, Operation, TransactionId};
 use clap::Args;
 use serde_json::json;
 
 use crate::{
+    account_change::describe_change,
     output::{
         Output, UnknownOutcome, escape_controls, format_money, format_table, format_time,
         format_variant,
@@ -133,40 +134,56 @@ pub fn describe_legs(spec: &ChainSpec, legs: &Legs) -> String {
         .collect()
 }
 
+/// Returns the first line of a description of `operation`, and the further lines with their line breaks.
+pub fn describe_operation(
+    spec: &ChainSpec,
+    from: AccountId,
+    operation: &Operation,
+) -> (String, String) {
+    let mut details = String::new();
+    let subject = match operation {
+        &Operation::Transfer { to, currency, amount, .. } => {
+            format!("Transfer of {}", describe_leg(spec, Leg { from, to, currency, amount }))
+        }
+        Operation::Payment(payment) => {
+            details += &describe_legs(spec, &payment.legs);
+            if payment.valid_until_ms.is_some_and(|deadline_ms| deadline_ms != DEFAULT_DEADLINE_MS)
+            {
+                details += &format!("\nValid until {}", format_time(payment.valid_until_ms));
+            }
+            format!("Payment of {from}")
+        }
+        Operation::OpenAccount { public_key } | Operation::RotateKey { public_key } => {
+            details += &format!("\nNew key {public_key}");
+            let is_opening = matches!(operation, Operation::OpenAccount { .. });
+            format!("{} {from}", if is_opening { "Opening by" } else { "Key rotation of" })
+        }
+        Operation::ChangeAccount { account, change } => {
+            details += &format!("\nSent by {from}");
+            describe_change(*account, change)
+        }
+    };
+    if let Some(reference) = operation.find_reference().filter(|one| !one.as_str().is_empty()) {
+        details += &format!("\nReference {}", escape_controls(reference.as_str()));
+    }
+    (subject, details)
+}
+
 pub fn describe_transaction(
     spec: &ChainSpec,
     id: TransactionId,
     status: &TransactionStatus,
     operation: Option<&Operation>,
 ) -> String {
-    let mut details = String::new();
-    if status.timestamp_ms.is_some() {
-        details += &format!("\nTime {}", format_time(status.timestamp_ms));
-    }
-    let reference = operation.and_then(Operation::find_reference);
-    if let Some(reference) = reference.filter(|reference| !reference.as_str().is_empty()) {
-        details += &format!("\nReference {}", escape_controls(reference.as_str()));
-    }
-    let subject = match (operation, status.opened_account) {
-        (Some(&Operation::Transfer { to, currency, amount, .. }), _) => {
-            format!(
-                "Transfer of {}",
-                describe_leg(spec, Leg { from: id.from, to, currency, amount })
-            )
-        }
-        (Some(Operation::Payment(payment)), _) => {
-            details.insert_str(0, &describe_legs(spec, &payment.legs));
-            if payment.valid_until_ms.is_some_and(|deadline_ms| deadline_ms != DEFAULT_DEADLINE_MS)
-            {
-                details += &format!("\nValid until {}", format_time(payment.valid_until_ms));
-            }
-            format!("Payment of {}", id.from)
-        }
-        (Some(Operation::RotateKey { .. }), _) => format!("Key rotation of {}", id.from),
-        (_, Some(account)) => format!("Opening of {account}"),
-        _ => format!("Transaction of {}", id.from),
+    let (subject, details) = match (operation, status.opened_account) {
+        (_, Some(account)) => (format!("Opening of {account}"), String::new()),
+        (Some(operation), None) => describe_operation(spec, id.from, operation),
+        (None, None) => (format!("Transaction of {}", id.from), String::new()),
     };
-    format!("{subject}: {}{details}", describe_status(id, status))
+    let time = status
+        .timestamp_ms
+        .map_or(String::new(), |_| format!("\nTime {}", format_time(status.timestamp_ms)));
+    format!("{subject}: {}{time}{details}", describe_status(id, status))
 }
 
 async fn show_network(wallet: &Wallet) -> anyhow::Result<Output> {

@@ -48,9 +48,9 @@ pub struct TransferArguments {
     currency: Option<String>,
     #[command(flatten)]
     reference: ReferenceArguments,
-    /// The sender's key file, pkcs11: URI or command:PROGRAM [default: derived on a test network]
-    #[arg(long, value_name = "KEY")]
-    key: Option<PathBuf>,
+    /// The sender's key file, pkcs11: URI or command:PROGRAM; repeat it for several [default: derived on a test network]
+    #[arg(long = "key", value_name = "KEY")]
+    keys: Vec<PathBuf>,
     #[command(flatten)]
     payment: PaymentArguments,
     #[command(flatten)]
@@ -73,13 +73,19 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
     let amount = wallet
         .parse_amount(&arguments.amount, currency)
         .with_context(|| format!("--amount is {:?}", arguments.amount))?;
-    let sender = wallet.load_sender(from, arguments.key.as_deref()).await?;
     arguments.payment.verify_key(from)?;
     wallet
-        .apply_timeout(wallet.check_recipient(to))
+        .apply_timeout(wallet.check_recipient(&arguments.payment, from, to))
         .await
         .map_err(|error| arguments.payment.classify_error(error))?;
     let operation = Operation::Transfer { to, currency, amount, reference };
+    if let Some(output) = wallet.write_proposal(&arguments.payment, from, &operation, &[]).await? {
+        return Ok(output);
+    }
+    let sender = wallet
+        .load_sender(from, &arguments.keys)
+        .await
+        .map_err(|error| arguments.payment.classify_error(error))?;
     let receipt = wallet.execute_operation(&sender, &arguments.payment, operation).await?;
     let (money, status) =
         (wallet.format_money(amount, currency), describe_status(receipt.id, &receipt.status));

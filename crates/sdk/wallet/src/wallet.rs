@@ -1,24 +1,26 @@
 //! The connection to a network, and the parsing of values that depend on it.
 
 use std::{
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::OnceLock,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
 use basalt_client::{
-    Attempt, Client, ClientError, ClientOptions, Endpoint, Receipt, Sender, apply_deadline,
+    Attempt, Client, ClientError, ClientOptions, Endpoint, PaymentStatus, Receipt, Sender,
+    apply_deadline,
 };
-use basalt_files::{KeySeed, NetworkFile, TestAccounts, read_spec, save_epochs};
+use basalt_files::{NetworkFile, TestAccounts, read_spec, save_epochs};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
 use clap::Args;
 use serde_json::json;
 
 use crate::output::{Output, UnknownOutcome, format_money, print_progress};
+use crate::proposal::ProposeArguments;
 use crate::saved_height::SavedHeight;
-use crate::signers::connect_signer;
+use crate::signers::load_signer;
 use crate::statement::create_scan_progress;
 
 #[derive(Debug, Args)]
@@ -60,9 +62,14 @@ pub struct PaymentArguments {
     /// If the payment id has expired unused, continue with its successor; pass it in every repeat
     #[arg(long, requires = "payment_id")]
     use_successor: bool,
+    #[command(flatten)]
+    pub proposal: ProposeArguments,
 }
 
 impl PaymentArguments {
+    pub fn is_proposal(&self) -> bool {
+        self.proposal.propose.is_some()
+    }
     /// Returns the supplied payment id of `from`, after verifying its check digits.
     pub fn verify_key(&self, from: AccountId) -> anyhow::Result<Option<PaymentKey>> {
         Ok(self.payment_id.as_ref().map(|text| text.verify_key(from)).transpose()?)
@@ -205,26 +212,18 @@ impl Wallet {
         format_money(amount, self.get_currency(currency))
     }
 
-    /// Opens the `key` of `account`, or derives it on a test network.
+    /// Opens the `keys` of `account`. Without any, it derives the key on a test network.
     pub async fn load_sender(
         &self,
         account: AccountId,
-        key: Option<&Path>,
+        keys: &[PathBuf],
     ) -> anyhow::Result<Sender> {
-        if let Some(key) = key
-            && let Some(signer) = connect_signer(key).await?
-        {
-            return Ok(Sender::new(account, signer));
+        let mut signers = Vec::new();
+        for index in 0..keys.len().max(1) {
+            let key = keys.get(index).map(PathBuf::as_path);
+            signers.push(load_signer(self.spec(), self.test_accounts, account, key).await?);
         }
-        let is_registrar =
-            account == self.spec().get_registrar_account(self.spec().get_shard(account));
-        let seed = match (key, self.test_accounts.map(TestAccounts::get_keys)) {
-            (Some(path), _) => KeySeed::read_file(path)?,
-            (None, Some(keys)) if is_registrar => keys.derive_registrar_seed(),
-            (None, Some(keys)) => keys.derive_account_seed(account),
-            (None, None) => bail!("--key is required: the key file of account {account}"),
-        };
-        Ok(Sender::new(account, seed.to_secret_key()))
+        Ok(self.apply_timeout(self.client.create_sender(account, signers)).await?)
     }
 
     /// Returns the proved state of `account`, which must exist.
@@ -233,11 +232,35 @@ impl Wallet {
         state.with_context(|| format!("account {account} has not been opened"))
     }
 
-    /// Fails unless `account` can receive money. Accounts are never removed, so only a refusal needs
-    /// the read barrier.
-    pub async fn check_recipient(&self, account: AccountId) -> anyhow::Result<()> {
-        if self.client.get_recent_authority(account).await?.is_none() {
-            self.get_opened_account(account).await?;
+    /// Returns whether the payment id of `from` may have executed. A repeat gets its first outcome, also
+    /// if a new command would be refused.
+    pub async fn may_be_repeat(
+        &self,
+        payment: &PaymentArguments,
+        from: AccountId,
+    ) -> anyhow::Result<bool> {
+        let Some(PaymentKey { mut payment_id, .. }) = payment.verify_key(from)? else {
+            return Ok(false);
+        };
+        if payment.use_successor {
+            payment_id = self.client.resolve_payment_id(from, payment_id).await?;
+        }
+        let status = self.client.get_payment(from, payment_id).await?;
+        Ok(matches!(status, PaymentStatus::Executed(_) | PaymentStatus::Unknown))
+    }
+
+    /// Fails unless `from` should pay `account`. Only a refusal needs the read barrier.
+    pub async fn check_recipient(
+        &self,
+        payment: &PaymentArguments,
+        from: AccountId,
+        account: AccountId,
+    ) -> anyhow::Result<()> {
+        if self.client.get_recent_authority(account).await?.is_none_or(|state| state.is_closed)
+            && self.get_opened_account(account).await?.is_closed
+            && !self.may_be_repeat(payment, from).await?
+        {
+            bail!("account {account} is closed");
         }
         Ok(())
     }
@@ -249,6 +272,7 @@ impl Wallet {
         payment: &PaymentArguments,
         operation: Operation,
     ) -> anyhow::Result<Receipt> {
+        ensure!(!payment.is_proposal(), "this command does not support --propose");
         let printed_id = OnceLock::new();
         let print_ids = |Attempt { transaction, .. }: &Attempt| {
             // An interrupted command does not drop the wallet.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::testing::{TestLedger, build_block_body, build_transfer, derive_account_key};
+use basalt_runtime::testing::{
+    TestLedger, build_block_body, build_payment, build_transfer, derive_account_key,
+};
 use basalt_runtime::{
     Account, AccountStatus, ExecutionError, NonceError, TransactionError, VerifiedTransaction,
     validate_witness,
@@ -206,6 +208,20 @@ fn a_freeze_precedes_pending_transactions_and_lets_credits_land() {
     assert_eq!(execute_change(&mut fixture, CONTROLLER, AccountChange::Unfreeze), APPLIED);
     assert_eq!(fixture.get_account(OWNER).authority.extension(), None);
     assert_eq!(fixture.advance(&[pending])[0].chunk.body.outcomes, [APPLIED]);
+}
+
+#[test]
+fn declines_the_leg_of_a_frozen_cosigner_before_any_other_cause() {
+    let mut fixture = start_ledger();
+    execute_change(&mut fixture, CONTROLLER, AccountChange::Freeze);
+    let legs = [(OTHER.0, 1 << 20, 0, u64::MAX), (OWNER.0, OTHER.0, 0, 1)];
+    let transaction = Transaction {
+        replay_key: basalt_types::PaymentId::new(0, [1; 10]).into(),
+        ..fixture.build_transaction(OTHER, 0, build_payment(&legs, Some(60_000)))
+    };
+    let outcomes =
+        fixture.advance(&[fixture.sign_for_all(transaction)]).remove(0).chunk.body.outcomes;
+    assert_eq!(outcomes, [Outcome::LegDeclined { reason: DeclineReason::AccountFrozen, leg: 1 }]);
 }
 
 #[test]

@@ -5,8 +5,10 @@ mod pkcs11;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use basalt_client::Signer;
+use basalt_files::{KeySeed, TestAccounts};
+use basalt_types::{AccountId, ChainSpec};
 use tokio::time::timeout;
 
 /// Time in which an external signer must return its public key.
@@ -29,4 +31,26 @@ pub async fn connect_signer(key: &Path) -> anyhow::Result<Option<Arc<dyn Signer>
     };
     let result = timeout(CONNECT_TIMEOUT, connect).await;
     result.with_context(|| format!("the signer gave no public key within {CONNECT_TIMEOUT:?}"))?
+}
+
+/// Opens `key`, or derives the key of `account` on a test network.
+pub async fn load_signer(
+    spec: &ChainSpec,
+    test_accounts: Option<TestAccounts>,
+    account: AccountId,
+    key: Option<&Path>,
+) -> anyhow::Result<Arc<dyn Signer>> {
+    if let Some(key) = key
+        && let Some(signer) = connect_signer(key).await?
+    {
+        return Ok(signer);
+    }
+    let is_registrar = account == spec.get_registrar_account(spec.get_shard(account));
+    let seed = match (key, test_accounts.map(TestAccounts::get_keys)) {
+        (Some(path), _) => KeySeed::read_file(path)?,
+        (None, Some(keys)) if is_registrar => keys.derive_registrar_seed(),
+        (None, Some(keys)) => keys.derive_account_seed(account),
+        (None, None) => bail!("--key is required: the key file of account {account}"),
+    };
+    Ok(Arc::new(seed.to_secret_key()))
 }

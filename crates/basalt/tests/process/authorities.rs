@@ -1,0 +1,267 @@
+//! Freezes, recoveries, closures, key sets and proposals against real nodes.
+
+use basalt_api::{AccountQuery, ErrorCode, SubmitRequest, TransactionJson, TransactionQuery};
+use basalt_client::{NodeError, Proposal};
+use basalt_types::{AccountChange, AccountId, Height, Operation, SignedTransaction};
+use serde_json::{Value, json};
+
+use crate::harness::{Ledger, Network, NetworkOptions, Workspace, wait_until};
+use crate::wallet::{NETWORK, assert_failure, run_json};
+
+const OWNER: AccountId = AccountId(4);
+
+async fn start_network() -> Network {
+    let init_arguments = "--block-interval-ms 200 --recovery-delay-ms 6000";
+    Network::start(NetworkOptions { init_arguments, ..NetworkOptions::default() }).await
+}
+
+/// Checks that every node, with or without the sender's shard, refuses `signed` with `expected`.
+async fn assert_refused(ledger: &Ledger, signed: &SignedTransaction, expected: ErrorCode) {
+    let client = ledger.create_client();
+    let transaction = TransactionJson::from_signed(client.spec(), signed);
+    let request = SubmitRequest { chain_id: *client.spec().chain_id(), transaction };
+    let query =
+        TransactionQuery { min_height: client.get_head_height().await.ok(), ..Default::default() };
+    for node in &ledger.nodes {
+        wait_until("the refusal is final", async || {
+            match node.submit_transaction(&request, query).await {
+                Err(NodeError::Problem(problem)) if !problem.retryable => {
+                    assert_eq!(problem.code, expected, "{problem}");
+                    true
+                }
+                result => {
+                    assert!(result.is_err(), "{result:?}");
+                    false
+                }
+            }
+        })
+        .await;
+    }
+}
+
+/// Returns the kind and the height of each event of [`OWNER`].
+fn list_events(workspace: &Workspace) -> Vec<(String, Height)> {
+    let height = &run_json(workspace, "status")["height"];
+    let lines =
+        workspace.run_command(&format!("events --from-height 1 --to-height {height} {NETWORK}"));
+    let events = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let own = events.filter(|event| event["account"] == json!(OWNER));
+    own.map(|event| {
+        (event["kind"].as_str().unwrap().into(), Height(event["height"].as_u64().unwrap()))
+    })
+    .collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn freezes_recovers_and_closes_an_account_once_and_passes_the_audit() {
+    let network = start_network().await;
+    let (workspace, ledger, client) =
+        (&network.workspace, &network.ledger, network.ledger.create_client());
+    let [new_key, other_key] =
+        ["new", "other"].map(|name| workspace.run_command(&format!("key generate {name}.key")));
+    let [request, completion] = ["request", "complete"]
+        .map(|step| format!("account {step}-recovery 4 --public-key {new_key}"));
+    let treasury = client.spec().genesis().currencies[0].treasury;
+    assert_failure(workspace, &request, "is not frozen");
+    assert_failure(workspace, &format!("account freeze {treasury}"), "which has no status");
+    assert_failure(workspace, "account freeze 4 --key new.key", "the signing key has public key");
+    assert_failure(workspace, "account freeze 999999", "has not been opened");
+    let freeze = Operation::ChangeAccount { account: OWNER, change: AccountChange::Freeze };
+    let other_secret = basalt_files::DerivedKeys::new(1).derive_account_key(AccountId(6));
+    assert_refused(
+        ledger,
+        &ledger.sign_operation(AccountId(6), &other_secret, freeze).await,
+        ErrorCode::NotPermitted,
+    )
+    .await;
+
+    let [freeze_id, payment_id, completion_id] = [
+        client.create_payment_id().await.unwrap(),
+        client.create_payment_id().await.unwrap(),
+        client.create_payment_id().await.unwrap(),
+    ];
+    let freeze = format!("account freeze 4 --payment-id {freeze_id}");
+    let receipt = run_json(workspace, &freeze);
+    let payment = format!("transfer --from 4 --to 5 --amount 1 --payment-id {payment_id}");
+    assert_failure(workspace, &payment, "is frozen");
+    assert_refused(ledger, &ledger.sign_transfer(4, 5, 1).await, ErrorCode::AccountFrozen).await;
+    assert_failure(workspace, "pay --leg 6,5,USD,1 --leg 4,5,USD,1", "is frozen");
+    run_json(workspace, "transfer --from 5 --to 4 --amount 2");
+    let saved = workspace.run_command(&format!(
+        "receipt save {} --output freeze.json {NETWORK}",
+        receipt["id"].as_str().unwrap()
+    ));
+    assert!(saved.starts_with(&format!("Freeze of {OWNER}: applied")), "{saved}");
+
+    let completion = format!("{completion} --payment-id {completion_id}");
+    assert_failure(workspace, &completion, "has no requested recovery");
+    run_json(workspace, &request);
+    assert_failure(
+        workspace,
+        &format!("account complete-recovery 4 --public-key {other_key}"),
+        "has other keys",
+    );
+    let recovery = ledger.get_account(OWNER).await.recovery.unwrap();
+    wait_until("the recovery is due", async || {
+        client.get_head_height().await.is_ok_and(|height| height >= recovery.due_height)
+            && client.get_verified_timestamp_ms() >= recovery.due_time_ms
+    })
+    .await;
+    // No refusal has used a payment id, and the repeated freeze has no effect.
+    for (command, is_repeat) in [(&completion, false), (&completion, true), (&freeze, true)] {
+        assert_eq!(run_json(workspace, command)["is_repeat"], is_repeat, "{command}");
+    }
+    assert_failure(workspace, &payment, "the signing key has public key");
+    run_json(workspace, &format!("{payment} --key new.key"));
+
+    run_json(workspace, "account close 5 --as-controller");
+    assert_eq!(run_json(workspace, &format!("{payment} --key new.key"))["is_repeat"], true);
+    workspace.write_file("rows.csv", "to,amount,currency\n7,1,USD\n5,1,USD\n");
+    let payout = "payout rows.csv --from 6 --payout-id wages";
+    for command in ["transfer --from 6 --to 5 --amount 1", "pay --leg 6,5,USD,1", payout] {
+        assert_failure(workspace, command, &format!("account {} is closed", AccountId(5)));
+    }
+    run_json(workspace, "account reopen 5");
+    run_json(workspace, payout);
+
+    let events = list_events(workspace);
+    let kinds = Vec::from_iter(events.iter().map(|(kind, _)| kind.as_str()));
+    assert_eq!(kinds, ["frozen", "credit", "recovery_requested", "recovered", "debit"]);
+    for (index, &(_, height)) in events.iter().enumerate() {
+        for proof in [None, Some(true)] {
+            let past = ledger
+                .read_account(
+                    OWNER,
+                    AccountQuery { height: Some(height), proof, ..Default::default() },
+                )
+                .await;
+            let is_new_key = new_key.contains(&past.public_key.to_string());
+            assert_eq!(
+                (past.is_frozen, past.recovery.is_some(), is_new_key),
+                (index < 3, index == 2, index >= 3),
+                "event {index}"
+            );
+        }
+    }
+    workspace.run_command(&format!("audit {NETWORK}"));
+    workspace.run_command(&format!("trial-balance {NETWORK} --output trial.csv"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn executes_the_offline_approvals_of_a_proposal_once() {
+    let network = start_network().await;
+    let (workspace, ledger, client) =
+        (&network.workspace, &network.ledger, network.ledger.create_client());
+    let [first, second, third, _] =
+        ["a", "b", "c", "x"].map(|name| workspace.run_command(&format!("key generate {name}.key")));
+    let set_keys = format!(
+        "account set-keys 4 --public-key {first} --public-key {second} --public-key {third}"
+    );
+    assert_failure(workspace, &set_keys, "--threshold is required");
+    assert_failure(workspace, &format!("{set_keys} --threshold 4"), "threshold is 4");
+    run_json(workspace, &format!("{set_keys} --threshold 2"));
+    let transfer = "transfer --from 4 --to 5 --amount";
+    assert_failure(
+        workspace,
+        &format!("{transfer} 1 --key a.key --key a.key"),
+        "requires 2 of its keys",
+    );
+    assert_failure(
+        workspace,
+        &format!("{transfer} 1 --key a.key --key x.key"),
+        "is not among the keys",
+    );
+    assert_refused(ledger, &ledger.sign_transfer(4, 5, 1).await, ErrorCode::InvalidSignature).await;
+    run_json(workspace, &format!("{transfer} 1 --key c.key --key a.key --key b.key"));
+
+    run_json(workspace, &format!("{transfer} 20 --propose order.json"));
+    run_json(workspace, &format!("{transfer} 300 --propose rival.json"));
+    run_json(
+        workspace,
+        "pay --leg 4,5,USD,4000 --leg 6,5,USD,50000 --propose next.json --sequence 1",
+    );
+    assert_failure(workspace, &format!("{transfer} 1 --propose order.json"), "may hold approvals");
+    workspace.write_file("copy.json", workspace.read_file("order.json"));
+    let build_approval = |file, key| {
+        format!("proposal approve {file}.json --key {key}.key --genesis net/genesis.json")
+    };
+    workspace.assert_failure(&build_approval("order", "x"), "is not among the keys");
+    for (file, key) in [
+        ("order", "a"),
+        ("copy", "c"),
+        ("rival", "a"),
+        ("rival", "b"),
+        ("next", "b"),
+        ("next", "c"),
+    ] {
+        workspace.run_command(&build_approval(file, key));
+    }
+    let terms = workspace.run_command("proposal show order.json --genesis net/genesis.json");
+    assert!(
+        terms.starts_with(&format!("Transfer of 20.00 USD from {OWNER}"))
+            && terms.contains("1 of the 2"),
+        "{terms}"
+    );
+    workspace.write_file(
+        "altered.json",
+        workspace.read_file("order.json").replace("\"2000\"", "\"9000\""),
+    );
+    workspace.assert_failure(&build_approval("altered", "b"), "does not cover these terms");
+    assert_failure(workspace, "proposal submit order.json", "requires 2 of its keys");
+    assert_failure(workspace, "proposal submit order.json rival.json", "different proposals");
+    assert_failure(
+        workspace,
+        "proposal submit next.json",
+        &format!("account {} requires 1", AccountId(6)),
+    );
+    run_json(workspace, "proposal approve next.json --account 6");
+    assert_failure(workspace, "proposal submit next.json", "must execute first");
+
+    // Concurrent submitters choose different expiry heights, and so different ids.
+    let [mut proposal, copy] = ["order.json", "copy.json"]
+        .map(|name| serde_json::from_str::<Proposal>(&workspace.read_file(name)).unwrap());
+    proposal.merge(client.spec(), &copy).unwrap();
+    let receipts =
+        futures::future::try_join_all([(); 4].map(|()| client.submit_proposal(&proposal)))
+            .await
+            .unwrap();
+    assert!(receipts.iter().all(|receipt| receipt.id == receipts[0].id), "{receipts:?}");
+    assert_failure(workspace, "proposal submit rival.json", "which is another proposal");
+    run_json(workspace, "proposal submit next.json");
+    run_json(workspace, "account rotate-key 4 --new-key x.key --key a.key --key b.key");
+    let repeat = run_json(workspace, "proposal submit order.json copy.json");
+    assert_eq!((&repeat["id"], &repeat["is_repeat"]), (&json!(receipts[0].id), &json!(true)));
+    assert_eq!(ledger.get_balance(5, "USD").await, 1_000_000_000 + 5_402_100);
+    let account = ledger.get_account(OWNER).await;
+    assert_eq!((account.keys, account.sequence), (None, 2));
+    workspace.run_command(&format!("audit {NETWORK}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_replaces_the_controllers() {
+    let network = start_network().await;
+    let (workspace, client) = (&network.workspace, network.ledger.create_client());
+    let key = workspace.run_command("key generate thief.key");
+    run_json(workspace, "account freeze 4");
+    run_json(workspace, &format!("account request-recovery 4 --public-key {key}"));
+    let propose = |accounts: [u64; 2]| {
+        let [first, second] = accounts.map(AccountId);
+        format!("change propose --output change.json --set-controllers {first},{second}")
+    };
+    assert_failure(workspace, &propose([10, 12]), "expected an opened account of that shard");
+    workspace.run_command(&format!("{} {NETWORK}", propose([11, 10])));
+    for node_index in network.list_node_indexes() {
+        workspace.run_command(&format!(
+            "change approve change.json --home {}",
+            network.get_home(node_index)
+        ));
+    }
+    workspace.run_command(&format!("change submit change.json {NETWORK}"));
+    client.wait_for_height(client.get_head_height().await.unwrap().next()).await.unwrap();
+
+    let state = client.get_account(OWNER).await.unwrap().unwrap();
+    assert_eq!((state.is_frozen, state.recovery), (true, None));
+    assert_eq!(run_json(workspace, "status")["shards"][0]["controller"], json!(AccountId(10)));
+    assert_eq!(run_json(workspace, "account unfreeze 4")["from"], json!(AccountId(10)));
+    workspace.run_command(&format!("audit {NETWORK}"));
+}
