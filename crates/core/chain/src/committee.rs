@@ -79,9 +79,10 @@ impl Committee {
         let mut draws = generate_fractions(seed, Purpose::Committee(shard))
             .map(|fraction| stakes.select_validator(fraction))
             .filter(|validator| !excluded.contains(validator));
-        let mut members: Vec<Member> = Vec::new();
+        let capacity = validators.validator_count().min(size.seat_count.into());
+        let mut members: Vec<Member> = Vec::with_capacity(capacity);
         let mut member_indexes: Vec<Option<u16>> = vec![None; validators.validator_count()];
-        let mut assignments = Vec::new();
+        let mut assignments = Vec::with_capacity(capacity);
         let mut free_seats = size.seat_count;
         while free_seats > 0 {
             let validator = draws.next().expect("the stream is infinite");

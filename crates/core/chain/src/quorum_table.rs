@@ -43,6 +43,13 @@ impl QuorumTable {
 
     /// Returns the size with `seat_count` seats, if it is permitted.
     pub fn find_size(&self, seat_count: u16) -> Option<CommitteeSize> {
+        // Prefixes usually permit every length, so the offset from the shortest is the row.
+        let offset = seat_count.checked_sub(*self.rows[0].0.start())?;
+        if let Some((seat_counts, quorum)) = self.rows.get(usize::from(offset))
+            && seat_counts.contains(&seat_count)
+        {
+            return Some(CommitteeSize { seat_count, quorum: *quorum });
+        }
         Some(self.round_up_size(seat_count)).filter(|size| size.seat_count == seat_count)
     }
 

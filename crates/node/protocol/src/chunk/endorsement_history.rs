@@ -60,7 +60,7 @@ impl EndorsementHistory {
             let (shard, height) = (chunk.header.shard, chunk.header.get_execution_height());
             let Some(duties) = parent.find_duties(height) else { continue };
             let Some(committee) = duties.find_committee(shard, chunk.seat_count) else { continue };
-            let mut counted = BTreeSet::new();
+            let mut is_counted = vec![false; self.miss_rates.len()];
             for (index, id) in committee.iter_validators().enumerate() {
                 let has_signed = chunk.endorsements.signers.contains(index);
                 let is_running = is_reachable(id)
@@ -68,12 +68,12 @@ impl EndorsementHistory {
                     && record.is_none_or(|record| record.is_timely(id.as_index()));
                 if has_signed || is_running {
                     self.record_member(id, has_signed);
-                    counted.extend((has_signed || !silent.contains(&id)).then_some(id));
+                    is_counted[id.as_index()] = has_signed || !silent.contains(&id);
                 }
             }
             let table = duties.get_quorum_table();
             let prefixes =
-                Vec::from_iter(committee.iter_prefixes(table, |id| counted.contains(&id)));
+                Vec::from_iter(committee.iter_prefixes(table, |id| is_counted[id.as_index()]));
             let Some((whole, shorter)) = prefixes.split_last() else { continue };
             self.record_spare_factor(compute_spare_factor(whole));
             if chunk.header.delay_blocks > 0
@@ -83,7 +83,7 @@ impl EndorsementHistory {
             {
                 let first = duties.draw_committee(shard, first.size.seat_count);
                 for (index, id) in first.iter_validators().enumerate() {
-                    if counted.contains(&id) && !chunk.endorsements.signers.contains(index) {
+                    if is_counted[id.as_index()] && !chunk.endorsements.signers.contains(index) {
                         let miss_rate = &mut self.miss_rates[id.as_index()];
                         *miss_rate = miss_rate.max(MAX_MISS_RATE.next_up());
                     }
