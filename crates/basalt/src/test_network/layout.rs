@@ -141,7 +141,8 @@ fn share_cores(node_count: usize) -> ThreadConfig {
     ThreadConfig {
         worker_count: NonZeroUsize::new((2 * share).max(4).min(core_count)),
         io_count: None,
-        api_count: None,
+        // A second thread would find no idle core, and costs each request another wake-up.
+        api_count: (share == 0).then_some(NonZeroUsize::MIN),
     }
 }
 

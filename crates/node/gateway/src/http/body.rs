@@ -4,13 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use axum::body::{Body, HttpBody};
 use axum::http::header::CONTENT_LENGTH;
-use axum::{extract::State, response::Response};
+use axum::response::Response;
 use basalt_api::{ErrorCode, limits::MAX_BODY_BYTES};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::GatewayState;
 use super::codec::{ApiError, ApiResult};
+use crate::Gateway;
 use crate::concurrency::{Lease, LeasePool, get_size_class};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -63,10 +63,7 @@ pub(super) async fn receive_body(
 
 /// Makes a large `response` hold a lease until it is sent. Each sent frame renews the lease, so the
 /// responses that nobody reads are evicted first.
-pub(super) async fn lease_response(
-    State(gateway): GatewayState,
-    mut response: Response,
-) -> Response {
+pub(super) async fn lease_response(gateway: &Gateway, mut response: Response) -> Response {
     let byte_count = response.body().size_hint().exact().unwrap_or(0) as usize;
     if byte_count <= FRAME_BYTES {
         return response;

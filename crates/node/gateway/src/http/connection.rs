@@ -4,7 +4,7 @@ use std::{net::IpAddr, sync::Arc};
 
 use axum::body::Body;
 use axum::extract::{MatchedPath, Request};
-use axum::{http::HeaderMap, middleware::Next, response::Response};
+use axum::{http::HeaderMap, response::Response};
 use http_body_util::BodyExt;
 
 use crate::concurrency::{ClientId, Lease, Requester, compute_class_id};
@@ -28,7 +28,7 @@ pub(super) struct Connection {
 }
 
 /// Marks the connection as idle when it is dropped.
-struct ActivityGuard(Arc<Connection>, ClientId);
+pub(super) struct ActivityGuard(Arc<Connection>, ClientId);
 
 impl Drop for ActivityGuard {
     fn drop(&mut self) {
@@ -36,23 +36,32 @@ impl Drop for ActivityGuard {
     }
 }
 
-/// Attributes the connection to the request's client and route until the response body is dropped.
-pub(super) async fn track_activity(mut request: Request, next: Next) -> Response {
-    let Some(connection) = request.extensions_mut().remove::<Arc<Connection>>() else {
-        return next.run(request).await;
-    };
-    let client =
-        identify_client(connection.remote_address, request.headers(), &connection.trusted_proxies);
-    let route = request.extensions().get().map(MatchedPath::as_str);
-    let route_id = compute_class_id(route);
-    Requester::update_current(|current| (current.client, current.route_id) = (client, route_id));
-    connection.lease.reassign(client, Activity::Serving { route });
-    let guard = ActivityGuard(connection, client);
-    let retain_guard = move |error| {
-        let _ = &guard;
-        error
-    };
-    next.run(request).await.map(|body| Body::new(body.map_err(retain_guard)))
+impl ActivityGuard {
+    /// Attributes the connection of `request`, if it arrived on one, to its client and route.
+    pub fn start(request: &mut Request) -> Option<Self> {
+        let connection = request.extensions_mut().remove::<Arc<Connection>>()?;
+        let client = identify_client(
+            connection.remote_address,
+            request.headers(),
+            &connection.trusted_proxies,
+        );
+        let route = request.extensions().get().map(MatchedPath::as_str);
+        let route_id = compute_class_id(route);
+        Requester::update_current(|current| {
+            (current.client, current.route_id) = (client, route_id)
+        });
+        connection.lease.reassign(client, Activity::Serving { route });
+        Some(Self(connection, client))
+    }
+
+    /// Keeps the guard until the body of `response` is dropped.
+    pub fn attach_to_body(self, response: Response) -> Response {
+        let retain_guard = move |error| {
+            let _ = &self;
+            error
+        };
+        response.map(|body| Body::new(body.map_err(retain_guard)))
+    }
 }
 
 /// Follows `X-Forwarded-For` from its end for as long as the addresses are `trusted_proxies`. The

@@ -3,41 +3,31 @@
 //! A restart gives the heights above it other blocks. A client that continued from such a height would
 //! keep its undone transfers, and miss those that replace them.
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::HeaderValue;
-use axum::middleware::Next;
 use axum::response::Response;
 use basalt_api::routes::{EVENTS, INCARNATION_HEADER};
 use basalt_api::{Encoded, ErrorCode, Problem};
 use basalt_types::Hash;
 
-use super::GatewayState;
 use super::codec::{ApiError, ApiResult};
 use crate::Gateway;
 
 /// Replaces the header for a client that cannot set one, such as a browser's `EventSource`.
 const INCARNATION_PARAMETER: &str = "incarnation=";
 
-pub(super) async fn mark_response(
-    State(gateway): GatewayState,
-    mut response: Response,
-) -> Response {
+pub(super) fn mark_response(gateway: &Gateway, response: &mut Response) {
     let value = HeaderValue::try_from(gateway.spec.incarnation_id().to_string());
     response.headers_mut().insert(INCARNATION_HEADER, value.expect("digits are a valid value"));
-    response
 }
 
-pub(super) async fn check_request(
-    State(gateway): GatewayState,
-    mut request: Request,
-    next: Next,
-) -> ApiResult<Response> {
-    let incarnation_id = take_incarnation_id(&mut request)?
-        .or_else(|| continues_earlier_answer(&request).then_some(*gateway.spec.chain_id()));
+pub(super) fn check_request(gateway: &Gateway, request: &mut Request) -> ApiResult<()> {
+    let incarnation_id = take_incarnation_id(request)?
+        .or_else(|| continues_earlier_answer(request).then_some(*gateway.spec.chain_id()));
     if incarnation_id.is_some_and(|id| id != *gateway.spec.incarnation_id()) {
-        return Err(build_problem(&gateway).into());
+        return Err(build_problem(gateway).into());
     }
-    Ok(next.run(request).await)
+    Ok(())
 }
 
 /// Returns the incarnation that `request` names, and removes it from the query.

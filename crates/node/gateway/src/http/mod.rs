@@ -1,4 +1,4 @@
-//! Routes, their OpenAPI description, and the limits that apply to every request.
+//! Routes and their OpenAPI description.
 
 mod accounts;
 mod body;
@@ -11,37 +11,27 @@ mod history;
 mod incarnation;
 mod isolation;
 mod local;
+mod middleware;
 mod node;
 mod payments;
 mod server;
 mod shards;
 mod transactions;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
-use axum::http::{
-    Method,
-    header::{CONNECTION, CONTENT_TYPE},
-};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
-use axum::{Router, routing::get};
-use basalt_api::limits::MAX_WAIT_MS;
+use axum::http::{Method, header::CONTENT_TYPE};
+use axum::{Router, extract::State, middleware::from_fn_with_state, routing::get};
 use basalt_api::{ErrorCode, Problem, routes};
 use bytes::Bytes;
-use tokio::time::{Instant, sleep};
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::Gateway;
-use crate::concurrency::wait_for_eviction;
-use codec::{ApiError, ApiResult};
+use codec::ApiError;
+use middleware::{RouteKind, guard_request, track_request};
 pub use server::ServerOptions;
-
-/// Limit on the time to a response. It exceeds the longest wait that a client can request.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64 + 15_000);
 
 type GatewayState = State<Arc<Gateway>>;
 
@@ -64,16 +54,14 @@ struct ApiDescription;
 
 fn build_router(gateway: Arc<Gateway>) -> Router {
     use utoipa_axum::routes as describe;
-    let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
+    let create_guard = |kind| from_fn_with_state((gateway.clone(), kind), guard_request);
+    let waiting_routes = OpenApiRouter::new()
         .routes(describe!(transactions::submit_transaction))
         .routes(describe!(transactions::get_transaction))
         .routes(describe!(payments::get_payment))
         .routes(describe!(chain::get_head))
-        // The routes above can wait for blocks.
-        .route_layer(middleware::from_fn_with_state(
-            gateway.clone(),
-            isolation::end_wait_when_isolated,
-        ))
+        .route_layer(from_fn_with_state(gateway.clone(), isolation::end_wait_when_isolated));
+    let ledger_routes = waiting_routes
         .routes(describe!(transactions::submit_batch))
         .routes(describe!(transactions::get_statuses))
         .routes(describe!(payments::get_payment_statuses))
@@ -99,13 +87,14 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(shards::get_chunk))
         .routes(describe!(shards::list_snapshots))
         .routes(describe!(shards::get_snapshot_part))
-        .route_layer(middleware::from_fn_with_state(gateway.clone(), require_confirmed_branch))
-        // These routes state nothing about the network's ledger.
-        .merge(local::build_local_router().into())
-        .route_layer(middleware::from_fn_with_state(gateway.clone(), incarnation::check_request))
+        .route_layer(create_guard(RouteKind::Ledger));
+    let local_routes = local::build_local_router().route_layer(create_guard(RouteKind::Local));
+    let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(describe!(chain::get_genesis))
         .routes(describe!(epochs::list_addresses))
-        .route_layer(middleware::from_fn_with_state(gateway.clone(), enforce_limits))
+        .route_layer(create_guard(RouteKind::Bootstrap))
+        .merge(ledger_routes)
+        .merge(local_routes.into())
         // Diagnostics read no body and never wait.
         .routes(describe!(node::get_node_status))
         .routes(describe!(node::check_health))
@@ -130,12 +119,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
                 format!("the route does not accept {method}"),
             )
         })
-        // `enforce_limits` limits the body.
-        .layer(DefaultBodyLimit::disable())
-        .layer(middleware::map_response_with_state(gateway.clone(), body::lease_response))
-        .layer(middleware::map_response_with_state(gateway.clone(), incarnation::mark_response))
-        .layer(middleware::from_fn_with_state(gateway.clone(), record_metrics))
-        .layer(middleware::from_fn(connection::track_activity))
+        .layer(from_fn_with_state(gateway.clone(), track_request))
         .with_state(gateway)
 }
 
@@ -152,60 +136,4 @@ fn add_problem_responses(description: &mut utoipa::openapi::OpenApi) {
             operation.responses.responses.insert(status_range.into(), response.clone().into());
         }
     }
-}
-
-async fn require_confirmed_branch(
-    State(gateway): GatewayState,
-    request: Request,
-    next: Next,
-) -> ApiResult<Response> {
-    if let Err(problem) = gateway.check_branch(ErrorCode::NodeBehind) {
-        return Err(incarnation::attach_stored_notice(&gateway, problem).await.into());
-    }
-    let response = next.run(request).await;
-    // The node may have halted meanwhile. `NodeBehind` would deny that a submission had an effect.
-    gateway.check_branch(ErrorCode::ShardUnavailable)?;
-    Ok(response)
-}
-
-async fn enforce_limits(
-    State(gateway): GatewayState,
-    request: Request,
-    next: Next,
-) -> ApiResult<Response> {
-    let respond = async {
-        let (parts, body) = request.into_parts();
-        let (bytes, _lease) = body::receive_body(&gateway.limits.request_bytes, body).await?;
-        Ok(next.run(Request::from_parts(parts, bytes.into())).await)
-    };
-    tokio::select! {
-        biased;
-        result = respond => result,
-        problem = wait_for_eviction() => {
-            Ok(([(CONNECTION, "close")], ApiError::from(problem)).into_response())
-        }
-        () = sleep(REQUEST_TIMEOUT) => {
-            let detail = format!("the request did not finish within {REQUEST_TIMEOUT:?}");
-            Err(ApiError::new(ErrorCode::ShardUnavailable, detail))
-        }
-    }
-}
-
-async fn record_metrics(State(gateway): GatewayState, request: Request, next: Next) -> Response {
-    let started_at = Instant::now();
-    let route = request
-        .extensions()
-        .get::<MatchedPath>()
-        .map_or("unmatched", MatchedPath::as_str)
-        .to_owned();
-    let response = next.run(request).await;
-    let metrics = &gateway.metrics;
-    metrics
-        .request_seconds
-        .get_or_create(&[("route", route)])
-        .observe(started_at.elapsed().as_secs_f64());
-    if let Some(code) = response.extensions().get::<ErrorCode>() {
-        metrics.problems.get_or_create(&[("code", code.as_str())]).inc();
-    }
-    response
 }

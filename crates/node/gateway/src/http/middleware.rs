@@ -1,0 +1,89 @@
+//! The steps around every handler.
+//!
+//! They form two layers, because each axum layer clones all inner ones for each request.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
+use axum::response::{IntoResponse, Response};
+use axum::{http::header::CONNECTION, middleware::Next};
+use basalt_api::{ErrorCode, limits::MAX_WAIT_MS};
+use tokio::time::{Instant, sleep};
+
+use super::codec::{ApiError, ApiResult};
+use super::{GatewayState, body, connection::ActivityGuard, incarnation};
+use crate::{Gateway, concurrency::wait_for_eviction};
+
+/// Limit on the time to a response. It exceeds the longest wait that a client can request.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64 + 15_000);
+
+/// Selects the checks of [`guard_request`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RouteKind {
+    /// It answers a client of any incarnation.
+    Bootstrap,
+    /// It states nothing about the network's ledger, so it answers on any branch.
+    Local,
+    Ledger,
+}
+
+/// The outer layer, of every route: metrics, leases of the connection and the response, and headers.
+pub(super) async fn track_request(
+    State(gateway): GatewayState,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let (started_at, activity) = (Instant::now(), ActivityGuard::start(&mut request));
+    let route = request.extensions().get().map_or("unmatched", MatchedPath::as_str).to_owned();
+    let mut response = body::lease_response(&gateway, next.run(request).await).await;
+    incarnation::mark_response(&gateway, &mut response);
+    let (metrics, seconds) = (&gateway.metrics, started_at.elapsed().as_secs_f64());
+    metrics.request_seconds.get_or_create(&[("route", route)]).observe(seconds);
+    if let Some(code) = response.extensions().get::<ErrorCode>() {
+        metrics.problems.get_or_create(&[("code", code.as_str())]).inc();
+    }
+    match activity {
+        Some(guard) => guard.attach_to_body(response),
+        None => response,
+    }
+}
+
+/// The inner layer, of all routes but diagnostics: limits on the body and the time, and the checks of `kind`.
+pub(super) async fn guard_request(
+    State((gateway, kind)): State<(Arc<Gateway>, RouteKind)>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let respond = async {
+        let (parts, body) = request.into_parts();
+        let (bytes, _lease) = body::receive_body(&gateway.limits.request_bytes, body).await?;
+        let mut request = Request::from_parts(parts, bytes.into());
+        DefaultBodyLimit::disable().apply(&mut request);
+        if kind != RouteKind::Bootstrap {
+            incarnation::check_request(&gateway, &mut request)?;
+        }
+        if kind != RouteKind::Ledger {
+            return Ok(next.run(request).await);
+        }
+        if let Err(problem) = gateway.check_branch(ErrorCode::NodeBehind) {
+            return Err(Box::pin(incarnation::attach_stored_notice(&gateway, problem))
+                .await
+                .into());
+        }
+        let response = next.run(request).await;
+        // The node may have halted meanwhile. `NodeBehind` would deny that a submission had an effect.
+        gateway.check_branch(ErrorCode::ShardUnavailable)?;
+        Ok(response)
+    };
+    tokio::select! {
+        biased;
+        result = respond => result,
+        problem = wait_for_eviction() => {
+            Ok(([(CONNECTION, "close")], ApiError::from(problem)).into_response())
+        }
+        () = sleep(REQUEST_TIMEOUT) => {
+            let detail = format!("the request did not finish within {REQUEST_TIMEOUT:?}");
+            Err(ApiError::new(ErrorCode::ShardUnavailable, detail))
+        }
+    }
+}
