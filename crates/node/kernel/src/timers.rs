@@ -72,6 +72,11 @@ impl Timers {
         }
     }
 
+    /// Has the node polled again at once.
+    pub fn request_poll(&mut self) {
+        self.next_deadline = self.next_deadline.min(self.now());
+    }
+
     /// Awaits `deadline`. As with a future, `Pending` means that the timer is armed.
     pub fn poll_deadline(&mut self, deadline: Duration) -> Poll<()> {
         self.arm_timer(deadline);

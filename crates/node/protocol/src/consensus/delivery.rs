@@ -62,13 +62,13 @@ impl OwnProposal {
         }
         let validators = context.chain.head.validators();
         if validators.validator_count() <= MAX_DIRECT_RECIPIENTS {
-            return context.send_at_height(validators.iter_validators(), self.build_message(None));
+            return context.send_urgently(validators.iter_validators(), self.build_message(None));
         }
         let is_repeat = self.retry.attempt_count > 1;
         let roles =
             [RelayRole::Primary, if is_repeat { RelayRole::Primary } else { RelayRole::Backup }];
         for (relays, role) in choose_relays(context, acknowledgements).into_iter().zip(roles) {
-            context.send_at_height(relays, self.build_message(Some(role)));
+            context.send_urgently(relays, self.build_message(Some(role)));
         }
     }
 
@@ -133,7 +133,7 @@ impl Relay {
         {
             let (proposal, signature) = (proposal.clone(), *signature);
             let message = HeightMessage::Proposal { proposal, signature, relay_role: None };
-            context.send_at_height(list_group_members(&context.chain), message);
+            context.send_urgently(list_group_members(&context.chain), message);
             *self = Self::Forwarded;
         }
     }
@@ -233,7 +233,7 @@ impl Consensus {
         // The transport serves regions in turn, so these copies would delay the first ones.
         let delay = CERTIFICATE_SEND_TIME * recipients.len() as u32;
         context.send_after_delay(delay, needed, message.clone());
-        context.send_at_height(recipients, message);
+        context.send_urgently(recipients, message);
     }
 
     /// Asks the proposer once for a proposal that is overdue.

@@ -16,7 +16,7 @@
 //!   and again on entering the round, which replaces gossip.
 //! - Timeouts grow mainly with the rounds that were too short for an honest proposer, so the rounds
 //!   of faulty ones stay short.
-//! - The rounds of proposers that do not answer pings time out together, as the height starts.
+//! - The rounds of proposers that do not answer pings time out together, before the height starts.
 //! - No validator prevotes before the height starts, so a proposer cannot advance the schedule.
 //! - Proposals spread through relays.
 //! - The smallest validators, with at most 1/16 of stake together, vote only if a block needs them.

@@ -11,7 +11,8 @@ use basalt_types::{
 use super::{AcknowledgementPool, Assembler, ConfirmationPool, Consensus, OwnProposal};
 use crate::slices::Slices;
 use crate::{
-    HeightStep, Proposal, RelayRole, consensus::write_ahead::WriteAhead, context::Context,
+    HeightMessage, HeightStep, Proposal, RelayRole, consensus::write_ahead::WriteAhead,
+    context::Context,
 };
 
 const READ_GRACE_MS: u32 = 10;
@@ -91,6 +92,11 @@ impl Consensus {
         }
         let relay_role = relay_role.filter(|_| from == proposer);
         self.round_state.relay.handle_proposal(context, (proposal.clone(), signature), relay_role);
+        if relay_role == Some(RelayRole::Primary) {
+            // The relay handles its own copy once the others have left.
+            let message = HeightMessage::Proposal { proposal, signature, relay_role: None };
+            return context.send_at_height([context.chain.identity().id], message);
+        }
         if self.round_state.proposal.is_none() && self.is_justified(context, &proposal) {
             context.report_step(HeightStep::ProposalReceived);
             self.proposal_received_at = Some(context.timers.now());

@@ -39,6 +39,9 @@ const ROUNDS_PER_UNLIMITED_STEP: u32 = 12;
 const WRITES_BEFORE_PROPOSAL: u32 = 4;
 /// Those, the prevote, the precommit, and a write that either waits for.
 const WRITES_PER_ROUND: u32 = 7;
+/// Time from the votes that skip a proposer to the start of its height. Their certificate then
+/// arrives before the next proposer could use it.
+const SKIP_LEAD_MS: u32 = 150;
 /// Interval between repetitions of a timeout vote, before backoff.
 const TIMEOUT_REPEAT_MS: u32 = 700;
 /// While a peer claims that the height is final, this many timeout votes go to the collectors only.
@@ -106,13 +109,15 @@ impl Consensus {
         self.get_lock_deadline(&context.timers).max(context.chain.get_endorsement_deadline())
     }
 
-    /// Votes to end every round before `expected_round`, once the height has started. These votes
+    /// Votes to end every round before `expected_round`, shortly before the height starts. These votes
     /// are not repeated, because other validators may find the same proposers available.
     pub fn skip_rounds(&mut self, context: &mut Context, expected_round: Round) {
         let first_round = self.first_unskipped_round.max(self.round());
+        let vote_time =
+            context.chain.height_start.saturating_sub(context.timers.scale_ms(SKIP_LEAD_MS));
         if first_round >= expected_round
             || self.round_state.proposal.is_some()
-            || context.timers.poll_deadline(context.chain.height_start).is_pending()
+            || context.timers.poll_deadline(vote_time).is_pending()
         {
             return;
         }

@@ -37,6 +37,8 @@ pub(crate) struct Context {
     pub rng: ChaCha8Rng,
     /// Messages with their send times and recipients. They outlive their height.
     delayed_messages: Vec<(Duration, Vec<ValidatorId>, Message)>,
+    /// Whether the node must hand its messages to the driver before it continues with this input.
+    pub should_flush: bool,
     /// The observers that may connect.
     pub observers: Vec<PeerId>,
     pub retirements: Arc<basalt_chain::Retirements>,
@@ -57,6 +59,7 @@ impl Context {
             time_guard: TimeGuard::default(),
             rng,
             delayed_messages: Vec::new(),
+            should_flush: false,
             observers,
             retirements: Arc::default(),
         }
@@ -104,6 +107,17 @@ impl Context {
         message: HeightMessage,
     ) {
         self.send(recipients, Message::AtHeight(self.chain.height(), message));
+    }
+
+    /// Like [`Self::send_at_height`], for a message that the whole network waits for. It leaves before
+    /// this node applies a block, which takes milliseconds.
+    pub fn send_urgently(
+        &mut self,
+        recipients: impl IntoIterator<Item = ValidatorId>,
+        message: HeightMessage,
+    ) {
+        self.should_flush = true;
+        self.send_at_height(recipients, message);
     }
 
     /// Like [`Self::send_at_height`], after `delay`.

@@ -175,6 +175,9 @@ impl Node {
             return;
         }
         loop {
+            if std::mem::take(&mut self.context.should_flush) {
+                return self.context.timers.request_poll();
+            }
             if let Some((finalized, head)) = self.get_applicable_decision() {
                 self.context.report_step(HeightStep::Finalized);
                 self.chunks.report_omissions(&mut self.context.outbox, &finalized.block);
@@ -183,7 +186,7 @@ impl Node {
             if !self.context.outbox.has_local_messages() {
                 self.poll();
                 // The poll can take the commit from a peer's head. Later certificates cause no poll.
-                if self.get_applicable_decision().is_some() {
+                if self.context.should_flush || self.get_applicable_decision().is_some() {
                     continue;
                 }
             }

@@ -235,7 +235,11 @@ fn skips_a_silent_proposer_in_favor_of_itself() {
     let mut node = TestNode::start_voting(get_proposer(1));
     node.run_step(AdvanceMs(80));
     answer_ping(&mut node, 2, true);
-    node.check_steps(describe_action, [(AdvanceMs(160), vec![TimedOut(0)])]);
+    // As a watcher, it alerts the voters and pings the next proposers again.
+    node.check_steps(describe_action, [(AdvanceMs(19), vec![])]);
+    node.run_step(AdvanceMs(1));
+    answer_ping(&mut node, 2, true);
+    node.check_steps(describe_action, [(AdvanceMs(140), vec![Requested(0), TimedOut(0)])]);
 }
 
 #[test]

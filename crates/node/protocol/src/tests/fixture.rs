@@ -188,6 +188,9 @@ impl TestNode {
                 action => self.actions.push(action),
             }
         }
+        if self.node.get_next_deadline() <= self.now {
+            return self.handle_input(Input::Timeout);
+        }
         if let Some(index) = self.jobs.iter().position(|job| Some(job.lane) != self.suspended_lane)
         {
             let completion = self.jobs.remove(index).run(&self.store, self.now).unwrap();
