@@ -97,3 +97,34 @@ Each further saving needs another state tree, such as one that keeps active acco
 A backlog costs more than any encoding saves. If a chunk's ids are scattered over the last 10 s, its payment proof has 129 bytes per transfer, and over
 60 s it has 216, at either size. A full chunk then holds 19% or 28% fewer of 1,200 transfers. Selecting adjacent creation times among the five heights of a full pool
 would save about 80 of those bytes (estimated). It needs an order that a backdated id cannot exploit, and was not built.
+
+## At 1,560 transfers over 3.1 million accounts
+
+A script counted the proof hashes of a typical shard, in one block for each figure, or the last ten for a moving trie. Figures are bytes per transfer. The other parts are estimated
+from the table above; the totals agree with a cluster's 600 to 700 and with the 795 of `cargo bench -p basalt-runtime --bench roles`.
+
+| Part | Skewed | Uniform |
+|---|---|---|
+| Hashes of the state proof | 486 | 580 |
+| Leaves: key or authority hash, balances and pointer (1.6 and 2.0 leaves) | 74 | 92 |
+| Signature | 64 | 64 |
+| Other fields of the transaction, and its credit | 40 | 40 |
+| Batch paths and the payment proof | 14 | 14 |
+
+Differences for times and heights would save about 10 bytes, or 1.5%. No other field has redundancy, so the encoding stays.
+
+**A trie that keeps active accounts together** is not worth a migration. In the model, leaves name their accounts, and a chunk may swap a touched leaf into a ring of consecutive positions.
+
+| Hash bytes, with the displaced leaves and 3 bytes for each position | Skewed | Uniform |
+|---|---|---|
+| Today | 486 | 580 |
+| Leaves sorted by their true rank, which no node knows | 381 | 580 |
+| Ring of 65,536, every touched leaf moves | 488 | 649 |
+| Ring of 65,536, a tenth move | 460 | 593 |
+| Ring of 262,144, a tenth move | 437 | 593 |
+
+The best real policy saves 7% of a skewed witness and adds 2% to a uniform one. Even the true ranking saves only 16%, because two-thirds of Zipf 0.8's senders lie beyond the first million ranks.
+In exchange every proof, snapshot and replay would need a map from accounts to positions.
+
+**Applying credits every few blocks** needs no new rule, because counted credits may wait. Every second block saves 3% of a skewed witness, and every fourth 5%; uniform ones save 1 and 3%. But the
+largest witness grows by 26 and 77%, and a block waits for that one. Proofs of balances would also grow with the inbox. Not built.

@@ -179,7 +179,6 @@ impl ShardState {
     }
 
     pub(crate) fn extract_leaves(&self, accesses: Vec<LeafAccess>) -> PartialState {
-        self.prefetch_leaves(accesses.iter().map(|access| access.index));
         let recipients = accesses.iter().filter(|access| !access.has_authority);
         let authorities = recipients.map(|access| &self.get_leaf(access.index).authority);
         let mut recipient_hashes = hash_authorities(authorities).into_iter();
