@@ -361,6 +361,9 @@ impl Engine {
         let Some(sent_at) = feedback.congested_at.filter(|_| feedback.indicates_overflow()) else {
             return self.loss_estimator.record_feedback(mesh, destination.peer, &feedback, now);
         };
+        if self.pacer.accounts_for_losses(now) && !feedback.is_marked {
+            return;
+        }
         let congested_until =
             std::mem::replace(&mut entry.congested_until, now + CONGESTION_MEMORY);
         let group_index = entry.get_group_index(mesh, now).expect("the entry has a peer");

@@ -9,8 +9,9 @@
 //!   leaves at 12 times the node's average rate, at least 20 MB/s. Consensus messages do not wait for
 //!   other traffic.
 //! - Host overflow (node): If packets are lost and Linux counts new transmit drops on the host, that
-//!   rate falls to 6 times and 12 MB/s, and next to 4 times and 8 MB/s. Each minute without that
-//!   undoes one step. The 350 kB shrink by the lost bytes, and grow by 10 kB a second.
+//!   rate falls by one of four steps, down to the average rate and 2 MB/s. Each 30 s without that
+//!   undo one step. The 350 kB shrink by the lost bytes, and grow by 10 kB a second. Such losses cause
+//!   a slowdown only if they persist at the lowest rate.
 //! - Slowdown (the congested peers of a region): A run of lost packets or an ECN mark makes a peer
 //!   congested for 60 s. A further one lowers the rate that those peers share by 30%, which takes 5
 //!   s to recover. A host counts again only after a third of the region's stake has.

@@ -26,13 +26,17 @@ use crate::config::Priority;
 /// Time constant of the node's average rate.
 const AVERAGING_SECONDS: f64 = 2.0;
 /// A node starts with the first. Each overflow of the host's transmit queue selects the next one.
-const NODE_LIMITS: [NodeLimits; 3] = [
+const NODE_LIMITS: [NodeLimits; 5] = [
     NodeLimits { gain: 12.0, min_bytes_per_second: 20e6, max_burst_bytes: 240e3 },
     NodeLimits { gain: 6.0, min_bytes_per_second: 12e6, max_burst_bytes: 60e3 },
     NodeLimits { gain: 4.0, min_bytes_per_second: 8e6, max_burst_bytes: 60e3 },
+    NodeLimits { gain: 2.0, min_bytes_per_second: 4e6, max_burst_bytes: 60e3 },
+    NodeLimits { gain: 1.0, min_bytes_per_second: 2e6, max_burst_bytes: 60e3 },
 ];
 /// Six witness parts. The windows of eight nodes fit into a transmit queue of 2,000 packets.
 const MAX_WINDOW_BYTES: f64 = 350e3;
+/// Admits one record. With the lowest limits, only the window lets a node exceed its average rate.
+const MIN_WINDOW_BYTES: f64 = 20e3;
 /// The window shrinks by the bytes that it admits and the host drops, and then grows at this rate.
 const WINDOW_GROWTH_BYTES_PER_SECOND: f64 = 10e3;
 /// The longest backlog of a connection that may overtake witnesses despite its lower priority.
@@ -43,7 +47,9 @@ const MAX_OVERTAKING_CREDIT: usize = 128 << 10;
 /// The unacknowledged records of one connection whose positions are kept.
 const MAX_TRACKED_RECORDS: usize = 8;
 /// Each period of this length without such an overflow restores the previous limits.
-const HOST_OVERFLOW_MEMORY: Duration = Duration::from_secs(60);
+const HOST_OVERFLOW_MEMORY: Duration = Duration::from_secs(30);
+/// Overflows less than this apart at the lowest limits show a slow link, and not a stalled host.
+const MAX_SATURATION_INTERVAL: Duration = Duration::from_secs(2);
 /// The minimum time between two reads of the host's drop counters.
 const HOST_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// 400 nodes at this rate fill a link of 500 Mbit/s.
@@ -121,6 +127,8 @@ pub(super) struct NodePacer {
     host_drops: Option<(Instant, u64)>,
     /// When the host's latest overflow was found, and the index in `NODE_LIMITS` after it.
     host_overflow: (Instant, usize),
+    /// Whether that overflow has closely followed another one despite the lowest limits.
+    is_host_saturated: bool,
     /// When the limit of unconfirmed bytes was last reduced, and its value after that.
     window_reduction: (Instant, f64),
 }
@@ -136,6 +144,7 @@ impl NodePacer {
             average_bytes_per_second: 0.0,
             host_drops: None,
             host_overflow: (now, 0),
+            is_host_saturated: false,
             window_reduction: (now, MAX_WINDOW_BYTES),
         }
     }
@@ -209,17 +218,29 @@ impl NodePacer {
         let has_overflowed = drop_count > previous.map_or(0, |(_, count)| count);
         if has_overflowed {
             let index = self.compute_limits_index(now) + 1;
+            self.is_host_saturated =
+                index == NODE_LIMITS.len() && now < self.host_overflow.0 + MAX_SATURATION_INTERVAL;
             self.host_overflow = (now, index.min(NODE_LIMITS.len() - 1));
         }
         has_overflowed
     }
 
+    fn is_host_overflowing(&self, now: Instant) -> bool {
+        let (found_at, limits_index) = self.host_overflow;
+        limits_index > 0 && now < found_at + HOST_CHECK_INTERVAL
+    }
+
+    /// Returns whether the node's own limits deal with the current losses. A host that stalls drops
+    /// packets at any rate, so slowdowns for them would continue down to the minimum.
+    pub fn accounts_for_losses(&self, now: Instant) -> bool {
+        self.is_host_overflowing(now) && !self.is_host_saturated
+    }
+
     /// Handles the loss of bytes that the window has admitted, after [`Self::check_host_drops`].
     pub fn reduce_window(&mut self, lost_bytes: u64, now: Instant) {
-        let (found_at, limits_index) = self.host_overflow;
-        if limits_index > 0 && now < found_at + HOST_CHECK_INTERVAL {
+        if self.is_host_overflowing(now) {
             self.window_reduction =
-                (now, (self.compute_window_bytes(now) - lost_bytes as f64).max(0.0));
+                (now, (self.compute_window_bytes(now) - lost_bytes as f64).max(MIN_WINDOW_BYTES));
         }
     }
 
@@ -234,8 +255,9 @@ impl NodePacer {
         let (limits, rate) = (&NODE_LIMITS[self.compute_limits_index(now)], self.compute_rate(now));
         region.max_rate = rate;
         self.bucket.charge_bytes(byte_count, rate, limits, now);
-        if region.slowdown.is_some() {
-            region.bucket.charge_bytes(byte_count, region.compute_rate(now), limits, now);
+        let region_rate = region.compute_rate(now);
+        if region_rate < rate {
+            region.bucket.charge_bytes(byte_count, region_rate, limits, now);
         }
     }
 }

@@ -150,6 +150,28 @@ fn fills_shared_interface_during_uneven_bursts(#[values(2, 8)] round_trip_ms: u6
     assert!(*max_ms <= 240 + 12 * round_trip_ms, "max_ms {max_ms}");
 }
 
+/// Eight nodes send 40 MB/s through an interface of 100 MB/s, which stalls for 100 ms in every 700 ms.
+#[test]
+fn keeps_its_rate_on_a_host_whose_interface_stalls() {
+    let mut simulation = Simulation::new(8, 15, 4).connect_nodes();
+    let queue_time = Duration::from_millis(30);
+    simulation.bottleneck =
+        Some(Bottleneck { bytes_per_second: 100e6, queue_time, is_on_host: true });
+    for step in 0..1000 {
+        if step % 35 == 0 {
+            simulation.stall_bottleneck(Duration::from_millis(100));
+        }
+        let sender = [0, 1, 2, 3, 0, 4, 5, 1, 0, 6, 7][step % 11];
+        (8..22).for_each(|to| simulation.send_message(sender, to, Priority::Witness, PART_BYTES));
+        simulation.advance_time(20);
+    }
+    simulation.advance_time(500);
+    let latencies_ms = Vec::from_iter(simulation.nodes.iter().flat_map(|node| &node.latencies_ms));
+    let late_count = 14_000 - latencies_ms.iter().filter(|&&&latency_ms| latency_ms <= 300).count();
+    println!("late_count {late_count}, drops {}", simulation.overflow_count);
+    assert!(late_count < 140, "late_count {late_count}");
+}
+
 /// Node 0 relays 5.8 MB at 20 MB/s. Each millisecond, it also sends `byte_count` at `priority` to the
 /// next of 20 other peers. Returns the longest latencies of those messages and of the parts.
 fn send_beside_witnesses(priority: Priority, byte_count: usize) -> [u64; 2] {

@@ -109,6 +109,7 @@ pub struct Simulation {
     started_at: Instant,
     delay: Duration,
     bottleneck_idle_at: Instant,
+    bottleneck_stalled_until: Instant,
     /// The sender, recipient and content of the packets in transit, by arrival time.
     packets: BTreeMap<Instant, Vec<(usize, usize, BytesMut)>>,
     random: StdRng,
@@ -155,6 +156,7 @@ impl Simulation {
             started_at: now,
             delay: Duration::from_millis(round_trip_ms) / 2,
             bottleneck_idle_at: now,
+            bottleneck_stalled_until: now,
             packets: BTreeMap::new(),
             random: StdRng::seed_from_u64(1),
         }
@@ -176,6 +178,12 @@ impl Simulation {
         }
         self.advance_time(2000);
         self
+    }
+
+    /// Makes the bottleneck forward nothing for `duration`, like a tunnel that waits for a core.
+    pub fn stall_bottleneck(&mut self, duration: Duration) {
+        self.bottleneck_idle_at = self.bottleneck_idle_at.max(self.now) + duration;
+        self.bottleneck_stalled_until = self.now + duration;
     }
 
     /// Tells the node that its peers answer probes.
@@ -275,7 +283,9 @@ impl Simulation {
         self.nodes[from].packet_sizes.push(packet_bytes);
         let mut departs_at = self.now;
         if let Some(link) = self.bottleneck.as_ref().filter(|_| from < self.sender_count) {
-            if self.bottleneck_idle_at > self.now + link.queue_time {
+            if self.bottleneck_idle_at
+                > self.now.max(self.bottleneck_stalled_until) + link.queue_time
+            {
                 self.overflow_count += 1;
                 self.host_drop_count += u64::from(link.is_on_host);
                 return;
