@@ -152,6 +152,10 @@ impl Scenario {
         if matches!(seed % 5, 1 | 3) {
             scenario.draw_controllers(rng);
         }
+        if seed % 7 == 6 {
+            // A few transactions then fill a prefetch segment.
+            scenario.config.part_bytes = 128;
+        }
         scenario
     }
 

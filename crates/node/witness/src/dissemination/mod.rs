@@ -19,7 +19,7 @@ mod routes;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::sync::Arc;
 
-use basalt_types::{Bitmap, Block, Hash, ValidatorId};
+use basalt_types::{Bitmap, Block, Feature, Hash, ValidatorId};
 use bytes::Bytes;
 
 pub use self::allowance::RelayAllowance;
@@ -53,8 +53,12 @@ impl Slot {
         let manifest = part.manifest.clone();
         let recipients = manifest.find_recipients(height.duties())?;
         let producer = manifest.get_producer(height.duties());
+        // Peers of the previous release do not decode the other formats.
+        let is_format_active = manifest.format == PayloadFormat::Witness
+            || height.duties().rules().has(Feature::Prefetch);
         // The nodes that handle one segment have different heads.
         let is_valid = manifest.height == height.height()
+            && is_format_active
             && (manifest.get_payload_id().is_segment()
                 || height
                     .parent
