@@ -251,10 +251,10 @@ fn transfers_without_a_grant_do_not_use_the_byte_budget() {
 
 #[test]
 fn reserves_the_grants_of_the_oldest_payment_that_needs_them_whole() {
-    let mut producer = Producer::new(512, 4, usize::MAX);
+    let mut producer = Producer::new(512, 4, 6000);
     let from = get_account(0, 500);
     // The recipients on its own shard put the payment in a later cost class than the transfers.
-    let legs = [0, 1, 2]
+    let legs = [0, 0, 1, 2]
         .map(|shard| (0..4).map(move |index| (from.0, get_account(shard, 500 + index).0, 0, 1)));
     let operation =
         basalt_runtime::testing::build_payment(&Vec::from_iter(legs.into_iter().flatten()), None);
