@@ -5,14 +5,16 @@ use std::sync::{Arc, LazyLock};
 use basalt_ledger::{
     ChunkRecords, LOCK_LEAF_INDEX, RecordProof, compute_records_root, derive_records,
 };
-use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
+use basalt_runtime::testing::{
+    TestConfig, TestLedger, build_payment, build_transfer, derive_account_key,
+};
 use basalt_runtime::{
     BatchProof, BuiltChunk, ExecutionError, InboxProof, ShardState, VerifiedBatch,
     VerifiedTransaction, WitnessError, build_chunk, validate_witness, verify_snapshot_part,
 };
 use basalt_types::encoding::encode;
 use basalt_types::{
-    AccountId, Amount, Chunk, CurrencyId, GENESIS_VERSION, Hash, Operation, PaymentId,
+    AccountId, Amount, Chunk, CurrencyId, Feature, GENESIS_VERSION, Hash, Operation, PaymentId,
     ProtocolVersion, ReceiptDelivery, ShardId,
 };
 
@@ -52,7 +54,7 @@ pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
     let sign_payment = |index| {
         ledger.sign_payment(PAYER, build_payment_id(nonce + index), build_transfer(AccountId(8), 1))
     };
-    vec![
+    let mut transactions = vec![
         sign_payment(0),
         sign_payment(1),
         sign_payment(2),
@@ -69,7 +71,22 @@ pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
             1,
             nonce,
         ),
-    ]
+    ];
+    if ledger.ledger().rules().has(Feature::MultiLegPayments) {
+        let payments = [
+            [(13, 17, 0, 100), (17, 2, 1, 90), (13, 3, 0, 1)],
+            [(13, 2, 0, 1); 3],
+            [(13, 1 << 20, 0, 1); 3],
+        ];
+        transactions.extend((3..).zip(payments).map(|(index, legs)| {
+            ledger.sign_payment(
+                AccountId(13),
+                build_payment_id(nonce + index),
+                build_payment(&legs, Some(1 << 40)),
+            )
+        }));
+    }
+    transactions
 }
 
 /// Returns two alternatives for the next chunk of each shard: with and without transactions.

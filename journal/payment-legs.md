@@ -1,0 +1,31 @@
+# Payments with several legs
+
+**Problem.** A remittance from three transfers took 3 s, and one crash of a trial back end left 40 of 130 orders half-applied.
+[operations-review.md](operations-review.md) has the design and the numbered findings. This file has the decisions that differ from it or that it left open.
+
+| Decision | Alternative, and why not |
+|---|---|
+| `valid_until_ms` is a field of the operation | In an extended transaction form, a repeat would compare terms without it, and every signing path would need a new argument. The cost: a repeat needs the same deadline, so the wallet's default is a constant |
+| `Operation::Payment` is boxed | Inline, its fields would enlarge every transfer in pools and chunks |
+| A flag in `delay_blocks` announces the header's `min_deadline_ms` | A plain field costs a byte in each header and changes every parser |
+| The index stores one destination, or "several" | A list breaks the 23-byte record. An exchange has at most one other shard, unless its fee account is on a third. Only a status by transaction id for several shards loads the chunk |
+| One event for each posting; a sender without a debit gets one more | Requiring the sender to be debited would exclude a service that names the order but moves only others' money |
+| An amount of 0 is invalid | The SDK omits a fee of 0. Credits must be positive for `details_hash` to prove completeness |
+
+## Grants (finding 6)
+
+| Option | Assessment |
+|---|---|
+| Divide a congested window wholly in units of 16 | With a window of 64 and 63 sources, a plain transfer would wait up to 59 blocks instead of one. Not built |
+| One preferred source for each height | A source's position differs by one between the destinations below and above it, so a payment to both would never fit. Not built |
+| **Two consecutive sources get a unit first** | Chosen. It acts only when some share is below 16, and takes at most 32 credits from the others |
+
+That alone was not enough. The mempool gives half of a congested grant to its age order, and a payment with many legs is in a later cost class. In a test with
+grants of 4, a payment that needs both whole did not execute in the 7 blocks after its arrival. With the oldest such payment placed first, it executes in the third,
+as in a FIFO queue. The first two versions of that test passed without the fix, because an unlimited byte budget made paths free and left the payment in class 0.
+
+## Faults found while building
+
+- The simulator's Byzantine proposer combined a future timestamp with chunks that had deadlines, and its own block was invalid (seed 47).
+- The check of a saved receipt for added fields did not descend into lists, so a leg could have had an unproved note.
+- Python refused to parse a declined amount of 2^63 or more. A customer could have used an order's id that way, and kept the provider from reading the order's status.
