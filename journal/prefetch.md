@@ -15,11 +15,34 @@ No validity rule changes: a member rebuilds the canonical witness and runs the s
 - **The delta** is a byte-level list of copies and literals. It knows no witness part, so a wrong guess costs bytes and never a result.
   A copy that continues in its segment takes one byte. The offset and length of a general compressor would take about three (not measured).
 - **Signatures** are cached as whole claims of key, digest and signature. A segment's key is unproved, and helps only if execution derives the same claim.
-- **Each payload** uses the existing parts, relays, repairs and allowance. Segments take at most half of the relays, and 8 MiB of a member's memory.
+- **Each payload** uses the existing parts, relays, repairs and allowance. Segments take at most half of the relays, and together have the size limit of one witness.
 - **Members without segments** pull them from the producer. Added members and those of a backup get the whole witness.
 
 Payment proofs are not prefetched. New ids share one path, and old ones would need page reads for a guess.
 A faulty producer can fill its share of the allowance with useless but well-formed segments, as it could with its own free transactions.
+
+## Gain and cost by itself
+
+A quarter of the reference network (25 machines of 4 cores, rates times 4), one run of 20 s each, with `protocol.prefetch` off and on:
+
+| Rate | Credit p50, p99 without | With | CPU ms per machine and second |
+|---|---|---|---|
+| 50,000/s | 1.21, 1.77 s | 1.09, 1.63 s | |
+| 100,000/s | 1.49, 2.62 s | 1.32, 2.06 s, falling to 1.8 s after the step from idle | 2,350 and 2,630 |
+
+`cargo bench -p basalt-witness --bench prefetch`, on a shared machine whose runs differ by a quarter. The last sixth of the transactions is not prefetched.
+
+| Transfers, segments | Witness | Segments + delta | Validation | Segments + closing validation | Delta encoding |
+|---|---|---|---|---|---|
+| 400, 1 | 270 kB | 247 + 27 kB | 2.9 ms | 2.0 + 1.5 ms | 0.4 ms |
+| 1,560, 3 | 801 kB | 768 + 98 kB | 9.5 ms | 7.7 + 4.7 ms | 2.2 ms, then 1.1 ms with fingerprints in the index |
+
+So the critical path has an eighth of the bytes and half of the validation. The price is 2 to 8% more bytes, because each later leaf
+makes one earlier hash unnecessary, and 20 to 30% more validation, because every signature batch costs a fixed 0.4 ms.
+One batch for the segments of all of a member's committees would save about 2% of a machine's time (calculated), and is not built.
+
+The simulator charges a third of a validation to execution and the rest to signatures, where they are verified. It shows a loss only where its
+slowest hosts are saturated: at 45,000/s on 1.6 cores, a p99 of 2.2 to 2.6 s instead of 2.0 s.
 
 ## When segments start
 
@@ -41,3 +64,9 @@ critical path. The proposal also names the exact previous chunk and credits, so 
 - Segment jobs on the background lane queued ahead of admission, and transactions missed their chunks: p99 2.9 s instead of 2.0 s. They have a lane of their own.
 - With the usual repair delay, members pulled nine times as many parts. A segment's delay is 100 ms longer.
 - Urgent block verification gained nothing.
+- Segments during a backlog cost a third of the rate (56,000 to 80,000/s against 105,000/s, simulated). The budget and the selection changed before the chunk closed.
+  The two-block cycle already leaves 1.75 of 2 s to the witness, so segments could add about as much time as they cost. There are now none.
+- A segment that got one relay from a nearly used allowance was copied three times, which added 45% to all bytes. Each now has four parts or is not sent.
+- Choosing the committee again at the close added up to six members, each with a whole witness. The first choice now stays unless a member has failed.
+- A first segment with everything available, instead of an equal share, gained nothing in four simulated pairs, and was far worse in one.
+- A spare part for each delta: p99 1.56 s instead of 1.53 s while healthy, and 1.51 s instead of 1.57 s with 0.5% loss (simulated). Not kept.

@@ -34,31 +34,39 @@ fn read_word(bytes: &[u8], offset: usize) -> Option<u64> {
 
 /// Maps words to positions in the segments. A collision loses a position, so no input slows it.
 struct WordIndex {
-    /// `offset / INDEX_STRIDE * MAX_SEGMENT_COUNT + segment index + 1`, or 0.
+    /// `offset / INDEX_STRIDE * MAX_SEGMENT_COUNT + segment index`.
     slots: Vec<u32>,
+    /// Further bits of each slot's hash. They fit the CPU cache, and refuse most words of a literal.
+    fingerprints: Vec<u8>,
 }
 
 impl WordIndex {
     fn new(segments: &[&[u8]]) -> Self {
         let word_count: usize = segments.iter().map(|bytes| bytes.len() / INDEX_STRIDE).sum();
-        let mut index = Self { slots: vec![0; (4 * word_count).next_power_of_two()] };
+        let slot_count = (4 * word_count).next_power_of_two();
+        let mut index = Self { slots: vec![0; slot_count], fingerprints: vec![0; slot_count] };
         for (segment_index, bytes) in segments.iter().enumerate() {
             let words = (0..).map_while(|position| read_word(bytes, position * INDEX_STRIDE));
             for (position, word) in words.enumerate() {
-                let slot_index = index.get_slot_index(word);
-                index.slots[slot_index] = (position * MAX_SEGMENT_COUNT + segment_index + 1) as u32;
+                let (slot_index, fingerprint) = index.hash_word(word);
+                index.slots[slot_index] = (position * MAX_SEGMENT_COUNT + segment_index) as u32;
+                index.fingerprints[slot_index] = fingerprint;
             }
         }
         index
     }
 
-    fn get_slot_index(&self, word: u64) -> usize {
-        (word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize & (self.slots.len() - 1)
+    /// Returns the slot index and the fingerprint of `word`.
+    fn hash_word(&self, word: u64) -> (usize, u8) {
+        let hash = word.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((hash >> 36) as usize & (self.slots.len() - 1), (hash >> 56) as u8)
     }
 
     /// Returns a segment index and an offset at which `word` may be.
     fn find_position(&self, word: u64) -> Option<(usize, usize)> {
-        let slot = self.slots[self.get_slot_index(word)].checked_sub(1)? as usize;
+        let (slot_index, fingerprint) = self.hash_word(word);
+        let slot = (self.fingerprints[slot_index] == fingerprint).then(|| self.slots[slot_index])?
+            as usize;
         Some((slot % MAX_SEGMENT_COUNT, slot / MAX_SEGMENT_COUNT * INDEX_STRIDE))
     }
 }
