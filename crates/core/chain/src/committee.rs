@@ -38,6 +38,10 @@ pub struct Prefix {
     pub size: CommitteeSize,
     /// Number of seats of the selected validators.
     pub selected_seats: u16,
+    /// Number of those validators.
+    pub selected_members: u16,
+    /// The most seats that one of them holds.
+    pub max_member_seats: u16,
     /// Sum of the squares of those validators' seat counts.
     pub squared_seats: u32,
 }
@@ -140,18 +144,21 @@ impl Committee {
         let mut held_seats =
             Vec::from_iter(self.iter_validators().map(|id| is_selected(id).then_some(0_u32)));
         let (mut seat_count, mut selected_seats, mut squared_seats) = (0, 0, 0);
+        let (mut selected_members, mut max_member_seats) = (0, 0);
         self.assignments.iter().filter_map(move |&(member_index, added_seats)| {
             seat_count += added_seats;
             if let Some(held) = &mut held_seats[usize::from(member_index)] {
                 selected_seats += added_seats;
+                selected_members += u16::from(*held == 0);
                 squared_seats -= held.pow(2);
                 *held += u32::from(added_seats);
                 squared_seats += held.pow(2);
+                max_member_seats = max_member_seats.max(*held as u16);
             }
             let size = table
                 .find_size(seat_count)
                 .filter(|size| size.get_draw() == self.size.get_draw())?;
-            Some(Prefix { size, selected_seats, squared_seats })
+            Some(Prefix { size, selected_seats, selected_members, max_member_seats, squared_seats })
         })
     }
 

@@ -38,6 +38,8 @@ pub enum LoadCase {
     SlowRegionLinks,
     /// Each host sends and receives 200 Mbit/s.
     SlowHostLinks,
+    /// One host in 25 has a third of its CPU time, as in a healthy cloud.
+    StolenCores,
     /// One shard sends 30% of the transfers.
     HotShard,
     /// That shard together with the stragglers.
@@ -146,6 +148,10 @@ impl LoadCase {
                     scenario.iter_nodes().step_by(if self == Self::Halt { 2 } else { 4 }),
                     duration,
                 );
+            }
+            Self::StolenCores => {
+                let nodes = list_host_nodes(&scenario, 7, 25);
+                simulation.inject_fault(FaultKind::SlowCpu { factor: 3 }, nodes, duration);
             }
             Self::DelayedHosts => {
                 simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _| {

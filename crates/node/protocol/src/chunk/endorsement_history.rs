@@ -34,6 +34,8 @@ const MAX_SPARE_FACTOR: f64 = 3.0;
 
 #[derive(Default)]
 pub(crate) struct EndorsementHistory {
+    /// The spare factor of a healthy network.
+    min_spare_factor: f64,
     /// Exponential averages, indexed by validator id.
     miss_rates: Vec<f32>,
     /// The [`compute_spare_factor`] of the latest certificates, newest first.
@@ -43,6 +45,10 @@ pub(crate) struct EndorsementHistory {
 }
 
 impl EndorsementHistory {
+    pub fn new(spare_seat_percent: u8) -> Self {
+        Self { min_spare_factor: f64::from(spare_seat_percent.max(1)) / 100.0, ..Self::default() }
+    }
+
     /// Records the certificates of `block`, whose parent is `parent`. A member for which
     /// `is_reachable` is false was probably sent no witness.
     pub fn record_block(
@@ -111,7 +117,7 @@ impl EndorsementHistory {
         factors.resize(SPARE_SAMPLE_COUNT, 0.0);
         factors.sort_unstable_by(f64::total_cmp);
         let factor = factors[SPARE_SAMPLE_COUNT * SPARE_PERCENTILE / 100];
-        (SPARE_DISCOUNT * factor).clamp(1.0, MAX_SPARE_FACTOR)
+        (SPARE_DISCOUNT * factor).clamp(self.min_spare_factor, MAX_SPARE_FACTOR)
     }
 
     pub fn list_silent(&self) -> BTreeSet<ValidatorId> {
@@ -127,7 +133,7 @@ mod tests {
     #[test]
     fn spare_factor_follows_the_highest_15_percent_of_certificates() {
         for (high_count, high_factor, expected) in [(9, 2.5, 1.0), (10, 2.5, 2.0), (10, 9.0, 3.0)] {
-            let mut history = EndorsementHistory::default();
+            let mut history = EndorsementHistory::new(100);
             (0..100).for_each(|_| history.record_spare_factor(1.2));
             (0..high_count).for_each(|_| history.record_spare_factor(high_factor));
             assert_eq!(history.estimate_spare_factor(), expected, "high_count {high_count}");

@@ -3,7 +3,7 @@
 //! Load delays all members, so they endorse in close succession. Those that are still missing well
 //! after half of the seats have endorsed count as failed, whatever else they have sent.
 //!
-//! - Probes show that too few recipients are reachable: The recipients are chosen again at once.
+//! - A region falls silent, and the other recipients have no quorum: The recipients are chosen again at once.
 //! - No quorum after 1.5 times the time in which half of the seats endorsed, or 2.5 times while
 //!   endorsements keep arriving: The committee grows by as many seats as probably make up the quorum
 //!   if up to a fifth of them fail, or the second time a third.
@@ -27,6 +27,8 @@ const MIN_EXTRA_TIME_MS: u32 = 120;
 /// They get up to this multiple while endorsements follow each other within `MAX_GAP_MS`.
 const MAX_TIMEOUT_FACTOR: f64 = 2.5;
 const MAX_GAP_MS: u32 = 100;
+/// Under load the gap is the time of that half divided by this.
+const MAX_GAP_DIVISOR: u32 = 3;
 /// The margin above the quorum, in standard deviations of the added seats that endorse.
 const MARGIN_DEVIATIONS: f64 = 1.5;
 /// The last growth adds the equivalent of this many equal members. The margin alone allows a single
@@ -54,8 +56,8 @@ pub(super) struct Growth {
     majority_latency: Option<Duration>,
     /// The number of endorsed seats, and when it last changed.
     endorsed: (u16, Duration),
-    /// [`basalt_kernel::Reachability::count_changes`] at the latest check.
-    change_count: Option<u64>,
+    /// At the latest check.
+    silent_region_count: usize,
     pub step_count: u8,
 }
 
@@ -73,7 +75,7 @@ impl Growth {
             sent_at,
             majority_latency: None,
             endorsed: (0, sent_at),
-            change_count: None,
+            silent_region_count: 0,
             step_count: 0,
         }
     }
@@ -95,7 +97,7 @@ impl Growth {
         let compute_deadline = |factor| {
             self.sent_at + latency.mul_f64(factor).max(latency + timers.scale_ms(MIN_EXTRA_TIME_MS))
         };
-        let gap_end = self.endorsed.1 + timers.scale_ms(MAX_GAP_MS);
+        let gap_end = self.endorsed.1 + timers.scale_ms(MAX_GAP_MS).max(latency / MAX_GAP_DIVISOR);
         Some(
             gap_end.min(compute_deadline(MAX_TIMEOUT_FACTOR)).max(compute_deadline(TIMEOUT_FACTOR)),
         )
@@ -112,8 +114,10 @@ impl Growth {
         if self.step_count == MAX_GROWTH_COUNT || aggregator.is_aggregating() {
             return false;
         }
-        let (duties, change_count) = (height.duties(), context.peers.reachability.count_changes());
-        if self.change_count.replace(change_count) != Some(change_count) {
+        let (duties, reachability) = (height.duties(), &context.peers.reachability);
+        let regions = 0..duties.topology().region_count();
+        let silent_count = regions.filter(|&index| reachability.is_region_silent(index)).count();
+        if std::mem::replace(&mut self.silent_region_count, silent_count) < silent_count {
             recipients.unreachable = list_unreachable(context, duties, shard);
             recipients.uncounted.extend(&recipients.unreachable);
             let may_endorse = |id| {

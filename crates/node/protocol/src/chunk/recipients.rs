@@ -7,8 +7,8 @@
 //! - Spare seats: The square root of the sum of the members' squared seat counts: about 9 on a
 //!   healthy reference network, and never less than one member holds. It is multiplied by up to 3 if
 //!   recent certificates have needed more.
-//! - The last spare seats would cost many copies, as without a quarter of stake: A shorter prefix,
-//!   whose spare seats still cover any one member.
+//! - The last spare seats would cost many copies, as without a quarter of stake: A prefix of either
+//!   draw with fewer, which still cover any one member.
 //! - No prefix has enough spare seats: The longest prefix of independent seats.
 //! - No prefix of that has a quorum of counted members, but all validators have: The full committee.
 //! - A validator is missing from nearly all recent certificates of its committees: Its seats are not
@@ -20,9 +20,7 @@
 use std::collections::BTreeSet;
 
 use basalt_chain::{Committee, Duties, Prefix};
-use basalt_types::{
-    Acknowledgements, Block, CommitteeSize, SeatDraw, ShardId, ValidatorId, ValidatorSet,
-};
+use basalt_types::{Acknowledgements, Block, CommitteeSize, ShardId, ValidatorId, ValidatorSet};
 use basalt_witness::Recipients;
 
 use crate::context::{Context, height_context::HeightContext};
@@ -126,26 +124,22 @@ pub(super) fn compute_spare_factor(prefix: &Prefix) -> f64 {
     count_spare_seats(prefix) / f64::from(prefix.squared_seats).sqrt()
 }
 
-/// Returns the prefix of independent seats whose spares, at least `min_spare_seats`, best justify
-/// its copies.
+/// Returns the prefix whose spare seats, up to `spare_factor`, best justify its copies. They must cover
+/// any one member.
 ///
 /// Without a quarter of stake, the last spare seats cost about ten copies each, and every copy
 /// delays the endorsements of all shards. See `journal/outages.md`.
 fn find_economical_size(
     prefixes: impl Iterator<Item = Prefix>,
-    min_spare_seats: u16,
     spare_factor: f64,
 ) -> Option<CommitteeSize> {
-    let compute_score = |prefix: &Prefix| {
-        // The number of equal members that would be as reliable.
-        let member_count =
-            f64::from(prefix.selected_seats).powi(2) / f64::from(prefix.squared_seats);
-        compute_spare_factor(prefix).min(spare_factor) / member_count.powf(COPY_COST_EXPONENT)
+    let compute_cost = |prefix: &Prefix| {
+        f64::from(prefix.selected_members).powf(COPY_COST_EXPONENT)
+            / compute_spare_factor(prefix).min(spare_factor)
     };
     prefixes
-        .filter(|prefix| prefix.size.get_draw() == SeatDraw::WithReplacement)
-        .filter(|prefix| count_spare_seats(prefix) >= min_spare_seats.into())
-        .max_by(|left, right| compute_score(left).total_cmp(&compute_score(right)))
+        .filter(|prefix| count_spare_seats(prefix) >= prefix.max_member_seats.max(1).into())
+        .min_by(|left, right| compute_cost(left).total_cmp(&compute_cost(right)))
         .map(|prefix| prefix.size)
 }
 
@@ -155,25 +149,14 @@ fn choose_cheapest_committee(
     is_counted: impl Fn(ValidatorId) -> bool + Copy,
     spare_factor: f64,
 ) -> Committee {
-    let shorten_committee = |longest: Committee| {
-        let mut prefixes = longest.iter_prefixes(duties.get_quorum_table(), is_counted);
-        let prefix = prefixes.find(|prefix| compute_spare_factor(prefix) >= spare_factor)?;
-        Some(duties.draw_committee(shard, prefix.size.seat_count))
-    };
-    let count_copies =
-        |committee: &Committee| committee.iter_validators().filter(|&id| is_counted(id)).count();
-    let candidates = duties.iter_longest_committees(shard).filter_map(shorten_committee);
-    let committee = candidates
-        .min_by_key(count_copies)
+    let (table, longest) =
+        (duties.get_quorum_table(), Vec::from_iter(duties.iter_longest_committees(shard)));
+    let prefixes = longest.iter().flat_map(|committee| committee.iter_prefixes(table, is_counted));
+    match find_economical_size(prefixes, spare_factor) {
+        Some(size) => duties.draw_committee(shard, size.seat_count),
         // Independent seats give every height a chance of a quorum, however much is missing.
-        .unwrap_or_else(|| draw_longest_committee(duties, shard));
-    let counted = committee.members.iter().filter(|member| is_counted(member.validator));
-    let max_member_seats = counted.map(|member| member.seat_count).max().unwrap_or(0);
-    let prefixes = committee.iter_prefixes(duties.get_quorum_table(), is_counted);
-    find_economical_size(prefixes, max_member_seats, spare_factor)
-        .map(|size| duties.draw_committee(shard, size.seat_count))
-        .filter(|shorter| count_copies(shorter) < count_copies(&committee))
-        .unwrap_or(committee)
+        None => draw_longest_committee(duties, shard),
+    }
 }
 
 #[cfg(test)]
@@ -185,18 +168,21 @@ mod tests {
         // Each prefix has its length, quorum and selected seats, which are all of different members.
         let healthy = [(55, 51, 55), (61, 55, 61), (69, 60, 69)];
         let without_quarter = [(120, 89, 90), (150, 104, 112), (210, 144, 157)];
-        for (prefixes, min_spare_seats, expected) in [
-            (healthy, 1, Some(69)),
-            (without_quarter, 1, Some(150)),
-            (without_quarter, 9, Some(210)),
-            (without_quarter, 14, None),
+        for (prefixes, max_member_seats, spare_factor, expected) in [
+            (healthy, 1, 1.0, Some(69)),
+            (healthy, 1, 0.5, Some(55)),
+            (without_quarter, 1, 1.0, Some(150)),
+            (without_quarter, 9, 1.0, Some(210)),
+            (without_quarter, 14, 1.0, None),
         ] {
             let prefixes = prefixes.map(|(seat_count, quorum, selected_seats)| Prefix {
                 size: CommitteeSize { seat_count, quorum },
                 selected_seats,
+                selected_members: selected_seats,
+                max_member_seats,
                 squared_seats: selected_seats.into(),
             });
-            let size = find_economical_size(prefixes.into_iter(), min_spare_seats, 1.0);
+            let size = find_economical_size(prefixes.into_iter(), spare_factor);
             assert_eq!(size.map(|size| size.seat_count), expected);
         }
     }

@@ -23,6 +23,8 @@ struct UpcomingHeight {
     duties: Arc<Duties>,
     probe_time: Duration,
     probed_shards: BTreeSet<ShardId>,
+    /// The shards whose producers this node has probed as their backup.
+    probed_producers: BTreeSet<ShardId>,
 }
 
 /// The current height and the following one.
@@ -37,6 +39,7 @@ impl TurnProbes {
             duties: context.chain.head.following_duties().clone(),
             probe_time: context.chain.height_start + context.timers.scale_ms(PROBE_DELAY_MS),
             probed_shards: BTreeSet::new(),
+            probed_producers: BTreeSet::new(),
         });
     }
 
@@ -47,7 +50,7 @@ impl TurnProbes {
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
     ) {
         let Some(own_id) = context.chain.validator_id() else { return };
-        for UpcomingHeight { duties, probe_time, probed_shards } in &mut self.0 {
+        for UpcomingHeight { duties, probe_time, probed_shards, probed_producers } in &mut self.0 {
             for (&shard, source) in sources.iter_mut() {
                 if !duties.may_produce(own_id, shard)
                     || probed_shards.contains(&shard)
@@ -64,9 +67,8 @@ impl TurnProbes {
                         shard,
                         source.planner().plan().expected_bytes,
                     );
-                } else if !context.timers.has_passed(context.chain.height_start)
-                    || duties.height() > context.chain.height()
-                {
+                } else if probed_producers.insert(shard) {
+                    // A later probe would queue behind this height's witnesses, and cause false takeovers.
                     context.probe_peer(producer);
                 }
             }

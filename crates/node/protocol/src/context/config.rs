@@ -70,6 +70,10 @@ pub struct ProtocolConfig {
     /// region labels of the genesis. Avoiding a slow relay makes members decode, so turn it off if
     /// the labels are correct and CPU is the limit. See `journal/round-trip-routing.md`.
     pub route_by_round_trip: bool,
+    /// The spare seats of a first committee, as a percentage of the square root of the sum of its
+    /// members' squared seat counts. Fewer save copies, but a certificate then waits for slower members.
+    /// See `journal/fault-onset.md`.
+    pub spare_seat_percent: u8,
     /// Always uses the smallest committee with at least this many seats, or the largest one.
     /// Off by default, because adapting to participation halves the work in a healthy network. A
     /// high value avoids the few omitted heights when much stake fails at once, for networks with
@@ -104,6 +108,7 @@ impl Default for ProtocolConfig {
             max_upload_bytes: 1 << 20,
             max_direct_bytes: 256 << 10,
             route_by_round_trip: true,
+            spare_seat_percent: 100,
             fixed_seat_count: None,
             signature_hints: !has_ifma(),
             confirmed_unix_seconds: None,

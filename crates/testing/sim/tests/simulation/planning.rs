@@ -19,7 +19,7 @@ fn check_draws_without_replacement(simulation: &mut Simulation) -> TestResult {
 }
 
 #[test]
-fn small_network_draws_without_replacement_only_while_participation_is_high() -> TestResult {
+fn small_network_draws_without_replacement_while_a_spare_member_is_running() -> TestResult {
     let mut simulation = start_simulation(Scenario::new(get_seed(), 48, 4))?;
     check_draws_without_replacement(&mut simulation)?;
 
@@ -27,13 +27,18 @@ fn small_network_draws_without_replacement_only_while_participation_is_high() ->
     finalize_blocks(&mut simulation, 6)?;
     let manifests = collect_manifests(&mut simulation, 10, |_| false)?;
     assert_eq!(count_chunks(get_latest_blocks(&simulation, 10)), 4 * 10);
-    // A draw without replacement has 24 full members, of which a quorum needs 17 and its spares 4 more.
-    for manifest in manifests {
+    // A draw without replacement has 24 full members, of which a quorum needs 17, and a spare one more.
+    let mut short_count = 0;
+    for manifest in manifests.iter().filter(|manifest| manifest.seat_count > MAX_INDEPENDENT_SEATS)
+    {
         let parent = &simulation.blocks()[manifest.height.0 as usize - 2].head;
         let longest = parent.duties().draw_committee(manifest.shard, u16::MAX);
         let running_count = longest.iter_validators().take(24).filter(|id| id.0 >= 9).count();
-        assert_eq!(manifest.seat_count > MAX_INDEPENDENT_SEATS, running_count >= 21);
+        assert!(running_count >= 18, "running_count {running_count}");
+        // The usual spares take 4 more.
+        short_count += usize::from(running_count < 21);
     }
+    assert!(short_count > 0);
 
     finalize_blocks(&mut simulation, 60)?;
     check_draws_without_replacement(&mut simulation)?;
@@ -178,12 +183,14 @@ fn proposers_that_omit_timely_chunks_do_not_lower_the_budget() -> TestResult {
         }
         _ => Some(Duration::ZERO),
     }));
-    simulation.run_until(60 * SECOND, |state| {
-        list_chunks(get_latest_blocks(state, 1), SHARD).is_empty()
-    })?;
-    let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
-    simulation.run_until(60 * SECOND, |state| state.head().ledger().is_stalled(SHARD))?;
-    assert!(wait_for_status(&mut simulation)?.byte_budget >= byte_budget);
+    // A proposer still includes the chunks that it aggregates itself.
+    let mut expected = wait_for_status(&mut simulation)?.byte_budget;
+    while !simulation.head().ledger().is_stalled(SHARD) {
+        let is_included = !list_chunks(finalize_blocks(&mut simulation, 1)?, SHARD).is_empty();
+        let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
+        assert!(simulation.head().height().0 < 60 && (is_included || byte_budget == expected));
+        expected = byte_budget;
+    }
     Ok(())
 }
 
