@@ -27,16 +27,17 @@ fn small_network_draws_without_replacement_while_a_spare_member_is_running() -> 
     finalize_blocks(&mut simulation, 6)?;
     let manifests = collect_manifests(&mut simulation, 10, |_| false)?;
     assert_eq!(count_chunks(get_latest_blocks(&simulation, 10)), 4 * 10);
-    // A draw without replacement has 24 full members, of which a quorum needs 17, and a spare one more.
+    // A member of a draw without replacement has 416 seats, and the usual spares are those of 4.
     let mut short_count = 0;
     for manifest in manifests.iter().filter(|manifest| manifest.seat_count > MAX_INDEPENDENT_SEATS)
     {
         let parent = &simulation.blocks()[manifest.height.0 as usize - 2].head;
-        let longest = parent.duties().draw_committee(manifest.shard, u16::MAX);
-        let running_count = longest.iter_validators().take(24).filter(|id| id.0 >= 9).count();
-        assert!(running_count >= 18, "running_count {running_count}");
-        // The usual spares take 4 more.
-        short_count += usize::from(running_count < 21);
+        let committee = parent.duties().draw_committee(manifest.shard, manifest.seat_count);
+        let running = committee.members.iter().filter(|member| member.validator.0 >= 9);
+        let spare_seats =
+            running.map(|member| member.seat_count).sum::<u16>() - committee.size.quorum;
+        assert!(spare_seats >= 416, "spare_seats {spare_seats}");
+        short_count += usize::from(spare_seats < 3 * 416);
     }
     assert!(short_count > 0);
 
