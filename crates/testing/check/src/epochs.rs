@@ -1,10 +1,10 @@
-//! The stakes and currencies of each epoch, derived from the edits that nodes list. Proofs are not verified.
+//! The stakes, currencies and controllers of each epoch, derived from the edits that nodes list. Proofs are not verified.
 
 use serde::Deserialize;
 
 use crate::CheckError;
 use crate::chain::Chain;
-use crate::network::{Genesis, GenesisCurrency, Network, Validator};
+use crate::network::{Controllers, Genesis, GenesisCurrency, Network, Validator};
 use crate::values::Height;
 
 #[derive(Deserialize)]
@@ -32,11 +32,11 @@ enum Edit {
     SetRegion,
     RotateKeys,
     ActivateVersion,
-    SetControllers,
+    SetControllers { controllers: Controllers },
     AddCurrency { currency: GenesisCurrency },
 }
 
-/// For each epoch, its first height and the genesis with that epoch's stakes and currencies.
+/// For each epoch, its first height and the genesis with that epoch's edits.
 pub struct Epochs(Vec<(Height, Genesis)>);
 
 impl Epochs {
@@ -83,7 +83,10 @@ fn apply_edit(genesis: &mut Genesis, first_height: Height, edit: Edit) -> Option
         Edit::AddValidator => validators.push(Validator { stake: 0, shards: Vec::new() }),
         Edit::RemoveValidator { validator } => validators.get_mut(validator)?.stake = 0,
         Edit::SetStake { validator, stake } => validators.get_mut(validator)?.stake = stake,
-        Edit::SetRegion | Edit::RotateKeys | Edit::ActivateVersion | Edit::SetControllers => {}
+        Edit::SetControllers { controllers } => {
+            genesis.controllers = Some(Controllers { first_height, ..controllers })
+        }
+        Edit::SetRegion | Edit::RotateKeys | Edit::ActivateVersion => {}
     }
     Some(())
 }

@@ -7,6 +7,7 @@ use serde::Deserialize;
 
 use crate::{
     CheckError, Report,
+    authority::AuthorityRead,
     listing::Listings,
     ordering::{Scope, TimedAnswer},
     payment_id::{PaymentAnswer, PaymentAnswers, PaymentKey},
@@ -22,6 +23,9 @@ pub struct AccountRead {
     pub account: Account,
     pub height: Height,
     pub balances: BTreeMap<Currency, Decimal>,
+    pub public_key: Option<Hash>,
+    #[serde(flatten)]
+    pub authority: Box<AuthorityRead>,
 }
 
 #[derive(Default)]
@@ -195,7 +199,20 @@ impl History {
             RequestKind::Account => {
                 let account = request.account.ok_or("the request has no account")?;
                 let shard = account.get_shard(self.shards.len());
-                let read = AccountRead { account, height: height?, balances: response.balances };
+                let Response {
+                    balances,
+                    public_key,
+                    keys,
+                    sequence,
+                    is_frozen,
+                    is_closed,
+                    recovery,
+                    ..
+                } = response;
+                let authority =
+                    AuthorityRead { keys, sequence, is_frozen, is_closed, recovery }.into();
+                let read =
+                    AccountRead { account, height: height?, balances, public_key, authority };
                 self.shards[shard].reads.push(read);
             }
             RequestKind::Head | RequestKind::Block => {

@@ -28,9 +28,13 @@
 //!   and a look-up have the outcome of the id's first transaction, and a conflict has other terms
 //!   than that one. An id that was `pending` is unused through that height, and an `expired` one
 //!   for ever.
+//! - Authorities, in a replay from height 1: Each signer has as many signatures as its threshold, and
+//!   no frozen account sends or is debited. A change has the sender's role and the model's outcome,
+//!   sequence numbers are consecutive, and reads show the model's keys and status.
 //! - Listings: The concatenated pages or connections equal the model's entries, in order and with
 //!   their balances.
 
+mod authority;
 mod certificates;
 mod chain;
 mod committee;

@@ -21,6 +21,8 @@ pub enum EntryKind {
     Credit,
     Declined,
     #[serde(alias = "account_opened", alias = "key_rotated", alias = "applied")]
+    #[serde(alias = "frozen", alias = "unfrozen", alias = "closed", alias = "reopened")]
+    #[serde(alias = "recovery_requested", alias = "recovered")]
     Administrative,
 }
 
@@ -42,6 +44,7 @@ pub struct Event {
     kind: EntryKind,
     id: TransactionId,
     from: Account,
+    account: Option<Account>,
     operation: Operation,
     leg: Option<u8>,
 }
@@ -55,6 +58,8 @@ pub struct Entry {
     /// The leg of a debit or a credit, or that of a declined transfer.
     pub leg: Option<Leg>,
     pub leg_index: Option<u8>,
+    /// The account that a controller has changed, if the entry is that account's.
+    pub changed_account: Option<Account>,
 }
 
 /// An entry with the resulting balance, if that is known.
@@ -119,13 +124,17 @@ impl Listings {
             };
             let leg = Some(Leg { from, to, currency, amount: row.amount.0 });
             listing.rows.push((
-                Entry { height, kind, id, leg, leg_index: row.leg },
+                Entry { height, kind, id, leg, leg_index: row.leg, changed_account: None },
                 Some(row.balance.0.into()),
             ));
         }
-        for Event { height, kind, id, from, operation, leg: leg_index } in response.events {
+        for Event { height, kind, id, from, account, operation, leg: leg_index } in response.events
+        {
             let leg = operation.to_terms(from).and_then(|terms| terms.find_leg(leg_index));
-            listing.rows.push((Entry { height, kind, id, leg, leg_index }, None));
+            let changed_account = account.filter(|&one| {
+                kind == EntryKind::Administrative && one != from && operation.change.is_some()
+            });
+            listing.rows.push((Entry { height, kind, id, leg, leg_index, changed_account }, None));
         }
         Ok(())
     }
@@ -174,7 +183,7 @@ fn build_expected_rows(
         let (account, amount) = match (entry.kind, entry.leg) {
             (EntryKind::Credit, Some(leg)) => (leg.to, i128::from(leg.amount)),
             (EntryKind::Debit, Some(leg)) => (leg.from, -i128::from(leg.amount)),
-            _ => (entry.id.from, 0),
+            _ => (entry.changed_account.unwrap_or(entry.id.from), 0),
         };
         let balance = entry.leg.filter(|_| *chain.heights.start() == 1).and_then(|leg| {
             let change = changes.entry((account, leg.currency)).or_default();

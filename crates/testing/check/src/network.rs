@@ -58,6 +58,27 @@ pub struct Genesis {
     pub currencies: Vec<GenesisCurrency>,
     pub shards: Vec<AccountCount>,
     pub validators: Vec<Validator>,
+    first_registrar_account: Option<Account>,
+    pub controllers: Option<Controllers>,
+}
+
+impl Genesis {
+    /// Returns whether `account` is a registrar, a treasury or a controller.
+    pub fn is_system_account(&self, account: Account) -> bool {
+        let index = self.first_registrar_account.and_then(|first| account.0.checked_sub(first.0));
+        index.is_some_and(|index| index < self.shards.len() as u64)
+            || self.currencies.iter().any(|currency| currency.treasury == account)
+            || self.controllers.as_ref().is_some_and(|one| one.accounts.contains(&account))
+    }
+}
+
+#[derive(Clone, Deserialize)]
+pub struct Controllers {
+    pub accounts: Vec<Account>,
+    pub recovery_delay_ms: u64,
+    /// Above 0 if a change has named them.
+    #[serde(default)]
+    pub first_height: Height,
 }
 
 #[derive(Clone, Deserialize)]

@@ -14,11 +14,12 @@ use serde::Deserialize;
 
 use crate::{
     CheckError,
+    authority::Recovery,
     listing::{Event, StatementEntry},
     payment_id::PaymentKey,
     values::{
-        Account, Currency, Decimal, DeclineReason, Hash, Height, Leg, Operation, PaymentId, Terms,
-        TransactionId,
+        Account, ChangeKind, Currency, Decimal, DeclineReason, Hash, Height, KeySet, Leg,
+        Operation, OperationType, PaymentId, Terms, TransactionId,
     },
 };
 
@@ -82,12 +83,16 @@ pub struct SubmittedTransfer {
     amount: Option<Decimal>,
     legs: Option<Vec<Leg>>,
     valid_until_ms: Option<u64>,
+    account: Option<Account>,
+    change: Option<ChangeKind>,
+    keys: Option<Box<KeySet>>,
 }
 
 impl SubmittedTransfer {
     pub fn to_terms(&self) -> Option<Terms> {
-        let Self { to, currency, amount, valid_until_ms, .. } = *self;
-        Operation { to, currency, amount, legs: self.legs.clone(), valid_until_ms }
+        let Self { to, currency, amount, valid_until_ms, account, change, .. } = *self;
+        let (r#type, legs, keys) = (OperationType::Other, self.legs.clone(), self.keys.clone());
+        Operation { r#type, account, change, keys, to, currency, amount, legs, valid_until_ms }
             .to_terms(self.id.from)
     }
 }
@@ -108,6 +113,13 @@ pub struct Response {
     pub statuses: Vec<Status>,
     pub payments: Vec<PaymentStatus>,
     pub balances: BTreeMap<Currency, Decimal>,
+    pub public_key: Option<Hash>,
+    // These are the fields of `AuthorityRead`. Flattening it would buffer every response.
+    pub keys: Option<KeySet>,
+    pub sequence: u64,
+    pub is_frozen: bool,
+    pub is_closed: bool,
+    pub recovery: Option<Recovery>,
     pub entries: Vec<StatementEntry>,
     pub next_cursor: Option<String>,
     pub events: Vec<Event>,

@@ -10,7 +10,9 @@ use serde::Deserialize;
 
 use crate::{
     CheckError, Partition, Report,
+    authority::AuthorityModel,
     chain::Chain,
+    epochs::Epochs,
     history::{AccountRead, ShardHistory},
     listing::{Entry, EntryKind, Subject},
     network::Network,
@@ -56,11 +58,21 @@ struct ExecutedTransaction {
 }
 
 #[derive(Deserialize)]
-struct Transaction {
-    from: Account,
+pub struct Transaction {
+    pub from: Account,
     nonce: Option<Decimal>,
     payment_id: Option<PaymentId>,
-    operation: Operation,
+    pub sequence: Option<u64>,
+    pub valid_until_ms: Option<u64>,
+    pub operation: Operation,
+    /// Empty if the sender has signed alone, with its only key.
+    #[serde(default)]
+    pub signatures: Vec<Signature>,
+}
+
+#[derive(Deserialize)]
+pub struct Signature {
+    pub account: Account,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -129,6 +141,7 @@ pub enum Posting {
 pub struct ShardReplay {
     pub shard: usize,
     pub transaction_count: usize,
+    pub change_count: usize,
     pub compared_read_count: usize,
     pub sent_batches: FxHashMap<BatchId, CreditTotals>,
     /// The transfers of `sent_batches`, if the chain reaches version 5.
@@ -178,6 +191,7 @@ impl ShardReplay {
 pub struct ReplayContext<'a> {
     pub network: &'a Network,
     pub chain: &'a Chain,
+    pub epochs: &'a Epochs,
     pub report: &'a Report,
     /// Concurrent requests for the chunks of one shard.
     pub connection_count: usize,
@@ -201,6 +215,7 @@ struct ShardModel<'a> {
     history: &'a mut ShardHistory,
     balances: FxHashMap<(Account, Currency), Balance>,
     used_replay_keys: FxHashSet<(Account, Option<Decimal>, Option<PaymentId>)>,
+    authorities: Option<AuthorityModel<'a>>,
     replay: ShardReplay,
 }
 
@@ -218,6 +233,7 @@ pub fn replay_shard(
         history,
         balances: FxHashMap::default(),
         used_replay_keys: FxHashSet::default(),
+        authorities: AuthorityModel::new(context, shard),
         replay: ShardReplay {
             shard,
             currencies: network.genesis.currencies.iter().map(|entry| entry.code).collect(),
@@ -301,7 +317,10 @@ impl ShardModel<'_> {
 
     fn check_reads_below(&mut self, end_height: Height) {
         while let Some(read) = self.history.reads.pop_if(|read| read.height < end_height) {
-            let AccountRead { account, height, balances } = read;
+            let AccountRead { account, height, balances, public_key, authority } = read;
+            if let Some(authorities) = &self.authorities {
+                authorities.check_read(account, height, public_key, &authority);
+            }
             let mut is_compared = false;
             let entries = self.context.network.genesis.currencies.iter();
             for currency in
@@ -389,15 +408,25 @@ impl ShardModel<'_> {
 
     fn apply_transaction(&mut self, height: Height, executed: &ExecutedTransaction) {
         let ExecutedTransaction { id, decline_reason, declined_leg, .. } = *executed;
-        let Transaction { from, nonce, payment_id, ref operation } = executed.transaction;
+        let Transaction { from, nonce, payment_id, sequence, ref operation, .. } =
+            executed.transaction;
         self.replay.transaction_count += 1;
         require!(
             self.report,
             P4,
-            nonce.is_some() != payment_id.is_some()
-                && self.used_replay_keys.insert((from, nonce, payment_id)),
-            "{id:?} at height {height} needs either an unused nonce or an unused payment_id, and has {nonce:?} and {payment_id:?}"
+            match (nonce.is_some(), payment_id.is_some(), sequence.is_some()) {
+                (false, false, true) => true,
+                (true, false, false) | (false, true, false) =>
+                    self.used_replay_keys.insert((from, nonce, payment_id)),
+                _ => false,
+            },
+            "{id:?} at height {height} needs one unused replay key, and has {nonce:?}, {payment_id:?} and {sequence:?}"
         );
+        if let Some(authorities) = &mut self.authorities {
+            let execution_height =
+                self.context.chain.get_execution_height(self.replay.shard, height);
+            authorities.authorize_transaction(id, &executed.transaction, execution_height);
+        }
         let is_valid = from == id.from
             && from.get_shard(self.shard_count) == self.replay.shard
             && height <= id.expiry_height;
@@ -418,24 +447,33 @@ impl ShardModel<'_> {
         let list_entries = |kind| {
             let legs = applied.into_iter().flat_map(Terms::iter_legs);
             legs.map(move |(leg_index, leg)| {
-                (Entry { height, kind, id, leg: Some(leg), leg_index }, leg)
+                (Entry { height, kind, id, leg: Some(leg), leg_index, changed_account: None }, leg)
             })
         };
+        let kind = decline_reason.map_or(EntryKind::Administrative, |_| EntryKind::Declined);
+        let leg = terms.as_ref().and_then(|terms| terms.find_leg(None));
+        let entry = Entry { height, kind, id, leg, leg_index: None, changed_account: None };
         if self.is_listed(from) && list_entries(EntryKind::Debit).all(|(_, leg)| leg.from != from) {
-            let kind = decline_reason.map_or(EntryKind::Administrative, |_| EntryKind::Declined);
-            let leg = terms.as_ref().and_then(|terms| terms.find_leg(None));
-            self.replay.postings.push(Posting::Local(Entry {
-                height,
-                kind,
-                id,
-                leg,
-                leg_index: None,
-            }));
+            self.replay.postings.push(Posting::Local(entry));
+        }
+        if let Some(Terms::Change(change)) = applied {
+            self.replay.change_count += 1;
+            if change.account != from && self.is_listed(change.account) {
+                self.replay
+                    .postings
+                    .push(Posting::Local(Entry { changed_account: Some(change.account), ..entry }));
+            }
         }
         let Some(terms) = &terms else { return };
         let execution = Execution { height, decline_reason, declined_leg };
         self.match_submission(id, terms, execution);
-        self.check_outcome(id, terms, execution);
+        match (terms, &mut self.authorities) {
+            (Terms::Change(change), Some(authorities)) => {
+                authorities.apply_change(id, change, execution)
+            }
+            (Terms::Change(_), None) => {}
+            _ => self.check_outcome(id, terms, execution),
+        }
         list_entries(EntryKind::Debit).for_each(|(entry, leg)| self.apply_debit(entry, leg));
         list_entries(EntryKind::Credit).for_each(|(entry, leg)| self.send_credit(entry, leg));
     }
@@ -476,7 +514,7 @@ impl ShardModel<'_> {
         );
     }
 
-    /// Checks the deadline, then the recipients, then the funds, each up to the leg that a decline names.
+    /// Checks the deadline, the freezes, the recipients and the funds in turn, each up to the leg that a decline names.
     fn check_outcome(&mut self, id: TransactionId, terms: &Terms, execution: Execution) {
         let Execution { height, decline_reason, declined_leg } = execution;
         let ReplayContext { network, chain, .. } = self.context;
@@ -504,6 +542,22 @@ impl ShardModel<'_> {
             "{id:?} has {execution:?}, which names none of its legs"
         );
         let names_leg = |reason, index| decline_reason == Some(reason) && declined_leg == index;
+        for (index, Leg { from, .. }) in terms.iter_legs() {
+            let is_frozen = names_leg(DeclineReason::AccountFrozen, index);
+            let expected = self
+                .authorities
+                .as_ref()
+                .map_or(is_frozen, |one| one.is_frozen(from, execution_height));
+            require!(
+                self.report,
+                P6,
+                is_frozen == expected,
+                "{id:?} has {execution:?}; {from} has is_frozen {expected}"
+            );
+            if is_frozen {
+                return;
+            }
+        }
         for (index, Leg { to, .. }) in terms.iter_legs() {
             let is_unknown = names_leg(DeclineReason::UnknownRecipient, index);
             if let Some(count) =

@@ -112,6 +112,7 @@ fn check_chain(
     let context = ReplayContext {
         network,
         chain: &chain,
+        epochs: &epochs,
         report,
         connection_count: (MAX_CONCURRENT_REQUESTS / shards.len()).clamp(1, MAX_SHARD_REQUESTS),
         listed_subjects: history.listings.list_subjects(),
@@ -129,6 +130,12 @@ fn check_chain(
         report
             .add_coverage(format!("counted credits: {balance_count} version-5 balances compared"));
     }
+    let change_count: usize = replays.iter().map(|replay| replay.change_count).sum();
+    report.add_coverage(match first_height {
+        1 => format!("authorities: {change_count} account changes applied"),
+        _ => "not checked: keys, sequence numbers and statuses, which need the whole chain"
+            .to_owned(),
+    });
     check_receipts(&chain, &replays, shard_count, report);
     check_outcomes(history, &chain, &replays, report);
     if shards.len() == shard_count {

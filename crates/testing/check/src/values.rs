@@ -211,11 +211,43 @@ pub struct PaymentTerms {
     valid_until_ms: Option<u64>,
 }
 
-/// The fields of a transaction that determine its effect on balances.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct KeySet {
+    pub threshold: usize,
+    public_keys: Vec<Hash>,
+}
+
+impl KeySet {
+    pub fn find_single_key(&self) -> Option<Hash> {
+        (self.public_keys.len() == 1).then(|| self.public_keys[0])
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    SetKeys,
+    Freeze,
+    Unfreeze,
+    RequestRecovery,
+    CompleteRecovery,
+    Close,
+    Reopen,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AccountChange {
+    pub account: Account,
+    pub kind: ChangeKind,
+    pub keys: Option<KeySet>,
+}
+
+/// The fields of a transaction that determine its effect on balances, keys and statuses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Terms {
     Transfer(Leg),
     Payment(Box<PaymentTerms>),
+    Change(Box<AccountChange>),
 }
 
 impl Terms {
@@ -224,6 +256,7 @@ impl Terms {
         let (legs, has_indexes) = match self {
             Self::Transfer(leg) => (std::slice::from_ref(leg), false),
             Self::Payment(payment) => (&payment.legs[..], true),
+            Self::Change(_) => (&[][..], false),
         };
         (0..).zip(legs).map(move |(index, &leg)| (has_indexes.then_some(index), leg))
     }
@@ -238,9 +271,23 @@ impl Terms {
     }
 }
 
-/// The `operation` of a transaction: the fields of a transfer, those of a payment, or none.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperationType {
+    RotateKey,
+    #[default]
+    #[serde(other)]
+    Other,
+}
+
+/// The `operation` of a transaction: the fields of a transfer, a payment or an account change, or none.
 #[derive(Clone, Deserialize)]
 pub struct Operation {
+    #[serde(default)]
+    pub r#type: OperationType,
+    pub account: Option<Account>,
+    pub change: Option<ChangeKind>,
+    pub keys: Option<Box<KeySet>>,
     pub to: Option<Account>,
     pub currency: Option<Currency>,
     pub amount: Option<Decimal>,
@@ -251,6 +298,10 @@ pub struct Operation {
 impl Operation {
     pub fn to_terms(&self, from: Account) -> Option<Terms> {
         let Self { to, currency, amount, valid_until_ms, .. } = *self;
+        if let Some((account, kind)) = self.account.zip(self.change) {
+            let keys = self.keys.as_deref().cloned();
+            return Some(Terms::Change(AccountChange { account, kind, keys }.into()));
+        }
         Some(match self.legs.clone() {
             Some(legs) => Terms::Payment(PaymentTerms { legs, valid_until_ms }.into()),
             None => Terms::Transfer(Leg { from, to: to?, currency: currency?, amount: amount?.0 }),
@@ -265,4 +316,9 @@ pub enum DeclineReason {
     UnknownRecipient,
     ShardFull,
     DeadlinePassed,
+    UnknownAccount,
+    AccountFrozen,
+    AccountNotFrozen,
+    RecoveryNotRequested,
+    RecoveryNotDue,
 }

@@ -19,6 +19,8 @@ use crate::{
 };
 
 const HOST: &str = "127.0.0.1";
+/// Lets the probe's recoveries complete. An earlier binary or protocol version refuses the option.
+const DEFAULT_CHAIN_PARAMETERS: &str = "--recovery-delay-ms 1000";
 const MAX_CLOSING_READS: u64 = 20_000;
 /// Duration of the load of `--upgrade-from`. The upgrade is in its middle.
 const UPGRADE_LOAD_SECONDS: u64 = 20;
@@ -159,11 +161,14 @@ impl RunOptions {
         fs::create_dir(directory)
             .with_context(|| format!("cannot create --dir {}", directory.display()))?;
         fs::write(directory.join("hosts.csv"), format!("host,region\n{HOST},local\n"))?;
+        let chain_parameters = match (&self.chain_parameters[..], &self.upgrade_from) {
+            ([], None) => DEFAULT_CHAIN_PARAMETERS.to_owned(),
+            (parameters, _) => parameters.join(" "),
+        };
         let arguments = format!(
             "init --dir . --hosts hosts.csv --host {HOST} --listen-ip {HOST} --observer {HOST}
              --seed {seed} --validators {validators} --shards {shards} --accounts {accounts}
-             --base-port {base_port} {}",
-            self.chain_parameters.join(" ")
+             --base-port {base_port} {chain_parameters}"
         );
         self.wait_for_success("testnet", self.spawn_basalt("testnet", &arguments)?).await?;
         Ok(NetworkFile::read(&directory.join("network.json"))?)

@@ -1,5 +1,6 @@
 //! Each test alters a correct chain or history and compares the set of violated promises.
 
+mod authorities;
 mod divided_batches;
 mod fixture;
 mod late;

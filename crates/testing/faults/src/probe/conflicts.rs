@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
-use basalt_api::{HeadQuery, PaymentKey, PaymentStatusQuery, ReadQuery};
+use basalt_api::{HeadQuery, HeadResponse, PaymentKey, PaymentStatusQuery, ReadQuery};
 use basalt_client::{EpochTracker, NodeClient, NodeError};
 use basalt_types::{
     AccountId, Height, Nonce, PaymentId, ReplayKey, SignedTransaction, Transaction,
@@ -18,7 +18,7 @@ const BARRIER_PROBABILITY: f64 = 0.05;
 /// Lifetimes this short make execution race with expiry.
 const MAX_LIFETIME_BLOCKS: u64 = 5;
 /// Number of recent transfers that a client polls and resubmits.
-const MAX_TRACKED_TRANSFERS: usize = 64;
+pub(super) const MAX_TRACKED_TRANSFERS: usize = 64;
 
 impl ProbeClient<'_> {
     /// Sends pairs of transfers with one payment id or nonce to different nodes, and resubmits older
@@ -53,15 +53,19 @@ impl ProbeClient<'_> {
         }
     }
 
-    fn choose_expiry_height(&self) -> Height {
+    pub(super) fn choose_expiry_height(&self) -> Height {
         self.seen_height.saturating_add(rand::random_range(1..=MAX_LIFETIME_BLOCKS))
+    }
+
+    pub(super) async fn read_head(&self) -> Result<Option<HeadResponse>> {
+        let query = HeadQuery { min_height: Some(self.seen_height), timeout_ms: Some(0) };
+        self.call_random_node("head", json!(query), |node| node.get_head(query)).await
     }
 
     /// Returns a new id in half of the calls, one at the end of its window in a quarter, and
     /// otherwise none.
     async fn choose_payment_id(&self) -> Result<Option<PaymentId>> {
-        let query = HeadQuery { min_height: Some(self.seen_height), timeout_ms: Some(0) };
-        let head = self.call_random_node("head", json!(query), |node| node.get_head(query)).await?;
+        let head = self.read_head().await?;
         let parameters = self.probe.spec.parameters();
         let remaining_ms =
             rand::random_range(..MAX_LIFETIME_BLOCKS * u64::from(parameters.block_interval_ms));
@@ -84,7 +88,10 @@ impl ProbeClient<'_> {
         reply.await.map(drop)
     }
 
-    async fn poll_transactions(&mut self, tracked: &VecDeque<SignedTransaction>) -> Result<()> {
+    pub(super) async fn poll_transactions(
+        &mut self,
+        tracked: &VecDeque<SignedTransaction>,
+    ) -> Result<()> {
         let chain_id = self.probe.spec.chain_id();
         let ids =
             Vec::from_iter(tracked.iter().map(|signed| signed.transaction.compute_id(chain_id)));

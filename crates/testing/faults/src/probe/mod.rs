@@ -7,6 +7,8 @@
 //! - 4 `conflict`: Pairs of transfers with one payment id or nonce and equal or different terms,
 //!   which expire within 5 blocks. Ids at the end of their window, repeats with new expiries,
 //!   status requests and proved look-ups.
+//! - 2 `authority`, if the registrars are controllers: Freezes, recoveries, closures, key sets and
+//!   sequence numbers, with transfers and co-signed payments that race with them.
 //! - 12 `reader`: Balances with `min_height`, without it, and at past heights.
 //! - 2 `past`: Balances of the probe's and the genesis accounts at past heights.
 //! - 3 `statement`: Small pages in both orders.
@@ -18,6 +20,7 @@
 //!
 //! A client repeats a request after a retryable error. Any other error [must be true](final_errors).
 
+mod authorities;
 mod conflicts;
 mod final_errors;
 mod history;
@@ -44,11 +47,14 @@ use serde::Serialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
+use self::authorities::ControlledAccounts;
 use self::final_errors::FinalErrors;
 use self::history::{Call, History, describe_node_reply};
 
 const SDK_CLIENT_COUNT: usize = 8;
 const CONFLICT_CLIENT_COUNT: usize = 4;
+const SENDER_COUNT: usize = SDK_CLIENT_COUNT + CONFLICT_CLIENT_COUNT;
+const AUTHORITY_CLIENT_COUNT: usize = 2;
 const READER_COUNT: usize = 12;
 const PAST_READER_COUNT: usize = 2;
 const LISTING_CLIENT_COUNT: usize = 3;
@@ -85,9 +91,11 @@ pub struct Probe {
     nodes: Vec<NodeClient>,
     history: History,
     final_errors: FinalErrors,
-    /// The key of all `accounts`.
+    /// The opening key of all `accounts`.
     secret_key: SecretKey,
+    /// The senders, then the targets of `controlled_accounts`.
     accounts: Vec<AccountId>,
+    controlled_accounts: Vec<ControlledAccounts>,
     start_height: Height,
     /// The height of each client's latest completed transfer, read or listing.
     completed_heights: Mutex<BTreeMap<String, Height>>,
@@ -127,12 +135,21 @@ impl Probe {
             final_errors: FinalErrors::default(),
             secret_key: keys.derive_account_key(treasury),
             accounts: Vec::new(),
+            controlled_accounts: Vec::new(),
             start_height: Height(0),
             completed_heights: Mutex::default(),
         };
         let sdk = probe.create_sdk_client()?;
         probe.start_height = sdk.get_head_height().await?;
-        let shards = spec.iter_shards().cycle().take(SDK_CLIENT_COUNT + CONFLICT_CLIENT_COUNT);
+        let is_controller = |shard| {
+            let registrar = spec.get_registrar_account(shard);
+            spec.find_controller(registrar, probe.start_height) == Some(registrar)
+        };
+        let target_count =
+            if spec.iter_shards().all(is_controller) { AUTHORITY_CLIENT_COUNT } else { 0 };
+        // Each target is in the shard of the sender with the same index.
+        let list_shards = |count| spec.iter_shards().cycle().take(count);
+        let shards = list_shards(SENDER_COUNT).chain(list_shards(target_count));
         let key = basalt_types::ProvenKey::from_secret_key(&probe.secret_key);
         let public_key = key.public_key();
         let openings = shards.map(async |shard| {
@@ -149,6 +166,16 @@ impl Probe {
         let openings = try_join_all(openings).await.context("cannot open the probe accounts")?;
         probe.accounts = openings.iter().map(|&(account, _)| account).collect();
         probe.final_errors.opening_heights.extend(openings);
+        for (&target, &payer) in probe.accounts[SENDER_COUNT..].iter().zip(&probe.accounts) {
+            let derive_key = |number| keys.derive_account_key(AccountId(treasury.0 + number));
+            probe.controlled_accounts.push(ControlledAccounts {
+                target,
+                payer,
+                controller: spec.get_registrar_account(spec.get_shard(target)),
+                controller_key: keys.derive_registrar_seed().to_secret_key(),
+                secret_keys: [0, 1, 2].map(derive_key),
+            });
+        }
         let sender = Sender::new(treasury, probe.secret_key.clone());
         let fundings = probe.accounts.iter().map(async |&account| {
             let receipt = probe
@@ -168,7 +195,7 @@ impl Probe {
     /// Runs the clients until `workload` has ended and each of them has succeeded after that.
     pub async fn run_during(&self, workload: impl Future<Output = Result<()>>) -> Result<()> {
         let mut clients = Vec::new();
-        for (index, &account) in self.accounts.iter().enumerate() {
+        for (index, &account) in self.accounts[..SENDER_COUNT].iter().enumerate() {
             clients.push(if index < SDK_CLIENT_COUNT {
                 self.create_client("sdk", index).send_sdk_transfers(account).boxed_local()
             } else {
@@ -176,6 +203,11 @@ impl Probe {
                     .send_conflicting_transfers(account)
                     .boxed_local()
             });
+        }
+        for (index, accounts) in self.controlled_accounts.iter().enumerate() {
+            clients.push(
+                self.create_client("authority", index).change_accounts(accounts).boxed_local(),
+            );
         }
         for index in 0..READER_COUNT {
             clients.push(self.create_client("reader", index).read_accounts().boxed_local());

@@ -9,7 +9,7 @@ use basalt_types::{
 };
 use serde_json::{Value, json};
 
-use super::{OPENING_BALANCE, Probe, ProbeClient, REQUEST_INTERVAL, history::Call};
+use super::{OPENING_BALANCE, Probe, ProbeClient, REQUEST_INTERVAL, SENDER_COUNT, history::Call};
 
 const UNKNOWN_RECIPIENT: AccountId = AccountId(1 << 40);
 const UNKNOWN_RECIPIENT_PROBABILITY: f64 = 0.05;
@@ -51,7 +51,7 @@ fn describe_sdk_outcome(result: &Result<TransactionStatus, ClientError>) -> Valu
 fn describe_sdk_read(result: &Result<Option<AccountResponse>, ClientError>) -> Value {
     match result {
         Ok(Some(account)) => {
-            json!({ "response": { "height": account.height, "balances": account.balances } })
+            json!({ "response": AccountResponse { proof: None, ..account.clone() } })
         }
         // A funded account is unopened only at height 0, which the checker reports as stale.
         Ok(None) => json!({ "response": { "height": 0 } }),
@@ -143,7 +143,10 @@ impl ProbeClient<'_> {
         let sender = Sender::new(account, probe.secret_key.clone());
         let shard = probe.spec.get_shard(account);
         let signers = Vec::from_iter(
-            probe.accounts.iter().copied().filter(|&one| probe.spec.get_shard(one) == shard),
+            probe.accounts[..SENDER_COUNT]
+                .iter()
+                .copied()
+                .filter(|&one| probe.spec.get_shard(one) == shard),
         );
         let sender = sender.with_cosigners(signers.iter().map(|&one| sender.with_account(one)));
         loop {
