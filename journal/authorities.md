@@ -19,3 +19,15 @@
 **Found while building.** `stream_sent_transactions` kept every event that was no credit. With freezes and co-signed debits, that
 includes other senders' transactions, whose payment ids a payout would have taken for its own. `Mempool::remove_conflicting` would have taken a
 sequence for "no nonce", and removed every pending payment of its sender.
+
+**Cost for plain transfers.** Callgrind instructions of 3 chunks with 1,500 transfers and 1,500 credits each, in a shard of 30,000 accounts.
+Each column compares one commit with its parent. Witnesses keep their 1,601,220 bytes, and an account in memory grows from 96 to 104 bytes.
+
+| Millions | Several signatures | Key sets and controllers | Sum |
+|---|---|---|---|
+| `validate_witness` | 640.4 to 642.0 | 643.6 to 644.3 | +0.4% |
+| `build_chunk` | 73.6 to 77.5 | 80.0 to 81.4 | +7% |
+| A replica's execution | 50.7 to 52.0 | 53.6 to 54.2 | +4% |
+| One of each | | | +1.2% |
+
+The builder's increase is probably that of `resolve_signing_keys`, which it calls for each candidate. A shortcut for one key would duplicate that rule.

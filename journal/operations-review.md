@@ -1,6 +1,6 @@
 # Attacking the wallet operations on paper
 
-A model attacked this unbuilt design against version 5's code. Nothing ran; sizes are computed.
+A model attacked this unbuilt design against version 5's code. Nothing ran; sizes are computed. [authorities.md](authorities.md) lists where the code differs.
 
 One shard decides each operation. A *payment* has up to 16 atomic legs; every debited account signs. A *hold* reserves legs for up to 31 days,
 until its settler *settles* them or an unsigned *release* ends it after expiry. An authority needs m of up to 8 keys, and may sign offline for 7 days under a
