@@ -17,7 +17,9 @@ fn add_payment(fixture: &mut Fixture, amount: u64, valid_until_ms: u64, decline:
         { "from": "BP92-2", "to": "BP95-1", "currency": "USD", "amount": amount.to_string() },
     ]);
     let operation = json!({ "id": format_id(2), "legs": legs, "valid_until_ms": valid_until_ms });
-    let transaction = json!({ "from": "BP98-0", "nonce": "1", "operation": operation });
+    let signatures = json!([{ "account": "BP98-0" }, { "account": "BP92-2" }]);
+    let transaction =
+        json!({ "from": "BP98-0", "nonce": "1", "operation": operation, "signatures": signatures });
     let mut executed = json!({ "id": format_id(2), "transaction": transaction });
     if let Some(fields) = decline.as_object() {
         executed.as_object_mut().unwrap().extend(fields.clone());
