@@ -133,6 +133,7 @@ pub enum State {
     Pending,
     Debited,
     Credited,
+    Applied,
     Declined,
     Expired,
     Unknown,

@@ -59,9 +59,13 @@ impl Transfer {
         let Status { state, debit_height, credit_height, decline_reason, declined_leg, error } =
             status;
         let is_consistent = debit_height.is_some()
-            == matches!(state, State::Debited | State::Credited | State::Declined)
+            == matches!(state, State::Debited | State::Credited | State::Applied | State::Declined)
             && credit_height.is_some() == (state == State::Credited)
             && decline_reason.is_some() == (state == State::Declined)
+            && self.terms.as_ref().is_none_or(|terms| match terms {
+                Terms::Change(_) => !matches!(state, State::Debited | State::Credited),
+                _ => state != State::Applied,
+            })
             && (declined_leg.is_none() || state == State::Declined)
             && (height.is_none() || debit_height.max(credit_height) <= height)
             && (state != State::Expired || height.is_none_or(|height| height >= id.expiry_height));
