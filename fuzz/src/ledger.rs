@@ -14,8 +14,9 @@ use basalt_runtime::{
 };
 use basalt_types::encoding::encode;
 use basalt_types::{
-    AccountId, Amount, Chunk, CurrencyId, Feature, GENESIS_VERSION, Hash, Operation, PaymentId,
-    ProtocolVersion, ReceiptDelivery, ShardId,
+    AccountChange, AccountId, Amount, Chunk, CurrencyId, Feature, GENESIS_VERSION, Hash, KeySet,
+    Operation, PaymentId, ProtocolVersion, ReceiptDelivery, ReplayKey, SecretKey, Sequence,
+    ShardId, Transaction,
 };
 
 use crate::round_trip::decode_canonical;
@@ -27,7 +28,10 @@ static LEDGERS: LazyLock<[TestLedger; 2]> =
     LazyLock::new(|| [ProtocolVersion::V4, ProtocolVersion::V5].map(build_ledger));
 
 fn build_ledger(version: ProtocolVersion) -> TestLedger {
-    let mut ledger = TestLedger::from_version(&TestConfig::default(), version);
+    let mut ledger = match version.has(Feature::Controllers) {
+        true => TestLedger::with_controllers(&TestConfig::default(), 1000),
+        false => TestLedger::from_version(&TestConfig::default(), version),
+    };
     ledger.advance(&sign_transactions(&ledger));
     ledger.advance_without(&[ShardId(1)], &sign_transactions(&ledger));
     ledger
@@ -86,7 +90,46 @@ pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
             )
         }));
     }
+    if ledger.ledger().rules().has(Feature::Controllers) {
+        transactions.extend(sign_account_changes(ledger, nonce));
+    }
     transactions
+}
+
+/// Returns changes by the controller of shard 0, and a transaction that gives account 16 two keys or uses them.
+fn sign_account_changes(ledger: &TestLedger, nonce: u64) -> Vec<Arc<VerifiedTransaction>> {
+    let (owner, height) = (AccountId(16), ledger.ledger().height());
+    let secret_keys = [owner, PAYER].map(derive_account_key);
+    let keys = KeySet::new(2, secret_keys.iter().map(SecretKey::get_public_key)).unwrap();
+    let operation =
+        Operation::ChangeAccount { account: owner, change: AccountChange::SetKeys(keys.clone()) };
+    let own_change = match height.0.checked_sub(1) {
+        None => ledger.sign_operation(owner, nonce, operation),
+        Some(number) => {
+            let replay_key = ReplayKey::Sequence(Sequence { number, valid_until_ms: 3_600_000 });
+            let transaction = Transaction {
+                from: owner,
+                replay_key,
+                expiry_height: height.saturating_add(10),
+                operation,
+            };
+            ledger.sign_with_key_set(transaction, &keys, &secret_keys)
+        }
+    };
+    let changes = [
+        AccountChange::Freeze,
+        AccountChange::CompleteRecovery(keys.clone()),
+        AccountChange::Close,
+        AccountChange::RequestRecovery(keys),
+    ];
+    let sign_change = |(nonce, change)| {
+        ledger.sign_operation(
+            AccountId(4),
+            nonce,
+            Operation::ChangeAccount { account: AccountId(20), change },
+        )
+    };
+    (nonce + 1..).zip(changes).map(sign_change).chain([own_change]).collect()
 }
 
 /// Returns two alternatives for the next chunk of each shard: with and without transactions.

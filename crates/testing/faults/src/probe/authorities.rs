@@ -7,9 +7,9 @@ use anyhow::Result;
 use basalt_api::{AccountQuery, AccountResponse, BatchRequest, ReadQuery, TransactionJson};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountChange, AccountId, Amount, CurrencyId, KeySet, KeySignature, Leg, Legs, Operation,
-    Payment, PaymentId, ProvenKey, Reference, ReplayKey, SecretKey, Sequence, SignedTransaction,
-    Transaction,
+    AccountChange, AccountId, Amount, CurrencyId, KeySet, KeySignature, Leg, Legs,
+    MAX_INCLUSION_DELAY_BLOCKS, Operation, Payment, PaymentId, ProvenKey, Reference, ReplayKey,
+    SecretKey, Sequence, SignedTransaction, Transaction,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde_json::json;
@@ -45,7 +45,12 @@ impl ControlledAccounts {
     }
 
     /// Returns a sender and its operation. `state` is a recent read of `target`.
-    fn draw_operation(&self, state: &AccountResponse, to: AccountId) -> (AccountId, Operation) {
+    fn draw_operation(
+        &self,
+        state: &AccountResponse,
+        to: AccountId,
+        deadline_ms: u64,
+    ) -> (AccountId, Operation) {
         let Self { target, payer, controller, .. } = *self;
         let key_sets = self.list_key_sets();
         let keys = key_sets.choose(&mut rand::rng()).expect("the list is not empty").clone();
@@ -68,7 +73,12 @@ impl ControlledAccounts {
                     Legs::new([payer, target].map(build_leg)).expect("2 legs are within the limit");
                 return (
                     payer,
-                    Payment { legs, valid_until_ms: None, reference: Reference::default() }.into(),
+                    Payment {
+                        legs,
+                        valid_until_ms: Some(deadline_ms),
+                        reference: Reference::default(),
+                    }
+                    .into(),
                 );
             }
             _ => return (target, build_transfer(to, 1)),
@@ -117,20 +127,24 @@ impl ProbeClient<'_> {
             let Some(state) = reply.await? else { continue };
             self.observe_height(state.height);
             let Some(head) = self.read_head().await? else { continue };
-            let (from, operation) = accounts.draw_operation(&state, self.probe.choose_account());
+            let valid_until_ms = head.timestamp_ms + rand::random_range(..APPROVAL_LIFETIME_MS);
+            let (from, operation) =
+                accounts.draw_operation(&state, self.probe.choose_account(), valid_until_ms);
             let replay_key = match from == account && rand::random() {
                 true => ReplayKey::Sequence(Sequence {
                     number: state
                         .sequence
                         .saturating_sub(rand::random_bool(DEFECT_PROBABILITY).into()),
-                    valid_until_ms: head.timestamp_ms + rand::random_range(..APPROVAL_LIFETIME_MS),
+                    valid_until_ms,
                 }),
                 false => ReplayKey::Payment(PaymentId::new(head.timestamp_ms, rand::random())),
             };
             let transaction = Transaction {
                 from,
                 replay_key,
-                expiry_height: self.choose_expiry_height(),
+                expiry_height: self
+                    .choose_expiry_height()
+                    .saturating_add(MAX_INCLUSION_DELAY_BLOCKS.into()),
                 operation,
             };
             let signed = self.sign_transaction(transaction, accounts, &state);
