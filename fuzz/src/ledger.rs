@@ -90,7 +90,7 @@ pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
             )
         }));
     }
-    if ledger.ledger().rules().has(Feature::Controllers) {
+    if ledger.spec().genesis().controllers.is_some() {
         transactions.extend(sign_account_changes(ledger, nonce));
     }
     transactions
