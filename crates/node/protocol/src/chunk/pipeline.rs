@@ -101,6 +101,12 @@ impl ChunkPipeline {
         pipeline
     }
 
+    /// Returns the earliest start of a running validation whose shard has a timely chunk in `block`.
+    pub fn find_running_start(&self, block: &Block) -> Option<std::time::Duration> {
+        let timely = block.body.chunks.iter().filter(|chunk| chunk.header.delay_blocks == 0);
+        timely.filter_map(|chunk| self.witnesses.running.get(&chunk.header.shard)).copied().min()
+    }
+
     /// Returns whether the block of this height will probably include its chunk of `shard`.
     pub fn expects_chunk(&self, context: &Context, shard: ShardId) -> bool {
         let (start, deadline) = (self.height.start, self.height.get_deadline());
@@ -218,10 +224,12 @@ impl ChunkPipeline {
             },
             ChunkJobResult::WitnessValidated { is_backup, result } => match result {
                 Ok(validated) => {
+                    self.witnesses.running.remove(&shard);
                     context.report_step_at(height.height(), HeightStep::WitnessValidated);
                     return Some(validated);
                 }
                 Err(reason) => {
+                    self.witnesses.running.remove(&shard);
                     let producer = height.duties().select_producer(shard, is_backup);
                     context.ban_peer(producer, format!("invalid witness: {reason}"));
                 }

@@ -165,6 +165,11 @@ impl ChunkPipelines {
         self.current.report_omissions(outbox, block);
     }
 
+    /// See [`ChunkPipeline::find_running_start`]. `block` must be of the current height.
+    pub fn find_running_start(&self, block: &Block) -> Option<std::time::Duration> {
+        self.current.find_running_start(block)
+    }
+
     /// Starts the height after `block`, which has just become the head.
     pub fn observe_block(
         &mut self,

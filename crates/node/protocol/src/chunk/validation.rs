@@ -30,6 +30,8 @@ struct PendingChunk {
 pub(super) struct WitnessValidator {
     /// Each shard, and whether the witness is its backup producer's.
     started: BTreeSet<(ShardId, bool)>,
+    /// When the validation of each shard started, until it ends.
+    pub running: BTreeMap<ShardId, std::time::Duration>,
     pending: BTreeMap<ShardId, PendingChunk>,
 }
 
@@ -93,6 +95,7 @@ impl WitnessValidator {
     ) {
         let Manifest { shard, is_backup, .. } = payload.manifest;
         self.started.insert((shard, is_backup));
+        self.running.insert(shard, context.timers.now());
         if !is_backup {
             self.pending.remove(&shard);
         }

@@ -30,6 +30,8 @@ pub(crate) struct Candidates {
     blocks: BTreeMap<Hash, Option<Candidate>>,
     /// The blocks whose verification has not started.
     unverified: Vec<(Hash, Arc<Block>)>,
+    /// When each running verification started.
+    running: BTreeMap<Hash, Duration>,
     fetches: BTreeMap<Hash, Retry>,
     /// For a block with a certificate, a validator that reported it as its lock.
     holders: BTreeMap<Hash, ValidatorId>,
@@ -79,6 +81,7 @@ impl Candidates {
                 block.body.count_timely_chunks() == usize::from(context.chain.spec.shard_count());
             let lane = if is_complete { Lane::Validation } else { Lane::Urgent };
             let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
+            self.running.insert(block_hash, context.timers.now());
             let parent = context.chain.head.clone();
             let work = move || {
                 let is_valid = parent.verify_signatures(&block).is_ok();
@@ -88,7 +91,13 @@ impl Candidates {
         }
     }
 
+    /// Returns when the verification of a block started, if it is still running.
+    pub fn find_running_start(&self, block_hash: &Hash) -> Option<Duration> {
+        self.running.get(block_hash).copied()
+    }
+
     pub fn finish_verification(&mut self, context: &mut Context, block_hash: Hash, is_valid: bool) {
+        self.running.remove(&block_hash);
         if let Some(Some(candidate)) = self.blocks.get_mut(&block_hash) {
             candidate.has_valid_signatures = Some(is_valid);
             context.report_step(HeightStep::BlockVerified);

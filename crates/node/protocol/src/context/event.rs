@@ -137,7 +137,7 @@ pub struct NodeStatus {
     pub is_caught_up: bool,
     /// Whether the node refuses transactions until the chain time has caught up after a halt.
     pub is_awaiting_time_step: bool,
-    /// Whether the node's timers have repeatedly fired late. A validator then declines its duties.
+    /// Whether the node's timers or jobs have repeatedly been late. A validator then declines its duties.
     pub is_stalling: bool,
     /// Whether the node refuses transactions because the validators that finalize blocks do not answer it.
     pub is_isolated: bool,

@@ -180,6 +180,12 @@ impl Node {
             }
             if let Some((finalized, head)) = self.get_applicable_decision() {
                 self.context.report_step(HeightStep::Finalized);
+                let job_starts = [
+                    self.current.consensus.candidates.find_running_start(&head.hash()),
+                    self.chunks.find_running_start(&finalized.block),
+                ];
+                let job_start = job_starts.into_iter().flatten().min();
+                self.stall_detector.record_block(&self.context.timers, job_start);
                 self.chunks.report_omissions(&mut self.context.outbox, &finalized.block);
                 self.advance_head(finalized, head);
             }
@@ -480,7 +486,7 @@ impl Node {
             proposers.collect(),
             HeightMessage::Acknowledgement {
                 share,
-                is_stalling: self.stall_detector.is_stalling(&context.timers),
+                is_stalling: self.stall_detector.declines_chunk_duties(&context.timers),
             },
         );
     }
@@ -508,7 +514,7 @@ impl Node {
                 voting_state,
                 is_caught_up,
                 is_awaiting_time_step: self.context.is_awaiting_time_step(),
-                is_stalling: self.stall_detector.is_stalling(&self.context.timers),
+                is_stalling: self.stall_detector.declines_chunk_duties(&self.context.timers),
                 is_isolated,
                 silent_validators: self.context.peers.reachability.build_silent_set(),
                 has_hung_write,

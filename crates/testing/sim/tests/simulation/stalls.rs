@@ -108,3 +108,17 @@ fn validators_whose_messages_leave_300_ms_late_stay_absent_wherever_the_proposer
     assert!(list_absent_ids(&finalize_blocks(&mut simulation, 5)?[4]).is_empty());
     Ok(())
 }
+
+#[test]
+fn validator_with_slow_jobs_declines_its_duties_although_it_acknowledges_in_time() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), 16, 2))?;
+    simulation.inject_fault(FaultKind::SlowCpu { factor: 100 }, [PeerId(0)], 20 * SECOND);
+    let end = simulation.now() + 20 * SECOND;
+    finalize_blocks(&mut simulation, 9)?;
+    for record in finalize_blocks(&mut simulation, 10)? {
+        assert_eq!(list_absent_ids(record), [0], "height {}", record.head.height());
+    }
+    simulation.run_for(end + 5 * SECOND - simulation.now())?;
+    assert!(!simulation.get_status(PeerId(0)).unwrap().is_stalling);
+    Ok(())
+}
