@@ -16,6 +16,7 @@ mod admission;
 mod backlog;
 mod batch;
 mod copies;
+mod declines;
 mod entry;
 mod forecast;
 mod limits;

@@ -18,6 +18,7 @@ use basalt_types::{Hash, ShardId, Transaction};
 
 use crate::backlog::Backlog;
 use crate::copies::Copies;
+use crate::declines::DeclineLimit;
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin, get_cost_class};
 use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
 use crate::refusals::{Refusals, Tick};
@@ -48,6 +49,7 @@ pub(crate) struct Policy {
     pub limits: Limits,
     pub backlog: Backlog,
     pub copies: Copies,
+    pub decline_limit: DeclineLimit,
     pub refusals: Refusals,
     /// The block intervals that have passed without a block, at this height and at earlier ones.
     pub missed_intervals: u64,
@@ -62,6 +64,7 @@ impl Policy {
         Self {
             backlog: Backlog::new(&limits.grants),
             copies: Copies::default(),
+            decline_limit: DeclineLimit::NONE,
             refusals: Refusals::default(),
             missed_intervals: 0,
             earlier_missed_intervals: 0,
@@ -177,6 +180,13 @@ impl Policy {
         } else {
             MAX_SHARED_TRANSACTIONS
         };
+        if stage == Stage::Submitted
+            && entry.expects_decline()
+            && backlog.decline_count
+                >= self.compute_pool_share(self.decline_limit.get_pool_count(), entry.origin)
+        {
+            return Err(AdmissionError::ShardBacklog { shard: limits.shard });
+        }
         let is_sender_full = sender.transaction_count >= MAX_SENDER_TRANSACTIONS;
         if backlog.transaction_count < max_count
             && !is_sender_full

@@ -14,6 +14,7 @@ use basalt_types::{
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
+use crate::declines::DeclineLimit;
 use crate::entry::{
     Arrival, CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms,
 };
@@ -108,6 +109,12 @@ impl Mempool {
     /// The oldest transactions get half of each chunk.
     pub fn estimate_max_wait_chunks(&self) -> usize {
         2 * self.policy.count_backlog_heights()
+    }
+
+    /// Limits the expected declines of the next chunks. The latest one had `transaction_count`
+    /// transactions, and would have been timely at `timely_ratio` times its latency.
+    pub fn observe_chunk_latency(&mut self, transaction_count: usize, timely_ratio: f64) {
+        self.policy.decline_limit = DeclineLimit::from_chunk(transaction_count, timely_ratio);
     }
 
     /// Notes that the current height has lasted for `elapsed`, which orders the refusals of a halt.

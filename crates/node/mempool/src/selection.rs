@@ -88,6 +88,8 @@ pub(crate) fn select_candidates<'a>(
         }
     }
     let is_waiting = |entry: &Entry| policy.limits.defers_declines && entry.expects_decline();
+    let other_count = policy.backlog.transaction_count - policy.backlog.decline_count;
+    let mut decline_capacity = policy.decline_limit.get_chunk_count(other_count);
     while witness_bytes < byte_budget + byte_budget / SURPLUS_DIVISOR {
         let prefers_age =
             charged_bytes[AGE_ORDER] < charged_bytes[COST_ORDER] && orders[AGE_ORDER].len() > 0;
@@ -96,12 +98,14 @@ pub(crate) fn select_candidates<'a>(
         let RankedEntry { entry, sender_index, .. } = ranked[index];
         if is_visited[index]
             || is_waiting(entry)
+            || (entry.expects_decline() && decline_capacity == 0)
             || (order == AGE_ORDER && !selection.take_age_grant(entry))
         {
             continue;
         }
         is_visited[index] = true;
         if selection.add_entry(entry) {
+            decline_capacity -= usize::from(entry.expects_decline());
             let has_leaf = std::mem::replace(&mut is_sender_selected[sender_index], true);
             let sender_bytes = if has_leaf { 0 } else { entry.sender_bytes };
             witness_bytes += sender_bytes + entry.byte_count;

@@ -63,6 +63,7 @@ impl Mempool {
                 |total: usize| (total * copies.len() / total_count).max(total / origin_count);
             if copies.len() > compute_share(limits.estimate_transaction_count()) {
                 let mut pool = Self::from_limits(self.spec.clone(), limits.clone());
+                pool.policy.decline_limit = self.policy.decline_limit;
                 pool.counted_credits = self.counted_credits.clone();
                 *selection = Some((pool.into(), compute_share(limits.transaction_budget)));
             }

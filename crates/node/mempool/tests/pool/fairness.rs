@@ -220,3 +220,40 @@ fn no_wait_exceeds_twice_that_of_a_fifo_queue_at_twice_the_capacity() {
         }
     }
 }
+
+/// Submits a transfer above its sender's balance.
+fn submit_decline(producer: &mut Producer, sender: u64, nonce: u64) -> Result<(), AdmissionError> {
+    let from = get_account(0, sender);
+    let operation = build_transfer(get_account(0, 5), 1 << 50);
+    let transaction = producer.fixture.build_transaction(from, nonce, operation);
+    let verified = producer.fixture.sign_with_key(transaction, &derive_account_key(from));
+    producer.admit_transaction(verified, Origin::Client)
+}
+
+#[test]
+fn declines_fill_a_chunk_only_to_its_timely_size() {
+    // The previous chunk's transactions and ratio, and the expected declines beside 100 transfers.
+    for (count, ratio, expected) in [(0, 9.0, 32), (100, 1.5, 50), (100, 9.0, 300), (400, 0.3, 50)]
+    {
+        let mut producer = Producer::new(600, 512, 1 << 20);
+        producer.pool.observe_chunk_latency(count, ratio);
+        (200..600).for_each(|sender| submit_decline(&mut producer, sender, 0).unwrap());
+        for sender in 10..110 {
+            producer.submit_transfer(sender, get_account(1, sender), 0).unwrap();
+        }
+        assert_eq!(producer.advance().len(), 100 + expected, "count {count}, ratio {ratio}");
+    }
+}
+
+#[test]
+fn full_backlog_of_declines_refuses_only_declines() {
+    let mut producer = Producer::new(600, 512, 1 << 20);
+    producer.pool.observe_chunk_latency(0, 1.0);
+    (0..2048)
+        .for_each(|index| submit_decline(&mut producer, 100 + index % 500, index / 500).unwrap());
+    assert_eq!(
+        submit_decline(&mut producer, 99, 0),
+        Err(AdmissionError::ShardBacklog { shard: SHARD })
+    );
+    assert_eq!(producer.submit_transfer(99, get_account(1, 5), 0), Ok(()));
+}

@@ -139,6 +139,8 @@ impl Replica {
         mut applied: AppliedChunks,
     ) {
         for (chunk, transaction_hashes) in applied.chunks.iter().cloned() {
+            let timely_ratio = self.planner.plan().timely_ratio;
+            self.ingress.mempool.observe_chunk_latency(chunk.body.transactions.len(), timely_ratio);
             self.ingress.remove_executed(&self.follower, &chunk, transaction_hashes.clone());
             outbox.report_event(Event::ChunkApplied { chunk: chunk.clone(), transaction_hashes });
             self.collect_credits(outbox, &chunk);

@@ -163,7 +163,6 @@ fn overload_gives_steady_full_blocks() {
 
 /// The strict limit of `basalt-faults abuse` on latency, for validators without spare CPU time.
 #[test]
-#[should_panic(expected = "known issue")]
 fn flood_of_declines_delays_honest_credits_by_at_most_one_second() {
     const FLOOD_SENDER_COUNT: u64 = 400;
     let mut scenario = Scenario { account_count: 4000, ..Scenario::new(get_seed(), 8, 2) };
@@ -184,8 +183,7 @@ fn flood_of_declines_delays_honest_credits_by_at_most_one_second() {
         }
         max_latency = max_latency.max(generator.run_for(1).unwrap().get_credit_latency(99));
     }
-    assert!(
-        max_latency <= usual_latency + SECOND,
-        "known issue: {usual_latency:?}, {max_latency:?}"
-    );
+    let chunks = list_chunks(get_latest_blocks(&generator.simulation, 10), ShardId(0));
+    assert!(chunks.iter().map(|chunk| chunk.header.transaction_count).sum::<u32>() > 300);
+    assert!(max_latency <= usual_latency + SECOND, "{usual_latency:?}, {max_latency:?}");
 }

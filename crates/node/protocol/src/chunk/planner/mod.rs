@@ -83,6 +83,8 @@ pub(crate) struct Plan {
     pub byte_budget: usize,
     /// How long before the start of the height the chunk is sent.
     pub lead_time: Duration,
+    /// The factor by which the latest chunk's latency could grow in the one-block cycle.
+    pub timely_ratio: f64,
     pub(super) expected_bytes: usize,
     pub(super) build_time: Duration,
     /// How long members wait for the next part before they pull.
@@ -270,6 +272,7 @@ impl Planner {
         self.plan = Plan {
             byte_budget,
             lead_time,
+            timely_ratio: timers.scale_ms(SHORT_CYCLE_LATENCY_MS).div_duration_f64(self.latency),
             expected_bytes,
             build_time,
             repair_delay: timers.scale_ms(MIN_REPAIR_DELAY_MS)
