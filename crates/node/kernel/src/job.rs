@@ -22,8 +22,10 @@ use basalt_store::{Store, StoreError};
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Lane {
-    /// Computation that a whole committee or the whole network waits for.
+    /// Computation of a few nodes that a whole committee or the whole network waits for.
     Urgent,
+    /// Verification that must overtake witnesses, but is too frequent to displace the network thread.
+    Expedited,
     /// Validation of witnesses and complete blocks.
     Validation,
     /// Verification of prefetch segments, which must not delay the admission of transactions.

@@ -25,7 +25,8 @@ struct QueuedJob {
 /// Returns the thread count and the scheduling class of `lane`.
 fn get_lane_threads(lane: Lane, worker_count: usize) -> (usize, SchedulingClass) {
     match lane {
-        Lane::Urgent => (worker_count, SchedulingClass::Critical),
+        Lane::Urgent => (worker_count, SchedulingClass::Urgent),
+        Lane::Expedited => (worker_count, SchedulingClass::Critical),
         Lane::Validation => (worker_count, SchedulingClass::Validation),
         Lane::Background => (worker_count.div_ceil(2), SchedulingClass::Background),
         // The next chunk of a shard cannot be built before `ShardExecution` has applied the last one.

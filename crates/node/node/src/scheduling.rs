@@ -1,7 +1,7 @@
 //! CPU priorities of the node's threads.
 //!
 //! Linux applies niceness per thread, and also between processes of one control group and session.
-//! A thread can raise its niceness but not lower it again, so each class needs its own threads.
+//! An unprivileged thread cannot lower its niceness, so each class needs its own threads.
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,6 +16,8 @@ const CRITICAL_EVENT_INTERVAL: u32 = 3;
 /// contended core by about 4, so a lower class is delayed but never starved while it holds a lock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum SchedulingClass {
+    /// Building a chunk or a certificate. Without `RLIMIT_NICE` or `CAP_SYS_NICE`, it equals `Critical`.
+    Urgent = -10,
     /// Work that other nodes wait for.
     Critical = 0,
     /// Validation of witnesses and blocks, most of the CPU time of a height, and the API's workers.
@@ -35,7 +37,9 @@ impl SchedulingClass {
             let result = getpriority_process(Some(getpid())).and_then(|base_niceness| {
                 setpriority_process(thread_id, base_niceness + self as i32)
             });
-            if let Err(error) = result {
+            if let Err(error) = result
+                && !matches!((self, error), (Self::Urgent, rustix::io::Errno::ACCESS))
+            {
                 tracing::warn!(class = ?self, %error, "cannot set the niceness of a thread");
             }
         }

@@ -26,7 +26,8 @@ pub(crate) struct JobCost {
     pub lane: Lane,
 }
 
-/// Returns the thread count and the class that a production node with 4 cores gives `lane`.
+/// Returns the thread count and the class that a production node with 4 cores gives `lane`, if it
+/// may not lower its niceness.
 fn get_lane_threads(lane: Lane) -> (usize, SchedulingClass) {
     let class = match lane {
         Lane::Validation => SchedulingClass::Validation,
@@ -36,7 +37,7 @@ fn get_lane_threads(lane: Lane) -> (usize, SchedulingClass) {
         _ => SchedulingClass::Critical,
     };
     match lane {
-        Lane::Urgent | Lane::Validation => (4, class),
+        Lane::Urgent | Lane::Expedited | Lane::Validation => (4, class),
         Lane::Background => (2, class),
         _ => (1, class),
     }

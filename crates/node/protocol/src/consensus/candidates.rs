@@ -79,7 +79,7 @@ impl Candidates {
             // collectors. It must only overtake the witnesses of chunks that have missed the block.
             let is_complete =
                 block.body.count_timely_chunks() == usize::from(context.chain.spec.shard_count());
-            let lane = if is_complete { Lane::Validation } else { Lane::Urgent };
+            let lane = if is_complete { Lane::Validation } else { Lane::Expedited };
             let job = HeightJob { lane, ..HeightJob::new_urgent("verify_block") };
             self.running.insert(block_hash, context.timers.now());
             let parent = context.chain.head.clone();

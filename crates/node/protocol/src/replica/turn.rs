@@ -89,7 +89,7 @@ impl Turn {
             self.awaited_job_count += usize::from(is_awaited);
             CopyJob {
                 batch,
-                lane: if is_urgent { Lane::Urgent } else { Lane::Background },
+                lane: if is_urgent { Lane::Expedited } else { Lane::Background },
                 is_awaited,
             }
         };

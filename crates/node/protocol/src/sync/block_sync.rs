@@ -261,7 +261,7 @@ impl BlockSync {
         }
         self.is_verifying = true;
         // A validator that is behind misses its duties, and a busy machine starves lower lanes.
-        outbox.spawn_job(Lane::Urgent, "verify_synced_blocks", move |_| {
+        outbox.spawn_job(Lane::Expedited, "verify_synced_blocks", move |_| {
             Ok(JobResult::BlocksVerified { from, result: verify() })
         });
     }

@@ -179,7 +179,7 @@ fn prevotes_before_verification_and_precommits_after_it() {
     start_voter().check_steps(
         describe_action,
         [
-            (Suspend(Some(Lane::Urgent)), vec![]),
+            (Suspend(Some(Lane::Expedited)), vec![]),
             (receive_proposal(0, build_block(0), None), vec![Prevoted(0)]),
             (receive_certificate(certify_prevotes(0)), vec![]),
             (Suspend(None), vec![Precommitted(0)]),
