@@ -156,15 +156,22 @@ impl Growth {
             return false;
         }
         let is_new = |id| !self.served.contains(&id) && !recipients.unreachable.contains(&id);
-        let committee = choose_grown_committee(
-            duties,
-            shard,
-            |id| aggregator.has_endorsed(id),
-            |id| is_new(id) && !recipients.uncounted.contains(&id),
-            compute_missing_share()
-                .clamp(MIN_FAILURE_SHARE, MAX_FAILURE_SHARES[usize::from(self.step_count)]),
-            if self.step_count + 1 == MAX_GROWTH_COUNT { MIN_LAST_MEMBER_COUNT } else { 0.0 },
-        );
+        let is_last = self.step_count + 1 == MAX_GROWTH_COUNT;
+        let find_committee = |failure_share| {
+            find_grown_committee(
+                duties,
+                shard,
+                |id| aggregator.has_endorsed(id),
+                |id| is_new(id) && !recipients.uncounted.contains(&id),
+                failure_share,
+                if is_last { MIN_LAST_MEMBER_COUNT } else { 0.0 },
+            )
+        };
+        let max_share = MAX_FAILURE_SHARES[usize::from(self.step_count)];
+        // Without a region no prefix has that margin, and the longest would add half as many copies again.
+        let committee = find_committee(compute_missing_share().clamp(MIN_FAILURE_SHARE, max_share))
+            .or_else(|| find_committee(0.0).filter(|_| !is_last))
+            .unwrap_or_else(|| draw_longest_committee(duties, shard));
         let has_grown = self.add_members(timers.now(), committee, recipients);
         if !has_grown {
             self.step_count = MAX_GROWTH_COUNT;
@@ -193,14 +200,14 @@ impl Growth {
 
 /// Returns the committee that needs the fewest candidates to reach its quorum, if `failure_share`
 /// of their seats fail. Their seats are spread at least as over `min_member_count` equal members.
-fn choose_grown_committee(
+fn find_grown_committee(
     duties: &Duties,
     shard: ShardId,
     has_endorsed: impl Fn(ValidatorId) -> bool,
     is_candidate: impl Fn(ValidatorId) -> bool,
     failure_share: f64,
     min_member_count: f64,
-) -> Committee {
+) -> Option<Committee> {
     let table = duties.get_quorum_table();
     let shorten_committee = |longest: Committee| {
         let endorsed = longest.iter_prefixes(table, &has_endorsed);
@@ -218,5 +225,4 @@ fn choose_grown_committee(
     let committees = duties.iter_longest_committees(shard).filter_map(shorten_committee);
     committees
         .min_by_key(|committee| committee.iter_validators().filter(|&id| is_candidate(id)).count())
-        .unwrap_or_else(|| draw_longest_committee(duties, shard))
 }

@@ -331,8 +331,9 @@ fn check_activation(seed: u64) -> Result<bool, basalt_sim::Violation> {
 
 #[test]
 fn the_credit_window_of_a_shard_grows_with_its_credits() -> TestResult {
+    // With fewer shards, the minimum relay allowance would permit a larger window at once.
     let mut scenario =
-        Scenario { region_count: 1, account_count: 4000, ..Scenario::new(get_seed(), 8, 8) };
+        Scenario { region_count: 1, account_count: 20_000, ..Scenario::new(get_seed(), 8, 40) };
     scenario.workload.requests_per_second = 0;
     let mut simulation = start_simulation(scenario)?;
     let get_window = |blocks: &[BlockRecord]| {
@@ -342,7 +343,7 @@ fn the_credit_window_of_a_shard_grows_with_its_credits() -> TestResult {
     let replica = list_replicas(&simulation, ShardId(1))[0];
     for nonce in 0..3 {
         for index in 1..500 {
-            let accounts = [8 * index + 1, 8 * index].map(AccountId);
+            let accounts = [40 * index + 1, 40 * index].map(AccountId);
             simulation.submit_transaction(replica, build_transfer(&simulation, accounts, nonce, 1));
         }
         finalize_blocks(&mut simulation, 1)?;

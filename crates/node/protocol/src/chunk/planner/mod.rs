@@ -17,14 +17,15 @@
 //! delays the second cycle carries no more.
 //!
 //! The lead costs no latency while all shards have the same one and no certificate precedes its height,
-//! because it also brings the block forward. It leaves more of the timeout to slow chunks. Each
+//! because it also brings the block forward. It leaves more of the timeout to slow chunks, but a block
+//! then also waits longer for a missing one. Each
 //! decrease lengthens the time between two chunks, so it stays constant while certificates are on target.
 //!
-//! - The block's 90th percentile certificate arrived over 150 ms into the height: Longer by half of
-//!   the excess. A late chunk counts as 600 ms.
-//! - It arrived within 50 ms: Shorter by twice the difference.
+//! - The block's 90th percentile certificate arrived over 250 ms into the height: Longer by half of
+//!   the excess. A late chunk counts as at the timeout.
+//! - It arrived within 100 ms: Shorter by the difference.
 //! - The shard's chunk was late or is missing: `protocol.max_lead_ms`.
-//! - The shard is hot: What its own certificate needs to arrive 150 ms into the height.
+//! - The shard is hot: What its own certificate needs to arrive 250 ms into the height.
 //!
 //! A chunk is never sent before its parent is final and applied.
 
@@ -36,7 +37,7 @@ use std::time::Duration;
 
 use basalt_chain::ChainHead;
 use basalt_kernel::Timers;
-use basalt_types::{Block, BlockBody, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
+use basalt_types::{Block, BlockBody, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
 use self::budget::Budget;
 use crate::ProtocolConfig;
@@ -62,8 +63,7 @@ const BASE_LEAD_MS: u32 = 200;
 /// A lead on target moves this share of the way to that one, so that all nodes converge on one value.
 const LEAD_CONVERGENCE_GAIN: f64 = 0.03;
 /// The range of times after the start of their height at which certificates should arrive.
-const LEAD_TARGETS_MS: [u32; 2] = [50, 150];
-const LATE_CERTIFICATE_MS: u32 = 600;
+const LEAD_TARGETS_MS: [u32; 2] = [100, 250];
 /// A single hot or slow shard does not move this percentile of a block's certificate times.
 const CERTIFICATE_PERCENTILE: usize = 90;
 /// A shard with this multiple of the mean number of operations is hot.
@@ -111,8 +111,6 @@ pub(super) struct Observation {
     mean_operation_count: usize,
     /// The number of blocks since the execution height of the shard's latest chunk.
     age_blocks: u64,
-    /// Whether any chunk of the block is late.
-    has_late_chunk: bool,
     /// Whether the network has one region, and the block has a timely chunk of every other shard.
     is_network_fast: bool,
     /// Whether this block or its parent lacks the chunk of another shard.
@@ -143,7 +141,12 @@ impl Observation {
             let mut summaries = head.spec().iter_shards().zip(head.ledger().shards());
             summaries.any(|(id, summary)| id != shard && summary.last_chunk.height < head.height())
         };
-        let mut times_ms = Vec::from_iter(body.chunks.iter().map(|chunk| chunk.certified_after_ms));
+        let timeout_ms = head.spec().parameters().endorsement_timeout_ms;
+        let get_time_ms = |chunk: &IncludedChunk| match chunk.header.delay_blocks {
+            0 => u32::from(chunk.certified_after_ms),
+            _ => timeout_ms,
+        };
+        let mut times_ms = Vec::from_iter(body.chunks.iter().map(get_time_ms));
         times_ms.sort_unstable();
         let time_ms = times_ms.get(times_ms.len() * CERTIFICATE_PERCENTILE / 100);
         Self {
@@ -156,7 +159,6 @@ impl Observation {
             // Nearly every transaction causes a credit.
             mean_operation_count: 2 * transaction_count / body.chunks.len().max(1),
             age_blocks: block.header.height.count_blocks_since(latest_height),
-            has_late_chunk: body.has_late_chunk(),
             is_loaded: heads.into_iter().any(lacks_other_shard),
             certificate_delay: time_ms.map(|&time_ms| Duration::from_millis(time_ms.into())),
             ..Self::default()
@@ -322,13 +324,12 @@ impl Planner {
         observation: Observation,
         max_lead_time: Duration,
     ) -> Duration {
-        let [base, late] = [BASE_LEAD_MS, LATE_CERTIFICATE_MS].map(|time| timers.scale_ms(time));
+        let base = timers.scale_ms(BASE_LEAD_MS);
         let [earliest, latest] = LEAD_TARGETS_MS.map(|time_ms| timers.scale_ms(time_ms));
         let previous = self.common_lead_time.unwrap_or(base);
-        let delay = observation.has_late_chunk.then_some(late).or(observation.certificate_delay);
-        let common = match delay {
+        let common = match observation.certificate_delay {
             Some(delay) if delay > latest => previous + (delay - latest) / 2,
-            Some(delay) if delay < earliest => previous.saturating_sub(2 * (earliest - delay)),
+            Some(delay) if delay < earliest => previous.saturating_sub(earliest - delay),
             _ => {
                 previous.mul_f64(1.0 - LEAD_CONVERGENCE_GAIN) + base.mul_f64(LEAD_CONVERGENCE_GAIN)
             }

@@ -241,19 +241,19 @@ fn only_late_shard_of_a_fast_network_returns_to_the_one_block_cycle_until_anothe
 #[test]
 fn lead_moves_until_certificates_arrive_early_in_their_height() {
     TestPlanner::with_idle_time().check_leads(&[
-        (build_certificates(150), 200),
-        (build_certificates(350), 300),
-        (build_certificates(50), 297),
-        (build_certificates(30), 257),
+        (build_certificates(250), 200),
+        (build_certificates(450), 300),
+        (build_certificates(100), 297),
+        (build_certificates(60), 257),
     ]);
 }
 
 #[test]
 fn lead_after_late_chunks_returns_within_three_blocks() {
-    let late = Observation { has_late_chunk: true, ..build_certificates(0) };
+    let late = build_certificates(600);
     let early = build_certificates(0);
     TestPlanner::with_idle_time().check_leads(&[
-        (late, 425),
+        (late, 375),
         (late, 500),
         (early, 400),
         (early, 300),
@@ -275,7 +275,7 @@ fn hot_shard_takes_the_lead_that_its_certificates_need() {
     let build_hot_block =
         |size| Observation { mean_operation_count: 100, ..build_block(size, 500) };
     TestPlanner::with_idle_time()
-        .check_leads(&[(build_hot_block(300), 200), (build_hot_block(301), 350)]);
+        .check_leads(&[(build_hot_block(300), 200), (build_hot_block(301), 250)]);
 }
 
 #[test]
@@ -294,7 +294,7 @@ fn few_operations_in_an_idle_network_are_not_hot() {
 
 #[test]
 fn lead_does_not_start_before_the_parent_is_final() {
-    let block = Observation { has_late_chunk: true, ..build_block(3332, 1) };
+    let block = Observation { age_blocks: 1, ..build_block(3332, 1) };
     TestPlanner { idle_ms: 300, ..TestPlanner::new() }.check_leads(&[(block, 300)]);
 }
 

@@ -1,0 +1,56 @@
+# Chunks from a fault's first second
+
+A lost region left 2, 11, 15, 16 and 8 of 16 chunks in its first five blocks, and each second's credit p99 was 5 to 7 s. Figures are from
+`basalt-sim --load CASE --rate 50000 --hosts 24 --log-normal-stakes` unless stated, on one to three seeds. Other changes landed between
+comparisons, so compare only within a row.
+
+## What the traces showed
+
+| Height after the cut | What happened | Cause |
+|---|---|---|
+| 1 and 2 | Every committee grew, most of them twice, 600 ms after sending | Producers learned of failures from blocks, and the first growth chose members of the lost region |
+| 3 on | Budgets fell from 4 MB to 650 kB, with 800 kB waiting | The wait for missing members counted as load |
+| 3 on | Members waited up to 446 ms before they pulled a part | The same wait set the repair delay |
+| After the fault | Committees stayed a fifth longer | Their length followed that of recent certificates, which followed it |
+
+The floor is one late block for the chunks in flight, which is a p99 of 2.7 to 3.1 s in the first second (calculated). Beyond that the
+limit is capacity: without a region, 50,000/s load each survivor like 125,000/s load a healthy validator.
+
+## Changes
+
+| Change | Gain | Cost in a healthy network |
+|---|---|---|
+| The producer probes its members a height ahead, and grows at once when a region falls silent | One-way cut, 4 cores: p99 3.42 to 2.04 s, 23 to 2 growths. Delayed hosts, 3 cores: 4.80 to 3.61 s | 60 pings a chunk, or 5 per validator and second |
+| It probes only suspected relays, instead of pinging all | Not measured alone | Saves about 100 pings a chunk. A relay that has just failed costs one pull |
+| The producer reports its load latency, and one rule sets the budget from it | Stragglers: 4.07 to 3.91 s, and back under 2.5 s after 5 s instead of 9. Delayed hosts: 5.30 to 4.80 s. Overload and a lost region: none | None. It reuses a field of the progress report |
+| One cost decides among the prefixes of both draws | Region loss, 3 cores: 74 to 61 members over the run, p99 2.86 and 3.79 to 1.96 and 2.86 s | None. It gains nothing above 320 validators |
+| Spare seats follow what certificates lack beyond known failures | Committees have their usual length two blocks after a fault | None |
+| The lead moves only while certificates are off target | On real machines it had jumped to 500 ms after a step and decayed for ten blocks. It now returns within three | None |
+| Queueing time is scaled by how many more shards build next | Offered 250,000/s, 12 hosts of 2 cores, five seeds: 83 to 34 chunks two blocks late and 35 to 25 lost, of 900; the rate fell from 100,800 to 98,000/s | None |
+| Relays forward 5 instead of 2 MiB per validator for idle shards | The first chunk after a step to 100,000/s fits (calculated; the simulator does not scale the allowance) | A faulty producer of an idle shard can waste what it could at 16,000/s before |
+
+The budget rule replaced the backoff limit, the rules for replacements and hot shards, and the arrival times that fed them.
+
+## What failed
+
+- **Late probe replies as evidence.** A producer on a saturated host took 82 of 96 validators for unreachable, and sent its witness to all. Near
+  saturation a tenth of the backups took over. A late reply now counts only for a validator that blocks record as late too, a backup probes once, before
+  the witnesses flow, and only a region's silence causes growth at once.
+- **Removing the rule that one miss in a grown committee makes a member silent.** Members that answer probes but do not endorse then cost 18 of 80 chunks.
+- **Counting a chunk's latency from its first segment.** Segments leave gaps, so healthy budgets fell to 1.6 times the chunk size. They now add at most half.
+- **Staggering the two-block cycle,** by letting half of the overloaded shards skip a height: 103,100 instead of 105,700/s offered 250,000/s. The slowest
+  hosts are the limit either way, and an empty block brings the shards back into step. Real machines were about 68% busy in both states.
+- **A shorter target under overload.** 150 and 300 ms less gave 93,700 and 87,000 instead of 98,000/s. Aiming at the chunk's own block gave
+  54,700 instead of 69,500/s on another build, and still left a quarter of the chunks late. Full and empty blocks therefore still alternate.
+- **Spare parts** of 8 and 16% made certificates 15 and 27 ms later, and gained nothing on real machines.
+
+## Spare seats
+
+With 336 validators at 100,000/s, 3 cores and 5% of the hosts at a third of their speed (`--load stolen-cores --hosts 42`), on two seeds:
+
+| `spare_seat_percent` | Members, and those that growth added | Timely chunks | Credit p50 |
+|---|---|---|---|
+| 100 | 68.7, 1.7 | 208 | 2.80 s |
+| 60 | 53.4, 3.0 | 303 | 2.41 s |
+
+Each spare seat takes about 2.5 more, so the saving is twice the 7% that I expected.
