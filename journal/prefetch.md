@@ -59,6 +59,11 @@ slowest hosts are saturated: at 45,000/s on 1.6 cores, a p99 of 2.2 to 2.6 s ins
 I expected the earliest start to win. But earlier segments compete with the previous delta and with block verification, which are on the
 critical path. The proposal also names the exact previous chunk and credits, so no unverified word decides what is sent.
 
+A block that lacks one chunk waits for its deadline, which left no time for segments, and on the reference network the next block then lacked
+nearly all chunks. So without a proposal 300 ms into the height, a producer starts once it has its predecessor's certificate. It then uses the unverified batches
+of their own producers, up to twice the median size. With `--coalition 2 --attacks withheld-chunks`, the latest certificate fell from 546 to 277 ms at 70,000/s
+on 2 cores, and from 569 to 175 ms at 100,000/s on 3.
+
 ## What failed
 
 - Segment jobs on the background lane queued ahead of admission, and transactions missed their chunks: p99 2.9 s instead of 2.0 s. They have a lane of their own.

@@ -122,6 +122,14 @@ impl ChunkPipeline {
         }
     }
 
+    /// Returns whether `shard` has its certificate, and half of the window has passed. A block without
+    /// a proposal then waits for other shards, and the machines are idle.
+    pub fn poll_overdue_block(&self, context: &mut Context, shard: ShardId) -> bool {
+        let midpoint = (self.height.start + self.height.get_deadline()) / 2;
+        self.progress.get(&shard).and_then(Progress::get_certificate_time).is_some()
+            && context.timers.poll_deadline(midpoint).is_ready()
+    }
+
     pub fn add_producer(&mut self, context: &Context, shard: ShardId) {
         self.producers.insert(shard, Producer::new(&context.timers, shard));
         self.aggregators.insert(shard, Aggregator::new(shard, context.chain.identity().id));

@@ -120,7 +120,7 @@ impl ChunkPipelines {
             }
         }
         for (&shard, source) in sources.iter_mut() {
-            self.poll_prefetchers(context, shard, source);
+            self.poll_prefetchers(context, shard, source, proposal);
         }
         self.iter_pipelines()
             .for_each(|pipeline| pipeline.poll_producers(context, sources, proposal));
@@ -132,6 +132,7 @@ impl ChunkPipelines {
         context: &mut Context,
         shard: ShardId,
         source: &mut impl ChunkSource,
+        proposal: &ProposalState,
     ) {
         let Self { current, next, late, proposed_block, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
@@ -151,7 +152,9 @@ impl ChunkPipelines {
                 }
             }
         {
-            prefetcher.poll(context, height, source, proposed_block.is_some());
+            let is_due = proposed_block.is_some()
+                || (!proposal.is_received && current.poll_overdue_block(context, shard));
+            prefetcher.poll(context, height, source, is_due);
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! The duties of a height are known one block in advance, so most segments leave while the parent
 //! block is being decided. They start once the producer has verified its proposal, which fixes the
-//! shard's previous chunk and the credits. Earlier ones would delay that block.
+//! shard's previous chunk and the credits. Earlier ones would delay that block. If it waits for other
+//! shards, they start in the middle of its window, because the next chunks would otherwise be late too.
 //!
 //! - Time: Then every [`INTERVAL_MS`], and last `prefetch_margin_ms` before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.

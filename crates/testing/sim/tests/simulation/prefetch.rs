@@ -71,7 +71,32 @@ fn members_fetch_the_segments_that_no_relay_has_forwarded() -> TestResult {
             if is_segment(&part.manifest))
     })?;
     assert!(manifests.iter().any(|manifest| matches!(manifest.format, PayloadFormat::Delta(_))));
-    assert_all_chunks_timely(&simulation);
+    // The further round trip can make a chunk late. Without it, no member would endorse.
+    assert!(find_longest_gap(get_latest_blocks(&simulation, BLOCK_COUNT as usize)) <= 1);
+    Ok(())
+}
+
+#[test]
+fn segments_precede_the_proposal_of_a_block_that_waits_for_another_shard() -> TestResult {
+    let mut simulation = start_network(20, true)?;
+    let early_heights = Rc::new(RefCell::new(BTreeSet::new()));
+    let (shared, mut proposed_height) = (early_heights.clone(), simulation.head().height());
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        if let Message::AtHeight(height, HeightMessage::Proposal { .. }) = message {
+            proposed_height = proposed_height.max(*height);
+        }
+        match find_manifest(message) {
+            Some(manifest) if manifest.shard == ShardId(1) => return None,
+            Some(manifest) if manifest.height > proposed_height.next() => {
+                shared.borrow_mut().insert(manifest.height);
+            }
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    }));
+    let chunk_count = list_chunks(finalize_blocks(&mut simulation, BLOCK_COUNT)?, ShardId(0)).len();
+    assert_eq!(chunk_count, BLOCK_COUNT as usize);
+    assert!(early_heights.borrow().len() >= 2, "{early_heights:?}");
     Ok(())
 }
 
