@@ -19,6 +19,7 @@
 | Divide a congested window wholly in units of 16 | With a window of 64 and 63 sources, a plain transfer would wait up to 59 blocks instead of one. Not built |
 | One preferred source for each height | A source's position differs by one between the destinations below and above it, so a payment to both would never fit. Not built |
 | **Two consecutive sources get a unit first** | Chosen. It acts only when some share is below 16, and takes at most 32 credits from the others |
+| Units of 16 in any window | Built first. In a genesis with a window of 8, the first source took everything, and the second had no unit. A unit is now at most a quarter of the window, and so are a payment's credits for one shard |
 
 That alone was not enough. The mempool gives half of a congested grant to its age order, and a payment with many legs is in a later cost class. In a test with
 grants of 4, a payment that needs both whole did not execute in the 7 blocks after its arrival. With the oldest such payment placed first, it executes in the third,

@@ -58,9 +58,9 @@ pub enum TransactionError {
     #[error("leg {leg} debits account {account}, which is not on the sender's shard {shard}")]
     ForeignDebit { leg: u8, account: AccountId, shard: ShardId },
     #[error(
-        "the legs have more credits for shard {destination} than max_batch_credits {max_batch_credits}"
+        "the legs have more credits for shard {destination} than this chain's limit of {max_credit_count}"
     )]
-    TooManyCredits { destination: ShardId, max_batch_credits: u16 },
+    TooManyCredits { destination: ShardId, max_credit_count: u16 },
     #[error("account {account} co-signs, so the transaction requires valid_until_ms")]
     MissingDeadline { account: AccountId },
     #[error(

@@ -19,13 +19,13 @@
 //! Grants do not accumulate, so shares below 16 could exclude a payment for ever. From version 5 on,
 //! if any share would be below both its target and 16, the two sources from the position below get
 //! the lower of those first. Every source is one of them once in `shard_count - 1` blocks, at all
-//! destinations together.
+//! destinations together. For a window below 64, a quarter of it replaces 16, also as a payment's limit.
 //!
 //! Indivisible remainders go to consecutive uncapped sources, from position
 //! `parent height % (shard_count - 1)` among the sources. A destination that all shards flood
 //! receives a steady `W` credits per block.
 
-use basalt_types::{Feature, MAX_LEG_COUNT};
+use basalt_types::{Feature, get_max_leg_credits};
 
 use crate::CreditLimits;
 
@@ -48,7 +48,12 @@ pub(crate) fn allocate_grants(
     let targets: Vec<u32> =
         demands.iter().map(|&demand| u32::from(demand).max(base_demand).min(max_grant)).collect();
     let shares = match limits.version.has(Feature::MultiLegPayments) {
-        true => divide_with_units(free_credits.min(window_credits), &targets, rotation),
+        true => divide_with_units(
+            free_credits.min(window_credits),
+            &targets,
+            get_max_leg_credits(window_credits),
+            rotation,
+        ),
         false => divide_max_min(free_credits.min(window_credits), &targets, rotation),
     };
 
@@ -61,9 +66,9 @@ pub(crate) fn allocate_grants(
 
 /// Like [`divide_max_min`], but if any share would be too small for a payment, the first shares from
 /// index `rotation` get enough for one.
-fn divide_with_units(total: u32, limits: &[u32], rotation: u64) -> Vec<u32> {
+fn divide_with_units(total: u32, limits: &[u32], max_unit: u32, rotation: u64) -> Vec<u32> {
     let shares = divide_max_min(total, limits, rotation);
-    let get_unit = |index: usize| limits[index].min(MAX_LEG_COUNT as u32);
+    let get_unit = |index: usize| limits[index].min(max_unit);
     if (0..limits.len()).all(|index| shares[index] >= get_unit(index)) {
         return shares;
     }

@@ -10,6 +10,12 @@ use crate::{AccountId, Amount, CurrencyId, Operation, Reference, Transaction};
 /// Maximum number of legs of one transaction.
 pub const MAX_LEG_COUNT: usize = 16;
 
+/// Returns the most credits of one transaction for a shard that accepts `window_credits` in a block.
+/// Under congestion, two sources at a time get that many, and at least half remains for the others.
+pub fn get_max_leg_credits(window_credits: u32) -> u32 {
+    (window_credits / 4).clamp(1, MAX_LEG_COUNT as u32)
+}
+
 /// Moves `amount` of `currency` from one account to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]

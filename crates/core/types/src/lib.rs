@@ -84,7 +84,7 @@ pub use ids::{
 pub use inbox::{CountedBatch, InboxSummary, ShardLeaf, compute_inbox_root};
 pub use key_set::{KeySet, KeySetError};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
-pub use leg::{Leg, LegCountError, Legs, MAX_LEG_COUNT, Payment};
+pub use leg::{Leg, LegCountError, Legs, MAX_LEG_COUNT, Payment, get_max_leg_credits};
 pub use outcome::{DeclineReason, Outcome};
 pub use payment_id::{MAX_APPROVAL_LIFETIME_MS, PaymentId, PaymentSetSummary, ReplayKey, Sequence};
 pub use placement::{Placement, Readiness, ShardPlacement};

@@ -6,6 +6,7 @@
 
 use basalt_types::{
     AccountId, Amount, ChainSpec, DeclineReason, Leg, Legs, MAX_LEG_COUNT, Outcome, ReplayKey,
+    get_max_leg_credits,
 };
 use smallvec::SmallVec;
 
@@ -25,7 +26,9 @@ pub(super) fn validate_legs(
     sender: AccountId,
     legs: &Legs,
 ) -> Result<(), TransactionError> {
-    let (shard, max_batch_credits) = (spec.get_shard(sender), spec.parameters().max_batch_credits);
+    let (shard, parameters) = (spec.get_shard(sender), spec.parameters());
+    let max_credit_count = (get_max_leg_credits(parameters.min_applied_credits) as u16)
+        .min(parameters.max_batch_credits);
     let mut credits = SmallVec::<[_; MAX_LEG_COUNT]>::new();
     for (leg, Leg { from, to, currency, amount }) in legs.iter_indexed() {
         if amount == Amount(0) {
@@ -38,11 +41,11 @@ pub(super) fn validate_legs(
         let destination = spec.get_shard(to);
         if destination != shard && !credits.contains(&(destination, to, currency)) {
             credits.push((destination, to, currency));
-            // No grant is larger, so the transaction would wait until it expires.
+            // No larger grant is certain, so the transaction could wait until it expires.
             if credits.iter().filter(|credit| credit.0 == destination).count()
-                > max_batch_credits.into()
+                > max_credit_count.into()
             {
-                return Err(TransactionError::TooManyCredits { destination, max_batch_credits });
+                return Err(TransactionError::TooManyCredits { destination, max_credit_count });
             }
         }
     }

@@ -126,7 +126,7 @@ fn refuses_legs_that_are_invalid_in_every_state() {
         (
             &[(4, 5, 0, 1), (4, 5, 1, 1), (4, 9, 0, 1)],
             None,
-            Some(TransactionError::TooManyCredits { destination, max_batch_credits: 2 }),
+            Some(TransactionError::TooManyCredits { destination, max_credit_count: 2 }),
         ),
         (&[(4, 5, 0, 1), (4, 5, 1, 1), (4, 5, 0, 1)], None, None),
     ];

@@ -70,7 +70,7 @@ fn no_block_after_a_halt_applies_an_expired_quote() -> TestResult {
 }
 
 #[test]
-fn payment_with_16_credits_reaches_a_destination_that_all_shards_flood() -> TestResult {
+fn payment_with_the_most_credits_reaches_a_destination_that_all_shards_flood() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 8, 8);
     scenario.account_count = 8 * 64;
     (scenario.parameters.min_applied_credits, scenario.parameters.max_batch_credits) = (32, 32);
@@ -79,7 +79,7 @@ fn payment_with_16_credits_reaches_a_destination_that_all_shards_flood() -> Test
     scenario.workload.recipients = Recipients::Shard(ShardId(1));
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 4)?;
-    let legs = Vec::from_iter((0..16).map(|index| (80, 1 + 8 * index, USD.0, 1)));
+    let legs = Vec::from_iter((0..8).map(|index| (80, 1 + 8 * index, USD.0, 1)));
     let hash = loop {
         let transaction = build_transaction(&simulation, 80, build_payment(&legs, None));
         let hash =
