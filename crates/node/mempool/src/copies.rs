@@ -8,13 +8,14 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_types::{Hash, Height, PublicKey, SignedTransaction, ValidatorId};
+use basalt_types::{Hash, PublicKey, SignedTransaction, ValidatorId};
 use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
 
 use crate::entry::Arrival;
 use crate::{AdmissionError, CheckedBatch, MAX_SENDER_TRANSACTIONS, Mempool, Origin};
 
-/// The limit for one origin, about 13 MB. Further copies are dropped, and their origin resends them.
+/// The limit for one origin, about 24 MB. Further copies are dropped, and their origin resends them.
 pub const MAX_ORIGIN_COPIES: usize = MAX_SENDER_TRANSACTIONS + 8192;
 
 #[derive(Debug)]
@@ -26,70 +27,83 @@ pub(crate) struct TransactionCopy {
     pub arrival: Arrival,
 }
 
-#[derive(Clone, Debug, Default)]
-struct OriginQueue {
-    /// By sequence number.
-    copies: BTreeMap<u64, Arc<TransactionCopy>>,
-    sequence_numbers: HashMap<Hash, u64>,
-}
-
-impl OriginQueue {
-    fn remove_copy(&mut self, hash: &Hash) {
-        if let Some(sequence_number) = self.sequence_numbers.remove(hash) {
-            self.copies.remove(&sequence_number);
-        }
-    }
-}
+/// The copies of one origin, by sequence number.
+type OriginQueue = BTreeMap<u64, Arc<TransactionCopy>>;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Copies(BTreeMap<ValidatorId, OriginQueue>);
+pub(crate) struct Copies {
+    queues: BTreeMap<ValidatorId, OriginQueue>,
+    /// The origin and the sequence number of each copy of a transaction, oldest first.
+    locations: HashMap<Hash, SmallVec<[(ValidatorId, u64); 1]>>,
+}
 
 impl Copies {
     pub fn insert_copy(&mut self, origin: ValidatorId, copy: TransactionCopy) {
-        let OriginQueue { copies, sequence_numbers } = self.0.entry(origin).or_default();
-        if copies.len() < MAX_ORIGIN_COPIES && !sequence_numbers.contains_key(&copy.hash) {
-            sequence_numbers.insert(copy.hash, copy.arrival.sequence_number);
-            copies.insert(copy.arrival.sequence_number, copy.into());
+        let queue = self.queues.entry(origin).or_default();
+        if queue.len() >= MAX_ORIGIN_COPIES {
+            return;
+        }
+        let locations = self.locations.entry(copy.hash).or_default();
+        if locations.iter().all(|&(id, _)| id != origin) {
+            locations.push((origin, copy.arrival.sequence_number));
+            queue.insert(copy.arrival.sequence_number, copy.into());
         }
     }
 
     /// Returns the oldest copy with `hash`, and its origin.
     pub fn find_copy(&self, hash: &Hash) -> Option<(ValidatorId, &TransactionCopy)> {
-        let copies = self.0.iter().filter_map(|(&origin, queue)| {
-            Some((origin, &*queue.copies[queue.sequence_numbers.get(hash)?]))
-        });
-        copies.min_by_key(|(_, copy)| copy.arrival.sequence_number)
+        let (origin, sequence_number) = self.locations.get(hash)?[0];
+        Some((origin, &self.queues[&origin][&sequence_number]))
     }
 
     /// Removes the copies of all origins that have `hash`.
     pub fn remove_transaction(&mut self, hash: &Hash) {
-        self.0.values_mut().for_each(|queue| queue.remove_copy(hash));
+        for (origin, sequence_number) in self.locations.remove(hash).unwrap_or_default() {
+            self.queues.entry(origin).or_default().remove(&sequence_number);
+        }
     }
 
     pub fn remove_copy(&mut self, origin: ValidatorId, hash: &Hash) {
-        self.0.entry(origin).and_modify(|queue| queue.remove_copy(hash));
+        let Some(locations) = self.locations.get_mut(hash) else { return };
+        if let Some(index) = locations.iter().position(|&(id, _)| id == origin) {
+            self.queues.entry(origin).or_default().remove(&locations.remove(index).1);
+        }
+        if locations.is_empty() {
+            self.locations.remove(hash);
+        }
     }
 
     pub fn remove_origin(&mut self, origin: ValidatorId) {
-        self.0.remove(&origin);
+        for copy in self.queues.remove(&origin).unwrap_or_default().into_values() {
+            self.remove_copy(origin, &copy.hash);
+        }
     }
 
-    /// Removes the copies that cannot execute after `height`, and frees the empty queues.
-    pub fn remove_expired(&mut self, height: Height) {
-        self.0.retain(|_, OriginQueue { copies, sequence_numbers }| {
-            let is_expired = |_: &u64, copy: &mut Arc<TransactionCopy>| {
-                copy.signed.transaction.expiry_height <= height
-            };
-            for (_, copy) in copies.extract_if(.., is_expired) {
-                sequence_numbers.remove(&copy.hash);
-            }
-            !copies.is_empty()
-        });
+    /// Removes the copies for which `predicate` holds, and frees unused memory.
+    pub fn remove_matching(&mut self, predicate: impl Fn(&TransactionCopy) -> bool) {
+        let mut keys = Vec::new();
+        for (&origin, queue) in &self.queues {
+            keys.extend(
+                queue.values().filter(|copy| predicate(copy)).map(|copy| (origin, copy.hash)),
+            );
+        }
+        keys.iter().for_each(|(origin, hash)| self.remove_copy(*origin, hash));
+        self.queues.retain(|_, queue| !queue.is_empty());
+        self.locations.shrink_to(4 * self.locations.len().max(4096));
+    }
+
+    /// Returns the number of distinct transactions.
+    pub fn count_transactions(&self) -> usize {
+        self.locations.len()
     }
 
     /// Returns the number of copies, with no origin counted above `max_count`.
     pub fn count_copies(&self, max_count: usize) -> usize {
-        self.0.values().map(|queue| queue.copies.len().min(max_count)).sum()
+        self.queues.values().map(|queue| queue.len().min(max_count)).sum()
+    }
+
+    pub fn count_max_origin_copies(&self) -> usize {
+        self.queues.values().map(|queue| queue.len()).max().unwrap_or(0)
     }
 
     /// Iterates over the origins, each with its copies from `first_sequence_number` on, oldest first.
@@ -97,8 +111,8 @@ impl Copies {
         &self,
         first_sequence_number: u64,
     ) -> impl Iterator<Item = (ValidatorId, impl Iterator<Item = &Arc<TransactionCopy>>)> {
-        self.0.iter().map(move |(&origin, queue)| {
-            (origin, queue.copies.range(first_sequence_number..).map(|(_, copy)| copy))
+        self.queues.iter().map(move |(&origin, queue)| {
+            (origin, queue.range(first_sequence_number..).map(|(_, copy)| copy))
         })
     }
 }

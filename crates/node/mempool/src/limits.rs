@@ -6,7 +6,8 @@ use basalt_types::{AccountId, ChainSpec, Height, MAX_ACCOUNTS_PER_SHARD, ShardId
 /// Maximum number of transactions in a pool, about 130 MB. Further ones are refused retryably.
 pub const MAX_POOL_TRANSACTIONS: usize = 200_000;
 /// Maximum number of transactions of one sender in a pool. Further ones are refused retryably.
-pub const MAX_SENDER_TRANSACTIONS: usize = 32_768;
+/// It holds 15,000 a second for the four blocks that they wait while chunks are late.
+pub const MAX_SENDER_TRANSACTIONS: usize = 65_536;
 /// This many transactions count as a full height even if more fit the byte budget, so that the
 /// fair limits apply before [`MAX_POOL_TRANSACTIONS`] does.
 pub(crate) const MAX_TRANSACTIONS_PER_HEIGHT: usize = MAX_POOL_TRANSACTIONS / 10;

@@ -170,10 +170,15 @@ impl Mempool {
         self.insert_checked(checked, origin, arrival, true)
     }
 
+    /// Returns whether refused transactions wait for their retry.
+    pub fn has_refusals(&self) -> bool {
+        !self.policy.refusals.is_empty()
+    }
+
     /// Returns whether [`Self::screen_batch`] would probably refuse none of `transaction_count` further
     /// transactions. It is then cheaper to verify them first, and to call [`Self::insert_unscreened`].
     pub fn has_spare_capacity(&self, transaction_count: usize) -> bool {
-        self.policy.refusals.is_empty()
+        !self.has_refusals()
             && self.len() + transaction_count <= self.policy.limits.estimate_transaction_count()
     }
 
@@ -367,6 +372,7 @@ impl Mempool {
     /// whose nonces need too many gaps. It scans each queue at most once.
     pub fn remove_unusable(&mut self, executed: &[SignedTransaction], state: &ShardState) {
         self.chunk_height = state.summary().last_chunk.height;
+        self.remove_unusable_copies(executed, state);
         let mut has_rotation =
             HashMap::from_iter(self.heavy_senders.iter().map(|&from| (from, false)));
         for SignedTransaction { transaction, .. } in executed {
@@ -429,7 +435,9 @@ impl Mempool {
             let expired = entries.filter(|entry| entry.expiry_height <= ledger.height());
             self.remove(&expired.map(|entry| entry.transaction.hash).collect::<Vec<_>>());
         }
-        self.policy.copies.remove_expired(ledger.height());
+        self.policy
+            .copies
+            .remove_matching(|copy| copy.signed.transaction.expiry_height <= ledger.height());
         let limits = Limits::new(&self.spec, ledger, self.policy.limits.shard, byte_budget);
         self.policy.advance_cutoffs(limits);
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use basalt_types::{Hash, PublicKey, SignedTransaction, Transaction, ValidatorId};
+use basalt_runtime::ShardState;
+use basalt_types::{Hash, Operation, PublicKey, SignedTransaction, Transaction, ValidatorId};
+use foldhash::{HashMap, HashSet};
 
 use crate::copies::TransactionCopy;
 use crate::policy::Policy;
@@ -26,9 +28,14 @@ impl Mempool {
         }
     }
 
-    /// Returns the number of unverified copies.
+    /// Returns the number of transactions that have unverified copies.
     pub fn count_copies(&self) -> usize {
-        self.policy.copies.count_copies(usize::MAX)
+        self.policy.copies.count_transactions()
+    }
+
+    /// Returns the highest number of copies of one origin.
+    pub fn count_max_origin_copies(&self) -> usize {
+        self.policy.copies.count_max_origin_copies()
     }
 
     /// Returns whether the copies alone fill more than the next chunk.
@@ -92,6 +99,29 @@ impl Mempool {
     /// Removes the copy of `origin` with `hash`, which cannot execute.
     pub fn remove_copy(&mut self, origin: ValidatorId, hash: &Hash) {
         self.policy.copies.remove_copy(origin, hash);
+    }
+
+    /// Removes the copies whose replay key one of `executed` has used, or whose key it has replaced.
+    pub(super) fn remove_unusable_copies(
+        &mut self,
+        executed: &[SignedTransaction],
+        state: &ShardState,
+    ) {
+        if self.count_copies() == 0 {
+            return;
+        }
+        let transactions = || executed.iter().map(|signed| &signed.transaction);
+        let used_keys = HashSet::from_iter(transactions().map(|one| (one.from, one.replay_key)));
+        let rotations =
+            transactions().filter(|one| matches!(one.operation, Operation::RotateKey { .. }));
+        let new_keys = HashMap::from_iter(rotations.filter_map(|one| {
+            Some((one.from, state.get_account(&self.spec, one.from)?.public_key()))
+        }));
+        self.policy.copies.remove_matching(|copy| {
+            let Transaction { from, replay_key, .. } = copy.signed.transaction;
+            used_keys.contains(&(from, replay_key))
+                || new_keys.get(&from).is_some_and(|&key| key != copy.public_key)
+        });
     }
 
     /// Removes all copies of `origin`.

@@ -110,7 +110,16 @@ fn copies_are_removed_when_they_execute_or_expire() {
     let hash = producer.sign_transfer(10, get_account(1, 10), 0).hash;
     producer.pool.remove(&[hash]);
     (1..100).for_each(|_| _ = producer.advance());
-    assert_eq!(producer.pool.count_copies(), 2);
+    assert_eq!(producer.pool.count_copies(), 1);
     producer.advance();
     assert_eq!(producer.pool.count_copies(), 0);
+}
+
+#[test]
+fn copy_is_removed_when_another_transaction_uses_its_nonce() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    producer.store_copies(ORIGINS[0], [(10, 0), (10, 1)].into_iter());
+    let executed = producer.sign_transfer(10, get_account(2, 10), 0).signed.clone();
+    producer.pool.remove_unusable(&[executed], &producer.fixture.states[0]);
+    assert_eq!(producer.pool.count_copies(), 1);
 }

@@ -334,9 +334,9 @@ fn drops_a_transaction_after_its_expiry_height() {
     assert_eq!(producer.admit_transaction(transfer, FORWARDER), Err(expected.into()));
 }
 
-/// Fills a pool with the maximum of each of `heavy_sender_count` senders and then with one
+/// Fills a pool with `heavy_count` transactions of as few senders as possible and then with one
 /// transaction per sender, and returns its size.
-fn fill_pool(heavy_sender_count: u64) -> usize {
+fn fill_pool(heavy_count: usize) -> usize {
     let Producer { fixture, mut pool, .. } = Producer::new(16, 2048, usize::MAX);
     let mut insert_unsigned = |from: AccountId, nonce: usize| {
         let transaction =
@@ -354,15 +354,14 @@ fn fill_pool(heavy_sender_count: u64) -> usize {
         };
         pool.insert(checked, Origin::Replica(ValidatorId((from.0 / 100_000) as u16)))
     };
-    for from in (0..heavy_sender_count).map(|index| get_account(0, index)) {
-        for nonce in 0..MAX_SENDER_TRANSACTIONS {
-            assert_eq!(insert_unsigned(from, nonce), Ok(()));
-        }
-        let expected =
-            AdmissionError::SenderBacklog { from, pending_count: MAX_SENDER_TRANSACTIONS as u32 };
-        assert_eq!(insert_unsigned(from, MAX_SENDER_TRANSACTIONS), Err(expected));
+    for index in 0..heavy_count {
+        let from = get_account(0, (index / MAX_SENDER_TRANSACTIONS) as u64);
+        assert_eq!(insert_unsigned(from, index % MAX_SENDER_TRANSACTIONS), Ok(()));
     }
-    let error = (MAX_SENDER_TRANSACTIONS..=MAX_POOL_TRANSACTIONS)
+    let (from, pending_count) = (get_account(0, 0), MAX_SENDER_TRANSACTIONS as u32);
+    let expected = AdmissionError::SenderBacklog { from, pending_count };
+    assert_eq!(insert_unsigned(from, MAX_SENDER_TRANSACTIONS), Err(expected));
+    let error = (10..=MAX_POOL_TRANSACTIONS)
         .find_map(|index| insert_unsigned(get_account(0, index as u64), 0).err());
     assert_eq!(error, Some(AdmissionError::ShardBacklog { shard: SHARD }));
     pool.len()
@@ -371,7 +370,10 @@ fn fill_pool(heavy_sender_count: u64) -> usize {
 #[test]
 fn bounds_the_transactions_of_a_sender_and_of_the_pool() {
     // The last tenth is for the lowest cost class, while that has no backlog.
-    assert_eq!([1, 5].map(fill_pool), [MAX_POOL_TRANSACTIONS * 9 / 10, MAX_POOL_TRANSACTIONS]);
+    assert_eq!(
+        [MAX_SENDER_TRANSACTIONS, 163_840].map(fill_pool),
+        [MAX_POOL_TRANSACTIONS * 9 / 10, MAX_POOL_TRANSACTIONS]
+    );
 }
 
 #[test]

@@ -8,15 +8,16 @@ use std::collections::{BTreeMap, HashSet};
 use std::{task::Poll, time::Duration};
 
 use basalt_kernel::Timers;
-use basalt_mempool::{CopyBatch, Mempool};
+use basalt_mempool::{CopyBatch, MAX_ORIGIN_COPIES, Mempool};
 use basalt_types::{AccountId, Chunk, Hash, Height, ReplayKey, ValidatorId};
 
 use crate::Lane;
 
 /// The longest time for which a build waits for copies. A faulty replica's can cause no longer delay.
 const MAX_WAIT_MS: u32 = 80;
-/// After this many new copies in one turn, the further ones of an origin get a low priority.
-const MAX_URGENT_COPIES: usize = 4096;
+/// After this many new copies in one turn, the further ones of an origin get a lower priority, and
+/// after [`MAX_ORIGIN_COPIES`] the lowest.
+pub(super) const MAX_URGENT_COPIES: usize = 4096;
 
 /// The chunk that the replica's own is expected to follow.
 #[derive(Clone, Copy)]
@@ -82,16 +83,16 @@ impl Turn {
         let build_job = |batch: CopyBatch| {
             let new_count = self.new_copy_counts.entry(batch.origin).or_default();
             *new_count += batch.count_copies();
-            let is_urgent = match parent {
-                Parent::Applied(_) if is_awaited => true,
-                _ => !has_backlog && *new_count <= MAX_URGENT_COPIES,
+            let lane = match parent {
+                Parent::Applied(_) if is_awaited => Lane::Urgent,
+                _ if *new_count <= MAX_URGENT_COPIES && !has_backlog => Lane::Urgent,
+                // In a backlog the witnesses limit the rate, and a short job still ends in time.
+                _ if *new_count <= MAX_URGENT_COPIES => Lane::Background,
+                _ if *new_count <= MAX_ORIGIN_COPIES || is_awaited => Lane::Validation,
+                _ => Lane::Background,
             };
             self.awaited_job_count += usize::from(is_awaited);
-            CopyJob {
-                batch,
-                lane: if is_urgent { Lane::Expedited } else { Lane::Background },
-                is_awaited,
-            }
+            CopyJob { batch, lane, is_awaited }
         };
         batches.into_iter().map(build_job).collect()
     }

@@ -22,6 +22,10 @@ const MAX_VERIFYING_COUNT: usize = 32_768;
 const MAX_SEARCHED_COUNT: usize = 8192;
 /// The number of signatures of such a batch that one job decides.
 const SEARCH_STEP_COUNT: usize = 32;
+/// This many batches of clients at a time, of up to this size, get the priority of witnesses, unless the
+/// mempool is refusing. The others take several times as long on a busy machine.
+const MAX_ELEVATED_BATCHES: usize = 2;
+const MAX_ELEVATED_COUNT: usize = 2048;
 /// What a transaction adds to the `input_bytes` of a job.
 pub const TYPICAL_TRANSACTION_BYTES: usize = 150;
 /// A replica whose state is further behind its head refuses transactions.
@@ -77,11 +81,10 @@ pub(super) enum Sender {
     Client(ClientRequest),
     /// A validator that is removed or no replica, such as a [former one](super::handoff). It counts as a client.
     OtherValidator,
-    /// `hashes` has that of each copy. The other fields are those of the [`CopyJob`].
+    /// `hashes` has that of each copy. `is_awaited` is that of the [`CopyJob`].
     Replica {
         id: ValidatorId,
         hashes: Vec<Hash>,
-        lane: Lane,
         is_awaited: bool,
     },
 }
@@ -92,10 +95,6 @@ impl Sender {
             Self::Client(_) | Self::OtherValidator => Origin::Client,
             Self::Replica { id, .. } => Origin::Replica(id),
         }
-    }
-
-    fn get_lane(&self) -> Lane {
-        if let Self::Replica { lane, .. } = *self { lane } else { Lane::Background }
     }
 }
 
@@ -114,6 +113,7 @@ pub(crate) struct Verification {
     /// Whether the mempool has screened the batch between its first two jobs.
     pub(super) is_screened: bool,
     transaction_count: usize,
+    lane: Lane,
     step: Step,
 }
 
@@ -134,12 +134,14 @@ pub(super) struct Verifier {
     search_queue: VecDeque<Verification>,
     /// The unverified transactions of the running search job, or 0 without one.
     searching_count: usize,
+    /// The batches of clients on [`Lane::Validation`].
+    elevated_count: usize,
 }
 
 impl Verifier {
     pub fn new(shard: ShardId) -> Self {
         let (verifying_counts, search_queue) = Default::default();
-        Self { shard, verifying_counts, search_queue, searching_count: 0 }
+        Self { shard, verifying_counts, search_queue, searching_count: 0, elevated_count: 0 }
     }
 
     /// Starts the first job, or returns the refusal of all `transactions`.
@@ -158,7 +160,12 @@ impl Verifier {
             return Err(AdmissionError::Overloaded);
         }
         let (check, count) = (prepare_check(context, follower), transactions.len());
-        self.spawn_check(context, mempool, sender, count, start_chunk_count, move || {
+        let is_elevated = self.elevated_count < MAX_ELEVATED_BATCHES
+            && count <= MAX_ELEVATED_COUNT
+            && !mempool.has_refusals();
+        self.elevated_count += usize::from(is_elevated);
+        let lane = if is_elevated { Lane::Validation } else { Lane::Background };
+        self.spawn_check(context, mempool, (sender, lane), count, start_chunk_count, move || {
             check(transactions)
         });
         Ok(())
@@ -175,11 +182,16 @@ impl Verifier {
     ) {
         let (id, count) = (batch.origin, batch.count_copies());
         if is_awaited || self.has_capacity(Origin::Replica(id), count) {
-            let sender = Sender::Replica { id, hashes: batch.list_hashes(), lane, is_awaited };
+            let sender = Sender::Replica { id, hashes: batch.list_hashes(), is_awaited };
             let check = prepare_check(context, follower);
-            self.spawn_check(context, mempool, sender, count, start_chunk_count, move || {
-                batch.check_copies(check)
-            });
+            self.spawn_check(
+                context,
+                mempool,
+                (sender, lane),
+                count,
+                start_chunk_count,
+                move || batch.check_copies(check),
+            );
         }
     }
 
@@ -192,7 +204,7 @@ impl Verifier {
         &mut self,
         context: &mut Context,
         mempool: &Mempool,
-        sender: Sender,
+        (sender, lane): (Sender, Lane),
         transaction_count: usize,
         start_chunk_count: usize,
         check: impl FnOnce() -> CheckedBatch + Send + 'static,
@@ -200,7 +212,7 @@ impl Verifier {
         *self.verifying_counts.entry(sender.get_origin()).or_default() += transaction_count;
         let is_screened = !mempool.has_spare_capacity(transaction_count);
         let name = if is_screened { "check_transactions" } else { "admit_transactions" };
-        self.spawn_step(context, (sender.get_lane(), name), transaction_count, move || {
+        self.spawn_step(context, (lane, name), transaction_count, move || {
             let (batch, step) = (check(), Step::CheckState);
             let checked = Verification {
                 sender,
@@ -208,6 +220,7 @@ impl Verifier {
                 start_chunk_count,
                 is_screened,
                 transaction_count,
+                lane,
                 step,
             };
             if is_screened { checked } else { checked.verify_signatures() }
@@ -230,8 +243,7 @@ impl Verifier {
                 }
                 mempool.screen_batch(&mut verification.batch, origin);
                 verification.step = Step::VerifyPrefix;
-                let (lane, count) =
-                    (verification.sender.get_lane(), verification.batch.count_unverified());
+                let (lane, count) = (verification.lane, verification.batch.count_unverified());
                 if count == 0 {
                     return self.finish_step(context, mempool, verification);
                 }
@@ -242,6 +254,8 @@ impl Verifier {
             }
             Step::VerifyPrefix => {
                 *self.verifying_counts.entry(origin).or_default() -= verification.transaction_count;
+                self.elevated_count -=
+                    usize::from(origin == Origin::Client && verification.lane == Lane::Validation);
                 if verification.batch.count_unverified() == 0 {
                     return Some(verification);
                 }
