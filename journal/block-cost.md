@@ -41,6 +41,8 @@ history 1.3 and committee draws 0.9, partly within that history. The rest is fla
 | A replica executes a chunk when its body arrives, and reuses the result for a late form | Work after finality: 3.6 and 4.2 ms to 1.2 and 1.5, in two pairs of local networks | One wasted execution for a chunk that no block includes. Its input is uncertified, and fuzzed |
 | API workers have niceness 6 instead of 12, and the index of new chunks 0. A recent status uses no blocking thread | See below | A flood of requests gets the share of two validation threads. Blocking threads stay at 12 |
 | Writes to an account page that a snapshot shares go to a side table | See the roofline | A lookup in an empty map for each read |
+| A start loads snapshot parts one at a time | Anonymous memory of an idle node with 3.1 million accounts: 627 to 530 MB. The freed leaf hashes had stayed between the pages | None |
+| Chunks and certificates are built at niceness -10 | See below | It needs `RLIMIT_NICE`, which the service unit grants, and four more threads |
 | Two middleware layers instead of eight | API time for a request: 302, 280, 304 µs to 258, 238, 253 | None |
 | One API thread where nodes outnumber cores | A further 5 to 8%: 245, 218, 241 µs | A long request delays others |
 | Seats are drawn through a table of 1,024 buckets, and the history uses no tree | Not measured alone; at most 1.5 ms a block | 2 kB for each table |
@@ -58,6 +60,10 @@ the API waited 487 ms for its 115. The full network's figures above are not from
 
 A short slice was expected to give low latency at a low share, and did not. Niceness 0 would let a flood compete with consensus.
 
+At 100,000/s on the reference network, `build_chunk` ran for 135 ms among threads of its own priority. Raising the niceness of all other threads would instead have
+weakened the node against other programs. In seven pairs of local networks with 12 validators on two cores, niceness -10 took aggregation from 1.6-2.1 to 1.2-1.5 ms, and the
+build from 8.8-14.2 to 8.6-10.8 ms. The credit p99 showed no gain: it was over 50 ms worse in two pairs and 137 ms better in one, on a busy machine.
+
 **Snapshots.** On machines that were writing one, the time from finality to the applied chunk had a p99 of 217 ms, against 66 on the others. Pages had 64 accounts, so each chunk
 copied about 2,500 of them under the write lock, into new memory. A page is now one snapshot part. It is copied only once a quarter of it has changed while shared.
 
@@ -67,5 +73,6 @@ copied about 2,500 of them under the write lock, into new memory. A page is now 
 |---|---|
 | Huge pages, through `glibc.malloc.hugetlb=1` | About 0.7 ms less for each of build, execution and commit, in one run scaled by its signature time. That is 0.6% of a validator, and needs unsafe calls or an environment variable |
 | Loading all accounts before execution | Kept for `commit`; no gain in `execute_certified` |
+| Not storing the leaf hashes | 100 MB less, for two more hashes of each touched leaf in the build (calculated). Not built |
 | Caching inbox summaries | At most 0.3 ms a block |
 | Fewer syncs | All disk threads together use about 35 ms a machine and second, and an endorsement waits 2 ms for its sync at the median |

@@ -6,7 +6,7 @@
 use basalt_ledger::{AccountProof, hash_accounts, verify_leaves};
 use basalt_trie::Trie;
 use basalt_types::encoding::{DecodeError, decode};
-use basalt_types::{Hash, ShardId, ShardSummary};
+use basalt_types::{Hash, MAX_ACCOUNTS_PER_SHARD, ShardId, ShardSummary};
 
 use crate::account_page::AccountPage;
 use crate::payments::{PART_RECORDS, PaymentPart};
@@ -182,17 +182,18 @@ impl ShardState {
     }
 
     /// Rebuilds the state that `summary` describes from its account `parts`, in order, and its
-    /// `payments`.
+    /// `payments`. A lazy iterator saves 32 bytes for each account, which the heap would otherwise keep
+    /// in gaps between the pages.
     pub fn from_account_parts(
         shard: ShardId,
         summary: ShardSummary,
-        parts: Vec<SnapshotPart>,
+        parts: impl IntoIterator<Item = SnapshotPart>,
         payments: PaymentSet,
     ) -> Result<Self, SnapshotError> {
         if summary.account_count == 0 {
             return Err(SnapshotError::NoAccounts);
         }
-        let leaf_count = parts.iter().map(|part| part.leaf_hashes.len()).sum();
+        let leaf_count = summary.account_count.min(MAX_ACCOUNTS_PER_SHARD) as usize;
         let (mut pages, mut leaf_hashes) = (Vec::new(), Vec::with_capacity(leaf_count));
         for part in parts {
             pages.extend(part.page);

@@ -6,7 +6,7 @@ use basalt_store::{Store, StoreError};
 
 /// Where a job runs.
 ///
-/// `Urgent`, `Validation` and `Background` each have a pool of threads, in descending order of CPU
+/// `Urgent`, `Expedited`, `Validation` and `Background` each have a pool of threads, in descending order of CPU
 /// priority. Each other lane runs its jobs one at a time, in submission order.
 #[derive(
     Clone,

@@ -265,8 +265,7 @@ impl ShardStore {
         let parts = (0..count_account_parts(summary.account_count)).map_while(|index| {
             self.load_part(&summary, index).map_err(|error| read_result = Err(error)).ok()?
         });
-        let state =
-            ShardState::from_account_parts(self.shard, summary, parts.collect(), payments).ok();
+        let state = ShardState::from_account_parts(self.shard, summary, parts, payments).ok();
         read_result.map(|()| state)
     }
 
