@@ -248,3 +248,22 @@ pub struct StatusResponse {
     /// One status per id, in request order.
     pub statuses: Vec<TransactionStatus>,
 }
+
+#[cfg(test)]
+mod tests {
+    use basalt_types::encoding::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn extends_the_binary_status_only_for_a_declined_leg() {
+        for (leg, expected) in
+            [(None, &[6, 1, 9, 0, 1, 1, 0, 0][..]), (Some(4), &[6, 1, 9, 0, 2, 1, 4, 0, 0])]
+        {
+            let outcome = Outcome::from_decline(DeclineReason::UnknownRecipient, leg);
+            let status = TransactionStatus::from_outcome(outcome, true, Height(9), None);
+            assert_eq!(encode(&status), expected);
+            assert_eq!(decode(expected), Ok(status));
+        }
+    }
+}

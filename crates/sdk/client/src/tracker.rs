@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 use basalt_api::{TransactionState, TransactionStatus};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, BatchId, Block, ChainSpec, Chunk, CreditKey, Height, Outcome, ReplayKey,
+    AccountId, BatchId, BlockBody, ChainSpec, Chunk, CreditKey, Height, Outcome, ReplayKey,
     TransactionId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -92,7 +92,7 @@ impl Tracker {
             if let Some(chunk) = chunk {
                 self.apply_chunk(&client.spec, &chunk);
             }
-            self.apply_block(&block);
+            self.apply_block(block.header.height, &block.body);
         }
         self.height = self.height.max(target);
         Ok(())
@@ -137,10 +137,9 @@ impl Tracker {
         }
     }
 
-    fn apply_block(&mut self, block: &Block) {
-        let height = block.header.height;
+    fn apply_block(&mut self, height: Height, body: &BlockBody) {
         self.uncredited.retain(|&batch, DebitedTransfers { debit_height, transfers }| {
-            let Some(chunk) = block.body.find_chunk(batch.destination) else { return true };
+            let Some(chunk) = body.find_chunk(batch.destination) else { return true };
             let status = TransactionStatus::from_outcome(
                 Outcome::Applied,
                 true,
@@ -177,5 +176,33 @@ impl Tracker {
             self.pending_by_key.remove(&replay_key);
         }
         removed.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_runtime::testing::{TestLedger, build_block_body, build_payment};
+    use basalt_types::{Nonce, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn credits_a_payment_once_its_last_destination_has_counted_it() {
+        let (mut ledger, sender) = (TestLedger::default(), AccountId(4));
+        let legs = [(4, 5, 0, 1), (4, 6, 0, 1), (4, 6, 0, 2), (4, 8, 0, 1)];
+        let candidates = [ledger.sign_operation(sender, 0, build_payment(&legs, None))];
+        let id = candidates[0].signed.transaction.compute_id(ledger.spec().chain_id());
+        let mut tracker = Tracker::new(sender, Height(0));
+        tracker.add_transaction(id, Some(Nonce(0).into()));
+        let omissions = [&[ShardId(2)][..], &[ShardId(2)], &[]];
+        let statuses = omissions.map(|omitted_shards| {
+            let chunks = ledger.advance_without(omitted_shards, &candidates);
+            tracker.apply_chunk(ledger.spec(), &chunks[0].chunk);
+            tracker.apply_block(ledger.ledger().height(), &build_block_body(&chunks));
+            tracker.take_statuses().pop().map(|(_, status)| (status.state, status.credit_height))
+        });
+        let credited = (TransactionState::Credited, Some(Height(3)));
+        assert_eq!(statuses, [Some((TransactionState::Debited, None)), None, Some(credited)]);
+        assert!(tracker.is_idle());
     }
 }

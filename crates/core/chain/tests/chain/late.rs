@@ -44,6 +44,23 @@ fn includes_a_chunk_with_the_committee_of_its_own_height_in_the_next_two_blocks(
 }
 
 #[test]
+fn rejects_a_block_that_is_dated_after_a_deadline_of_its_chunk() {
+    let (chain, IncludedChunk { mut header, .. }) = build_chain_and_chunk();
+    let deadline_ms = chain.head.get_next_timestamp_ms() + 7000;
+    header.min_deadline_ms = Some(deadline_ms);
+    let body = BlockBody {
+        chunks: vec![chain.certify_header(header, usize::MAX)],
+        ..BlockBody::default()
+    };
+    let mut block = chain.propose_block(PROPOSER, body);
+    block = chain.head.build_block(PROPOSER, deadline_ms, block.body).unwrap();
+    assert!(chain.head.apply_block(&block).is_ok());
+    block.header.timestamp_ms += 1;
+    let expected = BlockError::ChunkDeadline { shard: SHARD, timestamp_ms: deadline_ms + 1 };
+    assert_eq!(chain.head.apply_block(&block).err(), Some(expected));
+}
+
+#[test]
 fn rejects_a_chunk_after_three_blocks() {
     let (mut chain, chunk) = build_chain_and_chunk();
     (0..3).for_each(|_| drop(chain.append_block(PROPOSER, BlockBody::default())));

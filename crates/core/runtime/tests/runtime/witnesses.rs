@@ -82,10 +82,10 @@ proptest! {
         for has_hints in [false, true] {
             let (context, state) = (&fixture.context, &fixture.states[0]);
             let built = build_chunk(context, state, &[], &transfers, byte_budget, has_hints)?;
-            // The first transfer shares no hash, so it needs more than any later one.
-            let max_unused_bytes = if built.chunk.body.transactions.is_empty() { 460 } else { 180 };
-            let min_bytes = byte_budget.saturating_sub(max_unused_bytes);
-            prop_assert!((min_bytes..=byte_budget).contains(&built.witness.len()));
+            // A chunk admits its first transaction at any budget.
+            let transaction_count = built.chunk.body.transactions.len();
+            prop_assert!(transaction_count == 1 || built.witness.len() <= byte_budget);
+            prop_assert!(transaction_count > 0 && built.witness.len() + 180 >= byte_budget);
         }
     }
 }
