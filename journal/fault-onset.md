@@ -53,4 +53,11 @@ With 336 validators at 100,000/s, 3 cores and 5% of the hosts at a third of thei
 | 100 | 68.7, 1.7 | 208 | 2.80 s |
 | 60 | 53.4, 3.0 | 303 | 2.41 s |
 
-Each spare seat takes about 2.5 more, so the saving is twice the 7% that I expected.
+Each spare seat takes about 2.5 more, so the saving is twice the 7% that I expected. The default is 60. A member that fails between its probe and
+its endorsement now makes a committee grow more often, which costs that chunk a block.
+
+## Growth under load
+
+At full size, a region cut made 14% of the committees grow. No prefix has the usual margin without a quarter of stake, so each took the longest, about
+65 more members. The first growth now adds only the missing seats in that case. Producers on slow machines also sent up to 400 MB a turn
+directly, for growth beyond the allowance. That is limited to 15 MB, and a committee that would finish too late for any block does not grow.

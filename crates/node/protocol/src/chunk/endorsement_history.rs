@@ -111,7 +111,7 @@ impl EndorsementHistory {
         self.spare_factors.push_front(spare_factor);
     }
 
-    /// Returns the multiple of the usual spare seats that has sufficed for most recent chunks.
+    /// Returns the spare factor that has sufficed for most recent chunks.
     pub fn estimate_spare_factor(&self) -> f64 {
         let mut factors = Vec::from(self.spare_factors.clone());
         factors.resize(SPARE_SAMPLE_COUNT, 0.0);

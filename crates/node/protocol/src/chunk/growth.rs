@@ -7,6 +7,7 @@
 //! - No quorum after 1.5 times the time in which half of the seats endorsed, or 2.5 times while
 //!   endorsements keep arriving: The committee grows by as many seats as probably make up the quorum
 //!   if up to a fifth of them fail, or the second time a third.
+//! - Added members would endorse only after the last block that may include the chunk: No growth.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -153,6 +154,11 @@ impl Growth {
             .get_deadline(timers)
             .is_none_or(|deadline| timers.poll_deadline(deadline).is_pending())
         {
+            return false;
+        }
+        if self.majority_latency.is_some_and(|latency| timers.now() + latency > height.get_expiry())
+        {
+            self.step_count = MAX_GROWTH_COUNT;
             return false;
         }
         let is_new = |id| !self.served.contains(&id) && !recipients.unreachable.contains(&id);

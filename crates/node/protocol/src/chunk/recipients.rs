@@ -4,9 +4,9 @@
 //! a wrong choice costs only time. Faulty validators can make another one appear missing, so a member
 //! is left out only if it fails this node's own probes.
 //!
-//! - Spare seats: The square root of the sum of the members' squared seat counts: about 9 on a
-//!   healthy reference network, and never less than one member holds. It is multiplied by up to 3 if
-//!   recent certificates have needed more.
+//! - Spare seats: 60% of the square root of the sum of the members' squared seat counts: about 5 on
+//!   a healthy reference network, and never less than one member holds. They rise to 300% if recent
+//!   certificates have needed more.
 //! - The last spare seats would cost many copies, as without a quarter of stake: A prefix of either
 //!   draw with fewer, which still cover any one member.
 //! - No prefix has enough spare seats: The longest prefix of independent seats.
@@ -117,10 +117,9 @@ fn count_spare_seats(prefix: &Prefix) -> f64 {
     f64::from(prefix.selected_seats) - f64::from(prefix.size.quorum)
 }
 
-/// Returns the spare seats as a multiple of those that suffice in a healthy network.
+/// Returns the spare seats as a multiple of the square root of the members' squared seat counts.
 pub(super) fn compute_spare_factor(prefix: &Prefix) -> f64 {
-    // A validator's seats fail together. This gives 9 spares for 68 seats of 61 validators, and
-    // always covers the loss of any one validator.
+    // A validator's seats fail together. The root is 9 for 68 seats of 61 validators.
     count_spare_seats(prefix) / f64::from(prefix.squared_seats).sqrt()
 }
 

@@ -19,7 +19,7 @@
 //!   to 100,000 transfers/s fit. Demand exceeds it from about 16,000/s on.
 //! - Prefetch: Segments use at most the first half of the relays.
 //! - Growth: The payloads for added members use further relays of the same allowance. The producer
-//!   sends what does not fit itself.
+//!   sends up to 15 MB of what does not fit itself.
 //! - Backup: It has half of the allowance again, so that it cannot use up the producer's.
 //! - Mandatory credits always fit.
 //! - Waste: A member that is left twice with a payload that does not decode, of a chunk that no

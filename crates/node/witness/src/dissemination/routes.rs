@@ -28,6 +28,8 @@ pub(super) const PREFERRED_MIN_PART_COUNT: usize = 4;
 const MIN_PART_DIVISOR: usize = 10;
 /// A member pulls only after its first part, so even a small payload needs several relays.
 const MIN_ACTIVE_COUNT: usize = 3;
+/// In units of `part_bytes`. More would delay the parts that the producer relays for other shards.
+const MAX_DIRECT_GROWTH_PARTS: usize = 256;
 const MIN_STANDBY_COUNT: usize = 2;
 /// Relays whose round trips fall into one class of this width count as equally near.
 const ROUND_TRIP_CLASS_MS: u32 = 50;
@@ -228,14 +230,18 @@ pub(super) fn send_parts(
 ) -> Vec<Upload> {
     let (manifest, member_count) = (&parts[0].manifest, recipients.members.len());
     let layout = manifest.layout;
-    // The producer's own link carries the growth that the allowance does not cover.
-    if is_direct(&environment.config, layout.witness_bytes as usize, member_count)
+    let is_small = is_direct(&environment.config, layout.witness_bytes as usize, member_count);
+    // The producer's own link carries some of the growth that the allowance does not cover.
+    if is_small
         || (manifest.growth_index > 0
             && !RelayAllowance::permits_manifest(height, manifest, member_count))
     {
+        let max_bytes = MAX_DIRECT_GROWTH_PARTS * environment.config.part_bytes;
+        let max_count =
+            if is_small { member_count } else { max_bytes.div_ceil(layout.witness_bytes as usize) };
         for part in parts[..layout.data_part_count.into()].iter().cloned() {
             let message = PartMessage::WitnessPart { part, roles: Default::default() };
-            environment.send(recipients.members.clone(), message);
+            environment.send(recipients.members.iter().copied().take(max_count), message);
         }
         return Vec::new();
     }

@@ -23,6 +23,7 @@ mod legs;
 mod load;
 mod lying_sources;
 mod mutation;
+mod onset;
 mod outages;
 mod overlay;
 mod payments;

@@ -1,7 +1,7 @@
 //! The limit on what relays forward for one shard.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +28,17 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
         let mut simulation = start_simulation(scenario)?;
         let relayed_bytes = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
         let shared_bytes = relayed_bytes.clone();
+        // A producer builds nothing if its faulty predecessor shows endorsements, with or without a flood.
+        let held_turns = Rc::new(RefCell::new(BTreeSet::new()));
+        let shared_turns = held_turns.clone();
         simulation.set_interceptor(build_filter(move |from, _, message| {
+            if let Message::AtHeight(height, HeightMessage::ChunkProgress { shard, evidence }) =
+                message
+                && from.0 < FAULTY_COUNT
+                && evidence.is_some()
+            {
+                shared_turns.borrow_mut().insert((height.next(), *shard));
+            }
             if let Some(manifest) = find_manifest(message).filter(|_| from.0 >= FAULTY_COUNT) {
                 *shared_bytes.borrow_mut().entry((manifest.height, manifest.shard)).or_default() +=
                     count_encoded_bytes(message);
@@ -39,8 +49,9 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
             for shard in (0..4).map(ShardId) {
                 let is_honest = pair[0].head.duties().get_chunk_producer(shard).0 >= FAULTY_COUNT;
                 let is_included = pair[1].finalized.block.body.find_chunk(shard).is_some();
+                let is_held = held_turns.borrow().contains(&(pair[1].head.height(), shard));
                 assert!(
-                    !is_honest || is_included,
+                    !is_honest || is_included || is_held,
                     "{behavior:?}: shard {shard}, height {}",
                     pair[1].head.height()
                 );
