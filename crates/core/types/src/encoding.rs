@@ -16,6 +16,13 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("writing to a Vec cannot fail")
 }
 
+/// Like [`encode`], with one allocation of the exact size. That is faster if `value` is mostly bytes.
+pub fn encode_exactly<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(count_encoded_bytes(value));
+    value.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+    bytes
+}
+
 /// Returns the length of the canonical encoding of `value`, without allocating.
 pub fn count_encoded_bytes<T: BorshSerialize + ?Sized>(value: &T) -> usize {
     borsh::object_length(value).expect("counting bytes cannot fail")

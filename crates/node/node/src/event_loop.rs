@@ -212,7 +212,10 @@ impl EventLoop {
         expires_at: Duration,
     ) {
         let priority = convert_priority(message.get_priority());
-        let payload = encoding::encode(message);
+        let payload = match message.find_part() {
+            Some(_) => encoding::encode_exactly(message),
+            None => encoding::encode(message),
+        };
         self.traffic_metrics.record_message(message, payload.len(), &recipients);
         let expires_at = self.clock.to_instant(expires_at) + delay;
         if delay.is_zero() {

@@ -4,6 +4,8 @@
 //! Reed-Solomon symbols follow as QUIC datagrams, and each replaces any one lost packet. QUIC still
 //! retransmits, so more losses only cost time. See `journal/repair-packets.md`.
 
+use std::borrow::Cow;
+
 use bytes::{Buf, BufMut, Bytes};
 
 use super::record::{MAX_RECORD_BYTES, RecordError};
@@ -87,9 +89,11 @@ impl RecordLayout {
         get_offset(index)..get_offset(index + 1)
     }
 
-    fn pad_symbol(&self, symbol: &[u8]) -> Vec<u8> {
-        let mut padded = symbol.to_vec();
-        padded.resize(self.symbol_bytes, 0);
+    fn pad_symbol<'a>(&self, symbol: &'a [u8]) -> Cow<'a, [u8]> {
+        let mut padded = Cow::from(symbol);
+        if symbol.len() != self.symbol_bytes {
+            padded.to_mut().resize(self.symbol_bytes, 0);
+        }
         padded
     }
 
@@ -98,7 +102,7 @@ impl RecordLayout {
         let data = record.chunks(self.symbol_bytes).map(|symbol| self.pad_symbol(symbol));
         // A single symbol is repeated, because each call of the decoder has a high fixed cost.
         let symbols = match self.count_symbols() {
-            1 => data.collect(),
+            1 => data.map(Cow::into_owned).collect(),
             count => reed_solomon_simd::encode(count, self.repair_count, data)
                 .expect("the code supports every planned layout"),
         };
