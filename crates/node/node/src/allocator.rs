@@ -1,4 +1,17 @@
-//! Allocator settings.
+//! Allocator settings, and the return of free memory to the kernel.
+
+use std::{io, thread, time::Duration};
+
+use crate::metrics::read_resident_bytes;
+
+const TRIM_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+/// A trim is due once resident memory exceeds the baseline by both of these. A steady load stays below
+/// them, because it would fault the released pages in again within seconds.
+const MAX_EXCESS_BYTES: u64 = 256 << 20;
+const MAX_EXCESS_PERCENT: u64 = 60;
+/// After a trim that finds more memory in use, the baseline rises by at most this. A backlog is thus
+/// trimmed again once it has drained, and a larger state soon causes no further trim.
+const MAX_BASELINE_STEP_BYTES: u64 = 16 << 20;
 
 /// Keeps freed witness-sized buffers in the process. By default glibc returns them to the kernel,
 /// and every height then pays for page faults, which are slow in a virtual machine. Each thread's
@@ -14,5 +27,81 @@ pub(crate) fn configure_allocator() {
             libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES);
             libc::mallopt(libc::M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES);
         }
+    }
+}
+
+/// Decides when resident memory is worth a trim, which locks each arena for up to about 20 ms.
+#[derive(Default)]
+struct TrimPolicy {
+    /// The resident bytes that are assumed to be in use. `None` before the first trim.
+    baseline_bytes: Option<u64>,
+}
+
+impl TrimPolicy {
+    fn is_trim_due(&self, resident_bytes: u64) -> bool {
+        self.baseline_bytes.is_none_or(|baseline| {
+            resident_bytes > baseline + MAX_EXCESS_BYTES.max(baseline * MAX_EXCESS_PERCENT / 100)
+        })
+    }
+
+    fn record_trim(&mut self, resident_bytes: u64) {
+        let limit = self.baseline_bytes.map_or(u64::MAX, |bytes| bytes + MAX_BASELINE_STEP_BYTES);
+        self.baseline_bytes = Some(resident_bytes.min(limit));
+    }
+}
+
+/// Starts the thread that returns the free memory of a past backlog, which glibc keeps in the middle of
+/// its arenas. The caller must have the priority of the event loop, whose arena the thread locks.
+pub(crate) fn start_trimming_thread() -> io::Result<()> {
+    let mut policy = TrimPolicy::default();
+    let mut check_memory = move || {
+        thread::sleep(TRIM_CHECK_INTERVAL);
+        if policy.is_trim_due(read_resident_bytes()?) {
+            trim_arenas();
+            policy.record_trim(read_resident_bytes()?);
+        }
+        Some(())
+    };
+    thread::Builder::new()
+        .name("trim".into())
+        .spawn(move || while check_memory().is_some() {})
+        .map(drop)
+}
+
+#[allow(unsafe_code)]
+fn trim_arenas() {
+    // SAFETY: `malloc_trim` takes an integer, and locks each arena while it releases its free pages.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each check has the MiB that are resident, and those in use. Returns the checks with a trim.
+    fn list_trims(checks: impl IntoIterator<Item = (u64, u64)>) -> Vec<usize> {
+        let (mut policy, mut indexes) = (TrimPolicy::default(), Vec::new());
+        for (index, (resident_mib, used_mib)) in checks.into_iter().enumerate() {
+            if policy.is_trim_due(resident_mib << 20) {
+                policy.record_trim(used_mib << 20);
+                indexes.push(index);
+            }
+        }
+        indexes
+    }
+
+    #[test]
+    fn trims_during_a_backlog_and_after_it_but_not_under_steady_load() {
+        let checks = [(650, 600), (950, 700), (1300, 1200), (1200, 700), (950, 700), (950, 700)];
+        assert_eq!(list_trims(checks), [0, 2, 3]);
+    }
+
+    #[test]
+    fn stops_trimming_after_the_state_has_grown() {
+        let checks = [(600, 600)].into_iter().chain([(1070, 1070); 100]);
+        assert_eq!(list_trims(checks), [0, 1, 2, 3, 4, 5]);
     }
 }

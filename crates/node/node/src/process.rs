@@ -23,7 +23,7 @@ use tokio::{
 use crate::membership::find_retirement;
 use crate::{
     MessageFilter, NodeError,
-    allocator::configure_allocator,
+    allocator::{configure_allocator, start_trimming_thread},
     backend::{NodeBackend, answer_peer_queries},
     clock::Clock,
     disk_monitor::monitor_disk,
@@ -89,6 +89,7 @@ pub fn run_filtered_node(
         let stop_signal = listen_for_stop_signal().map_err(NodeError::Signals)?;
         let mut running_node = RunningNode::start(&home, prepare_store, &api_runtime)?;
         running_node.event_loop.filter = filter;
+        start_trimming_thread().map_err(NodeError::Threads)?;
         tokio::spawn(running_node.run_until_stopped(stop_signal))
     };
     let result = network_runtime.block_on(task).expect("a panic aborts the process");

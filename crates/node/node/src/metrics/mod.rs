@@ -11,7 +11,7 @@ use prometheus_client::{
     registry::{Metric, Registry},
 };
 pub(crate) use protocol::ProtocolMetrics;
-pub(crate) use resources::ResourceCollector;
+pub(crate) use resources::{ResourceCollector, read_resident_bytes};
 pub(crate) use traffic::TrafficMetrics;
 
 /// A family of metrics `M` with one label, whose values have type `V`.

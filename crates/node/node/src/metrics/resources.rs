@@ -46,7 +46,7 @@ impl ResourceCollector {
 }
 
 /// Returns `None` on a system without procfs.
-fn read_resident_bytes() -> Option<u64> {
+pub(crate) fn read_resident_bytes() -> Option<u64> {
     let page_count: u64 =
         fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size() as u64)
