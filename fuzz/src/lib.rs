@@ -75,6 +75,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("csv", text_files::build_csv_seeds, text_files::check_csv),
     Target::new("config", text_files::build_config_seeds, text_files::check_config),
     Target::new("trust-file", text_files::build_trust_seeds, text_files::check_trust_file),
+    Target::new("proposal", text_files::build_proposal_seeds, text_files::check_proposal),
     Target::new("text-value", text_files::build_value_seeds, text_files::check_value),
 ];
 

@@ -2,17 +2,20 @@
 
 use std::{io::Write, sync::Arc};
 
-use basalt_api::Cursor;
+use basalt_api::{Cursor, OperationJson};
 use basalt_chain::ChainHead;
+use basalt_client::{Approver, Proposal};
 use basalt_config::{ConfigOverride, NodeConfig};
 use basalt_files::{
     CsvReader, KeySeed, NetworkFile, RestartFile, format_amount, format_epochs, parse_amount,
     parse_epochs,
 };
-use basalt_runtime::{testing::derive_consensus_key, validate_witness_limit};
+use basalt_runtime::testing::{build_payment, derive_account_key, derive_consensus_key};
+use basalt_runtime::validate_witness_limit;
 use basalt_types::encoding::encode;
 use basalt_types::{
-    AccountId, ChainSpec, Currency, Genesis, Hash, Height, Reference, TransactionId,
+    AccountId, ChainSpec, Currency, Genesis, Hash, Height, KeySet, Reference, ReplayKey, SecretKey,
+    Sequence, Transaction, TransactionId,
 };
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -113,6 +116,50 @@ pub fn check_trust_file(input: &[u8]) -> Option<()> {
     })?;
     let saved = parse_epochs(genesis(), &format_epochs(&spec)).unwrap();
     assert_eq!(saved.incarnation_id(), spec.incarnation_id());
+    Some(())
+}
+
+fn build_proposed_transaction() -> Transaction {
+    Transaction {
+        from: AccountId(4),
+        replay_key: ReplayKey::Sequence(Sequence { number: 3, valid_until_ms: 1 << 40 }),
+        expiry_height: Height(0),
+        operation: build_payment(&[(4, 8, 0, 100), (8, 5, 1, 90)], Some(1 << 40)),
+    }
+}
+
+pub fn build_proposal_seeds() -> Seeds {
+    let (spec, transaction) = (LEDGER.spec(), build_proposed_transaction());
+    let (sequence, hash) =
+        (transaction.replay_key.get_sequence().unwrap(), transaction.compute_hash(spec.chain_id()));
+    let secret_keys = [4, 8].map(AccountId).map(derive_account_key);
+    let build_approver = |account| {
+        let digest = transaction.compute_digest(spec.signing_domain(), &hash, account);
+        let keys = KeySet::new(2, secret_keys.iter().map(SecretKey::get_public_key)).unwrap();
+        let approvals =
+            secret_keys.iter().map(|key| (key.get_public_key(), key.sign(&digest))).collect();
+        Approver { account, keys, approvals }
+    };
+    vec![encode_json(&Proposal {
+        version: 1,
+        chain_id: *spec.chain_id(),
+        incarnation_id: *spec.incarnation_id(),
+        from: transaction.from,
+        sequence: sequence.number,
+        valid_until_ms: sequence.valid_until_ms,
+        operation: OperationJson::from_operation(spec, &transaction.operation),
+        created_after: Height(7),
+        key_proofs: Vec::new(),
+        approvers: [4, 8].map(AccountId).map(build_approver).into(),
+    })]
+}
+
+/// Checks that the seed's approvals verify only for its own terms.
+pub fn check_proposal(input: &[u8]) -> Option<()> {
+    let proposal: Proposal = decode_json(input)?;
+    let transaction = proposal.verify(LEDGER.spec()).ok()?;
+    let has_approvals = proposal.approvers.iter().any(|approver| !approver.approvals.is_empty());
+    assert!(!has_approvals || transaction == build_proposed_transaction(), "{proposal:?}");
     Some(())
 }
 
