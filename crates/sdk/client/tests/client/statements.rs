@@ -284,8 +284,10 @@ async fn lists_the_locks_and_the_transactions_of_a_sender() {
         {
             let mut expected = chain.list_events();
             expected.retain(|one| {
-                one.account == ACCOUNT && !one.is_credit && (low..=high).contains(&one.height)
+                let is_sent = one.account == ACCOUNT && one.transaction.from == ACCOUNT;
+                is_sent && !one.is_credit && (low..=high).contains(&one.height)
             });
+            expected.dedup_by_key(|event| event.id);
             let sent =
                 client.stream_sent_transactions(ACCOUNT, low, high).try_concat().await.unwrap();
             assert_eq!(ModelEvent::from_events(&sent), expected);
