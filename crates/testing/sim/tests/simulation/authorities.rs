@@ -50,6 +50,19 @@ fn account_changes_match_the_model_under_faults_and_a_byzantine_producer() -> Te
     Ok(())
 }
 
+/// A run has few forged chunks, and each has one of three defects.
+#[test]
+fn includes_no_chunk_that_exceeds_an_authority() -> TestResult {
+    for offset in 0..24 {
+        let mut scenario = Scenario { seed: get_seed().wrapping_add(offset), ..build_scenario() };
+        scenario.adversary.validators = vec![ValidatorId(0), ValidatorId(1)];
+        (scenario.adversary.behaviors, scenario.adversary.probability) =
+            (vec![Behavior::ForgeSignature], 1.0);
+        finalize_blocks(&mut start_simulation(scenario)?, 6)?;
+    }
+    Ok(())
+}
+
 /// Submits `change` of [`ACCOUNT`], and returns its outcome unless it is refused.
 fn execute_change(
     simulation: &mut Simulation,
