@@ -39,7 +39,11 @@ impl Derivation {
         };
         let reference = read_genesis(reference_path)?;
         (plan.version, plan.parameters) = (reference.version, reference.parameters.clone());
-        plan.controllers = reference.controllers.clone().or(plan.controllers);
+        if let Some((controllers, expected)) =
+            plan.controllers.as_mut().zip(reference.controllers.as_ref())
+        {
+            controllers.recovery_delay_ms = expected.recovery_delay_ms;
+        }
         plan.committee.sizes = reference.committee_sizes.clone();
         plan.committee.allows_unsafe_sizes = true;
         let mut genesis = options.build_genesis(&mut plan)?;

@@ -122,7 +122,18 @@ pub struct AccountFlagsRequest {
 }
 
 /// The requested accounts that have a flag, as replicas state them. An account read proves each.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct AccountFlagsResponse {
     /// The flags are those of this finalized height or of a later one.
     #[schema(value_type = u64)]

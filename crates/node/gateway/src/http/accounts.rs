@@ -1,6 +1,6 @@
 //! Routes that read accounts.
 
-use axum::{Json, extract::State};
+use axum::{Json, extract::State, response::Response};
 use basalt_api::{
     AccountFlagsRequest, AccountFlagsResponse, AccountQuery, AccountResponse, ReadQuery,
     StatementQuery, StatementResponse, routes, schema,
@@ -8,7 +8,7 @@ use basalt_api::{
 use basalt_types::AccountId;
 
 use super::GatewayState;
-use super::codec::{ApiResult, Body, Path, Query};
+use super::codec::{ApiResult, Body, Format, Path, Query};
 
 /// Get an account's balances, keys, status and nonces
 #[utoipa::path(get, path = routes::ACCOUNT, tag = "accounts",
@@ -25,16 +25,19 @@ pub(super) async fn get_account(
 
 /// List which of many accounts are frozen or closed
 #[utoipa::path(post, path = routes::ACCOUNT_FLAGS, tag = "accounts", params(ReadQuery),
-    request_body = AccountFlagsRequest,
-    responses((status = 200, description = "The accounts with each flag", body = AccountFlagsResponse)),
+    request_body(content((AccountFlagsRequest = "application/json"), (schema::Binary = "application/octet-stream"))),
+    responses((status = 200, description = "The accounts with each flag",
+        content((AccountFlagsResponse = "application/json"), (schema::Binary = "application/octet-stream")))),
 )]
 pub(super) async fn get_account_flags(
     State(gateway): GatewayState,
     Query(query): Query<ReadQuery>,
+    format: Format,
     body: Body<AccountFlagsRequest, AccountFlagsRequest>,
-) -> ApiResult<Json<AccountFlagsResponse>> {
+) -> ApiResult<Response> {
     let (Body::Json(request) | Body::Binary(request)) = body;
-    Ok(Json(gateway.read_account_flags(&request.accounts, query.min_height).await?))
+    let response = gateway.read_account_flags(&request.accounts, query.min_height).await?;
+    Ok(format.build_response(response, |response| response))
 }
 
 /// Get one page of an account's debits and credits
