@@ -57,3 +57,20 @@ So the work goes to spreading bytes and signature checks over the block, to fewe
 
 Neither the simulator nor one machine has tunnels of one thread, or machines whose CPU time is stolen. On one set of 25 machines, at the full network's load for each,
 what do the pacer, the planner, spare parts and prefetch each change in the steps above?
+
+One run of 20 s for each row, on the same 25 machines, with rates multiplied by 4. Times are the credit p50 and p99 in seconds. Committees have 47 members here instead of 62.
+
+| Build | 50,000/s | 100,000/s | CPU ms per machine and second at 100,000/s | A region cut off at 50,000/s |
+|---|---|---|---|---|
+| 56244733 | 1.31, 1.86 | 2.8, about 5.5 | 2,370 | |
+| 252b0740: sending clocked by acknowledgements, probes, a new planner, fewer verifications, early execution | 1.19, 1.72 | 1.60, 3.67 | 2,440 | 2.45, 4.8 |
+| The same with 10% spare parts | 1.19, 1.72 | 1.8, about 4 | 2,520 | |
+| b96c605f without prefetch | 1.21, 1.77 | 1.49, 2.62 | 2,350 | |
+| b96c605f with prefetch | 1.09, 1.63 | 1.32, 2.06 | 2,630 | |
+| The same with 10% spare parts | 1.09, 1.66 | 1.48, 2.45 | | 2.35, 4.5 |
+
+The two approximate figures lack their last four seconds, because our script stopped the nodes too early.
+
+## Question for the second full run
+
+Do those gains hold with committees of 62, and what does each fault of the target cost now?
