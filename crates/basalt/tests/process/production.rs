@@ -225,7 +225,7 @@ fn generates_distinct_private_keys_and_binds_api_to_loopback() {
             assert!(config.api.listen_address.ip().is_loopback(), "{home}");
         }
         let key_path = workspace.resolve_path("v0/keys/consensus.key");
-        fs::set_permissions(key_path, fs::Permissions::from_mode(0o640)).unwrap();
+        fs::set_permissions(key_path, fs::Permissions::from_mode(0o644)).unwrap();
         workspace.assert_failure("node --home v0", "chmod");
     }
 }
