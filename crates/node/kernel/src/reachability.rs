@@ -29,8 +29,9 @@ const REGION_MARGIN_MS: u32 = 150;
 const QUIET_MS: u32 = 100;
 const PEER_INTERVAL_MS: u32 = 500;
 const PEER_MARGIN_MS: u32 = 200;
-/// Applies to verdicts about single validators, and to unanswered probes.
-const EXPIRY_MS: u32 = 3000;
+const VERDICT_LIFETIME_MS: u32 = 3000;
+/// A later reply is ignored.
+const PROBE_LIFETIME_MS: u32 = 20_000;
 /// Assumed for a region until its first reply.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(200);
 const MAX_ROUND_TRIP_STEP: Duration = Duration::from_millis(50);
@@ -258,7 +259,7 @@ impl Reachability {
         let round_trip = self.regions[self.find_region_index(peer)?].get_round_trip()
             + self.get_queueing_delay();
         let (now, subject) = (timers.now(), self.subjects.entry(peer).or_default());
-        subject.expires_at = now + scale_ms(timers, EXPIRY_MS);
+        subject.expires_at = now + scale_ms(timers, VERDICT_LIFETIME_MS);
         if subject.probed_at.is_some_and(|time| now < time + scale_ms(timers, PEER_INTERVAL_MS)) {
             return None;
         }
@@ -294,7 +295,7 @@ impl Reachability {
 
     /// Returns whether `probe` awaits its reply.
     pub fn is_pending(&self, probe: Probe) -> bool {
-        self.pending.iter().any(|pending| pending.0 == probe)
+        self.pending.iter().rev().any(|pending| pending.0 == probe)
     }
 
     /// Records the reply to `probe`. `is_ready` is the peer's word that it can perform its duties.
@@ -338,7 +339,7 @@ impl Reachability {
 
     /// Updates the verdicts, and returns the probes that are due.
     pub fn poll(&mut self, timers: &mut Timers, rng: &mut impl Rng) -> Vec<Probe> {
-        let (now, expiry) = (timers.now(), scale_ms(timers, EXPIRY_MS));
+        let (now, expiry) = (timers.now(), scale_ms(timers, PROBE_LIFETIME_MS));
         while self.pending.pop_front_if(|(_, sent_at)| now > *sent_at + expiry).is_some() {}
         while self.queueing_delays.pop_front_if(|entry| now >= entry.1).is_some() {}
         self.subjects.retain(|_, subject| {

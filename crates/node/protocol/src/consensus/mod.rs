@@ -95,6 +95,8 @@ struct RoundState {
     own_proposal: Option<OwnProposal>,
     has_requested_proposal: bool,
     timeout_retry: Retry,
+    /// Number of timeout votes since a quorum last failed to answer.
+    connected_timeout_count: u32,
     /// The part of the timeouts' growth that has no limit. It is fixed when the round starts.
     unlimited_step_count: u32,
 }
@@ -117,6 +119,7 @@ impl RoundState {
             own_proposal: None,
             has_requested_proposal: false,
             timeout_retry: Retry::default(),
+            connected_timeout_count: 0,
             unlimited_step_count: late_rounds.count_unlimited_steps(round),
         }
     }

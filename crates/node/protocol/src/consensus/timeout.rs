@@ -47,6 +47,9 @@ const TIMEOUT_REPEAT_MS: u32 = 700;
 /// While a peer claims that the height is final, this many timeout votes go to the collectors only.
 /// Each validator that got one would answer, and so further delay a validator that is merely behind.
 const MAX_LAGGING_ATTEMPTS: u32 = 3;
+/// While a quorum does not answer, only one in this many timeout votes goes to all validators. The
+/// queued votes of a region that returns would otherwise delay the next blocks.
+const ISOLATED_BROADCAST_PERIOD: u32 = 32;
 
 /// The rounds of one height whose proposal or prevote certificate arrived after their timeout.
 #[derive(Default)]
@@ -162,12 +165,18 @@ impl Consensus {
         {
             self.send_lock(context, self.round().next());
             let signed = sign_vote(&context.chain, self.round(), VoteKind::Timeout);
-            let recipients =
-                if attempt_index == 0 || (is_behind && attempt_index < MAX_LAGGING_ATTEMPTS) {
-                    get_collectors(&context.chain, signed.vote)
-                } else {
-                    context.chain.head.validators().iter_validators().collect()
-                };
+            let connected_count = &mut self.round_state.connected_timeout_count;
+            *connected_count =
+                if context.is_quorum_unanswered() { 0 } else { *connected_count + 1 };
+            let is_broadcast = match *connected_count {
+                0 => (attempt_index + 1).is_multiple_of(ISOLATED_BROADCAST_PERIOD),
+                count => count > if is_behind { MAX_LAGGING_ATTEMPTS } else { 1 },
+            };
+            let recipients = if is_broadcast {
+                context.chain.head.validators().iter_validators().collect()
+            } else {
+                get_collectors(&context.chain, signed.vote)
+            };
             context.send_at_height(recipients, HeightMessage::Vote(signed));
         }
     }

@@ -76,9 +76,7 @@ impl IsolationDetector {
     /// Only a node that `is_voting` acknowledges blocks.
     pub fn poll(&mut self, context: &mut Context, is_voting: bool) {
         let height = context.chain.head.height();
-        let silent_stake = context.peers.reachability.sum_unanswered_stake();
-        self.is_quorum_silent =
-            is_voting && silent_stake >= context.chain.head.validators().quorum_stake();
+        self.is_quorum_silent = is_voting && context.is_quorum_unanswered();
         if !is_voting {
             self.state = State::Connected;
         } else if std::mem::replace(&mut self.checked_height, height) != height {

@@ -50,6 +50,12 @@ impl Context {
         }
     }
 
+    /// Returns whether the regions that do not answer hold a quorum.
+    pub fn is_quorum_unanswered(&self) -> bool {
+        self.peers.reachability.sum_unanswered_stake()
+            >= self.chain.head.validators().quorum_stake()
+    }
+
     /// Returns whether a peer whose `Pong` has `ready_height` can perform its duties.
     pub fn is_ready(&self, ready_height: Option<Height>) -> bool {
         ready_height.is_some_and(|height| {

@@ -223,3 +223,21 @@ fn smallest_validators_complete_a_quorum_from_which_others_withhold_their_votes(
     }
     Ok(())
 }
+
+#[test]
+fn cut_region_sends_its_timeout_votes_only_to_collectors() -> TestResult {
+    let mut simulation = start_network()?;
+    simulation.inject_fault(ISOLATION, (0..VALIDATOR_COUNT).step_by(4).map(PeerId), 20 * SECOND);
+    let recipients = Rc::new(RefCell::new(std::collections::BTreeSet::new()));
+    let shared_recipients = recipients.clone();
+    simulation.set_interceptor(build_filter(move |from, to, message| {
+        if let (PeerId(0), Message::AtHeight(_, HeightMessage::Vote(signed))) = (from, message) {
+            shared_recipients.borrow_mut().insert((signed.vote, to));
+        }
+        Some(Duration::ZERO)
+    }));
+    simulation.run_for(20 * SECOND)?;
+    let count = recipients.borrow().len();
+    assert!((1..usize::from(VALIDATOR_COUNT) - 1).contains(&count), "count {count}");
+    Ok(())
+}
