@@ -3,7 +3,7 @@
 //! A chunk that starts only after a failure has shown in an earlier chunk would miss its block too.
 //! During the previous height, a producer therefore probes its committee, and a backup probes the
 //! producer. A false takeover costs the work of one chunk: a proposer ignores a
-//! backup if it has the producer's acknowledgement.
+//! backup if it has the producer's timely acknowledgement.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -13,7 +13,7 @@ use basalt_types::ShardId;
 use basalt_witness::list_candidate_relays;
 
 use super::ChunkSource;
-use super::recipients::{choose_recipients, list_suspects};
+use super::recipients::{choose_recipients, find_timely_record, list_suspects};
 use crate::context::Context;
 
 /// The time from the start of the previous height to the probes. It leaves them time for a verdict.
@@ -76,11 +76,19 @@ impl TurnProbes {
     }
 }
 
-/// Returns whether this node is the backup of a silent producer of `shard`.
+/// Returns whether this node is the backup of a producer of `shard` that is silent, or that is slow
+/// and was late in the head's acknowledgements.
 pub(super) fn should_take_over(context: &Context, duties: &Duties, shard: ShardId) -> bool {
-    duties.find_backup_producer(shard).is_some_and(|id| Some(id) == context.chain.validator_id())
+    let (chain, reachability) = (&context.chain, &context.peers.reachability);
+    let producer = duties.get_chunk_producer(shard);
+    let was_late = || {
+        let block = chain.recent_blocks.back().map(|recent| &recent.finalized.block);
+        let record = block.and_then(|block| find_timely_record(chain.head.validators(), block));
+        record.is_some_and(|record| !record.is_timely(producer.as_index()))
+    };
+    duties.find_backup_producer(shard).is_some_and(|id| Some(id) == chain.validator_id())
         && !duties.is_switch_height()
-        && context.peers.reachability.is_silent(duties.get_chunk_producer(shard))
+        && (reachability.is_silent(producer) || (!reachability.is_timely(producer) && was_late()))
 }
 
 /// Probes the likely members, and the suspects among the relays and the further members.

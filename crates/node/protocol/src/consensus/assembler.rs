@@ -144,7 +144,7 @@ fn rank_chunk(chain: &HeightContext, chunk: &IncludedChunk) -> (bool, Height) {
 }
 
 /// Returns whether `from` may offer `chunk`: as an aggregator, as the backup of a producer that has
-/// not acknowledged the parent block, or as the producer that waits for it.
+/// not acknowledged the parent block in time, or as the producer that waits for it.
 fn is_expected_sender(
     chain: &HeightContext,
     acknowledgements: &AcknowledgementPool,
@@ -159,7 +159,7 @@ fn is_expected_sender(
                 || duties.may_produce(from, shard)
                 || chain.head.duties().may_produce(from, shard)
         } else if duties.find_backup_producer(shard) == Some(from) {
-            !acknowledgements.has_share(duties.get_chunk_producer(shard))
+            !acknowledgements.has_timely_share(duties.get_chunk_producer(shard))
         } else {
             duties.get_aggregators(shard).contains(&from)
         }
