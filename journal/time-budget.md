@@ -74,3 +74,30 @@ The two approximate figures lack their last four seconds, because our script sto
 ## Question for the second full run
 
 Do those gains hold with committees of 62, and what does each fault of the target cost now?
+
+## Second full run (commit cd4728e5)
+
+The hosts stole 7 to 10% of all CPU time on this set of machines, and 25 to 45% on about eight of them. Fault rows cover the transfers that were scheduled during the 40 s of the fault, at 50,000/s.
+
+| Case | Rate | Credit p50, p99 | Median machine busy |
+|---|---|---|---|
+| 100,000/s | All | 3.4 s, 8.9 s | 67% |
+| A region cut off, in both directions or one | About 35,000/s | 11 to 12 s; 12% of the case unfinished | 72% |
+| 20% of stake slow | All | 3.7 s, 10.2 s | 66% |
+| 10% of machines without power | All | 3.0 s, 7.0 s | 60% |
+| 0.5% loss and 10 ms of jitter | All | 1.7 s, 3.3 s | 57% |
+
+The run ended when the machines' disks of 8 GB were full, after ten minutes and 9 MB/s each. Endorsers keep every chunk until the [first certified snapshot](snapshot-cycle-scale.md).
+
+**The quarter network had flattered the design.** With 64 shards instead of 16, some chunk is late in most blocks. Its producer or a relay is on a machine that loses its CPU: the median chunk was
+certified 384 ms after the close, and the last after 650. The block then waits for its deadline, and is final 1,000 ms after the close. That left the next segments 250 ms, so the delta queued behind them,
+and more chunks were late. Under that stress committees grew, and each byte was sent 87 times.
+
+The same machines then compared settings on commit e79f34c7, for 20 s each:
+
+| Credit p50, p99 and share of chunks | 70,000/s | 100,000/s |
+|---|---|---|
+| Spare seats at 100% | 1.84 s, 3.81 s, 91% | 3.30 s, 8.5 s, 69% |
+| At 60% | 1.65 s, 3.36 s, 97% | 2.80 s, 6.1 s, 72% |
+| At 30% | 1.70 s, 3.13 s, 97% | 2.31 s, 4.7 s, 77% |
+| At 60%, with segments that start before the parent's proposal | 1.64 s, 2.98 s, 99% | 2.40 s, 5.1 s, 81% |
