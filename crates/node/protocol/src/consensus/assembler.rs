@@ -67,13 +67,23 @@ impl Assembler {
             .is_some_and(|known| rank_chunk(chain, known) >= rank_chunk(chain, chunk))
     }
 
-    /// Returns whether every shard has a chunk for whose replacement the block no longer waits.
-    pub fn poll_complete(&self, context: &mut Context) -> bool {
+    /// Returns whether every shard has a chunk for whose replacement the block no longer waits, or has
+    /// nobody who could produce one.
+    pub fn poll_complete(
+        &self,
+        context: &mut Context,
+        acknowledgements: &AcknowledgementPool,
+    ) -> bool {
+        let shards = context.chain.spec.iter_shards();
+        let missing = Vec::from_iter(shards.filter(|shard| !self.verified.contains_key(shard)));
+        let is_stopped =
+            |&&shard: &&ShardId| poll_stopped_producers(context, acknowledgements, shard);
+        let stopped_count = missing.iter().filter(is_stopped).count();
         let (chain, timers) = (&context.chain, &mut context.timers);
         let parent_height = chain.head.height();
         let late_deadline =
             chain.get_endorsement_deadline().saturating_sub(timers.scale_ms(LATE_CHUNK_MARGIN_MS));
-        self.verified.len() == usize::from(chain.spec.shard_count())
+        stopped_count == missing.len()
             && (self.verified.iter().all(|(&shard, chunk)| {
                 chunk.header.height == parent_height || !chain.is_includable(shard, parent_height)
             }) || timers.poll_deadline(late_deadline).is_ready())
@@ -133,6 +143,26 @@ impl Assembler {
         unverified.retain(|offer| !self.is_superseded(&context.chain, &offer.chunk));
         self.unverified = unverified;
     }
+}
+
+/// Returns whether the producer of `shard` and its backup have neither acknowledged the parent block
+/// nor answered a probe. An absent producer does not count: its whole shard is down, and early blocks
+/// without its chunk would eventually move the validators' schedule.
+fn poll_stopped_producers(
+    context: &mut Context,
+    acknowledgements: &AcknowledgementPool,
+    shard: ShardId,
+) -> bool {
+    let duties = context.chain.head.duties();
+    let producers = [false, true].map(|is_backup| duties.select_producer(shard, is_backup));
+    if !acknowledgements.is_aggregated(&context.chain)
+        || !duties.is_present(producers[0])
+        || producers.iter().any(|&id| acknowledgements.has_share(id))
+    {
+        return false;
+    }
+    producers.iter().for_each(|&id| context.probe_peer(id));
+    producers.iter().all(|&id| context.peers.reachability.is_silent(id))
 }
 
 /// Orders the chunks of one shard, so that a faulty producer discards as little work as possible.

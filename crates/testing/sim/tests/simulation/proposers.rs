@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
-use basalt_types::{PeerId, Round};
+use basalt_types::{PeerId, Round, ShardId, ValidatorId};
 
 use crate::support::*;
 
@@ -179,5 +179,24 @@ fn proposers_that_stop_just_before_their_height_do_not_delay_the_next_one() -> T
         println!("faulty_count {faulty_count}: {latency:?}");
         assert!(latency < SECOND);
     }
+    Ok(())
+}
+
+#[test]
+fn block_does_not_wait_for_a_shard_whose_producer_and_backup_have_stopped() -> TestResult {
+    let scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT);
+    let mut simulation = start_simulation(Scenario { region_count: 1, ..scenario })?;
+    finalize_blocks(&mut simulation, 8)?;
+    let (duties, shard) = (simulation.head().following_duties().clone(), ShardId(0));
+    let stopped = [false, true].map(|is_backup| duties.select_producer(shard, is_backup));
+    simulation.inject_fault(FaultKind::Pause, stopped, WHOLE_RUN);
+    let node = (0..VALIDATOR_COUNT).map(ValidatorId).find(|id| !stopped.contains(id)).unwrap();
+    simulation.run_until(3 * SECOND, |state| {
+        state.get_status(node.into()).unwrap().height.next() == duties.height()
+    })?;
+    let start = simulation.get_height_start(node.into()).unwrap();
+    let record = &finalize_blocks(&mut simulation, 1)?[0];
+    assert!(record.finalized.block.body.find_chunk(shard).is_none());
+    assert!(record.finalized_at - start < SECOND / 2, "{:?}", record.finalized_at - start);
     Ok(())
 }
