@@ -64,13 +64,25 @@ nearly all chunks. So without a proposal 300 ms into the height, a producer star
 of their own producers, up to twice the median size. With `--coalition 2 --attacks withheld-chunks`, the latest certificate fell from 546 to 277 ms at 70,000/s
 on 2 cores, and from 569 to 175 ms at 100,000/s on 3.
 
+On the whole reference network, every block waited for its deadline after the first late chunk, with machines 55 to 61% busy. There an earlier start won, against the simulator's
+advice: the previous producer pushes its body at once, segments start 240 ms after that, and the last one leaves 170 ms before the close instead of 100 ms.
+One run each, before the rule of the previous paragraph:
+
+| Credit p50, p99, and share of chunks | 70,000/s | 100,000/s |
+|---|---|---|
+| From the proposal | 1.65, 3.36 s, 97% | 2.80, 6.1 s, 72% |
+| Early | 1.64, 2.98 s, 99% | 2.40, 5.1 s, 81% |
+
+While proposals are timely, the early start costs 70 to 100 ms in the simulator, because it delays block verification. So it applies only after a proposal that arrived over 300 ms into its height.
+
 ## What failed
 
 - Segment jobs on the background lane queued ahead of admission, and transactions missed their chunks: p99 2.9 s instead of 2.0 s. They have a lane of their own.
 - With the usual repair delay, members pulled nine times as many parts. A segment's delay is 100 ms longer.
 - Urgent block verification gained nothing.
 - Segments during a backlog cost a third of the rate (56,000 to 80,000/s against 105,000/s, simulated). The budget and the selection changed before the chunk closed.
-  The two-block cycle already leaves 1.75 of 2 s to the witness, so segments could add about as much time as they cost. There are now none.
+  There are now none. Segments with only credits, up to half of the budget and from a late predecessor's certificate on, gained nothing in five simulated pairs and lost 23% in one.
+  The simulator's hosts are saturated then, unlike the real ones, so this is worth one run on machines.
 - A segment that got one relay from a nearly used allowance was copied three times, which added 45% to all bytes. Each now has four parts or is not sent.
 - Choosing the committee again at the close added up to six members, each with a whole witness. The first choice now stays unless a member has failed.
 - A first segment with everything available, instead of an equal share, gained nothing in four simulated pairs, and was far worse in one.

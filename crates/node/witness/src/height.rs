@@ -56,7 +56,12 @@ impl ChunkHeight {
         self.start + Duration::from_millis(timeout_ms.into())
     }
 
-    /// Returns the same for the last block that may include a chunk. Witnesses expire then.
+    /// Returns the middle between the start and [`Self::get_deadline`].
+    pub fn get_midpoint(&self) -> Duration {
+        (self.start + self.get_deadline()) / 2
+    }
+
+    /// Returns the deadline of the last block that may include a chunk. Witnesses expire then.
     pub fn get_expiry(&self) -> Duration {
         let interval_ms = self.parent.spec().parameters().block_interval_ms;
         self.get_deadline()

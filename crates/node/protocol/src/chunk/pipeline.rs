@@ -109,25 +109,16 @@ impl ChunkPipeline {
 
     /// Returns whether the block of this height will probably include its chunk of `shard`.
     pub fn expects_chunk(&self, context: &Context, shard: ShardId) -> bool {
-        let (start, deadline) = (self.height.start, self.height.get_deadline());
         let is_complete = |block: &Arc<Block>| {
             block.body.count_timely_chunks() == usize::from(context.chain.spec.shard_count())
         };
         match self.progress.get(&shard).and_then(Progress::get_certificate_time) {
-            Some(time) => time < deadline,
+            Some(time) => time < self.height.get_deadline(),
             None => {
                 self.height.recent_blocks.last().is_some_and(is_complete)
-                    && context.timers.now() < (start + deadline) / 2
+                    && context.timers.now() < self.height.get_midpoint()
             }
         }
-    }
-
-    /// Returns whether `shard` has its certificate, and half of the window has passed. A block without
-    /// a proposal then waits for other shards, and the machines are idle.
-    pub fn poll_overdue_block(&self, context: &mut Context, shard: ShardId) -> bool {
-        let midpoint = (self.height.start + self.height.get_deadline()) / 2;
-        self.progress.get(&shard).and_then(Progress::get_certificate_time).is_some()
-            && context.timers.poll_deadline(midpoint).is_ready()
     }
 
     pub fn add_producer(&mut self, context: &Context, shard: ShardId) {

@@ -1,7 +1,7 @@
 //! The pipelines of all heights whose chunks the next block may include, and what connects them.
 
 use std::collections::BTreeMap;
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_types::{Block, Height, ShardId, ValidatorId};
 
@@ -13,6 +13,9 @@ use super::progress::Decision;
 use super::turn_probes::{TurnProbes, should_take_over};
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
+
+/// The time after which most members have the payloads that closed their chunks.
+const DELTA_TRANSFER_MS: u32 = 240;
 
 /// What the senders of certificates need to know of the block that is being decided.
 pub(crate) struct ProposalState {
@@ -27,8 +30,10 @@ pub(crate) struct ChunkPipelines {
     next: Option<ChunkPipeline>,
     /// Those of earlier heights, oldest first.
     late: Vec<ChunkPipeline>,
-    /// The latest verified proposal of the current height.
-    proposed_block: Option<Arc<Block>>,
+    /// The latest verified proposal of the current height, and when it arrived.
+    proposed_block: Option<(Arc<Block>, Duration)>,
+    /// Whether the head's proposal arrived after the midpoint of its height.
+    was_proposal_late: bool,
     writer: EndorsementWriter,
     probes: TurnProbes,
 }
@@ -41,6 +46,7 @@ impl ChunkPipelines {
             current,
             late: Vec::new(),
             proposed_block: None,
+            was_proposal_late: false,
             writer: EndorsementWriter::default(),
             probes: TurnProbes::default(),
         }
@@ -134,17 +140,17 @@ impl ChunkPipelines {
         source: &mut impl ChunkSource,
         proposal: &ProposalState,
     ) {
-        let Self { current, next, late, proposed_block, .. } = self;
+        let Self { current, next, late, proposed_block, was_proposal_late, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
         {
-            prefetcher.poll(context, &current.height, source, true);
+            prefetcher.poll(context, &current.height, source, Duration::ZERO);
         }
         if let Some(ChunkPipeline { height, prefetchers, .. }) = next
             && let Some(prefetcher) = prefetchers.get_mut(&shard)
             && let Some(prepared) = source.find_prepared_header()
             && match proposed_block {
-                Some(block) => (block.body.find_chunk(shard))
+                Some((block, _)) => (block.body.find_chunk(shard))
                     .is_some_and(|proposed| proposed.header.state_root == prepared.state_root),
                 None => {
                     prepared.height == current.height.height()
@@ -152,15 +158,24 @@ impl ChunkPipelines {
                 }
             }
         {
-            let is_due = proposed_block.is_some()
-                || (!proposal.is_received && current.poll_overdue_block(context, shard));
-            prefetcher.poll(context, height, source, is_due);
+            let start_time = if proposed_block.is_some() {
+                Duration::ZERO
+            } else if *was_proposal_late {
+                let send_time =
+                    current.height.start.saturating_sub(source.planner().plan().lead_time);
+                send_time + context.timers.scale_ms(DELTA_TRANSFER_MS)
+            } else if proposal.is_received {
+                return;
+            } else {
+                current.height.get_midpoint()
+            };
+            prefetcher.poll(context, height, source, start_time);
         }
     }
 
     /// Takes note of `block`, a proposal whose certificates are verified.
-    pub fn observe_proposal(&mut self, block: Arc<Block>) {
-        self.proposed_block = Some(block);
+    pub fn observe_proposal(&mut self, block: Arc<Block>, received_at: Duration) {
+        self.proposed_block = Some((block, received_at));
     }
 
     /// Reports the omissions of `block`, which is of the current height.
@@ -202,8 +217,11 @@ impl ChunkPipelines {
                 .any(|received_at| received_at < deadline);
             source.planner().observe_block(context, observation);
         }
+        let midpoint = self.current.height.get_midpoint();
+        self.was_proposal_late =
+            self.proposed_block.take().is_some_and(|(_, time)| time > midpoint);
         let current = ChunkPipeline::new(context, self.next.take());
-        (self.next, self.proposed_block) = (current.predict_next(context), None);
+        self.next = current.predict_next(context);
         self.late.push(std::mem::replace(&mut self.current, current));
         self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));
         let chain = &context.chain;

@@ -1,11 +1,13 @@
 //! When a producer sends the segments of its chunk, which members receive and verify before it closes.
 //!
 //! The duties of a height are known one block in advance, so most segments leave while the parent
-//! block is being decided. They start once the producer has verified its proposal, which fixes the
-//! shard's previous chunk and the credits. Earlier ones would delay that block. If it waits for other
-//! shards, they start in the middle of its window, because the next chunks would otherwise be late too.
+//! block is being decided. They need the body of the shard's previous chunk, and are wasted if that
+//! misses the parent block.
 //!
-//! - Time: Then every [`INTERVAL_MS`], and last `prefetch_margin_ms` before the chunk closes.
+//! - Start: Once the producer has verified the parent's proposal. Earlier segments would delay it.
+//! - No proposal by the middle of its window: Then, because the block waits for other shards.
+//! - The last proposal was that late: As soon as the previous deltas have probably arrived.
+//! - Further ones: Every [`INTERVAL_MS`], until [`FINAL_MARGIN_MS`] before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
 //! - The pending work exceeds the chunk's budget: No segments, because only the rate matters then.
 //! - Recipients: Those of the first segment. Any that replace failed ones get the whole witness.
@@ -28,6 +30,8 @@ use crate::context::Context;
 use crate::{Lane, PayloadFormat, WitnessPart};
 
 const INTERVAL_MS: u32 = 200;
+/// The last segment is built this long before the chunk closes. A later one would delay the delta.
+const FINAL_MARGIN_MS: u32 = 170;
 /// In units of `part_bytes`. Every payload costs each member at least four messages.
 const MIN_SEGMENT_PARTS: usize = 3;
 
@@ -100,26 +104,23 @@ impl Prefetcher {
         self.sent.clone()
     }
 
-    /// Builds a segment if one is due. Unless the parent `is_proposed`, that is only within the window.
+    /// Builds a segment if one is due. The first one is due at `start_time`.
     pub fn poll(
         &mut self,
         context: &mut Context,
         height: &ChunkHeight,
         source: &mut impl ChunkSource,
-        is_proposed: bool,
+        start_time: Duration,
     ) {
         let (plan, timers) = (source.planner().plan(), &mut context.timers);
         let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
         let interval = timers.scale_ms(INTERVAL_MS);
-        let config = &context.chain.config;
-        let [window, margin] = [config.prefetch_window_ms, config.prefetch_margin_ms]
-            .map(|duration_ms| timers.scale_ms(duration_ms.into()));
-        let lead = plan.lead_time + plan.build_time + margin;
+        let lead = plan.lead_time + plan.build_time + timers.scale_ms(FINAL_MARGIN_MS);
         let last_time = height.start.saturating_sub(lead);
         let count_later_segments =
             |time| last_time.saturating_sub(time).div_duration_f64(interval).round() as u32;
         let due_time = match self.started_at {
-            None => Some(Duration::ZERO),
+            None => Some(start_time),
             Some(time) => {
                 count_later_segments(time).checked_sub(1).map(|count| last_time - interval * count)
             }
@@ -129,9 +130,6 @@ impl Prefetcher {
             && timers.has_passed(last_time + interval / 4);
         if self.is_closed
             || is_closing
-            || !(is_proposed
-                || (!window.is_zero()
-                    && timers.poll_deadline(last_time.saturating_sub(window)).is_ready()))
             || self.builder.is_none()
             || self.sent.segments.len() == MAX_SEGMENT_COUNT
             || plan.expected_bytes < min_bytes

@@ -82,7 +82,7 @@ impl Producer {
             return;
         }
         // A chunk that starts in the second half of the window would only delay the next one.
-        if context.timers.now() > (height.start + height.get_deadline()) / 2 {
+        if context.timers.now() > height.get_midpoint() {
             if self.omission_cause == Some(OmissionCause::ProducerRecovering) {
                 self.omission_cause = Some(OmissionCause::ProducerBehind);
             }

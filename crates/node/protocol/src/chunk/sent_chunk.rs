@@ -85,9 +85,8 @@ impl SentChunk {
         context.send_chunk_message(height, aggregators, announcement);
         send_batches(context, height, built.deliveries);
         let chunk = Arc::new(built.chunk);
-        if context.chain.config.prefetch_window_ms > 0
-            && witness_bytes >= context.chain.config.part_bytes
-        {
+        // The next producer's segments need the body, possibly before this chunk has a certificate.
+        if context.chain.config.prefetch && witness_bytes >= context.chain.config.part_bytes {
             let next_producer = height.parent.following_duties().get_chunk_producer(shard);
             context.send([next_producer], Message::Chunks(vec![chunk.clone()]));
         }

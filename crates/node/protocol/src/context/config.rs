@@ -47,11 +47,6 @@ pub struct ProtocolConfig {
     /// Sends the committee most of a large witness before its chunk closes. Members accept that
     /// whatever their own setting. See `journal/prefetch.md`.
     pub prefetch: bool,
-    /// From this long before the last segment, a producer does not wait for the parent's proposal.
-    /// With 0 it always waits. For 1 s blocks.
-    pub prefetch_window_ms: u16,
-    /// How long before its chunk closes the last segment is built, for 1 s blocks.
-    pub prefetch_margin_ms: u16,
     /// Target size of a witness part.
     pub part_bytes: usize,
     /// Recovery parts that relays copy to the committee at once, as a percentage of the parts that
@@ -100,8 +95,6 @@ impl Default for ProtocolConfig {
             same_block_credits: None,
             min_pipelined_bytes: None,
             prefetch: true,
-            prefetch_window_ms: 0,
-            prefetch_margin_ms: 100,
             part_bytes: 60_000,
             spare_part_percent: 0,
             standby_part_percent: 40,
