@@ -146,3 +146,5 @@ Others get twice `rmem_max`: 425,984 bytes with the older default. That this inc
 | Acknowledgements, ECN marks, flow control, requests, answers to dials, ICMP | Affect only that peer, or stay within a stated limit | None |
 
 Floods of valid packets or handshakes got [a limit for each peer](bug-unlimited-peer-handshakes.md) later.
+
+The node's rate is now only a floor: see [the network path](network-path.md).

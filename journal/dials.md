@@ -43,4 +43,15 @@ between 24 and 45%. quinn's detector needs 810 ms at a round trip of 160 ms, whi
 When 200 of 800 validators returned, chunks took 1.5 to 2 s instead of 0.6 s for four heights, and the planners cut their budgets to a quarter. With
 96 of 384 the return cost one block. Each remaining machine has 1,600 handshakes to make, at the network thread's priority and within about 1.5 s.
 That this is the cause is an inference from those counts. A node that has run for 30 s now starts 40 handshakes a second instead of 200.
-Keeping connections through an outage would avoid the work, but needs a backoff for their probes, and was not built.
+
+## Suspended connections
+
+At that rate the returning region needs about 8 s for its 600 peers. A silent peer's connection is now kept for 5 minutes, while the peer counts as disconnected. It sends no pings
+of its own: the probes of the dials find the returning path, and one acknowledged ping then resumes both ends. If none is acknowledged within 1 s, the dial continues as before.
+
+- A connection with over 32 KiB in flight is closed. Those bytes would be stale, and cost about as much as a handshake.
+- The first acknowledgement reports the whole outage as loss, which would stop the region's repair packets. It is ignored.
+- After a cut in one direction, that acknowledgement names an old packet, and the round trip became 2.3 s. The estimate is then reset.
+
+16 real validators in four regions carried 1,000 transfers/s through a cut of 20 s. Of 96 connection ends, 90 resumed, and 93 were connected after 0.5 s. After a cut in one direction,
+52 resumed, and 93 were connected after 0.9 s. Connections are busier there than among 800 validators, where the return has not been measured.
