@@ -53,11 +53,27 @@ With 336 validators at 100,000/s, 3 cores and 5% of the hosts at a third of thei
 | 100 | 68.7, 1.7 | 208 | 2.80 s |
 | 60 | 53.4, 3.0 | 303 | 2.41 s |
 
-Each spare seat takes about 2.5 more, so the saving is twice the 7% that I expected. The default is 60. A member that fails between its probe and
-its endorsement now makes a committee grow more often, which costs that chunk a block.
+Each spare seat takes about 2.5 more, so the saving is twice the 7% that I expected. On the reference network, with 8% of its CPU time stolen, one run each:
+
+| `spare_seat_percent` | Credit p99 at 70,000/s | At 100,000/s |
+|---|---|---|
+| 100 | 3.81 s | 8.5 s |
+| 60 | 3.36 s | 6.1 s |
+| **30** | 3.13 s | 4.7 s |
+
+At 30 the largest member usually sets the spare seats. In the first 7 s of a fault on 42 simulated hosts, 30 instead of 60 changed the p99 from 2.41 to
+2.32 s for a power loss, and from 6.44 to 6.80 s for delayed hosts. That is its cost: a member that fails after its probe makes a committee grow more often.
 
 ## Growth under load
 
 At full size, a region cut made 14% of the committees grow. No prefix has the usual margin without a quarter of stake, so each took the longest, about
 65 more members. The first growth now adds only the missing seats in that case. Producers on slow machines also sent up to 400 MB a turn
 directly, for growth beyond the allowance. That is limited to 15 MB, and a committee that would finish too late for any block does not grow.
+
+## What remains
+
+- **Capacity.** With independent seats, a missing quarter or a slow fifth needs 1.7 to 2 times the members. The reference network carried 35,000 of
+  50,000/s without a region, before the fewer spare seats. 42 simulated hosts of 3 cores have a p99 of 5 to 6 s in the first 7 s with delayed hosts.
+- **Slow producers.** At 70,000/s, one or two of 64 chunks were late in most blocks, because a machine with stolen CPU time took 200 to 1,900 ms to
+  build. Which machines do changes from height to height. Their chunks no longer lower the budget once blocks record them as late.
+- **Restrictions** for wasted payloads still last 600 blocks, and a long overload can give honest producers a few.

@@ -10,6 +10,7 @@ use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
 use super::planner::Observation;
 use super::progress::Decision;
+use super::recipients::list_suspects;
 use super::turn_probes::{TurnProbes, should_take_over};
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
@@ -203,6 +204,11 @@ impl ChunkPipelines {
                 pipeline.progress.get(&shard)?.find_latency(chunk.compute_endorsed_hash())
             });
             if let Some(chunk) = block.body.find_chunk(shard) {
+                let duties =
+                    self.current.height.parent.find_duties(chunk.header.get_execution_height());
+                observation.is_producer_late = duties.is_some_and(|duties| {
+                    list_suspects(&context.chain).contains(&duties.get_chunk_producer(shard))
+                });
                 // A shard builds once a block has included its previous chunk.
                 let mut blocks = context.chain.recent_blocks.iter().rev();
                 let parent = blocks.nth(1 + usize::from(chunk.header.delay_blocks));

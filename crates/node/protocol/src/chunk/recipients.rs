@@ -4,7 +4,7 @@
 //! a wrong choice costs only time. Faulty validators can make another one appear missing, so a member
 //! is left out only if it fails this node's own probes.
 //!
-//! - Spare seats: 60% of the square root of the sum of the members' squared seat counts: about 5 on
+//! - Spare seats: 30% of the square root of the sum of the members' squared seat counts: about 3 on
 //!   a healthy reference network, and never less than one member holds. They rise to 300% if recent
 //!   certificates have needed more.
 //! - The last spare seats would cost many copies, as without a quarter of stake: A prefix of either

@@ -101,7 +101,7 @@ impl Default for ProtocolConfig {
             max_upload_bytes: 1 << 20,
             max_direct_bytes: 256 << 10,
             route_by_round_trip: true,
-            spare_seat_percent: 60,
+            spare_seat_percent: 30,
             fixed_seat_count: None,
             signature_hints: !has_ifma(),
             confirmed_unix_seconds: None,

@@ -8,8 +8,9 @@
 //!   as 1/32 of the maximum at least, so that an idle shard has room for a step.
 //! - One chunk lowers the budget to no less than 0.7 of the largest of the last 4 chunks, because a
 //!   faulty producer can report any size and latency.
-//! - While other shards miss blocks, one chunk raises it by at most a quarter, or to that largest
-//!   size. Its latency may then be that of a height in which few shards sent anything.
+//! - While many other shards miss blocks, one chunk raises it by at most a quarter, or to that largest
+//!   size or the mean of all shards. Its latency may then be that of a height in which few shards sent anything.
+//! - Blocks record the chunk's producer as late: The budget stays.
 //! - Every block that could include a chunk lacks it: The budget halves.
 
 use std::collections::VecDeque;
@@ -51,13 +52,25 @@ impl Budget {
         size.max(max_size / SMALL_CHUNK_DIVISOR).min(self.get_limit(max_size))
     }
 
-    /// Records a finalized chunk. `is_loaded` says whether other shards have just missed a block.
-    pub fn record_chunk(&mut self, size: usize, ratio: f64, is_loaded: bool, max_size: f64) {
+    /// Records a finalized chunk without changing the limit.
+    pub fn record_size(&mut self, size: usize) {
         self.recent_sizes.truncate(SIZE_MEMORY_CHUNKS - 1);
         self.recent_sizes.push_front(size);
+    }
+
+    /// Records a finalized chunk. `mean_size` is that of all shards, if many have just missed a block.
+    pub fn record_chunk(
+        &mut self,
+        size: usize,
+        ratio: f64,
+        mean_size: Option<usize>,
+        max_size: f64,
+    ) {
+        self.record_size(size);
         let (limit, peak_size) = (self.get_limit(max_size), self.find_peak_size());
         let lowest = self.round_up_size(peak_size, max_size) * MIN_FACTOR;
-        let highest = if is_loaded { peak_size.max(limit * MAX_LOADED_FACTOR) } else { max_size };
+        let highest = mean_size
+            .map_or(max_size, |mean| peak_size.max(mean as f64).max(limit * MAX_LOADED_FACTOR));
         let estimate = self.round_up_size(size as f64, max_size) * ratio;
         self.limit = Some(estimate.min(highest).max(lowest));
     }

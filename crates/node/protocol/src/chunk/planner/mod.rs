@@ -49,6 +49,8 @@ const CERTIFICATE_TARGET_MS: u32 = 1250;
 const SHORT_CYCLE_LATENCY_MS: u32 = 420;
 /// The ratio of a timely chunk whose producer has reported no latency. That of a late one is 1.
 const TIMELY_RATIO: f64 = 2.0;
+/// A block shows load if it lacks more other shards than their number divided by this.
+const LOADED_DIVISOR: usize = 8;
 /// A chunk that competes with an announced one has the budget divided by this.
 pub(super) const COMPETING_BUDGET_DIVISOR: usize = 2;
 /// The witness bytes of an operation until this node has built a chunk of `MIN_SAMPLE_OPERATIONS`.
@@ -113,8 +115,10 @@ pub(super) struct Observation {
     age_blocks: u64,
     /// Whether the network has one region, and the block has a timely chunk of every other shard.
     is_network_fast: bool,
-    /// Whether this block or its parent lacks the chunk of another shard.
+    /// Whether this block or its parent lacks the chunks of many other shards.
     pub is_loaded: bool,
+    /// Whether blocks record the producer of the shard's chunk as late or absent.
+    pub is_producer_late: bool,
     /// How many times as many shards build the next chunks as built beside the shard's chunk.
     pub builder_ratio: f64,
     /// When most certificates had reached the proposer, according to the block.
@@ -137,9 +141,11 @@ impl Observation {
             body.chunks.iter().map(|chunk| chunk.header.transaction_count as usize).sum();
         let timely_count = body.count_timely_chunks();
         let is_timely = own_chunk.is_some_and(|chunk| chunk.header.delay_blocks == 0);
-        let lacks_other_shard = |head: &ChainHead| {
-            let mut summaries = head.spec().iter_shards().zip(head.ledger().shards());
-            summaries.any(|(id, summary)| id != shard && summary.last_chunk.height < head.height())
+        let lacks_many_shards = |head: &ChainHead| {
+            let summaries = head.spec().iter_shards().zip(head.ledger().shards());
+            let missing =
+                summaries.filter(|(id, one)| *id != shard && one.last_chunk.height < head.height());
+            LOADED_DIVISOR * missing.count() > usize::from(head.spec().shard_count())
         };
         let timeout_ms = head.spec().parameters().endorsement_timeout_ms;
         let get_time_ms = |chunk: &IncludedChunk| match chunk.header.delay_blocks {
@@ -159,7 +165,7 @@ impl Observation {
             // Nearly every transaction causes a credit.
             mean_operation_count: 2 * transaction_count / body.chunks.len().max(1),
             age_blocks: block.header.height.count_blocks_since(latest_height),
-            is_loaded: heads.into_iter().any(lacks_other_shard),
+            is_loaded: heads.into_iter().any(lacks_many_shards),
             certificate_delay: time_ms.map(|&time_ms| Duration::from_millis(time_ms.into())),
             ..Self::default()
         }
@@ -307,7 +313,12 @@ impl Planner {
             None => 1.0,
         };
         match observation.operation_count {
-            Some(size) => self.budget.record_chunk(size, ratio, is_loaded, max_size),
+            // Its latency says nothing about the next producer's.
+            Some(size) if observation.is_producer_late => self.budget.record_size(size),
+            Some(size) => {
+                let mean_size = is_loaded.then_some(observation.mean_operation_count);
+                self.budget.record_chunk(size, ratio, mean_size, max_size)
+            }
             // If a chunk was certified in time, the proposers left it out.
             None if age_blocks > MAX_INCLUSION_DELAY_BLOCKS.into()
                 && !observation.has_timely_certificate =>

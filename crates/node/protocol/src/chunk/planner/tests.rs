@@ -127,7 +127,14 @@ fn budget_rises_slowly_or_to_a_recent_size_while_other_shards_miss_blocks() {
         (build_block(4000, 5000), 2800),
         (build_loaded(2800), 4000),
         (build_loaded(4000), 5000),
+        (Observation { mean_operation_count: 9000, ..build_loaded(5000) }, 9000),
     ]);
+}
+
+#[test]
+fn chunk_of_a_late_producer_leaves_the_budget_unchanged() {
+    let slow = Observation { is_producer_late: true, ..build_block(2000, 2500) };
+    TestPlanner::new().check_budgets(&[(build_block(2000, 500), 5000), (slow, 5000)]);
 }
 
 #[test]
