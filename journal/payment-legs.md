@@ -25,6 +25,15 @@ That alone was not enough. The mempool gives half of a congested grant to its ag
 grants of 4, a payment that needs both whole did not execute in the 7 blocks after its arrival. With the oldest such payment placed first, it executes in the third,
 as in a FIFO queue. The first two versions of that test passed without the fix, because an unlimited byte budget made paths free and left the payment in class 0.
 
+### Attack on the built rule
+
+A model that wrote none of it attacked the rule on paper, and found no unsafe case.
+
+- **P4, inbox and witness bounds:** The units come out of `min(free, W)` and never exceed a target, so the grants still sum to at most the free space, with one batch per source. Versions 1 to 4 take the old branch.
+- **A producer that declares a small window** cannot go below `min(min_applied_credits, 64)`, so a unit always covers the largest valid payment.
+- **Plain transfers** can wait too. With 64 shards that all flood a window of 64, 29 of the 63 sources get no grant in each block, and each for 29 blocks in a row. Version 4 gave each one credit. From a window of 93 on, each keeps one.
+- **A payment's turn can be lost.** It comes once in `shard_count - 1` blocks. A source that holds older grants then, because its chunk is late, misses it, and so does one with a faulty producer. The payment may then expire, without any effect. This needs a window below 16 for each source, a quarter of the default with 64 shards.
+
 ## Faults found while building
 
 - The simulator's Byzantine proposer combined a future timestamp with chunks that had deadlines, and its own block was invalid (seed 47).
