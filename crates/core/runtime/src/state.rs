@@ -209,6 +209,21 @@ impl ShardState {
         self.replay_execution(spec, chunk).map(|(update, _)| update)
     }
 
+    /// Like [`Self::execute_certified`], for an untrusted `chunk` that the block after `context` may
+    /// include. Execution relies on the header's version and heights, so those are validated first.
+    /// The update may be committed only once a finalized block has the chunk.
+    pub fn execute_includable(
+        &self,
+        context: &ChunkContext,
+        chunk: &Chunk,
+    ) -> Result<StateUpdate, ExecutionError> {
+        let (mut header, expected) = (chunk.header.clone(), context.ledger.height().next());
+        let error = HeaderError::Height { actual: header.height, expected };
+        header.set_inclusion_height(expected).ok_or(error)?;
+        context.ledger.validate_header(&context.spec, &header)?;
+        self.execute_certified(&context.spec, chunk)
+    }
+
     /// Like [`Self::execute_certified`], and also returns the unverified signatures.
     pub fn replay_execution(
         &self,

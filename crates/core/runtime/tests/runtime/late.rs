@@ -253,3 +253,25 @@ fn an_update_of_the_endorsed_form_applies_to_each_form_of_that_chunk_only() {
         assert!(prepared.clone().into_form(&other.header).is_none());
     }
 }
+
+/// Version 2 dates a nonce gap two blocks earlier, and so before the previous gap of the account.
+#[test]
+fn early_execution_refuses_a_header_with_an_older_version_or_execution_height() {
+    let mut fixture = TestLedger::default();
+    fixture.advance(&[fixture.sign_transfer(SENDER, RECIPIENT, 1, 10)]);
+    let transfers = [fixture.sign_transfer(SENDER, RECIPIENT, 1, 20)];
+    let valid = fixture.build_chunk(SOURCE, &transfers, usize::MAX).chunk;
+    let [mut older_version, mut older_height] = [valid.clone(), valid.clone()];
+    older_version.header.version = ProtocolVersion::V2;
+    older_height.header.delay_blocks = 2;
+    // The chunk stays includable for two more blocks.
+    for is_includable in [true, true, true, false] {
+        let state = &fixture.states[SOURCE.as_index()];
+        assert_eq!(state.execute_includable(&fixture.context, &valid).is_ok(), is_includable);
+        for chunk in [&older_version, &older_height] {
+            let error = state.execute_includable(&fixture.context, chunk).unwrap_err();
+            assert!(matches!(error, ExecutionError::Header(_)), "{error}");
+        }
+        fixture.include_chunks(&[]);
+    }
+}

@@ -258,10 +258,10 @@ impl Follower {
             return;
         };
         self.prepared_height = chunk.header.height;
-        let (chunk, spec) = (chunk.clone(), context.chain.spec.clone());
+        let (chunk, parent) = (chunk.clone(), context.chain.head.get_chunk_context());
         let (view, prepared) = (self.view.clone(), self.prepared_update.clone());
         let work = move |_: &Store| {
-            let execute = |view: &ShardView| view.state.execute_certified(&spec, &chunk).ok();
+            let execute = |view: &ShardView| view.state.execute_includable(&parent, &chunk).ok();
             *prepared.lock() = view.read().as_ref().and_then(execute);
             Ok(ReplicaJobResult::UpdatePrepared)
         };
