@@ -1,67 +1,57 @@
-# A backlog waits at the replicas that accepted it
+# What a waiting transfer costs
 
-**Reverted.** The commit "Let a backlog wait at the replicas that accepted it" (16985ce4) has this design. On seed 4 of `overload_gives_steady_blocks`, with slow host links, it raised the
-maximum latency from 6.5 to 10.4 s and the p99 from 4.5 to 5.9 s, for an unknown cause. It saved a third of the verifications, but neither the rate nor the drain clearly improved.
+**Problem.** A replica sent each transaction that missed its first chunk to all 12 replicas, which verified and pooled it. While chunks are late, every
+transaction misses it. On the reference network, `verify_transactions` ran 113 ms for each machine and second at 50,000/s, and 930 ms at 100,000/s.
 
-**Problem.** A replica sent each transaction that missed its first chunk to all replicas. In a backlog every transaction misses it, so all replicas verified
-and pooled it instead of three. [Earlier attempts](bug-backlog-never-drains.md) only removed resends.
+**Roofline.** The replica that accepts a transaction must verify it to answer, and its producer must verify it or be banned: two signatures, at 6 µs each in a
+batch of 256 and 15 µs alone. A further copy costs its 200 bytes and a hash, about 3.5 µs (calculated). Twelve of those are 2% of a transfer's 1,730 µs.
 
-## Design
+## Kept: unverified copies
 
-It is local policy. It starts with version 5, because it needs `Message::Backlog`, which 0.4.0 does not know.
+Forwarding is as before, so a lost replica or producer loses no more than it did. It is local policy, and needs no new message.
 
-- The *owner* is the replica that accepted the transaction. While its transactions fit its share, it forwards them as before.
-- A miss of the first chunk without a backlog still causes a broadcast, so a lost producer costs what it did. In a backlog, the transaction gets its second producer and then waits at the owner.
-- The owners together keep 1.5 chunks at producers, and one more while a timely chunk is in progress. Each selects with the producer's own function, which keeps fairness between senders.
-- Owners report bytes by cost class and transfers by destination. A share is the larger of the max-min and the proportional one. Admission counts no report above the replica's own backlog.
-- Gateways give most transactions to two replicas. Reports therefore state which fraction of the last chunk the owner had, and the sum of those fractions divides all totals.
-- A standby in another region stores unverified copies. After 600 ms without the owner's heartbeat, it verifies and broadcasts them.
-- Producers keep their copies after their turn. Dropping them would only make a later resend cost another verification.
+- A replica stores each copy unverified, in a queue for each origin.
+- The producer of the open height verifies new copies as they arrive. Once it has the body of the preceding chunk, it verifies the older ones that this lacks.
+  It repeats that if the chain includes another body or none, and its build then waits for at most 80 ms.
+- If an origin's copies exceed its share of a chunk, the job checks all against the state, runs the pool's own selection on them, and verifies only the result.
+  Taking the oldest would be cheaper, but a heavy sender, declines or a congested destination would then hide the others.
+- Admission counts the copies of each origin as at most the replica's own pool, and as if they resembled it. So a flood leaves an equal share.
+- A client that repeats a transaction at another replica keeps the age of its copy. In a backlog that replica does not forward it again.
 
-## Measurements
+Verified copies in the pool were rejected on paper: a forged copy would hide the valid one, or fill its victim's limit, until the holder's turn.
 
-All are in the simulator's virtual time, on 12 reference hosts, with rates for 64 shards. The simulator charges nothing for each admitted signature, so these runs
-added 25 µs. Clients resend after 3 s to a random replica, or to the same one where the table says so. Bytes are forwarding, reports and multicast, which includes chunk bodies.
-The baseline is the same binary with holding disabled, so it has the alternation of origins. Only the last row has the proportional share.
-
-| Case | Broadcast | Owners |
+| Simulator, by itself | Every copy verified | Unverified copies |
 |---|---|---|
-| 25,000/s with a second copy: verifications, bytes, credit p99 | 3.85, 1,124, 1.82 s | The same |
-| 90,000/s offered, seeds 0 to 2: verifications | 9.4, 9.4, 10.1 | 6.2, 6.2, 6.4 |
-| Bytes | 2,065, 2,058, 2,153 | 1,472, 1,447, 1,573 |
-| Finalized thousands/s | 62.1, 61.8, 58.4 | 63.3, 62.4, 59.3 |
-| Credit p99, s | 9.6, 9.7, 9.9 | 10.1, 10.2, 10.4 |
-| Seed 0 with resends to the same replica: verifications, rate | 9.3, 61,600 | 5.0, 65,800 |
-| A region lost at 20,000/s: verifications, credit p99 | 7.1, 6.2 s | 5.3, 5.5 s |
-| A tenth of the hosts lost at 22,000/s: credit p99 | 2.01 s | 2.01 s |
-| A halt of 10 s at 42,000/s, seeds 0 to 2: simulated transfers pending 40 s later | 1,492, 2,461, 2,436 | 1,499, 2,433, 2,120 |
-| The same with resends to the same replica | 977, 1,641, 1,290 | 854, 1,290, 1,046 |
-| Seeds 0 and 1 with random resends and the proportional share | 1,492, 2,461 | 1,193, 2,772 |
+| Verifications of a timely transfer, 8 replicas | 3 or more | 2.06 |
+| In a backlog of 4 replicas, without resends (1.75 when timely) | 4 | 2.0 |
+| 90,000/s offered on 12 hosts, seeds 0 to 3: verifications | 10.7, 10.1, 10.3, 10.5 | 4.4, 4.2, 4.1, 4.1 |
+| Finalized thousands/s | 67.2, 69.2, 66.4, 67.4 | 69.0, 72.5, 56.3, 72.9 |
+| 120,000/s offered | 64.2, 65.8, 61.3, 67.8 | 62.1, 61.2, 64.3, 67.1 |
 
-About 400 are pending without a backlog, so **no run had drained after 40 s**. Verifications fall by a third, but the rate and the drain change by about their noise:
-in the simulator, witnesses take nearly all CPU time. Real processes, where admission costs more, were not measured.
+The first column's two upper rows are calculated. The counts under overload include unexecuted transfers, and resends to a random replica every 3 s. Without those
+resends they are 3.3 instead of 5.0. **The rate did not change by more than its noise.** With admission for free, 100,000/s offered gave 66,200 and 70,700/s instead
+of 61,300, so at most a tenth is left here.
 
-## Each step, at 90,000/s with seed 0
+64 real validators on one idle machine of 32 cores finalized 8,800, 45,300 and 33,200 of 120,000/s before, and 37,100, 34,800 and 44,200 after, in alternating runs of 12 s.
+That too is within the noise. On the reference network in the two-block cycle, the jobs of admission took 274 ms for each machine and second instead of 1,077, with other changes in between.
 
-| Step | Verifications with random resends | With resends to the same replica |
-|---|---|---|
-| Broadcast | 9.7 | 8.9 |
-| Shares of the pool's estimate of a chunk, reports and a standby | 9.7 | 7.5 |
-| That estimate scaled by the last chunk, of which credits take about half | 7.9 | 6.6 |
-| A heartbeat instead of absence by heights | | 6.2 |
-| No further chunk in the window while chunks are late | | 5.4 |
-| A backlog from half a chunk on, because small owners do not report | 6.6 | 5.1 |
-| Resends in the order of selection, and origins that alternate at the producer | 6.2 | 5.0 |
+| Step | Effect |
+|---|---|
+| The first version let every resend start a new origin | 63,100/s instead of 68,200 at 120,000/s offered |
+| It selected a whole budget, although credits take half, and verified every later arrival at the highest priority | 6.7 to 7.4 verifications, and 53,400 to 62,500/s. Correcting both gave the table's figures |
+| One job checks and verifies while the pool has spare capacity | One wait for a thread less, which took 1.2 ms at 50,000/s and 4.5 ms at 100,000/s. Not measured by itself |
+| All admission at the priority of witnesses | 59,300/s instead of 63,300 on three seeds. It now applies only without refusals, and to long queues: 61,700/s |
+| The successor of a late chunk skips its early verification | 4.9 verifications instead of 5.9. A hot sender's 20,000 copies then missed their chunk on the reference network, so long queues do not skip |
+| Copies count as up to twice the pool | No effect on a saturated destination; removed |
 
-- A takeover after two heights without a report, or once the chain records the absence, delayed a lost owner's backlog by 2 blocks. The heartbeat delays it by none.
-- With max-min shares alone, one owner's long queue waited behind the short ones: the p99 40 s after a halt was 31.5 s, against 20.6 s with the broadcast. The proportional share gives 23.1 s. Seed 1 did not change.
-- Windows of 1.25 and 1.0 chunks saved 0.3 verifications, and the latter lowered the rate by 4%.
-- Treating a destination's backlog as a reason to wait gained nothing, so transfers that wait only for a grant are still broadcast.
+## Not built
 
-## Next steps
+- **Coalescing the batches of clients.** They have 4 to 7 transactions, and a delay of 50 ms would save under 1% of a machine. It would limit each sequential client to 20 requests a second.
+- **A `Retry-After` that follows the backlog.** An early retry is refused on the event loop without a job, and clients back off to 8 s.
+- **One owner for each sender.** A resend to another replica costs one verification now.
 
-1. Route all attempts of a sender to one owner, and let clients resend only when the status is unknown. The second column shows the gain. Gateways still pick random replicas, and still send a second copy that is verified.
-2. The first 8 s after a halt still cost 9 to 34 verifications for each executed transfer, against 13 to 142. Owners take the byte budget from before the halt for the capacity, see no backlog, and broadcast.
-3. While chunks are late, only one of two producers builds, and over half of the forwarded transactions miss both. Predicting that producer would bring a waiting transfer to three verifications.
-4. `Retry-After` does not follow the backlog yet.
-5. Repeat the halt on real processes with cores of their own.
+## Reverted: backlogs that wait at their owners
+
+The commit "Let a backlog wait at the replicas that accepted it" (16985ce4) had owners that forwarded only their share of two chunks, reports of their backlogs, and a standby in
+another region. At 90,000/s it needed 6.2 verifications instead of 9.6, and 1,500 bytes instead of 2,100. The rate and the drain did not clearly improve. On one seed with slow
+links the maximum latency rose from 6.5 to 10.4 s, for an unknown cause. It had 1,150 lines, and owners misjudged the capacity for 8 s after a halt.
