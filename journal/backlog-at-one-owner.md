@@ -16,6 +16,8 @@ Forwarding is as before, so a lost replica or producer loses no more than it did
 - If an origin's copies exceed its share of a chunk, the job checks all against the state, runs the pool's own selection on them, and verifies only the result.
   Taking the oldest would be cheaper, but a heavy sender, declines or a congested destination would then hide the others.
 - Admission counts the copies of each origin as at most the replica's own pool, and as if they resembled it. So a flood leaves an equal share.
+- A review found that one faulty replica could pin 660 MB with large copies, and stop prefetching by feigning a backlog. Each origin now has 16 MiB, and counts toward a
+  backlog with no more than the next largest. Two faulty replicas of a shard can still feign one.
 - A client that repeats a transaction at another replica keeps the age of its copy. In a backlog that replica does not forward it again.
 
 Verified copies in the pool were rejected on paper: a forged copy would hide the valid one, or fill its victim's limit, until the holder's turn.
@@ -44,10 +46,27 @@ That too is within the noise. On the reference network in the two-block cycle, t
 | The successor of a late chunk skips its early verification | 4.9 verifications instead of 5.9. A hot sender's 20,000 copies then missed their chunk on the reference network, so long queues do not skip |
 | Copies count as up to twice the pool | No effect on a saturated destination; removed |
 
+## A halt
+
+`basalt-sim --load halt --hosts 12 --rate 48000 --seconds 30 --after-seconds 170`, seeds 1 and 2. The same hosts finalize 60,800 of 70,000/s offered, so the spare capacity allows a drain in 112 s.
+
+| Clients | Finalized during the drain | Drained after |
+|---|---|---|
+| The simulator's: every 3 s at a random replica | 55,900 and 55,200/s | Not within 170 s; about 190 s at that rate |
+| Those of `basalt load`, patched in: at the same replica, after 3, 6 and 12 s and then every 8 s | At least 59,200 and 58,800/s | About 105 s, and 120 s |
+
+So the target of 1.25 times holds for clients that back off, and not for the others. A retry at another replica finds no record of its refusal there, and costs a read of the state.
+Real processes were not measured.
+
+## A hot sender
+
+8 validators and 8 shards on a busy machine carried 15,000/s of one account, in bursts of 3,000, at a credit p99 of 2.24 s, and 2,000/s of others at 1.66 s. On the reference network
+the shard was in the two-block cycle, and the limit of 32,768 pending transactions held the sender to about 9,000/s. It is now 65,536; that run was not repeated here.
+
 ## Not built
 
 - **Coalescing the batches of clients.** They have 4 to 7 transactions, and a delay of 50 ms would save under 1% of a machine. It would limit each sequential client to 20 requests a second.
-- **A `Retry-After` that follows the backlog.** An early retry is refused on the event loop without a job, and clients back off to 8 s.
+- **A `Retry-After` that follows the backlog.** An early retry is refused on the event loop without a job, and `basalt load` backs off to 8 s. It would help the first row of the halt.
 - **One owner for each sender.** A resend to another replica costs one verification now.
 
 ## Reverted: backlogs that wait at their owners

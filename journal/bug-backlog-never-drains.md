@@ -1,4 +1,6 @@
-# A backlog after a halt does not drain (open)
+# A backlog after a halt did not drain
+
+[Unverified copies](backlog-at-one-owner.md) removed the cause. These are the earlier attempts.
 
 **Found by** a model that tested under stress (stress-3).
 
@@ -46,7 +48,7 @@ the noise, which was a factor of 2. No run had cores to itself, so the script of
 **What still grows.** A retry is still decoded, hashed and answered. Only a longer `Retry-After` would bound that, which needs a new field between gateways and longer-lived records.
 `basalt load` also asks for the status of each accepted transfer in each block, and resends it after 3 s. Both are bounded by the mempool.
 
-**Tests.** `retries.rs` of the mempool, and `forwarding.rs` in the simulator. `transfer_in_a_backlog_reaches_only_two_producers` is expected to fail.
+**Tests.** `retries.rs` of the mempool, and `forwarding.rs` in the simulator.
 
 **Cost.** If all copies of a transaction are lost during a backlog, its resend takes up to about 20 chunks instead of 2 blocks. While a replica has records of refusals,
 its event loop hashes each submitted transaction.

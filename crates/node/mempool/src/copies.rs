@@ -15,20 +15,36 @@ use smallvec::SmallVec;
 use crate::entry::Arrival;
 use crate::{AdmissionError, CheckedBatch, MAX_SENDER_TRANSACTIONS, Mempool, Origin};
 
-/// The limit for one origin, about 24 MB. Further copies are dropped, and their origin resends them.
+/// The limit for one origin. Further copies are dropped, and their origin resends them.
 pub const MAX_ORIGIN_COPIES: usize = MAX_SENDER_TRANSACTIONS + 8192;
+/// The same for their encoded size. Both limits together allow about 35 MB of memory.
+pub const MAX_ORIGIN_BYTES: usize = 16 << 20;
 
 #[derive(Debug)]
 pub(crate) struct TransactionCopy {
     pub signed: SignedTransaction,
     pub hash: Hash,
+    /// The encoded size of `signed`.
+    pub byte_count: usize,
     /// The key under which the origin claims to have verified it.
     pub public_key: PublicKey,
     pub arrival: Arrival,
 }
 
-/// The copies of one origin, by sequence number.
-type OriginQueue = BTreeMap<u64, Arc<TransactionCopy>>;
+#[derive(Clone, Debug, Default)]
+struct OriginQueue {
+    /// By sequence number.
+    copies: BTreeMap<u64, Arc<TransactionCopy>>,
+    byte_count: usize,
+}
+
+impl OriginQueue {
+    fn remove_copy(&mut self, sequence_number: u64) {
+        if let Some(copy) = self.copies.remove(&sequence_number) {
+            self.byte_count -= copy.byte_count;
+        }
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Copies {
@@ -40,33 +56,36 @@ pub(crate) struct Copies {
 impl Copies {
     pub fn insert_copy(&mut self, origin: ValidatorId, copy: TransactionCopy) {
         let queue = self.queues.entry(origin).or_default();
-        if queue.len() >= MAX_ORIGIN_COPIES {
+        if queue.copies.len() >= MAX_ORIGIN_COPIES
+            || queue.byte_count + copy.byte_count > MAX_ORIGIN_BYTES
+        {
             return;
         }
         let locations = self.locations.entry(copy.hash).or_default();
         if locations.iter().all(|&(id, _)| id != origin) {
             locations.push((origin, copy.arrival.sequence_number));
-            queue.insert(copy.arrival.sequence_number, copy.into());
+            queue.byte_count += copy.byte_count;
+            queue.copies.insert(copy.arrival.sequence_number, copy.into());
         }
     }
 
     /// Returns the oldest copy with `hash`, and its origin.
     pub fn find_copy(&self, hash: &Hash) -> Option<(ValidatorId, &TransactionCopy)> {
         let (origin, sequence_number) = self.locations.get(hash)?[0];
-        Some((origin, &self.queues[&origin][&sequence_number]))
+        Some((origin, &self.queues[&origin].copies[&sequence_number]))
     }
 
     /// Removes the copies of all origins that have `hash`.
     pub fn remove_transaction(&mut self, hash: &Hash) {
         for (origin, sequence_number) in self.locations.remove(hash).unwrap_or_default() {
-            self.queues.entry(origin).or_default().remove(&sequence_number);
+            self.queues.entry(origin).or_default().remove_copy(sequence_number);
         }
     }
 
     pub fn remove_copy(&mut self, origin: ValidatorId, hash: &Hash) {
         let Some(locations) = self.locations.get_mut(hash) else { return };
         if let Some(index) = locations.iter().position(|&(id, _)| id == origin) {
-            self.queues.entry(origin).or_default().remove(&locations.remove(index).1);
+            self.queues.entry(origin).or_default().remove_copy(locations.remove(index).1);
         }
         if locations.is_empty() {
             self.locations.remove(hash);
@@ -74,7 +93,7 @@ impl Copies {
     }
 
     pub fn remove_origin(&mut self, origin: ValidatorId) {
-        for copy in self.queues.remove(&origin).unwrap_or_default().into_values() {
+        for copy in self.queues.remove(&origin).unwrap_or_default().copies.into_values() {
             self.remove_copy(origin, &copy.hash);
         }
     }
@@ -84,11 +103,15 @@ impl Copies {
         let mut keys = Vec::new();
         for (&origin, queue) in &self.queues {
             keys.extend(
-                queue.values().filter(|copy| predicate(copy)).map(|copy| (origin, copy.hash)),
+                queue
+                    .copies
+                    .values()
+                    .filter(|copy| predicate(copy))
+                    .map(|copy| (origin, copy.hash)),
             );
         }
         keys.iter().for_each(|(origin, hash)| self.remove_copy(*origin, hash));
-        self.queues.retain(|_, queue| !queue.is_empty());
+        self.queues.retain(|_, queue| !queue.copies.is_empty());
         self.locations.shrink_to(4 * self.locations.len().max(4096));
     }
 
@@ -99,11 +122,15 @@ impl Copies {
 
     /// Returns the number of copies, with no origin counted above `max_count`.
     pub fn count_copies(&self, max_count: usize) -> usize {
-        self.queues.values().map(|queue| queue.len().min(max_count)).sum()
+        self.queues.values().map(|queue| queue.copies.len().min(max_count)).sum()
     }
 
-    pub fn count_max_origin_copies(&self) -> usize {
-        self.queues.values().map(|queue| queue.len()).max().unwrap_or(0)
+    /// Returns the lengths of the two longest queues, the longer first.
+    pub fn find_longest_queues(&self) -> [usize; 2] {
+        let lengths = self.queues.values().map(|queue| queue.copies.len());
+        lengths.fold([0; 2], |[first, second], length| {
+            [first.max(length), second.max(first.min(length))]
+        })
     }
 
     /// Iterates over the origins, each with its copies from `first_sequence_number` on, oldest first.
@@ -112,7 +139,7 @@ impl Copies {
         first_sequence_number: u64,
     ) -> impl Iterator<Item = (ValidatorId, impl Iterator<Item = &Arc<TransactionCopy>>)> {
         self.queues.iter().map(move |(&origin, queue)| {
-            (origin, queue.range(first_sequence_number..).map(|(_, copy)| copy))
+            (origin, queue.copies.range(first_sequence_number..).map(|(_, copy)| copy))
         })
     }
 }

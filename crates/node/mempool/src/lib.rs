@@ -28,7 +28,7 @@ mod selection;
 pub use admission::{AdmissionError, CheckedTransaction, check_transactions};
 pub use basalt_runtime::{NonceError, TransactionError};
 pub use batch::CheckedBatch;
-pub use copies::{CopyBatch, MAX_ORIGIN_COPIES};
+pub use copies::{CopyBatch, MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES};
 pub use entry::Origin;
 pub use limits::{MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
 pub use pool::Mempool;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use basalt_runtime::ShardState;
+use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{Hash, Operation, PublicKey, SignedTransaction, Transaction, ValidatorId};
 use foldhash::{HashMap, HashSet};
 
@@ -20,8 +21,14 @@ impl Mempool {
         for (signed, public_key) in transactions {
             let hash = signed.transaction.compute_hash(self.spec.chain_id());
             if !self.contains(&hash) {
-                let copy =
-                    TransactionCopy { signed, hash, public_key, arrival: self.get_next_arrival() };
+                let byte_count = count_encoded_bytes(&signed);
+                let copy = TransactionCopy {
+                    signed,
+                    hash,
+                    byte_count,
+                    public_key,
+                    arrival: self.get_next_arrival(),
+                };
                 self.policy.copies.insert_copy(origin, copy);
                 self.next_sequence_number += 1;
             }
@@ -35,12 +42,15 @@ impl Mempool {
 
     /// Returns the highest number of copies of one origin.
     pub fn count_max_origin_copies(&self) -> usize {
-        self.policy.copies.count_max_origin_copies()
+        self.policy.copies.find_longest_queues()[0]
     }
 
-    /// Returns whether the copies alone fill more than the next chunk.
+    /// Returns whether the copies alone fill more than the next chunk. They may be forged, so no origin
+    /// counts with more than another one has.
     pub fn has_copy_backlog(&self) -> bool {
-        self.count_copies() > self.policy.limits.estimate_transaction_count()
+        let copies = &self.policy.copies;
+        copies.count_copies(copies.find_longest_queues()[1])
+            > self.policy.limits.estimate_transaction_count()
     }
 
     /// Returns a number above those of all transactions and copies so far.

@@ -1,6 +1,7 @@
 //! The selection of unverified copies, and their effect on admission.
 
-use basalt_mempool::MAX_ORIGIN_COPIES;
+use basalt_mempool::{MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES};
+use basalt_types::encoding::count_encoded_bytes;
 
 use super::*;
 
@@ -122,4 +123,42 @@ fn copy_is_removed_when_another_transaction_uses_its_nonce() {
     let executed = producer.sign_transfer(10, get_account(2, 10), 0).signed.clone();
     producer.pool.remove_unusable(&[executed], &producer.fixture.states[0]);
     assert_eq!(producer.pool.count_copies(), 1);
+}
+
+#[test]
+fn only_the_copies_of_several_origins_are_a_backlog() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    producer.store_copies(ORIGINS[0], (100..400).map(|sender| (sender, 0)));
+    producer.store_copies(ORIGINS[1], (10..15).map(|sender| (sender, 0)));
+    assert!(!producer.pool.has_copy_backlog());
+    producer.store_copies(ORIGINS[1], (15..40).map(|sender| (sender, 0)));
+    assert!(producer.pool.has_copy_backlog());
+}
+
+#[test]
+fn large_copies_of_an_origin_are_limited_by_their_bytes() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    // All nonces from this one on have the same encoded size.
+    const FIRST_NONCE: u64 = 1 << 40;
+    let valid = producer.sign_transfer(10, get_account(1, 0), FIRST_NONCE);
+    let mut large = valid.signed.clone();
+    let build_signature = |signer_index| basalt_types::KeySignature {
+        signer_index,
+        key_index: 0,
+        signature: Signature([0; 64]),
+    };
+    large.signatures = (0..16).map(build_signature).collect();
+    let max_count = MAX_ORIGIN_BYTES / count_encoded_bytes(&large);
+    assert!(max_count < MAX_ORIGIN_COPIES);
+    // The second round shows that a removal returns the bytes.
+    for _ in 0..2 {
+        let copies = (0..=max_count as u64).map(|nonce| {
+            large.transaction.replay_key = basalt_types::Nonce(FIRST_NONCE + nonce).into();
+            (large.clone(), valid.keys.compute_fingerprint())
+        });
+        producer.pool.store_copies(ORIGINS[0], copies.collect());
+        assert_eq!(producer.pool.count_copies(), max_count);
+        let hashes = producer.pool.list_copy_batches(0, |_| true)[0].list_hashes();
+        producer.pool.remove(&hashes);
+    }
 }
