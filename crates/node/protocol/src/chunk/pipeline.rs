@@ -32,6 +32,8 @@ pub(crate) enum ChunkJobResult {
 /// Each map has entries only for the shards that `height` has open.
 pub(super) struct ChunkPipeline {
     pub height: ChunkHeight,
+    /// Whether the parent's proposal arrived after the midpoint of its height.
+    pub is_parent_late: bool,
     /// Each producer has an aggregator.
     pub producers: BTreeMap<ShardId, Producer>,
     aggregators: BTreeMap<ShardId, Aggregator>,
@@ -46,6 +48,7 @@ impl ChunkPipeline {
     fn from_height(height: ChunkHeight) -> Self {
         Self {
             height,
+            is_parent_late: false,
             producers: BTreeMap::new(),
             aggregators: BTreeMap::new(),
             prefetchers: BTreeMap::new(),
@@ -267,6 +270,9 @@ impl ChunkPipeline {
             }
             match (&mut producer.stage, self.aggregators.get_mut(shard)) {
                 (Stage::Sent(sent), Some(aggregator)) => {
+                    if self.is_parent_late {
+                        sent.push_body(context, &self.height);
+                    }
                     sent.poll(context, &self.height, aggregator)
                 }
                 (Stage::Waiting(Some(sender)), _) => sender.poll(context, proposal),

@@ -33,8 +33,6 @@ pub(crate) struct ChunkPipelines {
     late: Vec<ChunkPipeline>,
     /// The latest verified proposal of the current height, and when it arrived.
     proposed_block: Option<(Arc<Block>, Duration)>,
-    /// Whether the head's proposal arrived after the midpoint of its height.
-    was_proposal_late: bool,
     writer: EndorsementWriter,
     probes: TurnProbes,
 }
@@ -47,7 +45,6 @@ impl ChunkPipelines {
             current,
             late: Vec::new(),
             proposed_block: None,
-            was_proposal_late: false,
             writer: EndorsementWriter::default(),
             probes: TurnProbes::default(),
         }
@@ -141,7 +138,7 @@ impl ChunkPipelines {
         source: &mut impl ChunkSource,
         proposal: &ProposalState,
     ) {
-        let Self { current, next, late, proposed_block, was_proposal_late, .. } = self;
+        let Self { current, next, late, proposed_block, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
         {
@@ -161,7 +158,7 @@ impl ChunkPipelines {
         {
             let start_time = if proposed_block.is_some() {
                 Duration::ZERO
-            } else if *was_proposal_late {
+            } else if current.is_parent_late {
                 let send_time =
                     current.height.start.saturating_sub(source.planner().plan().lead_time);
                 send_time + context.timers.scale_ms(DELTA_TRANSFER_MS)
@@ -224,9 +221,9 @@ impl ChunkPipelines {
             source.planner().observe_block(context, observation);
         }
         let midpoint = self.current.height.get_midpoint();
-        self.was_proposal_late =
+        let mut current = ChunkPipeline::new(context, self.next.take());
+        current.is_parent_late =
             self.proposed_block.take().is_some_and(|(_, time)| time > midpoint);
-        let current = ChunkPipeline::new(context, self.next.take());
         self.next = current.predict_next(context);
         self.late.push(std::mem::replace(&mut self.current, current));
         self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));

@@ -32,6 +32,8 @@ use crate::{Lane, PayloadFormat, WitnessPart};
 const INTERVAL_MS: u32 = 200;
 /// The last segment is built this long before the chunk closes. A later one would delay the delta.
 const FINAL_MARGIN_MS: u32 = 170;
+/// The usual witness bytes of a transaction with its sender's leaf and path.
+const TRANSACTION_BYTES: usize = 400;
 /// In units of `part_bytes`. Every payload costs each member at least four messages.
 const MIN_SEGMENT_PARTS: usize = 3;
 
@@ -113,6 +115,9 @@ impl Prefetcher {
         start_time: Duration,
     ) {
         let (plan, timers) = (source.planner().plan(), &mut context.timers);
+        // The plan follows a rise of the load two heights late.
+        let expected_bytes =
+            plan.expected_bytes.max(source.count_pending_transactions() * TRANSACTION_BYTES);
         let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
         let interval = timers.scale_ms(INTERVAL_MS);
         let lead = plan.lead_time + plan.build_time + timers.scale_ms(FINAL_MARGIN_MS);
@@ -132,14 +137,14 @@ impl Prefetcher {
             || is_closing
             || self.builder.is_none()
             || self.sent.segments.len() == MAX_SEGMENT_COUNT
-            || plan.expected_bytes < min_bytes
+            || expected_bytes < min_bytes
             || !source.is_current(&context.chain)
             || due_time.is_none_or(|time| timers.poll_deadline(time).is_pending())
         {
             return;
         }
         self.started_at = Some(timers.now());
-        let expected_bytes = plan.expected_bytes.saturating_sub(self.sent.count_bytes());
+        let expected_bytes = expected_bytes.saturating_sub(self.sent.count_bytes());
         let max_bytes = match count_later_segments(timers.now()) {
             0 => usize::MAX,
             count => (expected_bytes / (count as usize + 1)).max(2 * min_bytes),

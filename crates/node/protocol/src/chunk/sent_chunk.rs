@@ -45,6 +45,7 @@ pub(super) struct SentChunk {
     /// The chunk and the receipts that it applies, for the replicas. They wait so that they do not
     /// compete with witness parts.
     body: Option<(Arc<Chunk>, Vec<ReceiptDelivery>)>,
+    is_body_pushed: bool,
 }
 
 /// Sends each of `deliveries` to its destination's next producer, which passes it on to all replicas.
@@ -84,12 +85,6 @@ impl SentChunk {
         let aggregators = height.duties().list_aggregators(shard, setup.encoder.is_backup);
         context.send_chunk_message(height, aggregators, announcement);
         send_batches(context, height, built.deliveries);
-        let chunk = Arc::new(built.chunk);
-        // The next producer's segments need the body, possibly before this chunk has a certificate.
-        if context.chain.config.prefetch && witness_bytes >= context.chain.config.part_bytes {
-            let next_producer = height.parent.following_duties().get_chunk_producer(shard);
-            context.send([next_producer], Message::Chunks(vec![chunk.clone()]));
-        }
         context.report_step_at(height.height(), HeightStep::ChunkBuilt);
         context.outbox.report_event(Event::ChunkProduced {
             shard,
@@ -103,7 +98,8 @@ impl SentChunk {
             setup,
             witness,
             reported: Reported::Nothing,
-            body: Some((chunk, receipts)),
+            body: Some((Arc::new(built.chunk), receipts)),
+            is_body_pushed: false,
         }
     }
 
@@ -156,6 +152,17 @@ impl SentChunk {
             context.run_dissemination(height, |environment| {
                 dissemination.send_payload(environment, height, parts, &self.setup.recipients)
             });
+        }
+    }
+
+    /// Sends the body of a prefetched chunk to the next producer, once, for its early segments.
+    pub fn push_body(&mut self, context: &mut Context, height: &ChunkHeight) {
+        if let Some((chunk, _)) = &self.body
+            && self.setup.prefetched_at.is_some()
+            && !std::mem::replace(&mut self.is_body_pushed, true)
+        {
+            let next_producer = height.parent.following_duties().get_chunk_producer(self.shard);
+            context.send([next_producer], Message::Chunks(vec![chunk.clone()]));
         }
     }
 

@@ -45,6 +45,9 @@ pub(crate) trait ChunkSource {
     /// Returns the material for a witness of about `byte_budget`.
     fn select_input(&self, byte_budget: usize) -> BuildInput;
 
+    /// Returns the number of verified transactions that wait for a chunk.
+    fn count_pending_transactions(&self) -> usize;
+
     /// Returns the header of the includable chunk that [`PrefetchInput::update`] is for.
     fn find_prepared_header(&self) -> Option<&ChunkHeader>;
 

@@ -33,6 +33,10 @@ impl ChunkSource for Replica {
         }
     }
 
+    fn count_pending_transactions(&self) -> usize {
+        self.ingress.mempool.len()
+    }
+
     fn find_prepared_header(&self) -> Option<&ChunkHeader> {
         self.follower.find_prepared_header()
     }
