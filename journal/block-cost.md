@@ -63,6 +63,8 @@ A short slice was expected to give low latency at a low share, and did not. Nice
 At 100,000/s on the reference network, `build_chunk` ran for 135 ms among threads of its own priority. Raising the niceness of all other threads would instead have
 weakened the node against other programs. In seven pairs of local networks with 12 validators on two cores, niceness -10 took aggregation from 1.6-2.1 to 1.2-1.5 ms, and the
 build from 8.8-14.2 to 8.6-10.8 ms. The credit p99 showed no gain: it was over 50 ms worse in two pairs and 137 ms better in one, on a busy machine.
+On an idle one, with 24 validators on four cores at 8,000/s, three alternating runs gave builds of 42.6, 29.3 and 31.0 ms before and 26.2, 27.0 and 28.4 after, and a p99 of 1,349, 1,299 and 1,307 ms
+against 1,307, 1,360 and 1,325. These networks have little traffic on their network threads, so the case that it is meant for is not measured alone.
 
 **Snapshots.** On machines that were writing one, the time from finality to the applied chunk had a p99 of 217 ms, against 66 on the others. Pages had 64 accounts, so each chunk
 copied about 2,500 of them under the write lock, into new memory. A page is now one snapshot part. It is copied only once a quarter of it has changed while shared.

@@ -85,7 +85,7 @@ impl Turn {
             *new_count += batch.count_copies();
             let lane = match parent {
                 Parent::Applied(_) if is_awaited => Lane::Urgent,
-                _ if *new_count <= MAX_URGENT_COPIES && !has_backlog => Lane::Urgent,
+                _ if *new_count <= MAX_URGENT_COPIES && !has_backlog => Lane::Expedited,
                 // In a backlog the witnesses limit the rate, and a short job still ends in time.
                 _ if *new_count <= MAX_URGENT_COPIES => Lane::Background,
                 _ if *new_count <= MAX_ORIGIN_COPIES || is_awaited => Lane::Validation,
