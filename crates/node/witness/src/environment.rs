@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use basalt_kernel::{Identity, Pings, Timers};
+use basalt_kernel::{Identity, Pings, Reachability, Timers};
 use basalt_types::{Bitmap, ChainSpec, ValidatorId};
 use rand_chacha::ChaCha8Rng;
 
@@ -61,6 +61,7 @@ pub struct Environment<'a> {
     pub config: DisseminationConfig,
     pub identity: &'a Identity,
     pub pings: &'a Pings,
+    pub reachability: &'a Reachability,
     pub timers: &'a mut Timers,
     pub rng: &'a mut ChaCha8Rng,
     pub relay_history: &'a mut RelayHistory,

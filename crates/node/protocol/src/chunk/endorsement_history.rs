@@ -5,7 +5,7 @@
 //! validator that nearly all of its certificates lack is *silent*: stopped, slow or withholding.
 //!
 //! A member that misses a certificate although its committee had to grow was not merely among the
-//! slowest. It is silent at once, unless blocks were already incomplete, as they are under overload.
+//! slowest. It is silent at once, unless most chunks were already late, as they are under overload.
 //!
 //! A validator that withholds only some endorsements looks like a distant one. What shows it is that
 //! certificates lack more seats than the silent and the absent validators explain.
@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 use basalt_chain::{ChainHead, FULL_COMMITTEE_SIZE};
 use basalt_types::{Block, Height, IncludedChunk, ValidatorId};
 
-use super::recipients::{compute_spare_factor, find_timely_record};
+use super::recipients::{compute_spare_factor, covers_any_member, find_timely_record};
 
 /// The weight of one certificate in a validator's miss rate.
 const SAMPLE_WEIGHT: f32 = 0.125;
@@ -40,8 +40,8 @@ pub(crate) struct EndorsementHistory {
     miss_rates: Vec<f32>,
     /// The [`compute_spare_factor`] of the latest certificates, newest first.
     spare_factors: VecDeque<f64>,
-    /// The latest block with a timely chunk of every shard.
-    complete_height: Height,
+    /// The latest block with timely chunks of at least half of the shards.
+    unloaded_height: Height,
 }
 
 impl EndorsementHistory {
@@ -83,9 +83,10 @@ impl EndorsementHistory {
             let Some((whole, shorter)) = prefixes.split_last() else { continue };
             self.record_spare_factor(compute_spare_factor(whole));
             if chunk.header.delay_blocks > 0
-                && height <= self.complete_height.saturating_add(2)
-                && let Some(first) =
-                    shorter.iter().find(|prefix| compute_spare_factor(prefix) >= spare_factor)
+                && height <= self.unloaded_height.saturating_add(2)
+                && let Some(first) = shorter.iter().find(|prefix| {
+                    covers_any_member(prefix) && compute_spare_factor(prefix) >= spare_factor
+                })
             {
                 let first = duties.draw_committee(shard, first.size.seat_count);
                 for (index, id) in first.iter_validators().enumerate() {
@@ -96,8 +97,8 @@ impl EndorsementHistory {
                 }
             }
         }
-        if block.body.count_timely_chunks() == usize::from(parent.spec().shard_count()) {
-            self.complete_height = block.header.height;
+        if 2 * block.body.count_timely_chunks() >= usize::from(parent.spec().shard_count()) {
+            self.unloaded_height = block.header.height;
         }
     }
 

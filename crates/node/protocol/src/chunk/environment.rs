@@ -68,6 +68,7 @@ impl Context {
             config: self.chain.config.get_dissemination(),
             identity: self.chain.identities().first()?,
             pings: &self.peers.pings,
+            reachability: &self.peers.reachability,
             timers: &mut self.timers,
             rng: &mut self.rng,
             relay_history: &mut self.relay_history,

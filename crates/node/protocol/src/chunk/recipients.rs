@@ -117,6 +117,11 @@ fn count_spare_seats(prefix: &Prefix) -> f64 {
     f64::from(prefix.selected_seats) - f64::from(prefix.size.quorum)
 }
 
+/// Returns whether `prefix` keeps its quorum without any one selected member.
+pub(super) fn covers_any_member(prefix: &Prefix) -> bool {
+    count_spare_seats(prefix) >= prefix.max_member_seats.max(1).into()
+}
+
 /// Returns the spare seats as a multiple of the square root of the members' squared seat counts.
 pub(super) fn compute_spare_factor(prefix: &Prefix) -> f64 {
     // A validator's seats fail together. The root is 9 for 68 seats of 61 validators.
@@ -137,7 +142,7 @@ fn find_economical_size(
             / compute_spare_factor(prefix).min(spare_factor)
     };
     prefixes
-        .filter(|prefix| count_spare_seats(prefix) >= prefix.max_member_seats.max(1).into())
+        .filter(covers_any_member)
         .min_by(|left, right| compute_cost(left).total_cmp(&compute_cost(right)))
         .map(|prefix| prefix.size)
 }

@@ -195,8 +195,9 @@ impl RegionRelays {
         index: usize,
     ) -> (bool, u32) {
         let relay = self.relays[index];
-        let is_suspect =
-            recipients.uncounted.contains(&relay) || environment.relay_history.is_suspect(relay);
+        let is_suspect = recipients.uncounted.contains(&relay)
+            || !environment.reachability.is_timely(relay)
+            || environment.relay_history.is_suspect(relay);
         let excess =
             environment.get_round_trip(relay).unwrap_or_default().saturating_sub(self.round_trip);
         (

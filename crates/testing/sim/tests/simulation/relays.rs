@@ -28,7 +28,7 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
         let mut simulation = start_simulation(scenario)?;
         let relayed_bytes = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
         let shared_bytes = relayed_bytes.clone();
-        // A producer builds nothing if its faulty predecessor shows endorsements, with or without a flood.
+        // A faulty producer that shows endorsements holds its shard for one block, even without a flood.
         let held_turns = Rc::new(RefCell::new(BTreeSet::new()));
         let shared_turns = held_turns.clone();
         simulation.set_interceptor(build_filter(move |from, _, message| {
@@ -45,15 +45,17 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
             }
             Some(Duration::ZERO)
         }));
-        for pair in finalize_blocks(&mut simulation, 30)?.windows(2) {
+        for blocks in finalize_blocks(&mut simulation, 31)?.windows(3) {
             for shard in (0..4).map(ShardId) {
-                let is_honest = pair[0].head.duties().get_chunk_producer(shard).0 >= FAULTY_COUNT;
-                let is_included = pair[1].finalized.block.body.find_chunk(shard).is_some();
-                let is_held = held_turns.borrow().contains(&(pair[1].head.height(), shard));
+                let [is_served, is_next_served] = [0, 1].map(|index| {
+                    blocks[index].head.duties().get_chunk_producer(shard).0 < FAULTY_COUNT
+                        || blocks[index + 1].finalized.block.body.find_chunk(shard).is_some()
+                });
+                let height = blocks[1].head.height();
+                let is_held = held_turns.borrow().contains(&(height, shard));
                 assert!(
-                    !is_honest || is_included || is_held,
-                    "{behavior:?}: shard {shard}, height {}",
-                    pair[1].head.height()
+                    is_served || (is_held && is_next_served),
+                    "{behavior:?}: shard {shard}, height {height}"
                 );
             }
         }

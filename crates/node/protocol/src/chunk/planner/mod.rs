@@ -11,15 +11,15 @@
 //! is many turns old, so all shards would overshoot whenever operations become cheaper. Nobody verifies
 //! the reports, but one false report moves the median no further than to one of the true values.
 //!
-//! The budget aims at a certificate 1,250 ms into the height. A chunk's queueing time is scaled up if more
-//! shards build the next chunks than built beside it. If the network has one region and only
-//! this shard is late, it aims at 420 ms from sending until another shard is late. Without wide-area
+//! The budget aims at a certificate 1,250 ms into the height. A chunk's queueing time is scaled up if
+//! more shards build the next chunks than built beside it. If the network has one region and only this
+//! shard is late, the target is 420 ms from sending until another shard is late. Without wide-area
 //! delays the second cycle carries no more.
 //!
 //! The lead costs no latency while all shards have the same one and no certificate precedes its height,
-//! because it also brings the block forward. It leaves more of the timeout to slow chunks, but a block
-//! then also waits longer for a missing one. Each
-//! decrease lengthens the time between two chunks, so it stays constant while certificates are on target.
+//! because it also brings the block forward. It leaves more time to slow chunks, but a block then waits
+//! longer for a missing one. Each decrease lengthens the time between two chunks, so the lead stays
+//! constant while certificates are on target.
 //!
 //! - The block's 90th percentile certificate arrived over 250 ms into the height: Longer by half of
 //!   the excess. A late chunk counts as at the timeout.
