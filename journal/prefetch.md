@@ -80,6 +80,8 @@ While proposals are timely, the early start costs 70 to 100 ms in the simulator,
 - Segment jobs on the background lane queued ahead of admission, and transactions missed their chunks: p99 2.9 s instead of 2.0 s. They have a lane of their own.
 - With the usual repair delay, members pulled nine times as many parts. A segment's delay is 100 ms longer.
 - Urgent block verification gained nothing.
+- An early start without a certificate, once most of the producer's own validations had finished, gained nothing in six simulated pairs.
+- The plan's expected size lags by two heights, so the first large chunks after a step from idle had no segments. The mempool's size now counts too. Its gain is not measured.
 - Segments during a backlog cost a third of the rate (56,000 to 80,000/s against 105,000/s, simulated). The budget and the selection changed before the chunk closed.
   There are now none. Segments with only credits, up to half of the budget and from a late predecessor's certificate on, gained nothing in five simulated pairs and lost 23% in one.
   The simulator's hosts are saturated then, unlike the real ones, so this is worth one run on machines.
