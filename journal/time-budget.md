@@ -101,3 +101,7 @@ The same machines then compared settings on commit e79f34c7, for 20 s each:
 | At 60% | 1.65 s, 3.36 s, 97% | 2.80 s, 6.1 s, 72% |
 | At 30% | 1.70 s, 3.13 s, 97% | 2.31 s, 4.7 s, 77% |
 | At 60%, with segments that start before the parent's proposal | 1.64 s, 2.98 s, 99% | 2.40 s, 5.1 s, 81% |
+
+## Question for the third and fourth full runs
+
+Do fewer spare seats, earlier segments and the demotion of slow validators keep 64 shards timely, and what do the targets measure on the result?
