@@ -22,8 +22,8 @@ use crate::{Gateway, chain_view::BlockView};
 
 const MAX_CONCURRENT_SENDER_READS: usize = 64;
 
-/// A sender's account with the height that it was read at.
-type SenderRead = Result<(Height, Account), Problem>;
+/// A sender's account with the block that it was read at.
+type SenderRead = Result<(Arc<BlockView>, Account), Problem>;
 type Explanations = Vec<Result<TransactionStatus, Problem>>;
 
 impl Gateway {
@@ -117,7 +117,7 @@ impl Gateway {
         let senders = pending.flat_map(|(transaction, _)| transaction.list_signers()).collect();
         let senders = self.read_senders(senders, &view).await;
         // An account rules a transaction out only if that is absent through the account's height.
-        let account_height = senders.values().flatten().map(|(height, _)| *height).max();
+        let account_height = senders.values().flatten().map(|(view, _)| view.height()).max();
         if account_height > Some(view.height()) {
             view = self.select_head(account_height).await?.view;
             explanations =
@@ -147,7 +147,9 @@ impl Gateway {
                     let result = (self.check_expiry(transaction, self.chain.get_head_height()))
                         .and_then(|()| self.check_restriction(transaction))
                         .and_then(|()| self.check_authority(transactions[index], &senders))
-                        .and_then(|()| Self::check_deadline(transaction, &view));
+                        .and_then(|()| {
+                            Self::check_deadline(transaction, &senders[&transaction.from])
+                        });
                     match result.and_then(|()| self.check_registrar(transaction)) {
                         Err(problem) if problem.retryable => *status = Err(problem),
                         result => invalid.extend(result.err().map(|problem| (index, problem))),
@@ -191,7 +193,7 @@ impl Gateway {
         self.check_account_exists(sender, view)
             .map_err(|problem| Problem::new(ErrorCode::UnknownSender, problem.detail))?;
         let (view, proof) = self.fetch_account(sender, view.clone(), true).await?;
-        Ok((view.height(), proof.account))
+        Ok((view, proof.account))
     }
 
     /// Fails if the sender lacks a role, which for most transactions is only needed after a restart.
@@ -204,9 +206,11 @@ impl Gateway {
         )
     }
 
-    /// Checks the deadline of a transaction with a sequence against the time of `view`.
-    fn check_deadline(transaction: &Transaction, view: &BlockView) -> Result<(), Problem> {
+    /// Checks the deadline of a transaction with a sequence against the block that `sender` was read at.
+    /// By a later block, the same approvals may have executed under another expiry height.
+    fn check_deadline(transaction: &Transaction, sender: &SenderRead) -> Result<(), Problem> {
         let Some(sequence) = transaction.replay_key.get_sequence() else { return Ok(()) };
+        let (view, _) = sender.as_ref().map_err(Problem::clone)?;
         validate_sequence_time(sequence, view.finalized.block.header.timestamp_ms).map_err(
             |error| match error {
                 TransactionError::ApprovalExpired { .. } => Problem::new(ErrorCode::Expired, error),
@@ -222,7 +226,8 @@ impl Gateway {
         accounts: &BTreeMap<AccountId, SenderRead>,
     ) -> Result<(), Problem> {
         let read_account = |signer| accounts[&signer].as_ref().map_err(Problem::clone);
-        let (height, account) = read_account(signed.transaction.from)?;
+        let (view, account) = read_account(signed.transaction.from)?;
+        let height = view.height();
         for signer in signed.transaction.list_signers() {
             read_account(signer)?;
         }

@@ -26,6 +26,7 @@ mod retired_keys;
 mod rotations;
 mod routing;
 mod same_block;
+mod sequences;
 mod slow_peers;
 mod sources;
 mod stream_timeouts;
