@@ -232,7 +232,12 @@ impl Client {
             }
             (TransactionState::Expired, _) => {
                 let cause = refusal.unwrap_or(build_cause(ErrorCode::Expired, "it has expired"));
-                let error = match self.confirm_key_refusal(signed, &cause).await {
+                // Approvals can have executed under another id before the account changed.
+                let rejection = match transaction.replay_key.get_sequence() {
+                    Some(_) => None,
+                    None => self.confirm_key_refusal(signed, &cause).await,
+                };
+                let error = match rejection {
                     Some(rejection) => rejection.into(),
                     None => ClientError::NotAccepted { id, last_error: cause.into() },
                 };

@@ -64,6 +64,8 @@ pub enum Behavior {
     RejectsFalsely(ErrorCode),
     /// Like `RejectsFalsely(Expired)`, and denies every transaction and payment.
     HidesTransactions,
+    /// Reports an invalid signature, and executes the approvals under another expiry height.
+    ChangesExpiry,
     /// Reports this error and drops the submission.
     Refuses(ErrorCode),
     /// Reports acceptance and drops the submission.
@@ -201,6 +203,14 @@ impl MockNetwork {
             Behavior::Drops | Behavior::ForgesSuccess | Behavior::SwapsPayment => return Ok(()),
             Behavior::Refuses(code) => return Err(MockError(code)),
             Behavior::RejectsFalsely(code) => code,
+            Behavior::ChangesExpiry => {
+                let mut transaction = signed.transaction;
+                transaction.expiry_height = transaction.expiry_height.saturating_sub(1);
+                let copy = chain.ledger.sign_for_all(transaction);
+                assert_eq!(copy.signed.signatures, signed.signatures);
+                chain.mempool.push(copy);
+                return Err(MockError(ErrorCode::InvalidSignature));
+            }
             Behavior::HidesTransactions => ErrorCode::Expired,
             _ => return chain.add_transaction(signed).map_err(MockError),
         };

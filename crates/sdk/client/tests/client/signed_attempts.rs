@@ -1,9 +1,11 @@
 //! Attempts that are submitted without their keys, their expiry, and orders.
 
+use std::time::Duration;
+
 use basalt_api::{Disposition, ErrorCode, TransactionState, derive_successor_id};
 use basalt_client::{Client, ClientError, Rejection, Sender, SignedAttempt};
 use basalt_runtime::testing::{OPENING_BALANCE, build_transfer, derive_account_key};
-use basalt_types::{AccountId, DeclineReason, PaymentId};
+use basalt_types::{AccountId, DeclineReason, Operation, PaymentId, ProvenKey};
 
 use crate::mock_chain::MockChain;
 use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, SENDER, create_sender};
@@ -101,4 +103,20 @@ async fn order_near_the_end_of_its_window_continues_with_the_successor() {
         let repeat = client.execute_order(&sender, first_id, transfer, |_| {}).await.unwrap();
         assert_eq!((repeat.id, network.get_received_amount()), (receipt.id, 7));
     }
+}
+
+#[tokio::test]
+async fn proposal_that_a_node_executes_under_another_id_is_not_rejected() {
+    let network = MockNetwork::new();
+    let client = network.create_client(&[ChangesExpiry]).await;
+    let new_key = derive_account_key(RECIPIENT);
+    let rotation = Operation::RotateKey { public_key: new_key.get_public_key() };
+    let (new_keys, lifetime) = ([ProvenKey::from_secret_key(&new_key)], Duration::from_secs(600));
+    let mut proposal =
+        client.create_proposal(SENDER, rotation, &new_keys, lifetime, None).await.unwrap();
+    proposal.approve(client.spec(), SENDER, &derive_account_key(SENDER)).await.unwrap();
+    // The mock serves no account history, so the client cannot find the other id.
+    let error = client.submit_proposal(&proposal).await.unwrap_err().error;
+    assert!(matches!(error, ClientError::Unknown { .. }), "{error}");
+    assert_eq!(network.chain.lock().get_account(SENDER).unwrap().sequence, 1);
 }
