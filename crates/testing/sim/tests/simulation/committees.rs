@@ -184,9 +184,8 @@ fn chain_includes_every_chunk_at_the_highest_bias_level() -> TestResult {
         |message| matches!(message, Message::AtHeight(_, HeightMessage::Proposal { proposal, .. }) if proposal.block.body.seed_reveal.is_some()),
     )?;
     assert!(manifests.iter().all(|manifest| manifest.seat_count >= 88));
-    assert!(
-        3 * manifests.iter().filter(|manifest| manifest.seat_count < 700).count() > manifests.len()
-    );
+    let independent_count = manifests.iter().filter(|manifest| manifest.seat_count < 700).count();
+    assert!(5 * independent_count > 3 * manifests.len(), "independent_count {independent_count}");
     for record in get_latest_blocks(&simulation, 20) {
         let body = &record.finalized.block.body;
         assert_eq!((body.seed.unwrap().bias_level, body.chunks.len()), (MAX_SEED_BIAS_LEVEL, 2));

@@ -199,13 +199,13 @@ fn halt_with_empty_queues_causes_no_refusal() -> TestResult {
 #[test]
 fn saturated_ring_of_shards_drains() -> TestResult {
     for uses_payment_ids in [false, true] {
-        check_saturated_ring(20, uses_payment_ids, 7, 50)?;
-        check_saturated_ring(80, uses_payment_ids, 9, 86)?;
+        check_saturated_ring(20, uses_payment_ids, 7, 30)?;
+        check_saturated_ring(80, uses_payment_ids, 9, 200)?;
     }
     Ok(())
 }
 
-/// `min_refusal_percent` is relative to the excess load: the submitted transactions minus the executed ones.
+/// `min_refusal_percent` is relative to the accepted transactions.
 fn check_saturated_ring(
     requests_per_second: u32,
     uses_payment_ids: bool,
@@ -239,11 +239,9 @@ fn check_saturated_ring(
     }
     let [accepted, refused] =
         ["client.accepted", "client.refused"].map(|name| simulation.counters().get(name));
-    let chunks = simulation.blocks().iter().flat_map(|record| &record.chunks);
-    let executed: u64 = chunks.map(|chunk| u64::from(chunk.header.transaction_count)).sum();
     assert!(
-        100 * refused > min_refusal_percent * (accepted + refused - executed),
-        "{accepted} accepted, {refused} refused, {executed} executed"
+        100 * refused > min_refusal_percent * accepted,
+        "{accepted} accepted, {refused} refused"
     );
     simulation.run_until_recovered()?;
     assert_eq!(simulation.head().ledger().iter_pending_chunks().count(), 0);

@@ -68,8 +68,12 @@ fn cut_region_refuses_transactions_within_a_second() -> TestResult {
 }
 
 #[test]
-fn part_of_a_region_that_cannot_send_refuses_transactions_until_it_can() -> TestResult {
-    let (mut simulation, nodes) = start_network(1)?;
+fn region_or_part_of_one_that_cannot_send_refuses_transactions_until_it_can() -> TestResult {
+    [1, 4].into_iter().try_for_each(check_outbound_cut)
+}
+
+fn check_outbound_cut(region_count: usize) -> TestResult {
+    let (mut simulation, nodes) = start_network(region_count)?;
     let kind = FaultKind::Partition { blocks_inbound: false, blocks_outbound: true };
     simulation.inject_fault(kind, nodes.clone(), 20 * SECOND);
     let end = simulation.now() + 20 * SECOND;
@@ -91,7 +95,11 @@ fn part_of_a_region_that_cannot_send_refuses_transactions_until_it_can() -> Test
 
 #[test]
 fn omitted_acknowledgements_and_ignored_pings_isolate_nobody() -> TestResult {
-    let (mut simulation, nodes) = start_network(1)?;
+    [1, 4].into_iter().try_for_each(check_ignored_pings)
+}
+
+fn check_ignored_pings(region_count: usize) -> TestResult {
+    let (mut simulation, nodes) = start_network(region_count)?;
     let targets = nodes.clone();
     // Every proposer omits the targets, and only one signer answers them.
     simulation.set_interceptor(build_filter(move |from, to, message| {

@@ -156,8 +156,8 @@ fn budget_after_a_late_chunk_follows_the_bytes_of_its_operations() -> TestResult
         let peak_bytes = chunks.iter().map(|chunk| chunk.witness_bytes as usize).max().unwrap();
         let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
         println!("byte_budget {byte_budget}, peak_bytes {peak_bytes}");
-        // The next chunk has 1,750 ms with its lead, so the ratio is about 1.5.
-        assert!((peak_bytes / 2..peak_bytes * 7 / 4).contains(&byte_budget));
+        // The next chunk has 1,750 ms with its lead, so the ratio is below 1.5.
+        assert!((peak_bytes / 2..peak_bytes * 3 / 2).contains(&byte_budget));
     }
     assert!(late_chunk_count >= 2, "late_chunk_count {late_chunk_count}");
     Ok(())
@@ -167,7 +167,7 @@ fn budget_after_a_late_chunk_follows_the_bytes_of_its_operations() -> TestResult
 fn slow_replacement_of_an_announced_chunk_has_half_of_the_budget_and_lowers_it() -> TestResult {
     const MAX_BYTES: usize = 16_000;
     let mut simulation = start_busy_network(get_seed(), MAX_BYTES)?;
-    let witness_bytes = delay_next_chunks(&mut simulation, &[None, Some(800)])?.unwrap();
+    let witness_bytes = delay_next_chunks(&mut simulation, &[None, Some(700)])?.unwrap();
     let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
     println!("byte_budget {byte_budget}, witness_bytes {witness_bytes}");
     assert!((MAX_BYTES / 4..=MAX_BYTES / 2).contains(&witness_bytes));
@@ -192,6 +192,7 @@ fn proposers_that_omit_timely_chunks_do_not_lower_the_budget() -> TestResult {
         assert!(simulation.head().height().0 < 60 && (is_included || byte_budget == expected));
         expected = byte_budget;
     }
+    assert!(expected > simulation.scenario().config.max_chunk_bytes / 8, "byte_budget {expected}");
     Ok(())
 }
 
