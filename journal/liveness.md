@@ -57,9 +57,27 @@ runs of 800 validators. It would demote 5 to 8% of the machines and catch 19 of 
 |---|---|
 | Before this work | 3.6, 3.6, 3.7 s |
 | With the changes above | 3.75, 4.55, 3.35 s |
+| The same, in a second series of 24 s runs | 4.45, 4.55, 4.3 s |
+| In that series, with blocks that do not wait for a shard whose producer and backup are silent | 4.45, 4.55, 4.55 s |
 
-Blocks keep their schedule in both. The tail is the shards that lose one to three chunks. The probable cause is that a producer and its backup are both paused in one
-shard of 16, for the three blocks until the chain records them as absent. Each such block also waited 600 ms. A proposer now closes it once both are silent.
+The target of 3.0 s is missed, and nothing here moved this figure. Blocks keep their schedule. The tail is a shard that loses two or three chunks in a row, until the
+chain records its producers as absent. The script pauses the lowest ids and turns rotate in the order of ids, so a producer and its backup are probably paused together.
+A backup that is not the next replica, or a second backup, would shorten the run. Both change which witnesses a committee accepts, and neither was tried.
+The earlier close remains, because its test shows such a block final within 500 ms for the other shards.
+
+## Faults of 40 s
+
+Seed 2, with all the changes to chunks and admission of the same day. Committees are smaller than on the full network, whose real runs still miss these targets.
+
+| Case | Credit p99 | Longest |
+|---|---|---|
+| `region-loss` | 1.69 s | 2.34 s |
+| `region-one-way` | 1.63 s | 2.32 s |
+| `power-loss` | 1.81 s | 4.18 s |
+| `stragglers` | 2.69 s | 4.59 s |
+
+The first second after a region or a host returns shows 3.7 to 4.5 s. A replica that is catching up refuses transfers, and the simulated client resends only after 3 s.
+With a resend 400 ms after a refusal, that second had 1.6 to 1.8 s.
 
 ## From the proposal to the commit
 
