@@ -7,7 +7,8 @@ use basalt_chain::READY_REPLICA_COUNT;
 use basalt_files::{parse_amount, write_json};
 use basalt_genesis::Host;
 use basalt_types::{
-    AccountId, Amount, Change, Controllers, Currency, Edit, EpochConfig, ValidatorId, ValidatorKeys,
+    AccountId, Amount, ChainSpec, Change, Controllers, Currency, Edit, EpochConfig, Height,
+    ValidatorId, ValidatorKeys,
 };
 use clap::Args;
 
@@ -57,7 +58,7 @@ struct EditArguments {
     /// Replace the controllers with these opened accounts, one of each shard. It allows no other edit
     #[arg(long, value_name = "ACCOUNT,...", value_delimiter = ',')]
     set_controllers: Vec<AccountId>,
-    /// Time from their request for an account's new keys until it can complete [default: 86400000]
+    /// Time from their request for an account's new keys until it can complete [default: unchanged, or 86400000]
     #[arg(long, value_name = "MS", requires = "set_controllers")]
     recovery_delay_ms: Option<u64>,
     /// Require this protocol version from the first height of the epoch. Older releases then halt
@@ -99,7 +100,7 @@ fn read_keys(path: &Path) -> Result<ValidatorKeys> {
 }
 
 impl EditArguments {
-    fn build_edits(self, config: &EpochConfig, shard_count: u16) -> Result<Vec<Edit>> {
+    fn build_edits(self, config: &EpochConfig, spec: &ChainSpec) -> Result<Vec<Edit>> {
         let create_host = |region: &String| Host { name: String::new(), region: region.clone() };
         let members = config.iter_validators().map(|id| &config.members[id.as_index()]);
         let mut hosts = Vec::from_iter(members.map(|member| create_host(&member.region)));
@@ -132,9 +133,13 @@ impl EditArguments {
         }
         edits.extend(self.add_currency.into_iter().map(|currency| Edit::AddCurrency { currency }));
         if !self.set_controllers.is_empty() {
-            let mut controllers = Controllers::new(self.set_controllers, shard_count);
-            controllers.recovery_delay_ms =
-                self.recovery_delay_ms.unwrap_or(controllers.recovery_delay_ms);
+            let mut controllers = Controllers::new(self.set_controllers, spec.shard_count());
+            let current_delay_ms =
+                spec.read_controllers(Height(u64::MAX), |current, _| current.recovery_delay_ms);
+            controllers.recovery_delay_ms = self
+                .recovery_delay_ms
+                .or(current_delay_ms)
+                .unwrap_or(controllers.recovery_delay_ms);
             edits.push(Edit::SetControllers { controllers });
         }
         edits.extend(
@@ -154,7 +159,7 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
     let change = Change {
         epoch: validators.epoch() + 1,
         expiry_height: height.saturating_add(expiry_blocks),
-        edits: edits.build_edits(validators.config(), client.spec().shard_count())?,
+        edits: edits.build_edits(validators.config(), client.spec())?,
     };
     let next = validators.config().apply_change(&change, height).context("refused")?;
     // The limits of one step depend on the chain state, which nodes have.

@@ -11,7 +11,7 @@ use std::{io, sync::Arc};
 use anyhow::{Context, Result, bail, ensure};
 use basalt_client::{
     Attempt, BatchEntry, BatchJournal, Client, ClientError, ClientOptions, Receipt, Rejection,
-    Sender,
+    Sender, Signer,
 };
 use basalt_files::{CsvReader, KeySeed, NetworkFile, parse_account, parse_public_key};
 use basalt_runtime::LOCK_LEAF_INDEX;
@@ -33,9 +33,9 @@ pub struct ReopenArguments {
     /// The network.json of a client that has accepted the restart
     #[arg(long, value_name = "FILE", env = "BASALT_NETWORK", hide_env_values = true)]
     network: PathBuf,
-    /// The registrar's key file [default: derived on a test network]
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    /// The registrar's key file; repeat it for several, of which the first gets the reserved accounts [default: derived on a test network]
+    #[arg(long = "key", value_name = "FILE")]
+    keys: Vec<PathBuf>,
     #[command(flatten)]
     issued: IssuedNumbers,
 }
@@ -115,10 +115,12 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
         .last()
         .context("the trust file has no restart; run `basalt recovery accept` first")?
         .restart;
-    let seed = match (&arguments.key, network.test_accounts) {
-        (Some(path), _) => KeySeed::read_file(path)?,
-        (None, Some(accounts)) => accounts.get_keys().derive_registrar_seed(),
-        (None, None) => bail!("--key is required: the registrar's key file"),
+    let seeds = match (&arguments.keys[..], network.test_accounts) {
+        ([], Some(accounts)) => vec![accounts.get_keys().derive_registrar_seed()],
+        ([], None) => bail!("--key is required: the registrar's key file"),
+        (paths, _) => {
+            paths.iter().map(|path| KeySeed::read_file(path)).collect::<Result<_, _>>()?
+        }
     };
     let owners =
         issued.accounts.as_ref().map(|path| read_owners(path, network.test_accounts.is_some()));
@@ -141,7 +143,8 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
 
     let urls = network.nodes.iter().map(|node| node.api_url.as_str());
     let client = Client::new(spec.clone(), urls, ClientOptions::default())?;
-    let registrar = Registrar { client, secret_key: seed.to_secret_key() };
+    let registrar =
+        Registrar { client, secret_keys: seeds.iter().map(KeySeed::to_secret_key).collect() };
     let margin = issued.reserve.unwrap_or_default();
     let plans = spec
         .iter_shards()
@@ -175,7 +178,8 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
 
 struct Registrar {
     client: Client,
-    secret_key: SecretKey,
+    /// Not empty. The first gets the reserved accounts.
+    secret_keys: Vec<SecretKey>,
 }
 
 struct ShardPlan {
@@ -208,8 +212,10 @@ impl Registrar {
         margin: u64,
     ) -> Result<ShardPlan> {
         let (client, account) = (&self.client, self.client.spec().get_registrar_account(shard));
-        let own_key = ProvenKey::from_secret_key(&self.secret_key);
-        let sender = Sender::new(account, self.secret_key.clone()).with_new_keys([own_key]);
+        let own_key = ProvenKey::from_secret_key(&self.secret_keys[0]);
+        let signers = self.secret_keys.iter().map(|key| Arc::new(key.clone()) as Arc<dyn Signer>);
+        let sender =
+            client.create_sender(account, signers.collect()).await?.with_new_keys([own_key]);
         client.get_sender_account(&sender).await?;
         let is_suspended = client.has_suspended_openings(account).await?;
         let current_count = u64::from(client.get_account_count(shard).await?);
@@ -233,7 +239,7 @@ impl Registrar {
             )
         };
         let missing_count = count_missing().await?;
-        let opening = Operation::OpenAccount { public_key: self.secret_key.get_public_key() };
+        let opening = Operation::OpenAccount { public_key: self.secret_keys[0].get_public_key() };
         client
             .execute_batch(
                 &sender,
@@ -272,16 +278,16 @@ impl Registrar {
             return Ok(true);
         }
         let spec = self.client.spec();
-        if current_key != self.secret_key.get_public_key()
-            || account == spec.get_registrar_account(spec.get_shard(account))
-        {
+        let is_registrar = account == spec.get_registrar_account(spec.get_shard(account));
+        let own_key = self.secret_keys.iter().find(|key| key.get_public_key() == current_key);
+        let Some(own_key) = own_key.filter(|_| !is_registrar) else {
             eprintln!(
                 "warning: account {account} is not reserved, and keeps its key {current_key}; unless its \
                  owner has rotated to that key, stop all payments to it"
             );
             return Ok(false);
-        }
-        let sender = Sender::new(account, self.secret_key.clone()).with_new_keys([key]);
+        };
+        let sender = Sender::new(account, own_key.clone()).with_new_keys([key]);
         let rotation = Operation::RotateKey { public_key: key.public_key() };
         let result = self.client.execute_operation(&sender, rotation).await;
         result.map(|_| true).with_context(|| format!("cannot return account {account}"))

@@ -1,11 +1,18 @@
 //! Freezes, recoveries, closures, key sets and proposals against real nodes.
 
-use basalt_api::{AccountQuery, ErrorCode, SubmitRequest, TransactionJson, TransactionQuery};
+use basalt_api::{
+    AccountQuery, ErrorCode, SubmitRequest, TransactionJson, TransactionQuery, TransactionState,
+    WaitStage,
+};
 use basalt_client::{NodeError, Proposal};
-use basalt_types::{AccountChange, AccountId, Height, Operation, SignedTransaction};
+use basalt_types::{
+    AccountChange, AccountId, Height, Operation, ReplayKey, Sequence, SignedTransaction,
+    Transaction,
+};
 use serde_json::{Value, json};
 
 use crate::harness::{Ledger, Network, NetworkOptions, Workspace, wait_until};
+use crate::network_restore::{activate_change, export_backup, restart_validators};
 use crate::wallet::{NETWORK, assert_failure, run_json};
 
 const OWNER: AccountId = AccountId(4);
@@ -249,7 +256,8 @@ async fn a_change_replaces_the_controllers() {
         format!("change propose --output change.json --set-controllers {first},{second}")
     };
     assert_failure(workspace, &propose([10, 12]), "expected an opened account of that shard");
-    workspace.run_command(&format!("{} {NETWORK}", propose([11, 10])));
+    let edits = workspace.run_command(&format!("{} {NETWORK}", propose([11, 10])));
+    assert!(edits.contains("after 6000 ms"), "{edits}");
     for node_index in network.list_node_indexes() {
         workspace.run_command(&format!(
             "change approve change.json --home {}",
@@ -264,4 +272,107 @@ async fn a_change_replaces_the_controllers() {
     assert_eq!(run_json(workspace, "status")["shards"][0]["controller"], json!(AccountId(10)));
     assert_eq!(run_json(workspace, "account unfreeze 4")["from"], json!(AccountId(10)));
     workspace.run_command(&format!("audit {NETWORK}"));
+}
+
+/// Generates a key file for each of `names`, and returns its `--public-key` argument.
+fn generate_keys(workspace: &Workspace, names: &[&str]) -> Vec<String> {
+    let generate_key = |name| workspace.run_command(&format!("key generate {name}.key"));
+    names.iter().map(|name| format!("--public-key {}", generate_key(name).trim())).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submits_a_proposal_under_the_current_keys_and_closures() {
+    let network = start_network().await;
+    let workspace = &network.workspace;
+    let keys = generate_keys(workspace, &["a", "b", "c", "d"]);
+    let set_keys = |key_indexes: [usize; 3], signers| {
+        let keys = key_indexes.map(|index| keys[index].as_str()).join(" ");
+        run_json(workspace, &format!("account set-keys 4 --threshold 2 {keys} {signers}"));
+    };
+    set_keys([0, 1, 2], "");
+    run_json(workspace, "transfer --from 4 --to 5 --amount 7 --propose order.json");
+    for name in ["a", "b"] {
+        run_json(workspace, &format!("proposal approve order.json --key {name}.key"));
+    }
+    let submission = "proposal submit order.json";
+    set_keys([0, 2, 3], "--key a.key --key c.key");
+    assert_failure(workspace, submission, "has another key");
+
+    // The ledger now accepts the approvals, so a refusal would lead the owner to pay again.
+    set_keys([0, 1, 3], "--key a.key --key c.key");
+    run_json(workspace, "account close 5");
+    assert_failure(workspace, submission, "is closed");
+    run_json(workspace, "account reopen 5");
+    assert_eq!(run_json(workspace, submission)["is_repeat"], false);
+    run_json(workspace, "account close 5");
+    assert_eq!(run_json(workspace, submission)["is_repeat"], true);
+    assert_eq!(network.ledger.get_balance(5, "USD").await, 1_000_000_000 + 700);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_registrar_with_several_keys_resumes_openings_after_a_restart() {
+    let mut network = start_network().await;
+    let (workspace, spec) = (&network.workspace, &network.ledger.spec);
+    let keys = generate_keys(workspace, &["a", "b"]).join(" ");
+    for registrar in spec.iter_shards().map(|shard| spec.get_registrar_account(shard)) {
+        run_json(workspace, &format!("account set-keys {registrar} --threshold 2 {keys}"));
+    }
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    restart_validators(&mut network, "backup");
+    network.start_nodes(network.list_node_indexes()).await;
+
+    let workspace = &network.workspace;
+    assert_failure(workspace, "recovery reopen --reserve 1 --key a.key", "requires 2 of its keys");
+    let (signers, owner) = ("--key a.key --key b.key", &generate_keys(workspace, &["owner"])[0]);
+    workspace.run_command(&format!("recovery reopen {NETWORK} --reserve 1 {signers}"));
+    run_json(workspace, &format!("account open {owner} {signers}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_the_operations_of_version_5_until_its_activation() {
+    let init_arguments = "--block-interval-ms 200 --protocol-version 4";
+    let options = NetworkOptions { validator_count: 4, init_arguments, ..Default::default() };
+    let network = Network::start(options).await;
+    let commands = [
+        "pay --leg 4,5,USD,1 --leg 6,5,USD,1",
+        "account close 7",
+        "transfer --from 4 --to 5 --amount 1 --propose order.json",
+    ];
+    for command in commands {
+        assert_failure(
+            &network.workspace,
+            command,
+            "rejected: invalid operation: the transaction requires protocol version 5",
+        );
+    }
+    activate_change(&network, "change.json", "--activate-version 5").await;
+    for command in commands {
+        run_json(&network.workspace, command);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_submitter_of_executed_approvals_gets_the_state_expired() {
+    let network = start_network().await;
+    let (ledger, client) = (&network.ledger, network.ledger.create_client());
+    let (spec, transfer) = (client.spec(), ledger.sign_transfer(4, 5, 8).await.transaction);
+    let height = client.get_head_height().await.unwrap();
+    let valid_until_ms = client.get_verified_timestamp_ms() + 3_600_000;
+    let replay_key = ReplayKey::Sequence(Sequence { number: 0, valid_until_ms });
+    let secret_key = basalt_files::DerivedKeys::new(1).derive_account_key(OWNER);
+    let requests = [20, 21, 22, 23].map(|block_count| {
+        let expiry_height = height.saturating_add(block_count);
+        let signed = Transaction { replay_key, expiry_height, ..transfer.clone() }
+            .sign(spec.signing_domain(), &secret_key);
+        let transaction = TransactionJson::from_signed(spec, &signed);
+        SubmitRequest { chain_id: *spec.chain_id(), transaction }
+    });
+    let query = TransactionQuery { wait: Some(WaitStage::Credit), ..Default::default() };
+    let submissions =
+        requests.iter().map(|request| ledger.nodes[0].submit_transaction(request, query));
+    for response in futures::future::join_all(submissions).await.into_iter().flatten() {
+        assert_ne!(response.status.state, TransactionState::Expired);
+    }
+    assert!(ledger.get_balance(5, "USD").await <= 1_000_000_000 + 8);
 }

@@ -62,7 +62,7 @@ fn pay_with_receipt(network: &Network, amount: &str, name: &str) {
     network.workspace.run_command(&format!("receipt save {id} {NETWORK} --output {name}"));
 }
 
-fn export_backup(network: &Network, directory: &str) {
+pub fn export_backup(network: &Network, directory: &str) {
     network.workspace.run_command(&format!("snapshot export {NETWORK} --dir {directory}"));
 }
 

@@ -37,7 +37,7 @@ impl Approver {
 /// its JSON is the format of a proposal file.
 ///
 /// Whoever has all approvals can execute it, once, until `valid_until_ms`. Only another transaction
-/// with the same sequence number, or new keys, revoke them.
+/// with the same sequence number revokes them. An approval counts whenever its account has its key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -113,6 +113,11 @@ impl Proposal {
         Ok(transaction)
     }
 
+    /// Returns the account of each credit that the proposal causes if it applies.
+    pub fn list_recipients(&self, spec: &ChainSpec) -> Result<Vec<AccountId>, Rejection> {
+        Ok(self.verify(spec)?.list_credits().map(|credit| credit.account).collect())
+    }
+
     fn compute_digest(&self, transaction: &Transaction, account: AccountId) -> Hash {
         let domain = basalt_types::SigningDomain::new(self.chain_id, self.incarnation_id);
         transaction.compute_digest(&domain, &transaction.compute_hash(&self.chain_id), account)
@@ -162,18 +167,31 @@ impl Proposal {
         Ok(())
     }
 
-    /// Returns exactly the required number of the verified approvals of each account.
-    pub(crate) fn select_signatures(&self) -> Result<Signatures, Rejection> {
+    /// Returns exactly the required number of the verified approvals of each account. Like the ledger,
+    /// it applies the `current_keys` of each approver, which an approval does not cover.
+    pub(crate) fn select_signatures(
+        &self,
+        current_keys: &[KeySet],
+    ) -> Result<Signatures, Rejection> {
         let mut signatures = Signatures::default();
-        for (signer_index, Approver { account, keys, approvals }) in (0..).zip(&self.approvers) {
-            let (account, key_count, threshold) = (*account, approvals.len(), keys.threshold());
+        for ((signer_index, approver), keys) in (0..).zip(&self.approvers).zip(current_keys) {
+            let valid =
+                Vec::from_iter(approver.approvals.iter().filter_map(|(&key, &signature)| {
+                    Some(KeySignature {
+                        signer_index,
+                        key_index: keys.find_key_index(key)?,
+                        signature,
+                    })
+                }));
+            let (account, key_count, threshold) = (approver.account, valid.len(), keys.threshold());
             if key_count < threshold.into() {
-                return Err(Rejection::TooFewKeys { account, key_count, threshold });
+                return Err(match key_count == approver.approvals.len() {
+                    true => Rejection::TooFewKeys { account, key_count, threshold },
+                    false => Rejection::KeyMismatch { account, expected: keys.compute_id() },
+                });
             }
-            for (&public_key, &signature) in approvals.iter().take(threshold.into()) {
-                let key_index =
-                    keys.find_key_index(public_key).expect("the approvals are verified");
-                signatures.insert(KeySignature { signer_index, key_index, signature });
+            for entry in valid.into_iter().take(threshold.into()) {
+                signatures.insert(entry);
             }
         }
         Ok(signatures)

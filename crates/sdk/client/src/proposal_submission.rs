@@ -8,7 +8,8 @@ use std::time::Duration;
 use basalt_api::{AccountResponse, OperationJson, list_new_keys};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, Height, MAX_APPROVAL_LIFETIME_MS, Operation, ProvenKey, Transaction, TransactionId,
+    AccountId, Feature, Height, MAX_APPROVAL_LIFETIME_MS, Operation, ProvenKey, Signatures,
+    Transaction, TransactionId,
 };
 
 use crate::history::PageRequest;
@@ -38,6 +39,7 @@ impl Client {
             return reject(format!("the lifetime is {lifetime:?}, expected 1 ms to 7 days"));
         }
         self.validate_operation(from, &operation)?;
+        self.check_feature(Some(Feature::KeySets)).await?;
         self.check_roles(from, &operation).await?;
         let state = self.get_signer_account(from).await?;
         let sequence = sequence.unwrap_or(state.sequence);
@@ -79,7 +81,7 @@ impl Client {
         let transaction = proposal.verify(&self.spec).map_err(ClientError::from)?;
         let mut signed = SignedAttempt {
             attempt: Attempt { transaction, created_after: proposal.created_after },
-            signatures: proposal.select_signatures().map_err(ClientError::from)?,
+            signatures: Signatures::default(),
             key_proofs: proposal.key_proofs.clone(),
         };
         apply_deadline(self.options.transaction_timeout, async {
@@ -128,18 +130,19 @@ impl Client {
             let receipt = crate::Receipt { is_repeat: true, ..self.wait_for_receipt(id).await? };
             return self.interpret_receipt(signed, receipt, None).await;
         }
-        self.check_proposal(proposal, &state).await?;
+        signed.signatures = self.check_proposal(proposal, &state).await?;
         signed.attempt.created_after = state.height;
         signed.attempt.transaction.expiry_height = self.draw_expiry_height(state.height, None);
         self.submit_signed_attempt(signed).await
     }
 
     /// Checks that `proposal` can execute after `state`, the sender's account, which has not used it.
+    /// Returns the signatures to submit.
     async fn check_proposal(
         &self,
         proposal: &Proposal,
         state: &AccountResponse,
-    ) -> Result<(), ClientError> {
+    ) -> Result<Signatures, ClientError> {
         let &Proposal { from, sequence, valid_until_ms, .. } = proposal;
         if proposal.incarnation_id != *self.spec.incarnation_id() {
             let cause =
@@ -149,22 +152,19 @@ impl Client {
         if get_timestamp_ms(state) > valid_until_ms {
             return Err(Rejection::ProposalExpired { valid_until_ms }.into());
         }
+        let mut current_keys = vec![state.get_key_set()];
+        for cosigner in &proposal.approvers[1..] {
+            current_keys.push(self.get_signer_account(cosigner.account).await?.get_key_set());
+        }
+        let signatures = proposal.select_signatures(&current_keys)?;
         if state.sequence < sequence {
             return Err(Rejection::SequenceAhead { sequence, expected: state.sequence }.into());
         }
         if state.is_frozen {
             return Err(Rejection::FrozenSender { account: from }.into());
         }
-        for &Approver { account, ref keys, .. } in &proposal.approvers {
-            let expected = match account == from {
-                true => state.public_key,
-                false => self.get_signer_account(account).await?.public_key,
-            };
-            if keys.compute_id() != expected {
-                return Err(Rejection::KeyMismatch { account, expected }.into());
-            }
-        }
-        self.check_roles(from, &proposal.verify(&self.spec)?.operation).await
+        self.check_roles(from, &proposal.verify(&self.spec)?.operation).await?;
+        Ok(signatures)
     }
 
     /// Returns the transaction that has used the sequence number of `proposal` by `to_height`. After each

@@ -11,7 +11,7 @@ use basalt_api::{
     AccountResponse, PaymentKey, TransactionState, compute_min_signing_height, has_window_ended,
     list_new_keys, select_registrar,
 };
-use basalt_runtime::{MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_sender};
+use basalt_runtime::{MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_feature, validate_sender};
 use basalt_types::{
     AccountId, Block, Feature, Height, KeySet, MIN_EXPIRY_BLOCKS, Operation, PaymentId, ProvenKey,
     PublicKey, ReplayKey, ShardId, Signature, Transaction,
@@ -551,17 +551,29 @@ impl Client {
         }
     }
 
-    /// Checks that the chain lets `from` send an account change. Only a refusal needs the read barrier.
+    /// Checks that the chain has `feature`. A node's refusal is retryable, because it may be behind.
+    pub(crate) async fn check_feature(&self, feature: Option<Feature>) -> Result<(), ClientError> {
+        if feature.is_none_or(|feature| self.verifier.proofs.has_feature(feature)) {
+            return Ok(());
+        }
+        let head = self.get_block(self.get_head_height().await?).await?;
+        validate_feature(feature, head.header.version)
+            .map_err(|error| Rejection::InvalidOperation(error.to_string()).into())
+    }
+
+    /// Checks that the chain's version and roles let `from` send `operation`. Only a refusal needs the
+    /// read barrier.
     pub(crate) async fn check_roles(
         &self,
         from: AccountId,
         operation: &Operation,
     ) -> Result<(), ClientError> {
+        let transaction =
+            self.build_attempt(from, self.generate_payment_id(), operation.clone()).transaction;
+        self.check_feature(transaction.find_feature()).await?;
         if !matches!(operation, Operation::ChangeAccount { .. }) {
             return Ok(());
         }
-        let transaction =
-            self.build_attempt(from, self.generate_payment_id(), operation.clone()).transaction;
         let find_error = |height: Height| {
             let error = validate_sender(&self.spec, &transaction, height.next()).err();
             error.filter(|error| !matches!(error, TransactionError::Restricted { .. }))

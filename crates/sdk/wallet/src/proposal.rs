@@ -182,6 +182,23 @@ async fn approve_proposal(
     Ok(Output::new(describe_approvals(&proposal), &proposal))
 }
 
+/// Fails if a recipient has closed since `proposal` was written. A repeat still gets its first outcome.
+async fn check_recipients(wallet: &Wallet, proposal: &Proposal) -> anyhow::Result<()> {
+    let recipients = proposal.list_recipients(wallet.spec())?;
+    // A closure is advisory. If no node answers, the submission reports what is known of the outcome.
+    if let Ok(closed) = wallet.client.list_closed_accounts(&recipients).await
+        && let Some(account) = closed.first()
+        && let Ok(sender) = wallet.get_opened_account(proposal.from).await
+        && sender.sequence <= proposal.sequence
+    {
+        bail!(
+            "account {account} is closed; the approvals stay valid until sequence {} is used",
+            proposal.sequence
+        );
+    }
+    Ok(())
+}
+
 async fn submit_proposal(files: &[PathBuf], network: &NetworkArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(network)?;
     let read_copies = || {
@@ -194,6 +211,7 @@ async fn submit_proposal(files: &[PathBuf], network: &NetworkArguments) -> anyho
         Ok(proposal)
     };
     let proposal = wallet.parse_with_current_currencies(read_copies).await?;
+    wallet.apply_timeout(check_recipients(&wallet, &proposal)).await?;
     let receipt = wallet
         .apply_timeout(wallet.client.submit_proposal(&proposal))
         .await

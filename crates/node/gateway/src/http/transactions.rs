@@ -100,6 +100,13 @@ pub(super) async fn submit_transaction(
         }
     }
     let response = result?;
+    if response.status.state == TransactionState::Expired
+        && transaction.replay_key.get_sequence().is_some()
+    {
+        let detail = "the approvals may have executed under another expiry_height; read the sender's sequence";
+        let problem = Problem::new(ErrorCode::Expired, detail);
+        return Err(Problem { disposition: Disposition::Unknown, ..problem }.into());
+    }
     let is_undecided =
         matches!(response.status.state, TransactionState::Accepted | TransactionState::Pending);
     Ok((if is_undecided { StatusCode::ACCEPTED } else { StatusCode::OK }, Json(response)))

@@ -1,0 +1,40 @@
+# Attacking payments and account control on real nodes
+
+A model that wrote none of the code read the rules and then attacked local networks of 4 to 16 processes, through the wallet, the Python SDK and
+HTTP. Holds were not built yet. A faulty producer was considered only by reading. Nothing minted or stole money, falsified a statement or stopped a shard.
+`audit` and `trial-balance` passed after each scenario, with the exception below.
+
+## Findings
+
+None needed a change of the validity rules. Each has a regression test in `crates/basalt/tests/process/authorities.rs`.
+
+| | Observed | Fix |
+|---|---|---|
+| 1 | **Pay twice.** Keys a and b approve, and the account changes from 2 of {a, b, c} to 2 of {a, b, d}. The docs called the approvals revoked, and `proposal submit` rejected them. HTTP then executed them, so an owner who paid again would pay twice | The SDK selects approvals by the current keys, like the ledger. The docs say that only the sequence number revokes |
+| 2 | After a restart, `recovery reopen` could not sign for a registrar with several keys, so openings stayed suspended | `--key` repeats |
+| 3 | `--set-controllers` reset the recovery delay to 24 hours, which shortens a longer one in the answer to a stolen controller | It keeps the current delay |
+| 4 | On version 4, the wallet retried a payment or an account change until its timeout and reported an unknown outcome. It also wrote proposals | The SDK rejects an inactive feature before it signs |
+| 5 | `proposal submit` paid a recipient that had closed since the proposal | It refuses, except for a repeat |
+| 6 | Of 16 concurrent HTTP submissions of one proposal with different expiry heights, one paid and 15 got status 200 with the state `expired` | A submission gets the error `expired` with the disposition `unknown`. A look-up by transaction id still says `expired` |
+
+The alternative for 1 is a digest that covers the hash of the key set, so that any key change revokes. It changes a validity rule, and prefetched
+segments derive digests without the accounts, so it was not built. Without it, a lower threshold can complete a partly approved proposal.
+
+## What held
+
+| Scenario | Result |
+|---|---|
+| 720 random operations on 12 accounts in 12 rounds, each signed against one state and submitted at once: up to 16 legs, repeated accounts, legs to the payer, key sets of up to 8, freezes, closures, tight deadlines. Three validators were killed and wiped | 426 executed, and 203 lost their keys or were frozen first. All 796 statement entries matched receipts, events, running balances and sampled past balances. No debit followed a freeze |
+| 400 payments with 17 signers of 8 keys each | Final within 4 blocks |
+| 2,500 payments of 16 legs on two accounts in one block | 80,000 entries and events, all proved |
+| Legs whose sum exceeds 64 bits | Declined |
+| Controllers from A to B to A | The request stayed void, and the freeze stayed |
+| A restart that undoes an unfreeze, a freeze, a proposal and new controllers | The request and the approvals were void, also over HTTP. The freeze could be repeated |
+| Version 4, then activation | Nodes refused every new operation and `--set-controllers`. All worked afterward, with statements across the activation |
+| All four replicas of a shard wiped after key sets, new controllers, freezes, a request, a closure and a proposal | The certified snapshot restored each field, and the recovery completed. History below it was lost as documented, so `audit` could not start at the genesis and a repeated proposal was `unknown` |
+
+## Remaining limits
+
+- Naming a frozen account as a controller lifts its freeze for that term. By the code, naming it as a treasury lifts it for good. `change propose` does not refuse either.
+- The accounts that `recovery reopen` reserves belong to one key of the registrar until they return to their owners.
+- A proposal with the full lifetime of 7 days gets a retryable refusal for about one block, because admission uses the time of the shard's last chunk.
