@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
+use basalt_api::limits::MAX_BATCH_TRANSACTIONS;
 use basalt_api::{
     Disposition, ErrorCode, Problem, TransactionState, TransactionStatus, check_suspension,
 };
@@ -25,6 +26,28 @@ const MAX_CONCURRENT_SENDER_READS: usize = 64;
 /// A sender's account with the block that it was read at.
 type SenderRead = Result<(Arc<BlockView>, Account), Problem>;
 type Explanations = Vec<Result<TransactionStatus, Problem>>;
+
+/// Returns the signers of the pending transactions. Once there are as many as a full batch has senders,
+/// it refuses the further transactions retryably, because each signer costs a read.
+fn select_signers<'a, S: IntoIterator<Item = AccountId>>(
+    transactions: impl Iterator<Item = (S, &'a mut Result<TransactionStatus, Problem>)>,
+) -> BTreeSet<AccountId> {
+    let mut selected = BTreeSet::new();
+    for (signers, status) in transactions {
+        if !status.as_ref().is_ok_and(|status| status.state == TransactionState::Pending) {
+            continue;
+        }
+        if selected.len() < MAX_BATCH_TRANSACTIONS {
+            selected.extend(signers);
+        } else {
+            let detail = format!(
+                "the refused transactions have over {MAX_BATCH_TRANSACTIONS} signers; submit fewer at once"
+            );
+            *status = Err(Problem::new(ErrorCode::Overloaded, detail));
+        }
+    }
+    selected
+}
 
 impl Gateway {
     /// Returns whether `transactions` have one sender, whose shard has no mempool on this node, and the
@@ -111,10 +134,8 @@ impl Gateway {
         let unsigned = Vec::from_iter(transactions.iter().map(|signed| &signed.transaction));
         let mut explanations =
             self.read_submission_statuses(&unsigned, &view, Confirmation::ExpiredOnly).await;
-        let pending = unsigned.iter().zip(&explanations).filter(|(_, status)| {
-            status.as_ref().is_ok_and(|status| status.state == TransactionState::Pending)
-        });
-        let senders = pending.flat_map(|(transaction, _)| transaction.list_signers()).collect();
+        let signers = unsigned.iter().map(|transaction| transaction.list_signers());
+        let senders = select_signers(signers.zip(&mut explanations));
         let senders = self.read_senders(senders, &view).await;
         // An account rules a transaction out only if that is absent through the account's height.
         let account_height = senders.values().flatten().map(|(view, _)| view.height()).max();
@@ -258,6 +279,29 @@ impl Gateway {
             Ok(()) => {
                 check_suspension(&self.spec, &signed.transaction.operation, &account.authority)
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_no_more_signers_than_a_full_batch_has_senders() {
+        for signer_count in [1, 16] {
+            let mut statuses = vec![Ok(TransactionState::Pending.into()); MAX_BATCH_TRANSACTIONS];
+            let signers = (0..)
+                .map(|index| (signer_count * index..signer_count * (index + 1)).map(AccountId));
+            assert_eq!(select_signers(signers.zip(&mut statuses)).len(), MAX_BATCH_TRANSACTIONS);
+            let (examined, refused) =
+                statuses.split_at(MAX_BATCH_TRANSACTIONS / signer_count as usize);
+            assert!(examined.iter().all(Result::is_ok));
+            assert!(
+                refused
+                    .iter()
+                    .all(|status| status.as_ref().is_err_and(|problem| problem.retryable))
+            );
         }
     }
 }
