@@ -77,3 +77,5 @@ directly, for growth beyond the allowance. That is limited to 15 MB, and a commi
 - **Slow producers.** At 70,000/s, one or two of 64 chunks were late in most blocks, because a machine with stolen CPU time took 200 to 1,900 ms to
   build. Which machines do changes from height to height. Their chunks no longer lower the budget once blocks record them as late.
 - **Restrictions** for wasted payloads still last 600 blocks, and a long overload can give honest producers a few.
+- **Coalitions.** `all-flooding` with 20% of stake left 62% of the rate after a crash, against 57% before these changes (42 hosts, 20 s, seed 2). Faulty
+  producers' chunks take a fifth of the saturated hosts' time, so 85% is out of reach. Their members' pulls from producers are another fifth of the witness bytes.

@@ -23,8 +23,8 @@ use crate::context::Context;
 
 /// Recipients get this multiple of the time in which half of the first ones endorsed.
 const TIMEOUT_FACTOR: f64 = 1.5;
-/// They also get this much longer than that half, where latencies are short.
-const MIN_EXTRA_TIME_MS: u32 = 120;
+/// They also get this much longer than that half, because a quorum needs the most distant region too.
+const MIN_EXTRA_TIME_MS: u32 = 160;
 /// They get up to this multiple while endorsements follow each other within `MAX_GAP_MS`.
 const MAX_TIMEOUT_FACTOR: f64 = 2.5;
 const MAX_GAP_MS: u32 = 100;
