@@ -1,4 +1,179 @@
-# Tests whose limits changed after e0a4eef2
+# Limits of fault tests
+
+Four simulations were loosened after they failed under late inclusion, and others were rewritten by the author of the change that they test.
+A second reader compared each with release 0.2.0 (7925735), and ran the same scenarios on both versions. Figures are ranges over seeds.
+
+## Three regressions
+
+The loosened limits were explained by the two-block cycle. In each case they also hid a fault.
+
+| Scenario | 0.2.0, 5 seeds | Loosened | Fixed |
+|---|---|---|---|
+| Throttled shard with incoming credits: chunks of 30, share of the link | 28; 38-47% | 14-17; 29-35% | 28-30; 38-40% (30 seeds) |
+| Throttled shard: chunks of 12, share of the link | 11-12; 32-51% | 4-7; 27-38% | 10-12; 36-42% (30 seeds) |
+| A quarter of stake is silent: chunks of 80 | 75-79 | 60-65 | 76-77 (8 seeds) |
+| Offered 90,000/s: rate | 42,200-46,600/s | 47,700-81,900/s | 57,000-75,000/s (20 seeds) |
+| Its heights whose chunk was included | 100% | 89-100% | 98-100% |
+
+**The throttled shard.** Witnesses above 64 kB go through relays, and so cross the slow link twice. The two-block cycle aimed above that size. With four regions
+the versions are level (27-34% against 29-46% in the second scenario), because larger chunks amortize the round trips. So only the single late shard of a single
+region now aims at its own block. A target of 600 ms from sending gave 22-25 of 30 chunks, 450 ms gave 25-30, and 420 ms gives 28-30. The cost: such a shard
+no longer tries the larger chunks of the second cycle, which on a real link may carry more. That was not measured.
+
+**Silent members.** Fifteen misses take three blocks with 64 shards, but twelve with four. A first member that misses a grown certificate is now silent at once.
+
+| Applied | Silent quarter | Offered 90,000/s, mean of 8 seeds |
+|---|---|---|
+| Never | 59-67 | 65,500/s |
+| To every late chunk | 76-77 | 62,900/s: slow machines lengthen the committees |
+| To members that rarely missed | 76-77 | 66,000/s |
+| **To the first late chunks after a complete block** | 76-77 | 65,500/s, the same runs block for block |
+
+**Overload.** Budgets stayed at their maximum until a chunk missed the target. Chunks doubled on entering the second cycle, then grew by half again, and whole waves were
+discarded. Each row has 8 to 10 seeds.
+
+| Rule | Mean rate | Lowest share of included heights |
+|---|---|---|
+| None | 68,600/s | 89% |
+| A chunk that is two blocks late has a ratio of at most 0.7 | 67,400/s | 94% |
+| No upper bound on the certificate's time from its first third | 66,900/s | 94% |
+| A target of 1,100 ms | 66,400/s | 95% |
+| **A late chunk limits the budget to the recent size times its ratio** | 68,600/s | 98% |
+| That, with a target of 1,100 ms | 68,100/s | 99% |
+
+The chosen rule left power loss, region loss (2 seeds each) and stragglers (6 seeds; 23,900 against 24,200/s) within their noise.
+It has a cost on 42 saturated hosts: in the first 30 s after a fifth of stake crashes, 17,300-18,600/s against 18,000-20,500/s without it (3 seeds).
+Applying it only to ratios below 1.6 regained nothing there (16,800-17,900/s), and failed the overload simulation on 3 of 16 seeds.
+After later changes to the planner and the relays, the simulation passes on 15 of 16 seeds. Seed 8 has 128 of 132 heights, just under 97%. That is open, and the limit stays.
+
+## Verdicts
+
+| Test | Change since 0.2.0 | Verdict |
+|---|---|---|
+| Both `throttled_shard` tests, `silent_members` | Chunk counts dropped | **Restored.** The later assertions stay, and the share of the link rose from 25 to 35 and 32% |
+| `overload_gives_steady_blocks` | No share of chunks; sizes over four blocks | **Replaced.** A chunk in 97% of blocks excludes the two-block cycle, which carries half as much again. Now 97% of heights must be within an included chunk, from execution to inclusion. For timely chunks that is the old assertion. Sizes are compared per cycle, so over two blocks; single blocks differed by 2.2 times in 1 of 20 seeds. The rates rose from 36,000 and 16,000 to 50,000 and 40,000/s, and latency is bounded at that of 0.2.0 |
+| `saturated_ring` | A bound on the backlog for a share of refusals | **Tightened.** 0.2.0 itself fails the old share in 24 of 60 runs (lowest 33%). The backlog's bound falls from 10 blocks to 7 and 9 (measured: 6.3 and 7.6; 0.2.0: 5.6 and 6.6), and refusals must reach 30 and 200% of acceptances |
+| `only_a_network_with_early_certificates` | A slow commit for a pause | Right: in 6 of 40 seeds the pause ends in an empty block and loses too little time. **The pause is restored** for the network that must catch up |
+| `power_loss` | The control with long committees is judged by late chunks | As strict. The product's own limits are unchanged, and it gains one |
+| `producers_send_before_the_height` | 20 chunks instead of none without a lead | Right: they are late instead of lost. The count is still exact |
+| `small_network_draws`, `chain_includes_every_chunk` | Lengths are read from manifests | As strict. An aggregator may now certify with another draw than the producer chose |
+| `validators_that_blocks_falsely_record` | The precondition covers all but the proposers | Stricter |
+| `replicas_report_an_overdraft` | The stopped model may also differ in credited shards | As strict: the required report is unchanged |
+| `every_credit_lands` | Snapshot parts are not counted | As strict: 0.2.0 requested none |
+| `full_chunks_stay_within_the_size_limit` | 31/32 of the limit instead of 33 bytes below it | As strict: the guard moved there, and a unit test has the exact boundary |
+| Two tests with timestamps a day ahead | The clocks are wrong from the genesis | Stricter: the chain now refuses the step, and the lead is asserted |
+| `chunk_that_two_proposers_lack` (new in version 3) | The proposers lack the chunks of all shards instead of one | Narrower by design: in an unloaded network the second producer no longer waits, because a faulty producer could exploit that |
+| The check of pruning | Blocks and endorsed chunks may stay until a snapshot is certified | Right for shard recovery. `disk_use_is_bounded_by_retention` is unchanged |
+| `ignores_parts_after_their_expiry` | 2,600 instead of 660 ms | Right, and still exact |
+| QUIC keepalives, one packet per dial | Fewer packets; a real socket | Stricter; as strict |
+| `finds_smaller_mtu_after_failed_probes` | Recovery within 320 instead of 50 s, and 1,353 instead of 1,416 bytes | **Weaker,** and kept: the search is rarer and coarser by design, which saves three quarters of an idle node's packets on such a path (`quic-engine.md`) |
+| Process tests of faults, audits and upgrades | Renames, one more precondition, a second release | As strict |
+| Process tests of payouts | Named payouts replaced the guessing of repeats | As strict: each still compares exact balances |
+
+The limits that were already loosened in 0.2.0:
+
+| Limit | State |
+|---|---|
+| Budgets within a tenth of the capacity after 3 to 5 chunks | Restored for the new planner, with the same networks |
+| Budgets after a recorded power loss, and after an empty block | Their inputs are gone with the old planner. Each successor rule has a test with exact budgets |
+| `run_until_recovered` in the tests of coalitions | Restored |
+| Five drain times of the network benchmark | Restored to 6 s |
+
+## Deleting the planner's rules
+
+Each rule, bound and input of the planner was disabled in turn, in one build that selects the mutation by an environment variable.
+
+| Mutations | Survived | Tests added for |
+|---|---|---|
+| 56 rules and bounds, against the unit tests | 10, and two that were first run with their new tests | The exemption of timely certificates from the backoff; decreases during a backoff; the lead's share in the ratio, and a replacement's; the bounds of the hot lead, the repair delay and the short cycle's latency |
+| 9 inputs, against the simulations of planning, throttling, late chunks and overload | 6, and one that was first run with its new test | The mean size behind a hot shard; the count of regions; timely certificates; replacements and their half budget; the bytes of an operation; congestion |
+
+All 65 now fail a test. One of the new simulations shows that a hot shard's lead climbs to its maximum while it waits for the other shards' batches, where it gains nothing. That is unchanged.
+
+## Seed 9397
+
+The history check was right. All replicas of a shard had lost chunks 4 to 188, but its former replicas still had the genesis state. The new replicas alternated between the
+two requests, and asked a former replica at every fourth attempt, so always for the lost chunks. The rotation of sources now has an odd stride for each request.
+Later changes moved the seed's timing, so a scripted test covers it. Without the fix it fails on 8 of 8 seeds.
+
+## The time of CI
+
+Of 1,485 s, the process tests took 360 and the Python tests 420, both mostly waiting for blocks, while 311 s of simulations ran alone. These now overlap on 16 or more cores,
+with the simulations at the lowest priority. `cargo nextest` was not used: it runs each test in its own process, which defeats the limit on concurrent networks, and a laptop may lack it.
+
+## A further reading
+
+Another model, which wrote none of these changes, compared the replaced tests with 7925735.
+
+| Test | Verdict |
+|---|---|
+| Both `throttled_shard` tests, `silent_members` | Stricter: the original scenarios and counts, and further assertions. They pass on seeds 1 to 5 |
+| `overload_gives_steady_blocks` | **Tightened.** Chunks in a cycle of three blocks would have covered 97% of heights too, so blocks must now hold over 40% of the shards on average. Seeds 1 to 20 gave 44 to 59%, and a first choice of 45% failed on one. Steadiness is still judged over two blocks, which is weaker than one; the rates and the latency bound are stricter |
+| `saturated_ring` | The share of refusals is weaker at the lower rate (30 for 50%) and stricter at the higher (200%). The bound on the backlog is the property that the share stood for, so it stays |
+| `accepts_peer_while_idle_sockets_fill_handshake_limit` | As strict. The close is awaited, but the count of aborted handshakes is checked at once, and all other sockets must stay open |
+| `finds_smaller_mtu_after_failed_probes` | **The limit of 50 s is restored.** With the former interval of 30 s it needed 51 to 55 s, because an idle connection searches only at a keepalive, every 25 s. The interval is now 20 s, which costs packets only on a path that is narrower than its route. The size stays 1,353 for 1,416 bytes, which is exact but 4% smaller |
+
+## The planted checks and the limits of 0.2.0
+
+A model that wrote none of these tests ran `scripts/planted-bugs unproved-credited-leaves unchecked-proposer unchecked-timestamp`. Each mutation fails the test of its own check, and those tests pass
+without it. It then compared the limits that 0.2.0 had loosened with their originals.
+
+| Limit | Verdict |
+|---|---|
+| Budgets near the capacity | Restored from a sixth to a tenth, with the same five networks and settling counts. The test follows 30 chunks instead of 60, and passes with 60 too |
+| Budgets after a recorded power loss | Replaced. Exact budgets show no decrease before a late certificate, and one of at most 30% after it. No test replays the recorded blocks any longer |
+| The budget after an empty block | Replaced by exact budgets for omissions with and without a timely certificate. The rule itself differs: it halves from the third block on, instead of quartering at once |
+| `run_until_recovered` | Restored, after 50 blocks of retries. Every transfer must now execute, where a quarter could be refused |
+| Five drain times | All are 6 s again |
+
+## Catching up across fallbacks
+
+`replicas_catch_up_across_fallbacks_by_replay_and_by_snapshot` failed on seed 5 alone of seeds 1 to 30, at its precondition: no chunk of shard 0 fell back in the five heights
+that omit shard 1. The test now runs that scenario unchanged, requiring a fallback in any shard, and again with all transfers addressed to shard 0, requiring one there. Seeds 1 to 60 pass.
+A second reader accepted that. A fallback of shard 0 in a chunk with outgoing transfers still occurs on most seeds, but is no longer required.
+
+## Byzantine rounds at the start of the progress check
+
+Seed 7192 alone of 10,000 failed on 46002d4: 7 blocks in the check's 11 s instead of 10, with no safety violation. Beside 31% of Byzantine stake, 28% lost power
+during height 20. Those validators resumed voting after the mandatory 7 s, which ended round 6. One Byzantine validator proposed rounds 7 and 8, which took 3.6 and 4.8 s,
+and the honest proposer of round 9 finalized the block in 0.7 s.
+
+The check allows 3 s for each Byzantine round before an honest proposer, but counted from round 0, which had ended long before. It now counts from the round
+in progress. That adds the two rounds here, and removes the allowance for Byzantine rounds that ended before the check. The limits, scenarios and seeds are unchanged.
+
+Shorter round timeouts would have passed this seed, but no timeout passes a longer sequence of Byzantine proposers that the check does not count.
+
+A second model traced the seed and accepted the change. The scenario names `EmptyDisk`, but the simulator substituted three power losses, so no validator voted with an empty disk.
+
+- **Strictness.** Only the height in progress at the check's start is affected, and only past round 0. The check is looser if more consecutive Byzantine proposers start at that round than at round 0,
+  and stricter if fewer do. The round in progress gets all 3 s, although round 7 had 0.6 s left. The seed does not depend on that: its 10 blocks take 13.1 s, of 17 s allowed.
+- **No defect or broken promise.** The first block came 16.1 s after the fault, and promises.md lets a minority delay the chain. simulation.md states the 10 s bound without the Byzantine allowance, as it did before.
+- **Two costs remain.** Rounds 7 and 8 each exceeded 3 s because timeouts had grown, so a longer Byzantine sequence can still fail the check. The resumed validators sent their timeout votes at once,
+  which ended round 6, with an honest proposal, 9 ms later.
+
+## Set-ups that depended on the seed
+
+Three scripted simulations each failed on one seed of 24 to 40, before or outside the behavior that they check.
+
+| Test | Trace | Replacement |
+|---|---|---|
+| `block_of_a_chunk_with_pending_credits_outlasts_the_retention` | No credit was in flight when the shard stopped | It also sends a transfer to that shard in each block. The assertions are unchanged |
+| `proposals_avoid_stopped_relays_that_are_not_yet_recorded_as_absent` | No member of one relay group had acknowledged the parent when the first proposal left, so the proposer could not tell them apart | At that first height, a group is exempt until one of its members has sent an acknowledgement to the proposer. `first_proposal_avoids_relays_that_stop_after_all_have_its_parent` has the original assertion without an exemption, and passes on seeds 1 to 60 |
+| `only_late_shard_of_several_regions_keeps_its_large_chunks` | The delayed chunk was not certified before the next block closed, which a complete block now does at 500 ms | It runs 8 seeds instead of one, requires the late chunk on 7, and checks the budget on each of those |
+
+## The control of the power-loss test
+
+`power_loss_keeps_the_chunks_timely_that_long_committees_delay` failed on seed 2, because its control with 153 fixed seats did too well. The default system met every limit.
+
+| 24 runs on seeds 1 to 12 | Default | Control |
+|---|---|---|
+| Share of chunks | 95.8 to 100% | 72 to 88% |
+| Debit p50 | 1.31 to 1.43 s | 1.77 to 2.14 s |
+
+The required gap of 15 points in the share failed in 3 of those runs. It is now 5 points, which is weaker, and the control's p50 must also be 200 ms worse.
+The default system keeps its limits, and gains one of 1.6 s on its p50. The workload and seeds are unchanged. A second reader has yet to check this.
+
+## Tests whose limits changed after e0a4eef2
 
 A model that wrote none of the changes reviewed each test, and ran the earlier form of the simulator's tests on seeds 1 to 5.
 *Restored*: the earlier form passes. *Mechanism*: the design changed on purpose, and the test checks no documented promise.
