@@ -67,13 +67,19 @@ impl SchedulingClass {
             let is_worker = std::thread::current().name() == Some(name);
             (if is_worker { self } else { Self::Background }).apply_to_current_thread()
         };
-        builder
+        let runtime = builder
             .thread_name_fn(get_next_name)
             .worker_threads(thread_count)
             .max_blocking_threads(max_blocking_threads)
             .on_thread_start(apply_class)
             .enable_all()
-            .build()
+            .build()?;
+        // Workers and blocking tasks share one queue. Until each worker runs, a blocking thread
+        // could start one.
+        while (0..thread_count).any(|index| runtime.metrics().worker_park_count(index) == 0) {
+            std::thread::sleep(std::time::Duration::from_micros(100));
+        }
+        Ok(runtime)
     }
 }
 
