@@ -135,6 +135,23 @@ mod tests {
         assert_eq!(allocate_grants(limits, 64, 64, &[100, 7, 100, 100], 0), [19, 7, 19, 19]);
     }
 
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn grants_a_whole_payment_before_the_default_expiry_with_64_shards() {
+        /// The default of `ClientOptions::expiry_blocks`.
+        const EXPIRY_BLOCKS: usize = 48;
+        const WINDOW_CREDITS: u32 = 512;
+        let limits =
+            CreditLimits { version: Feature::MultiLegPayments.get_first_version(), ..LIMITS };
+        let demands = [2048; 63];
+        let grants = Vec::from_iter((0..2 * demands.len() as u64).map(|rotation| {
+            allocate_grants(limits, WINDOW_CREDITS, WINDOW_CREDITS, &demands, rotation)[0]
+        }));
+        assert!(grants.contains(&16));
+        let wait_blocks = grants.split(|&grant| grant >= 16).map(<[_]>::len).max().unwrap();
+        assert!(wait_blocks < EXPIRY_BLOCKS, "known issue: 16 credits wait {wait_blocks} blocks");
+    }
+
     proptest! {
         #[test]
         fn keeps_the_units_of_payments_within_the_free_space(

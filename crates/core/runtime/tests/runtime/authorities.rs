@@ -186,6 +186,40 @@ fn approvals_of_a_sequence_execute_once_under_any_expiry_height() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_lower_threshold_does_not_complete_partial_approvals() {
+    let (mut fixture, (keys, set)) = (start_ledger(), create_keys(3));
+    assert_eq!(execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set.clone())), APPLIED);
+    let replay_key = ReplayKey::Sequence(Sequence { number: 0, valid_until_ms: 600_000 });
+    let transfer =
+        Transaction { replay_key, ..build_next(&fixture, OWNER, build_transfer(OTHER, 5)) };
+    let partial = fixture.sign_with_key_set(transfer, &set, &keys[..2]);
+    let error =
+        TransactionError::SignatureCount { account: OWNER, signature_count: 2, threshold: 3 };
+    assert_invalid(&fixture, &partial, error);
+
+    let lower = build_next(&fixture, OWNER, build_change(AccountChange::SetKeys(create_keys(2).1)));
+    let lower = fixture.sign_with_key_set(lower, &set, &keys);
+    assert_eq!(fixture.advance(&[lower])[0].chunk.body.outcomes, [APPLIED]);
+    let outcomes = fixture.advance(&[partial]).remove(0).chunk.body.outcomes;
+    assert_eq!(outcomes, [], "known issue: 2 approvals given under threshold 3 have executed");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_frozen_account_stays_frozen_as_a_controller() {
+    let mut fixture = start_ledger();
+    assert_eq!(execute_change(&mut fixture, CONTROLLER, AccountChange::Freeze), APPLIED);
+    assert!(get_status(&fixture).is_frozen);
+
+    // The status depends only on the current controllers, whether a genesis or a change names them.
+    let mut genesis = fixture.spec().genesis().clone();
+    genesis.controllers.as_mut().unwrap().accounts[0] = OWNER;
+    fixture.context.spec = Arc::new(basalt_types::ChainSpec::new(genesis).unwrap());
+    assert!(get_status(&fixture).is_frozen, "known issue: controller {OWNER} is no longer frozen");
+}
+
+#[test]
 fn a_freeze_precedes_pending_transactions_and_lets_credits_land() {
     let mut fixture = start_ledger();
     let (balance, pending) =
