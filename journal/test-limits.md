@@ -195,3 +195,22 @@ A model that wrote none of the changes reviewed each test, and ran the earlier f
 | Unit tests of `chunk/planner` | 252b0740 and later | Mechanism; read, not rerun. The deleted tests are of deleted rules, the new ones compare exact values, and those of convergence and of false reports keep their tolerances |
 
 `coalition_cannot_flood_the_network_through_honest_relays` is not part of this review.
+
+Another model, which wrote none of the changes, reviewed that test and the remaining ones. It only read them, except where a row gives measurements.
+
+| Test | Commit | Verdict |
+|---|---|---|
+| `coalition_cannot_flood…`, its bytes | 31b5c9c3 | **Weaker.** The limit for a turn rose 2.5 times, with the allowance from 2 to 5 MiB. It is still derived from the allowance, whose size no document promises, but a coalition may now cause that much more traffic |
+| `coalition_cannot_flood…`, its honest turns | 9db42c06, 9a020e4e | **Weaker.** Every honest producer's chunk had to be included. A turn is now exempt if any faulty validator, not only the predecessor, has shown evidence for that shard, and the next turn is served or faulty. distribution.md already allowed that hold. Nothing limits the number of exempt turns |
+| `members_fetch_the_segments…`, all chunks timely to gaps of one block | caf59740 | **Weaker.** On seeds 1 to 10, 10 to 16 of 16 chunks are timely, so the earlier form fails on 8. With `request_segments` disabled, it fails on 9 seeds but passes on seed 2. The blocks have 13 to 16 chunks with the requests and 8 to 11 without, so a minimum of 12 would separate them |
+| `small_network_draws_without_replacement…` | e79f34c7, e45ed1cf | Mechanism. One spare member suffices instead of four, and the test no longer checks that every draw with enough members is chosen. All 40 chunks must still be included with 9 of 48 validators stopped |
+| `shard_that_turns_hot…`, 16 to 40 shards | 31b5c9c3 | As strict. The base allowance is 128 KiB in both forms, with the same transfers and assertions |
+| `the_credit_window_of_a_shard_grows…`, 8 to 40 shards | f990ea90 | As strict. Both limits and the transfers are unchanged. With 8 shards, the larger allowance would violate the precondition |
+| `backup_does_not_replace_a_running_producer` | 31b5c9c3 | As strict. It identifies the backup's offer by a marker instead of a hash, which both chunks may share. It still requires 8 such offers and 10 included chunks |
+| `producers_avoid_a_relay…` | 252b0740 | As strict. The assertion is unchanged. The control now has a running relay instead of disabled routing, so the runs differ only in the fault |
+| `hot_shard_gets_the_lead…` | 31b5c9c3 | Only a comment changed |
+| `payment_with_the_most_credits…`, 16 to 8 legs | 365805a6 | Mechanism. With the test's window of 32, the largest valid payment has 8 credits for one shard. Unit tests of `grants.rs` cover grants of 16 |
+| `flood_of_declines…` | e7d37e6c | Stricter. It was expected to fail, and now passes with the same limit and a further precondition |
+| `transfer_in_a_backlog…`, recipients to verifications | af4031e1 | Replaced. It was expected to fail. Its limit of two recipients stood for the cost of verification, which it now counts: below 2.3 on average, instead of at most 2 for each transfer. Copies still reach all replicas, and the test does not assert that a backlog forms |
+| `false_certificate_of_a_backup…`, its control run | af4031e1 | As strict for certificates, with the same forgery and limit of 9/10. The control sends a certificate of another shard, which the pipeline drops before it handles evidence. A budget that fell on any `ChunkProgress` message would now fall in both runs |
+| `transactions_leave_the_budget…` of `witness/tests/prefetch.rs` | ed577509 | Mechanism. A backlog now gets no segment, and its replacement checks a budget on each side of that rule |
