@@ -72,6 +72,12 @@ def chromium_path() -> str:
 
 
 @pytest.fixture(scope="session")
+def promtool_path() -> str:
+    """Return the path of the program that parses the dashboard's queries."""
+    return require_program("promtool")
+
+
+@pytest.fixture(scope="session")
 def faketime_library() -> str:
     """Return the value of LD_PRELOAD that shifts a program's clock by FAKETIME."""
     command = [require_program("faketime"), "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
