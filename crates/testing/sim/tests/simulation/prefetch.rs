@@ -72,7 +72,11 @@ fn members_fetch_the_segments_that_no_relay_has_forwarded() -> TestResult {
     })?;
     assert!(manifests.iter().any(|manifest| matches!(manifest.format, PayloadFormat::Delta(_))));
     // The further round trip can make a chunk late. Without it, no member would endorse.
-    assert!(find_longest_gap(get_latest_blocks(&simulation, BLOCK_COUNT as usize)) <= 1);
+    let blocks = get_latest_blocks(&simulation, BLOCK_COUNT as usize);
+    assert!(find_longest_gap(blocks) <= 1);
+    let chunk_count: usize =
+        [0, 1].map(|shard| list_chunks(blocks, ShardId(shard)).len()).iter().sum();
+    assert!(chunk_count >= 12, "chunk_count={chunk_count}");
     Ok(())
 }
 
