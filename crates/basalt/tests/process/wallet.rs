@@ -293,8 +293,10 @@ async fn payment_id_executes_once_and_a_mistyped_id_is_never_reported_as_unpaid(
         (&network.workspace, UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
     let [payment_id, unused_id] = [1, 2].map(|byte| PaymentId::new(now_ms, [byte; 10]));
     let transfer = format!("transfer --from 0 --to 1 --payment-id {payment_id} --amount");
-    let mut killed = workspace.spawn_command("transfer", &format!("{transfer} 1 {NETWORK}"));
-    killed.wait_for_output("Submitting").await;
+    let killed = workspace.spawn_command("transfer", &format!("{transfer} 1 {NETWORK}"));
+    // A transfer just before a chunk closes can be final within one poll, so the process may have exited.
+    let is_submitting = async || killed.read_output().contains("Submitting");
+    crate::harness::wait_until("the transfer is submitted", is_submitting).await;
     killed.send_signal(Signal::KILL);
     let [first, repeat] = [0, 1].map(|_| run_json(workspace, &format!("{transfer} 1")));
     assert_eq!((&repeat["id"], &repeat["is_repeat"]), (&first["id"], &json!(true)));
