@@ -6,6 +6,8 @@ use basalt_types::PeerId;
 
 use crate::Hardware;
 
+pub(crate) const HEALTHY_DISK_LATENCY: Duration = Duration::from_millis(3);
+
 /// A fault of `nodes` during an interval of virtual time.
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
@@ -117,7 +119,7 @@ impl Conditions {
             max_chunk_delay: Duration::ZERO,
             clock_offset_ms: 0,
             cpu_factor: 1,
-            disk_latency: Duration::from_millis(3),
+            disk_latency: HEALTHY_DISK_LATENCY,
             consensus_disk_latency: None,
             max_bytes_per_second: u64::MAX,
         };

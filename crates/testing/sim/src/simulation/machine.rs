@@ -249,6 +249,8 @@ impl Simulation {
             let factor = self.rng.random_range(0.5..1.5);
             let disk_latency = match (cost.lane, conditions.consensus_disk_latency) {
                 (Lane::ConsensusDisk, Some(latency)) => latency,
+                // Its jobs wait for no sync, so a slow disk does not delay them.
+                (Lane::ShardExecution, _) => crate::fault::HEALTHY_DISK_LATENCY,
                 (lane, _) => conditions.disk_latency * (lane > Lane::Background).into(),
             };
             let disk_time = disk_latency.mul_f64(factor);
