@@ -34,6 +34,8 @@ const REQUEST_TIMEOUT_MS: u32 = 1000;
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 /// One in this many requests goes to a random peer despite a known source, which may be slow.
 const SOURCE_TRIAL_INTERVAL: u32 = 8;
+/// Number of random choices after which a request goes to a peer at which it has timed out.
+const MAX_PEER_CHOICES: usize = 16;
 /// Number of tasks that may await an answer at once, which bounds the rate of an archive.
 const MAX_PENDING_REQUESTS: usize = 8;
 
@@ -63,6 +65,8 @@ struct Task {
     /// The peer of the last complete answer, until it gives another kind. It may be the only one that
     /// has the missing history.
     source: Option<PeerId>,
+    /// By index in `requests`, the peers at which a request has timed out since its last answer.
+    timed_out_peers: BTreeMap<usize, BTreeSet<PeerId>>,
     /// Number of requests so far.
     request_count: u32,
     next_scan_at: Duration,
@@ -250,6 +254,7 @@ impl Task {
             failure_count: 0,
             attempt_index: 0,
             source: None,
+            timed_out_peers: BTreeMap::new(),
             request_count: 0,
             next_scan_at: Duration::ZERO,
             inspected_height: None,
@@ -310,11 +315,8 @@ impl Task {
             .wrapping_add(pass_count * u32::from(request_count.is_multiple_of(2)));
         self.request_count = self.request_count.wrapping_add(1);
         let is_trial = self.request_count.is_multiple_of(SOURCE_TRIAL_INTERVAL);
-        let peer = match (self.source.filter(|_| !is_trial), shard) {
-            (Some(source), _) => source,
-            (None, Some(shard)) => context.choose_shard_source(shard, attempt_index)?,
-            (None, None) => context.choose_block_source(attempt_index)?,
-        };
+        let source = self.source.filter(|_| !is_trial);
+        let peer = source.or_else(|| self.choose_peer(context, shard, attempt_index))?;
         context.send([peer], Message::Request(Request::History(request.clone())));
         let timeout_ms = REQUEST_TIMEOUT_MS * self.failure_count.clamp(1, MAX_TIMEOUT_FACTOR);
         let deadline = context.timers.compute_deadline(timeout_ms);
@@ -322,11 +324,34 @@ impl Task {
         Some(())
     }
 
+    /// Chooses a random peer for the current request, preferably not one of its `timed_out_peers`.
+    fn choose_peer(
+        &self,
+        context: &mut Context,
+        shard: Option<ShardId>,
+        attempt_index: u32,
+    ) -> Option<PeerId> {
+        let timed_out_peers = self.timed_out_peers.get(&self.request_index);
+        let mut choose_source = || match shard {
+            Some(shard) => context.choose_shard_source(shard, attempt_index),
+            None => context.choose_block_source(attempt_index),
+        };
+        std::iter::from_fn(&mut choose_source)
+            .take(MAX_PEER_CHOICES - 1)
+            .find(|peer| timed_out_peers.is_none_or(|peers| !peers.contains(peer)))
+            .or_else(choose_source)
+    }
+
     fn start_step(&mut self, context: &mut Context, scope: Scope, records: Option<HistoryRecords>) {
         let request = match std::mem::replace(&mut self.phase, Phase::Working) {
             Phase::Requesting { peer, request, .. } => Some((peer, request)),
             Phase::Working | Phase::Waiting(_) => None,
         };
+        if records.is_some() {
+            self.timed_out_peers.remove(&self.request_index);
+        } else if let Some((peer, _)) = request {
+            self.timed_out_peers.entry(self.request_index).or_default().insert(peer);
+        }
         let should_scan = self.is_active() || context.timers.has_passed(self.next_scan_at);
         let (shard, inspected_height) = (scope.shard, self.inspected_height);
         let is_caught_up = self.is_caught_up;
