@@ -105,3 +105,54 @@ The same machines then compared settings on commit e79f34c7, for 20 s each:
 ## Question for the third and fourth full runs
 
 Do fewer spare seats, earlier segments and the demotion of slow validators keep 64 shards timely, and what do the targets measure on the result?
+
+## Third full run (commit d1fb7fb1): the machines differ
+
+This set lost 10 to 13% of its CPU time, and needed 40% more of the network thread's time for each byte than the first. Healthy 50,000/s had a p99 of 6.5 s, and we suspected the three spare seats. On the same machines, 20 s each:
+
+| 50,000/s | Credit p50, p99 | Stolen ms per machine and second |
+|---|---|---|
+| e79f34c7, spare seats at 60%, which had 3.36 s at 70,000/s on the second set | 2.7 s, 6.1 s | 399 |
+| d1fb7fb1 at 30%, the default | 3.2 s, 8.6 s | 455 |
+| At 60% | 3.5 s, 7.4 s | 484 |
+| At 100% | 3.4 s, 9.9 s | 516 |
+
+So the set was the main cause, and **only figures from one set are comparable.** The later commit was slower in all three rows, but also lost more time, so a regression is neither shown nor excluded.
+Validators with empty disks spent 25 to 55 s on syncing 220 blocks, beside the load, and voted after 45 to 60 s.
+
+## After the speed work (commit 2fb2d534)
+
+A fourth set ran the first and the last commit, for 20 s each. Some of its machines lacked AVX-512, and it lost 6 to 10% of its CPU time.
+
+| Offered | 56244733: credit p50, p99 | 2fb2d534 | Against the limit |
+|---|---|---|---|
+| 25,000/s | 1.51 s, 2.25 s | 1.53 s, **2.49 s**, with 366 instead of 231 ms stolen | 1.6, 1.8 times |
+| 50,000/s | 3.5 s, 7.6 s | 1.83 s, 4.15 s | 2.0, 2.9 times |
+| 100,000/s | 50,300/s finalized | 69,900/s finalized | A fifth of the rate |
+| 50,000/s, a region cut off | | 23,300/s during the cut | |
+| 50,000/s, 10% of machines without power | | 4.8 s, 20 s | |
+| 100,000/s, 15% from one sender | | 55,100/s finalized | |
+
+The case with slow validators did not start, because the backlog of the cut outlasted its set-up. At 50,000/s, in ms after the chunks close:
+
+| Step | Half of the machines | 90% | Last | Worst height | Computing | Sending | Disk | Stolen | Idle | Queued |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Chunk closed | 0 | 30 | 213 | 634 | 24% | 48% | 3% | 6% | 19% | 206% |
+| Chunk built | 43 | 109 | 356 | 716 | 24% | 49% | 1% | 6% | 20% | 163% |
+| Witnesses received | 576 | 754 | 953 | 2,548 | 24% | 38% | 1% | 6% | 31% | 131% |
+| Witnesses validated | 606 | 774 | 1,102 | 2,638 | 23% | 36% | 1% | 6% | 34% | 117% |
+| Chunks certified | 450 | 584 | 760 | 1,462 | | | | | | |
+| Block proposed | 663 | | | 900 | | | | | | |
+| Proposal received | 762 | 800 | 1,840 | 3,271 | 33% | 29% | 1% | 5% | 32% | 107% |
+| Block verified | 862 | 949 | 1,316 | 3,165 | 28% | 39% | 1% | 5% | 28% | 139% |
+| Final | 994 | 1,042 | 1,861 | 3,646 | 20% | 49% | 3% | 6% | 22% | 180% |
+| Chunk applied | 1,008 | 1,072 | 2,472 | 3,714 | 24% | 48% | 2% | 6% | 20% | 171% |
+
+The two machines that were last in 15 of 17 heights were slower: 80% busy with half as many witnesses as the median machine, 12% stolen, and one hashed at half its speed.
+
+## What stands in the way
+
+1. **The last of 64 chunks.** The slowest producer closes 213 ms and builds 356 ms after the median, and its block waits. Prefetch moved the median chunk, and not this tail: at 25,000/s it gained nothing here. A slow producer needs a hedge, or must lose its turn before it.
+2. **Packets.** The network thread takes 693 ms a second for 24 MB, and the tunnel and kernel more, against 340 ms for plain UDP in both. Fewer copies were the only lever that moved it.
+3. **Without a region,** the members for each chunk: see [the design](committees-without-a-region.md).
+4. **Spare seats are one constant.** Three won at 70,000/s and above. With spare CPU time, more may protect the tail; that was not measured at 25,000/s.
