@@ -132,7 +132,9 @@ A fourth set ran the first and the last commit, for 20 s each. Some of its machi
 | 50,000/s, a region cut off | | 23,300/s during the cut | |
 | 50,000/s, 10% of machines without power | | 4.8 s, 20 s | |
 | 100,000/s, 15% from one sender | | 55,100/s finalized | |
+| 250,000/s | | 68,600/s finalized, in at most 1,285 MB | |
 
+The ten machines were ready 54 s after their restart, two of them with empty disks. All history checks passed, and so did the audit, with a peak of 4.4 GB.
 The case with slow validators did not start, because the backlog of the cut outlasted its set-up. At 50,000/s, in ms after the chunks close:
 
 | Step | Half of the machines | 90% | Last | Worst height | Computing | Sending | Disk | Stolen | Idle | Queued |
