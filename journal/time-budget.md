@@ -158,3 +158,8 @@ The two machines that were last in 15 of 17 heights were slower: 80% busy with h
 2. **Packets.** The network thread takes 693 ms a second for 24 MB, and the tunnel and kernel more, against 340 ms for plain UDP in both. Fewer copies were the only lever that moved it.
 3. **Without a region,** the members for each chunk: see [the design](committees-without-a-region.md).
 4. **Spare seats are one constant.** Three won at 70,000/s and above. With spare CPU time, more may protect the tail; that was not measured at 25,000/s.
+
+## Questions for a run on a quarter of the network
+
+A machine is half busy at 25,000/s, so most of its cost is fixed. Caches and page tables of virtual machines differ from ours, so only they can answer: where do the cycles of the present code go?
+How much of it is the benchmark's own, namely the sampling of threads and an emulated disk that can lose power? What do link-time and profile-guided optimization gain there?

@@ -45,6 +45,9 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument(
         "--fault-command", required=True, help="program that is called with FAULT begin|end"
     )
+    run.add_argument(
+        "--sample-interval", type=float, default=1, help="seconds between samples of the threads"
+    )
     steps.add_parser("verify", parents=[local], help="check the histories and audit the chain")
     steps.add_parser("summarize", parents=[common], help="print the collected results")
     arguments = parser.parse_args()
@@ -102,7 +105,7 @@ def main() -> int:
                 if is_load_machine:
                     load.run_case(machine, scheduled, arguments.fault_command)
                 else:
-                    validators.run_case(machine, scheduled)
+                    validators.run_case(machine, scheduled, arguments.sample_interval)
         case "verify" if is_load_machine:
             load.verify_results(machine)
     return 0

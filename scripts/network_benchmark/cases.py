@@ -48,6 +48,7 @@ CASES = {
         create_fault_case("region-one-way", "region-one-way"),
         replace(create_fault_case("power-loss", "power-loss"), seconds=120),
         replace(create_fault_case("stalled-shard", "stalled-shard"), drain_seconds=15),
+        Case("halt", seconds=160, rate=80_000, fault="halt", fault_seconds=30),
         Case("region-bandwidth", rate=25_000, fault="region-bandwidth"),
         Case("machine-bandwidth", rate=4000, reads_per_second=0, fault="machine-bandwidth"),
         Case("overload", seconds=30, rate=250_000, reads_per_second=0, drain_seconds=40),

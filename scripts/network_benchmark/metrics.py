@@ -4,6 +4,7 @@ import os
 import time
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 from .machine import Machine, fetch_text
@@ -15,21 +16,28 @@ COUNTER_SUFFIXES = ("_total", "_bucket", "_sum", "_count")
 class Sample:
     unix_time: float
     busy_cpu_seconds: float
-    #: The series of each node that answered, by its URL.
-    nodes: dict[str, dict[str, float]]
+    #: The reply of each node that answered, by its URL.
+    replies: dict[str, str]
+
+    @cached_property
+    def nodes(self) -> dict[str, dict[str, float]]:
+        """Each node's series. They are parsed on demand, to keep that work out of the case."""
+        return {url: parse_series(text) for url, text in self.replies.items()}
+
+
+def parse_series(text: str) -> dict[str, float]:
+    lines = [line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#")]
+    return {series: float(value) for series, value in lines}
 
 
 def take_sample(machine: Machine) -> Sample:
-    nodes = {}
-    for node in machine.local_nodes:
-        if text := fetch_text(f"{node['api_url']}/metrics"):
-            lines = [line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#")]
-            nodes[node["api_url"]] = {series: float(value) for series, value in lines}
+    urls = [node["api_url"] for node in machine.local_nodes]
+    replies = {url: text for url in urls if (text := fetch_text(f"{url}/metrics"))}
     user, nice, system, _, _, interrupt, soft_interrupt = map(
         int, Path("/proc/stat").read_text().split()[1:8]
     )
     busy_ticks = user + nice + system + interrupt + soft_interrupt
-    return Sample(time.time(), busy_ticks / os.sysconf("SC_CLK_TCK"), nodes)
+    return Sample(time.time(), busy_ticks / os.sysconf("SC_CLK_TCK"), replies)
 
 
 def compare_samples(before: Sample, after: Sample) -> dict[str, object]:

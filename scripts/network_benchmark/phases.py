@@ -27,6 +27,8 @@ STEPS = [
 ]
 ACTIVITIES = ["computing", "sending", "disk", "stolen", "idle", "queued"]
 LAST_MACHINE_COUNT = 5
+#: Longer samples span several steps, so they say nothing about one.
+MAX_SAMPLE_MS = 500
 
 #: By height and step, the time in ms at which each machine, by its index, finished.
 FinishTimes = dict[int, dict[str, dict[int, float]]]
@@ -57,6 +59,8 @@ def add_activities(totals: Counter[str], timeline: Any, start: float, end: float
         overlap = min(end, times[row]) - max(start, times[row - 1])
         if overlap <= 0:
             break
+        if times[row] - times[row - 1] > MAX_SAMPLE_MS:
+            continue
         share = overlap / (times[row] - times[row - 1])
         values = {name: column[row] * share for name, column in columns.items()}
         running = {name: value for name, value in values.items() if name.startswith("run:")}

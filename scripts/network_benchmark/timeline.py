@@ -13,8 +13,7 @@ from .machine import Machine
 
 #: With these settings, a node logs each step.
 LOG_SETTINGS = ["log.format=json", "log.filter=info,basalt_node::reporter=debug"]
-SAMPLE_INTERVAL_SECONDS = 0.025
-MAX_SAMPLED_SECONDS = 20
+MAX_SAMPLE_COUNT = 800
 MAX_STEP_SECONDS = 70
 
 
@@ -47,7 +46,9 @@ def list_threads(machine: Machine) -> list[tuple[str, Path]]:
     return threads
 
 
-def sample_threads(machine: Machine, start: float, end: float) -> dict[str, list[int]]:
+def sample_threads(
+    machine: Machine, start: float, end: float, interval: float
+) -> dict[str, list[int]]:
     """Returns columns of ms: `time` after `start`, and the increase of each total in each row.
 
     `run:NAME` and `wait:NAME` are the times on a core and waiting for one, of the threads with that
@@ -58,7 +59,7 @@ def sample_threads(machine: Machine, start: float, end: float) -> dict[str, list
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     columns: dict[str, list[int]] = defaultdict(list)
     tick_ms = 1000 // os.sysconf("SC_CLK_TCK")
-    end = min(end, time.time() + MAX_SAMPLED_SECONDS)
+    end = min(end, time.time() + MAX_SAMPLE_COUNT * interval)
     with ExitStack() as stack:
         machine_file = stack.enter_context(Path("/proc/stat").open("rb"))
         threads = []
@@ -85,7 +86,7 @@ def sample_threads(machine: Machine, start: float, end: float) -> dict[str, list
             for name, value in totals.items():
                 columns[name].append(value - previous.get(name, value))
             previous = totals
-            time.sleep(SAMPLE_INTERVAL_SECONDS)
+            time.sleep(min(interval, max(0, end - time.time())))
     return columns
 
 

@@ -54,6 +54,11 @@ def signal_nodes(nodes: list[dict[str, Any]], signal_number: int) -> None:
             os.kill(int(Path(node["home"], "node.pid").read_text()), signal_number)
 
 
+def list_halted_regions(machine: Machine) -> list[str]:
+    """Returns every second region, which together hold too much stake for a commit without them."""
+    return sorted({host.region for host in machine.hosts})[::2]
+
+
 def apply_process_fault(machine: Machine, scheduled: ScheduledCase) -> None:
     """Applies this machine's part of the fault, if any, and returns at the end of that part."""
     _, end = scheduled.fault_interval
@@ -68,6 +73,10 @@ def apply_process_fault(machine: Machine, scheduled: ScheduledCase) -> None:
                 time.sleep(PAUSED_SECONDS)
                 signal_nodes(machine.local_nodes, signal.SIGCONT)
                 time.sleep(RUNNING_SECONDS)
+        case "halt", _ if machine.host.region in list_halted_regions(machine):
+            signal_nodes(machine.local_nodes, signal.SIGSTOP)
+            sleep_until(end)
+            signal_nodes(machine.local_nodes, signal.SIGCONT)
         case "stalled-shard", _:
             if replicas := [n for n in machine.local_nodes if STALLED_SHARD in n["shards"]]:
                 signal_nodes(replicas, signal.SIGKILL)
@@ -75,19 +84,21 @@ def apply_process_fault(machine: Machine, scheduled: ScheduledCase) -> None:
                 start_nodes(machine)
 
 
-def run_case(machine: Machine, scheduled: ScheduledCase) -> None:
+def run_case(machine: Machine, scheduled: ScheduledCase, sample_interval: float) -> None:
     """Takes part in a case. A machine that boots within the case only starts its nodes."""
     if time.time() < scheduled.load_start:
         start, end = scheduled.sampled_interval
         sleep_until(start)
         before = take_sample(machine)
         with ThreadPoolExecutor(1) as pool:
-            threads = pool.submit(sample_threads, machine, scheduled.load_start, end)
+            arguments = machine, scheduled.load_start, end, sample_interval
+            threads = pool.submit(sample_threads, *arguments)
             apply_process_fault(machine, scheduled)
         sleep_until(end)
-        metrics = compare_samples(before, take_sample(machine))
-        machine.write_result(scheduled.label, "metrics", metrics)
-        sleep_until(scheduled.load_end)
+        after = take_sample(machine)
+        # Parsing takes a core, which the last transfers of the case still need.
+        sleep_until(scheduled.end)
+        machine.write_result(scheduled.label, "metrics", compare_samples(before, after))
         offsets = [series["basalt_clock_offset_seconds"] for series in before.nodes.values()]
         timeline = build_timeline(
             machine,
