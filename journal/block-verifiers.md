@@ -52,3 +52,25 @@ the vote record and is verified in the same way.
 | Each voter verifies a random sample of certificates | | | No: over half of the honest stake must check each one, so the same bound applies, without the gain from uneven stakes |
 | [Miller loops with IFMA](pairings-with-ifma.md) | 71%, in 17 ms | 66.7% | Still needs an audit. It would add to this gain |
 | The proposer sends its certificates ahead, while it waits for the last | 71%, earlier | 66.7% | No: the median machine already finishes within 2 ms of the prevote certificate |
+
+## A committee verifies before it prevotes
+
+On the reference network, verification took 261 ms of an idle machine's 1,387 busy ms a second: 36 ms for 7.1 of its 8 validators, because slow machines keep the standby rule off. Each took 114 ms of wall time,
+and ended after the prevote certificate had arrived. On a machine of half the speed it alone fills a seventh of all cores.
+
+**Rule** (`Feature::BlockVerifiers`; no format changes).
+
+1. The *verifiers* of height h are the committee of shard `h mod shard_count` at h, at the shortest permitted length of at least 171 seats. There are none if they would be over half of the validators.
+2. A verifier prevotes, in any round, only for a block whose signatures it has verified.
+3. A prevote certificate whose signers hold the quorum of a permitted prefix of that committee replaces a voter's own verification, unless the block has a change.
+4. With any other certificate, and from round 1 on, a voter verifies the block itself, as before.
+
+Local policy: a collector with a quorum of stake waits a bounded time for the verifiers' quorum. Where the parent's acknowledgements or the probes show that it will not form, nobody waits, and all verify at once.
+
+**Safety.** An honest voter precommits an invalid block only if no honest verifier is among a quorum of that prefix. That is a capture of this shard's committee at this height, an event that the bound
+already counts for every prefix. So the probability of any failure is unchanged, and no table changes. Without a capture, only valid blocks are locked.
+
+**What is lost.** After a capture, which already lets the adversary certify any chunk of that shard and credit all others, a faulty proposer can also forge the block's other certificates, its acknowledgements and its seed reveal. That took two-thirds
+of stake before. The audit verifies every signature and shows it. Changes stay verified by every voter, because they would be permanent.
+
+**Liveness.** Verifiers are honest voters that prevote one verification later. Faulty verifiers or collectors can only force rule 4, which costs the wait and one verification after the certificate instead of before it.

@@ -35,3 +35,14 @@ congestion, so repair now stops above 4%.
 | The same with `threads.io_count = 1` | 245 / 300 | 281 | 1.64 | 3,996 | 111 |
 
 These runs began with 1 repair packet per part instead of 2.
+
+## Single packets are repeated only after a loss
+
+On the reference network at 25,000/s, a machine sent 581 repair packets a second and lost 0.8 packets. By calculation, 430 of them repeated a vote, a ping or another message of one packet. Each takes
+its own system call, because it is longer than its original, and can wake its receiver again.
+
+A node now repeats them only for 15 s after its start and after a loss on the path to any region, or while the region's measured rate exceeds 0.2%. Pooling the regions finds a rate of 0.5% within about a second.
+Losses that the host's own queue explains do not count. Simulated with 50 votes a second to 100 peers, phases of 20 s had 0 repeats on a clean path, 836 and then 1,000 at 0.5%, and 1,000, 150 and 0 afterwards.
+
+The cost is the first lost message of each node, which arrives after three round trips: 1 of 1,000 at the onset, and none later. Records of several packets keep their repair packets on every path.
+Dropping those below eight packets too would save about 100 more, but then a node that sends only such records finds a lowered MTU at the cost of a round trip.

@@ -358,12 +358,12 @@ impl Engine {
             self.pacer.confirm_records(&mut entry.record_positions, sent_at, now);
         }
         let Some(destination) = entry.get_destination(mesh) else { return };
-        let Some(sent_at) = feedback.congested_at.filter(|_| feedback.indicates_overflow()) else {
-            return self.loss_estimator.record_feedback(mesh, destination.peer, &feedback, now);
-        };
         if self.pacer.accounts_for_losses(now) && !feedback.is_marked {
             return;
         }
+        let Some(sent_at) = feedback.congested_at.filter(|_| feedback.indicates_overflow()) else {
+            return self.loss_estimator.record_feedback(mesh, destination.peer, &feedback, now);
+        };
         let congested_until =
             std::mem::replace(&mut entry.congested_until, now + CONGESTION_MEMORY);
         let group_index = entry.get_group_index(mesh, now).expect("the entry has a peer");
@@ -437,7 +437,7 @@ impl Engine {
                 self.send_pending_packets(mesh, handle, sink, now);
             } else if let Some((handle, priority)) = waiting[priority as usize].pop_front() {
                 let threshold_bytes = pacer.compute_record_bytes(now);
-                let loss_rate = self.loss_estimator.get_rate(index / 2);
+                let loss_rate = self.loss_estimator.get_rate(index / 2, now);
                 let policy = RecordPolicy { threshold_bytes, loss_rate };
                 self.activate_entry(handle);
                 let is_within_window = self.pacer.get_limiting_bucket(now).is_none();

@@ -1,7 +1,8 @@
 //! Estimates the rate of random loss to each region from the acknowledgements of its peers.
 //!
 //! A peer can acknowledge or omit whatever it likes, and can ask for any amount of traffic. Its
-//! rate is therefore capped, and weighted by its stake instead of its packets.
+//! rate is therefore capped, and weighted by its stake instead of its packets. One peer's loss can start
+//! the repetition of short messages, but no peer can end it.
 
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,7 @@ use basalt_types::PeerId;
 
 use super::{
     congestion::Feedback,
-    repair::{LossRate, MAX_LOSS_RATE},
+    repair::{LossRate, MAX_LOSS_RATE, MIN_LOSS_RATE},
 };
 use crate::network::Mesh;
 
@@ -20,6 +21,9 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PEER_LOSS_RATE: f64 = 2.0 * MAX_LOSS_RATE;
 /// A peer with fewer recent packets has proportionally less weight.
 const FULL_WEIGHT_PACKETS: f64 = 16.0;
+/// Time after the start, and after a loss on the path to any region, for which all have at least
+/// [`MIN_LOSS_RATE`]. An idle validator loses about four packets in this time at 0.5%.
+const LOSS_MEMORY: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Default)]
 struct PacketCounts {
@@ -31,15 +35,23 @@ pub(super) struct LossEstimator {
     counts_by_validator: Vec<PacketCounts>,
     rates_by_region: Vec<LossRate>,
     updated_at: Instant,
+    lossy_until: Instant,
 }
 
 impl LossEstimator {
     pub fn new(now: Instant) -> Self {
-        Self { counts_by_validator: Vec::new(), rates_by_region: Vec::new(), updated_at: now }
+        let (counts_by_validator, rates_by_region) = Default::default();
+        Self {
+            counts_by_validator,
+            rates_by_region,
+            updated_at: now,
+            lossy_until: now + LOSS_MEMORY,
+        }
     }
 
-    pub fn get_rate(&self, region_index: usize) -> LossRate {
-        self.rates_by_region.get(region_index).copied().unwrap_or_default()
+    pub fn get_rate(&self, region_index: usize, now: Instant) -> LossRate {
+        let LossRate(rate) = self.rates_by_region.get(region_index).copied().unwrap_or_default();
+        LossRate(if now < self.lossy_until { rate.max(MIN_LOSS_RATE) } else { rate })
     }
 
     pub fn record_feedback(
@@ -51,6 +63,9 @@ impl LossEstimator {
     ) {
         if !mesh.peers[peer].region.is_remote {
             return;
+        }
+        if feedback.lost_packets > 0 {
+            self.lossy_until = now + LOSS_MEMORY;
         }
         let validator_count = self.counts_by_validator.len().max(peer.as_index() + 1);
         self.counts_by_validator.resize(validator_count, PacketCounts::default());

@@ -14,9 +14,10 @@ use crate::{config::Priority, peer::Peer};
 const HEADER_BYTES: usize = 15;
 /// The minimum in a record of several symbols. It bounds the decoding work that a packet can cause.
 const MIN_SYMBOL_BYTES: usize = 512;
-/// Assumed of a path without known losses: a node sends a region too few packets to measure such a rate
-/// in time. A single packet is then repeated, since its retransmission would take three round trips.
-const MIN_LOSS_RATE: f64 = 3e-3;
+/// Assumed for a record of several packets, and after a recent loss for all: a node sends a region too
+/// few packets to measure such a rate in time. A single packet is then repeated, since its
+/// retransmission would take three round trips.
+pub(super) const MIN_LOSS_RATE: f64 = 3e-3;
 /// A higher loss rate indicates congestion, which repair packets would worsen.
 pub(super) const MAX_LOSS_RATE: f64 = 0.04;
 /// The permitted probability that a record of one packet needs a retransmission. It is divided by
@@ -36,8 +37,9 @@ impl LossRate {
     /// Returns the number of repair packets for `packet_count` packets: at most about an eighth.
     fn choose_repair_count(self, packet_count: usize) -> usize {
         let max_count = if self.0 > MAX_LOSS_RATE { 0 } else { 1 + (packet_count + 4) / 8 };
+        let min_rate = if packet_count == 1 { 0.0 } else { MIN_LOSS_RATE };
         // The number of losses has a Poisson distribution.
-        let mean = self.0.max(MIN_LOSS_RATE) * packet_count as f64;
+        let mean = self.0.max(min_rate) * packet_count as f64;
         let (mut probability, mut tail_probability) = ((-mean).exp(), 1.0);
         let is_sufficient = |&repair_count: &usize| {
             tail_probability -= probability;
@@ -171,9 +173,9 @@ mod tests {
 
     #[test]
     fn adds_repair_packets_with_loss_rate_up_to_a_limit() {
-        let counts = [0.0, 0.005, 0.01, 0.04, 0.05]
+        let counts = [0.0, MIN_LOSS_RATE, 0.005, 0.01, 0.04, 0.05]
             .map(|rate| [1, 10, 42].map(|count| LossRate(rate).choose_repair_count(count)));
-        assert_eq!(counts, [[1, 2, 3], [1, 2, 4], [1, 2, 5], [1, 2, 6], [0, 0, 0]]);
+        assert_eq!(counts, [[0, 2, 3], [1, 2, 3], [1, 2, 4], [1, 2, 5], [1, 2, 6], [0, 0, 0]]);
     }
 
     #[test]

@@ -55,6 +55,26 @@ fn delivers_votes_to_rarely_used_peers_on_time_from_the_start_of_random_loss() {
     assert_eq!(latencies_ms.filter(|&&latency_ms| latency_ms == 80).count(), 1000);
 }
 
+#[test]
+fn repeats_votes_only_from_the_first_loss_until_the_paths_are_clean() {
+    let mut simulation = Simulation::new(1, 100, 160).connect_nodes();
+    // Each phase lasts 20 s, and yields the number of repeated votes and of late ones.
+    let phases = [0.0, 0.0, 0.005, 0.005, 0.0, 0.0, 0.0].map(|loss_rate| {
+        simulation.nodes[0].loss_rate = loss_rate;
+        simulation.clear_measurements();
+        let initial_count = simulation.get_metrics(0).quic_repair_packets.get();
+        for index in 0..1000 {
+            simulation.send_message(0, 1 + index % 100, Priority::Consensus, 200);
+            simulation.advance_time(20);
+        }
+        let latencies_ms = simulation.nodes.iter().flat_map(|node| &node.latencies_ms);
+        let late_count = latencies_ms.filter(|&&latency_ms| latency_ms > 80).count();
+        (simulation.get_metrics(0).quic_repair_packets.get() - initial_count, late_count)
+    });
+    assert_eq!([phases[1], phases[3], phases[6]], [(0, 0), (1000, 0), (0, 0)], "{phases:?}");
+    assert!(phases[2].1 <= 2, "{phases:?}");
+}
+
 #[rstest]
 #[case::machine(8, 200e6, 2, 50, 0.014, 0.75)]
 // A queue must hold the bursts of about the square root of the number of senders.
