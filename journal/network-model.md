@@ -41,3 +41,17 @@ These runs had no pacer yet. They had the old code's size constants divided by 3
 Queues never overflow, so it is optimistic for limited links, and cannot show the burst losses at 200 Mbit/s per machine.
 Blocks have 13 chunks and a chunk has 12 receipt batches, so their bytes and messages are understated. A hot shard weighs five
 times as much as among 64. Random senders made 12 transfers a chunk vary by 29%, so shards send in turn.
+
+## Cloud hosts
+
+That model never showed the real network's late chunks. `--cloud` takes its values from the traces of commit 2fb2d534 in [the time budget](time-budget.md), and the earlier hardware stays for the tests.
+
+| Value | Source |
+|---|---|
+| The median host loses 8% of its runnable time, a tenth over 32%. The share changes every 40 ms, and its mean every 800 ms | Stolen time of 100 machines: 5% at the median, 26% at the p90, at about 50% busy |
+| One host in 50 takes twice the time | Two machines were 80% busy with half of the witnesses |
+| One thread for a node's messages, timers and job results: 120 µs each, and 7 ns a byte | The network thread's 566 and 693 ms a second at 25,000 and 50,000/s |
+| A tunnel of one thread for each host, in order of arrival: 7 ns a byte and 28 µs a message | Time outside the nodes' threads |
+| 22 ns a witness byte, 24 ms a block, 6 ms to execute a chunk; 3.2 cores | Threads' CPU time for each job; the API and maintenance take the rest |
+
+50 hosts have 32 shards and committees of the real size. A run of 20 s takes 2 to 4 minutes and 2 GB. Threads share cores evenly, so short jobs wait less than on Linux.

@@ -21,13 +21,20 @@ struct Thread<T> {
 
 pub(crate) struct Cpu<T> {
     core_count: f64,
+    /// The share of its time for which each core runs.
+    speed: f64,
     threads: Vec<Thread<T>>,
     updated_at: Duration,
 }
 
 impl<T> Cpu<T> {
     pub fn new(core_count: f64) -> Self {
-        Self { core_count, threads: Vec::new(), updated_at: Duration::ZERO }
+        Self { core_count, speed: 1.0, threads: Vec::new(), updated_at: Duration::ZERO }
+    }
+
+    pub fn set_speed(&mut self, now: Duration, speed: f64) {
+        self.advance_time(now);
+        self.speed = speed;
     }
 
     pub fn start_task(&mut self, now: Duration, class: SchedulingClass, cost: Duration, task: T) {
@@ -67,7 +74,7 @@ impl<T> Cpu<T> {
             let weight: f64 = (class..3).map(|index| counts[index] * WEIGHTS[index]).sum();
             let share = (free_cores * WEIGHTS[class] / weight).min(1.0);
             free_cores -= share * counts[class];
-            share
+            share * self.speed
         })
     }
 }

@@ -71,7 +71,13 @@ fn compute_cpu_time(job: &Job, hardware: &Hardware) -> Duration {
         return Duration::from_micros(fixed_microseconds)
             + Duration::from_nanos(nanoseconds) * weighted_count;
     }
+    let execution_count = match job.name {
+        "build_chunk" => 2,
+        "build_segment" | "execute_chunk" => 1,
+        _ => 0,
+    };
     Duration::from_micros(fixed_microseconds)
+        + hardware.execution_time * execution_count
         + hardware.validation_byte_time * hardware.transaction_weight * job.input_bytes as u32
 }
 

@@ -33,6 +33,7 @@ mod restarts;
 mod scenario;
 mod signatures;
 mod simulation;
+mod timeline;
 mod violation;
 mod workload;
 
@@ -50,5 +51,6 @@ pub use mutation::mutate_message;
 pub use restarts::PlannedRestart;
 pub use scenario::{MAX_REGION_COUNT, Scenario};
 pub use simulation::{Interceptor, START_UNIX_MS, Simulation, Traffic};
+pub use timeline::Timeline;
 pub use violation::Violation;
 pub use workload::{Recipients, Workload};

@@ -29,10 +29,21 @@ impl Scenario {
     /// Returns `host_count` reference hosts, with as many shards as give each validator the
     /// reference number of witnesses.
     pub fn from_reference_hosts(seed: u64, host_count: usize) -> Self {
-        let hardware = Hardware::REFERENCE;
-        let validator_count = host_count * hardware.nodes_per_host;
+        let validator_count = host_count * Hardware::REFERENCE.nodes_per_host;
         // A small network needs about 40% of its validators for a chunk, and a large one 61.
         let shard_count = 12.max(validator_count * 64 * 61 / 800 / 56) as u16;
+        Self::from_hosts(seed, Hardware::REFERENCE, validator_count, shard_count)
+    }
+
+    /// Returns `host_count` percent of the reference network, on [`Hardware::CLOUD`].
+    pub fn from_cloud_hosts(seed: u64, host_count: usize) -> Self {
+        let validator_count = host_count * Hardware::CLOUD.nodes_per_host;
+        let shard_count = (host_count as f64 * REFERENCE_SHARD_COUNT / 100.0).round() as u16;
+        let stakes = basalt_genesis::draw_stakes(seed, validator_count as u16);
+        Self { stakes, ..Self::from_hosts(seed, Hardware::CLOUD, validator_count, shard_count) }
+    }
+
+    fn from_hosts(seed: u64, hardware: Hardware, validator_count: usize, shard_count: u16) -> Self {
         let mut scenario = Self { hardware, ..Self::new(seed, validator_count, shard_count) };
         scenario.account_count = u64::from(ACCOUNTS_PER_SHARD) * u64::from(shard_count);
         scenario.workload.requests_per_second = 0;
@@ -104,8 +115,11 @@ impl LoadGenerator {
     /// Starts the network, and runs it without load until its schedule is steady.
     pub fn start(scenario: Scenario, transfers_per_second: f64) -> Result<Self, Violation> {
         let rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        // Slow hosts fall behind while all nodes start at once.
+        let block_count = if scenario.hardware.has_noisy_hosts { 12 } else { 6 };
         let mut simulation = Simulation::new(scenario);
-        simulation.run_until(Duration::from_secs(60), |state| state.blocks().len() >= 6)?;
+        simulation
+            .run_until(Duration::from_secs(60), |state| state.blocks().len() >= block_count)?;
         Ok(Self {
             simulation,
             transfers_per_second,

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::{ops::Range, time::Duration};
 
 use basalt_genesis::draw_stakes;
-use basalt_sim::{Attack, LoadCase, LoadGenerator, LoadReport, Scenario};
+use basalt_sim::{Attack, BlockRecord, LoadCase, LoadGenerator, LoadReport, Scenario};
 use serde_json::{Map, Value};
 
 /// The length of the interval before the fault. The load starts with it.
@@ -22,6 +22,10 @@ pub struct LoadArguments {
     /// Number of hosts, each with 8 validators.
     #[arg(long, default_value_t = 20, requires = "case", value_parser = clap::value_parser!(u16).range(4..=125))]
     hosts: u16,
+    /// Uses the costs, tunnels and stolen CPU time of cloud machines, log-normal stakes, and 64 shards
+    /// for 100 hosts.
+    #[arg(long, requires = "case")]
+    cloud: bool,
     /// The cores of each host that are left for the simulated work.
     #[arg(long, requires = "case", value_parser = clap::value_parser!(u8).range(1..))]
     cores: Option<u8>,
@@ -83,18 +87,30 @@ fn print_interval(generator: &LoadGenerator, name: &str, interval: Range<Duratio
     let latencies = (starts.take_while(|start| interval.contains(start)))
         .map(|start| format!("{:.1}", compute_seconds(start..start + second, 99)));
     println!("  p99 of each second: {}", Vec::from_iter(latencies).join(" "));
-    let blocks = generator.simulation.blocks().iter();
-    let counts = blocks.filter(|record| interval.contains(&record.finalized_at)).map(|record| {
+    let print_blocks = |title: &str, format_block: fn(&BlockRecord) -> String| {
+        let blocks = generator.simulation.blocks().iter();
+        let blocks = blocks.filter(|record| interval.contains(&record.finalized_at));
+        println!("  {title}: {}", Vec::from_iter(blocks.map(format_block)).join(" "));
+    };
+    print_blocks("chunks of each block, * for a failed round", |record| {
         let round = record.finalized.commit.round.0 as usize;
         format!("{}{}", record.chunks.len(), "*".repeat(round))
     });
-    println!("  chunks of each block, * for a failed round: {}", Vec::from_iter(counts).join(" "));
+    print_blocks("late chunks", |record| {
+        (record.chunks.len() - record.finalized.block.body.count_timely_chunks()).to_string()
+    });
+    print_blocks("absent validators", |record| {
+        let validators = record.head.validators().iter_validators();
+        validators.filter(|&id| !record.head.duties().is_present(id)).count().to_string()
+    });
 }
 
 impl LoadArguments {
     /// Prints the measurements before, during and after the fault of `case`.
     pub fn measure_case(&self, case: LoadCase, seed: u64) -> Result<(), Box<dyn Error>> {
-        let mut scenario = Scenario::from_reference_hosts(seed, self.hosts.into());
+        let build_scenario =
+            if self.cloud { Scenario::from_cloud_hosts } else { Scenario::from_reference_hosts };
+        let mut scenario = build_scenario(seed, self.hosts.into());
         scenario.hardware.core_count = self.cores.map_or(scenario.hardware.core_count, f64::from);
         scenario.parameters.block_interval_ms = self.block_interval_ms;
         scenario.parameters.endorsement_timeout_ms = self.block_interval_ms * 3 / 5;
@@ -121,11 +137,13 @@ impl LoadArguments {
         if let Some(stake_percent) = self.coalition {
             generator.start_coalition(stake_percent, &self.attacks, duration);
         }
-        generator.simulation.take_step_times();
+        generator.simulation.take_timeline();
         print_report("during", generator.run_for(self.seconds)?);
-        let steps = generator.simulation.take_step_times().into_iter();
-        let steps = steps.map(|(time, name)| format!("{name} {}", time.as_millis()));
-        println!("  mean ms: {}", Vec::from_iter(steps).join(", "));
+        println!("  ms after the median close, p10 p50 p90 p99:");
+        for (name, offsets) in generator.simulation.take_timeline().list_offsets_ms() {
+            let times = [10, 50, 90, 99].map(|percent| offsets[offsets.len() * percent / 100]);
+            println!("    {name} {times:?}");
+        }
         println!(
             "  committee growths: {}",
             generator.simulation.counters().get("node.committee_grown")

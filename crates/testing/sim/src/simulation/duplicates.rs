@@ -36,7 +36,7 @@ impl Simulation {
         let (disk, spec) = (original.disk.deep_copy(), original.spec.clone());
         let machine = Machine::new(&self.scenario, &self.chain, node);
         let host_index = self.hosts.len();
-        self.hosts.push(Host::new(&self.scenario.hardware, host_index));
+        self.hosts.push(Host::new(&self.scenario, host_index));
         self.machines.push(Machine {
             disk,
             spec,

@@ -30,11 +30,24 @@ pub const START_UNIX_MS: u64 = 1_800_000_000_000;
 const MAX_COMPLETION_DELAY: Duration = Duration::from_micros(500);
 
 pub(super) enum ProcessEvent {
-    Message { from: PeerId, message: Rc<Message> },
+    Message {
+        from: PeerId,
+        message: Rc<Message>,
+    },
     ClientRequest(Box<Input>),
-    Timer { deadline: Duration },
-    ExecuteJob { job_id: u64, started_at: Duration },
-    FinishJob { lane: Lane, completion: Completion },
+    Timer {
+        deadline: Duration,
+    },
+    ExecuteJob {
+        job_id: u64,
+        started_at: Duration,
+    },
+    FinishJob {
+        lane: Lane,
+        completion: Completion,
+    },
+    /// A timer or a finished job that has had its turn on the event loop.
+    Dequeued(Box<Self>),
 }
 
 pub(super) struct Process {
@@ -50,9 +63,6 @@ pub(super) struct Process {
     views: BTreeMap<ShardId, SharedShardView>,
     timer_deadline: Duration,
 }
-
-/// The sum and the number of the reported times of each step of a height.
-type StepTimes = BTreeMap<&'static str, (Duration, u32)>;
 
 pub(super) struct Machine {
     /// The node whose keys the machine has. It differs from the machine's id only for a duplicate.
@@ -75,7 +85,6 @@ pub(super) struct Machine {
     pub data_loss_height: Option<Height>,
     /// The latest endorsed chunk above the node's head, which the node must not prune yet.
     pub last_endorsement: Option<(ShardId, ChunkPointer)>,
-    pub step_times: StepTimes,
     pub attacker: Option<Attacker>,
     pub indexes: Indexes,
 }
@@ -98,7 +107,6 @@ impl Machine {
             start_count: 0,
             data_loss_height: None,
             last_endorsement: None,
-            step_times: StepTimes::new(),
             attacker: None,
             indexes: Indexes::default(),
         }
@@ -174,7 +182,16 @@ impl Simulation {
             self.schedule_event(paused_until, node, event);
             return Ok(());
         }
-        let input = match event {
+        let needs_turn = match event {
+            ProcessEvent::Timer { deadline } => deadline == process.timer_deadline,
+            _ => matches!(event, ProcessEvent::FinishJob { .. }),
+        };
+        if needs_turn && !self.scenario.hardware.event_time.is_zero() {
+            self.queue_event(node, event);
+            return Ok(());
+        }
+        let input = match if let ProcessEvent::Dequeued(event) = event { *event } else { event } {
+            ProcessEvent::Dequeued(_) => unreachable!("an event is queued once"),
             ProcessEvent::Message { from, message } => {
                 let is_admitted = self.scenario.is_known_peer(process.node.head().spec(), from)
                     && (machine.attacker.as_mut())
@@ -334,21 +351,6 @@ impl Simulation {
         }
     }
 
-    /// Returns the mean time of each step of a height since the last call, in ascending order.
-    pub fn take_step_times(&mut self) -> Vec<(Duration, &'static str)> {
-        let mut totals = StepTimes::new();
-        for machine in &mut self.machines {
-            for (name, (sum, count)) in std::mem::take(&mut machine.step_times) {
-                let total = totals.entry(name).or_default();
-                *total = (total.0 + sum, total.1 + count);
-            }
-        }
-        let mut means =
-            Vec::from_iter(totals.into_iter().map(|(name, (sum, count))| (sum / count, name)));
-        means.sort();
-        means
-    }
-
     fn handle_report(&mut self, node: PeerId, event: Event) -> Result<(), Violation> {
         if let Event::BlockFinalized { block, head } = event {
             let last_endorsement = &mut self.machines[node.as_index()].last_endorsement;
@@ -368,10 +370,14 @@ impl Simulation {
             self.adversary.set_validators(self.checker.head().validators());
             return Ok(());
         }
-        if let Event::StepReached { step, elapsed, .. } = event {
-            let total = self.machines[node.as_index()].step_times.entry(step.into()).or_default();
-            *total = (total.0 + elapsed, total.1 + 1);
-            tracing::debug!("{:.3?} node {node}: {step:?} after {elapsed:.0?}", self.now);
+        if let Event::StepReached { height, step, elapsed } = event {
+            if let Some(timeline) = &mut self.timeline {
+                timeline.record_step(height, step, self.now);
+            }
+            tracing::debug!(
+                "{:.3?} node {node}: {step:?} of {height} after {elapsed:.0?}",
+                self.now
+            );
         } else {
             tracing::debug!("{:.3?} node {node}: {:.240}", self.now, format!("{event:?}"));
         }

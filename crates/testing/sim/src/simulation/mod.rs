@@ -35,7 +35,7 @@ pub(crate) use self::network::{PACKET_BYTES, ROUND_TRIPS_MS, count_weighted_byte
 use crate::adversary::{Adversary, Envelope};
 use crate::checker::{BlockRecord, Checker};
 use crate::genesis::TestChain;
-use crate::{Counters, Fault, MAX_REGION_COUNT, PlannedRestart, Scenario, Violation};
+use crate::{Counters, Fault, MAX_REGION_COUNT, PlannedRestart, Scenario, Timeline, Violation};
 
 /// Replaces a message from the first peer to the second by any messages, each with an extra delay.
 pub type Interceptor = Box<dyn FnMut(PeerId, PeerId, &Message) -> Vec<(Duration, Message)>>;
@@ -51,10 +51,10 @@ enum Task {
         envelope: Box<Envelope>,
         expires_at: Duration,
     },
-    EnterUplink(Transit),
+    EnterTunnel(Direction, Transit),
     EnterRegionLink(Transit),
     EnterDownlink(Transit),
-    ReceiveMessage(Transit),
+    StealCpuTime,
     FinishCpuWork {
         host_index: usize,
     },
@@ -93,6 +93,8 @@ pub struct Simulation {
     checker: Checker,
     /// The ended waits for counted batches.
     read_waits: Vec<Duration>,
+    /// `None` unless a caller has asked for it.
+    timeline: Option<Timeline>,
     trace_hasher: DefaultHasher,
     counters: Counters,
 }
@@ -109,7 +111,7 @@ impl Simulation {
             task_count: 0,
             rng: ChaCha8Rng::seed_from_u64(!scenario.seed),
             machines: scenario.iter_nodes().map(|id| Machine::new(&scenario, &chain, id)).collect(),
-            hosts: host_indexes.map(|index| Host::new(&scenario.hardware, index)).collect(),
+            hosts: host_indexes.map(|index| Host::new(&scenario, index)).collect(),
             region_links: Default::default(),
             traffic: BTreeMap::new(),
             active_faults: BTreeMap::new(),
@@ -120,6 +122,7 @@ impl Simulation {
             clients: Clients::new(&scenario, &chain),
             checker: Checker::new(&chain),
             read_waits: Vec::new(),
+            timeline: None,
             trace_hasher: DefaultHasher::new(),
             counters: Counters::default(),
             scenario: scenario.clone(),
@@ -134,6 +137,9 @@ impl Simulation {
             simulation.schedule_task(fault.start, Task::StartFault(fault));
         }
         simulation.schedule_task(Duration::ZERO, Task::SendClientRequest);
+        if scenario.hardware.has_noisy_hosts {
+            simulation.steal_cpu_time();
+        }
         if !scenario.changes.is_empty() {
             simulation.schedule_task(Duration::ZERO, Task::SubmitChange);
         }
@@ -177,6 +183,11 @@ impl Simulation {
     /// Returns the traffic since the last call, by message kind and by whether it crosses regions.
     pub fn take_traffic(&mut self) -> BTreeMap<(&'static str, bool), Traffic> {
         std::mem::take(&mut self.traffic)
+    }
+
+    /// Returns the steps since the last call, and records further ones.
+    pub fn take_timeline(&mut self) -> Timeline {
+        self.timeline.replace(Timeline::default()).unwrap_or_default()
     }
 
     /// The virtual time.
@@ -257,10 +268,10 @@ impl Simulation {
                 }
             }
             Task::SendMessage { envelope, expires_at } => self.send_message(*envelope, expires_at),
-            Task::EnterUplink(transit) => self.enter_uplink(transit),
+            Task::EnterTunnel(direction, transit) => self.enter_tunnel(direction, transit),
             Task::EnterRegionLink(transit) => self.enter_region_link(transit),
             Task::EnterDownlink(transit) => self.enter_downlink(transit),
-            Task::ReceiveMessage(transit) => self.process_message(Direction::Inbound, transit),
+            Task::StealCpuTime => self.steal_cpu_time(),
             Task::FinishCpuWork { host_index } => self.finish_cpu_work(host_index),
             Task::StartFault(fault) => self.start_fault(task_id, fault)?,
             Task::EndFault { fault_id } => self.end_fault(fault_id)?,

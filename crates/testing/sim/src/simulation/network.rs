@@ -12,7 +12,7 @@ use basalt_types::encoding::{count_encoded_bytes, encode};
 use rand::RngExt;
 
 use super::host::CpuWork;
-use super::machine::ProcessEvent;
+use super::machine::{Machine, ProcessEvent};
 use super::{Simulation, Task};
 use crate::MAX_REGION_COUNT;
 use crate::adversary::Envelope;
@@ -64,7 +64,7 @@ pub(super) struct Transit {
     /// The `start_count` of the recipient when the copy left the uplink.
     start_count: u32,
     message: Rc<Message>,
-    byte_count: u64,
+    pub byte_count: u64,
     expires_at: Duration,
 }
 
@@ -74,10 +74,21 @@ pub(super) enum Direction {
     Inbound,
 }
 
+impl Direction {
+    fn reverse(self) -> Self {
+        match self {
+            Self::Outbound => Self::Inbound,
+            Self::Inbound => Self::Outbound,
+        }
+    }
+}
+
 /// The thread that encrypts and sends a node's messages, or the one that receives them.
 #[derive(Default)]
 pub(super) struct NetworkThread {
     queues: [VecDeque<Transit>; PRIORITY_COUNT],
+    /// Due timers and finished jobs, with the `start_count` of their process.
+    events: VecDeque<(u32, ProcessEvent)>,
     /// The queue at which the receiving thread continues.
     next_priority_index: usize,
     is_busy: bool,
@@ -158,7 +169,7 @@ fn is_chunk_evidence(message: &Message) -> bool {
 }
 
 impl Transit {
-    fn get_node(&self, direction: Direction) -> PeerId {
+    pub fn get_node(&self, direction: Direction) -> PeerId {
         [self.from, self.to][direction as usize]
     }
 }
@@ -203,13 +214,44 @@ impl Simulation {
         let node = transit.get_node(direction);
         let thread = &mut self.machines[node.as_index()].network_threads[direction as usize];
         thread.queues[transit.message.get_priority() as usize].push_back(transit);
-        if !thread.is_busy {
-            self.start_processing(node, direction);
+        self.wake_thread(node, direction);
+    }
+
+    /// Makes `event` wait for the thread that `node` shares between its event loop and its messages.
+    pub(super) fn queue_event(&mut self, node: PeerId, event: ProcessEvent) {
+        let machine = &mut self.machines[node.as_index()];
+        let thread = &mut machine.network_threads[Direction::Inbound as usize];
+        thread.events.push_back((machine.start_count, event));
+        self.wake_thread(node, Direction::Inbound);
+    }
+
+    fn wake_thread(&mut self, node: PeerId, direction: Direction) {
+        let threads = &self.machines[node.as_index()].network_threads;
+        let is_shared = !self.scenario.hardware.event_time.is_zero();
+        let is_other_busy = is_shared && threads[direction.reverse() as usize].is_busy;
+        if !threads[direction as usize].is_busy && !is_other_busy {
+            self.start_next_work(node, direction);
         }
     }
 
-    fn start_processing(&mut self, node: PeerId, direction: Direction) {
-        let thread = &mut self.machines[node.as_index()].network_threads[direction as usize];
+    /// Continues after work in `direction`. A shared thread alternates between the directions.
+    pub(super) fn start_processing(&mut self, node: PeerId, direction: Direction) {
+        self.machines[node.as_index()].network_threads[direction as usize].is_busy = false;
+        if !self.scenario.hardware.event_time.is_zero() {
+            self.wake_thread(node, direction.reverse());
+        }
+        self.wake_thread(node, direction);
+    }
+
+    fn start_next_work(&mut self, node: PeerId, direction: Direction) {
+        let Machine { network_threads, start_count, .. } = &mut self.machines[node.as_index()];
+        let thread = &mut network_threads[direction as usize];
+        thread.events.retain(|(count, _)| count == start_count);
+        if let Some((_, event)) = thread.events.pop_front() {
+            thread.is_busy = true;
+            let (cost, work) = (self.scenario.hardware.event_time, CpuWork::Event(event));
+            return self.start_cpu_work(node, SchedulingClass::Critical, cost, work);
+        }
         let next = std::iter::from_fn(|| thread.pop_transit(direction)).find(|transit| {
             matches!(direction, Direction::Inbound) || transit.expires_at >= self.now
         });
@@ -232,7 +274,7 @@ impl Simulation {
                 let time = machine.network_threads[direction as usize]
                     .pacer
                     .reserve_time(self.now, transit.byte_count);
-                self.schedule_task(time, Task::EnterUplink(transit));
+                self.schedule_task(time, Task::EnterTunnel(direction, transit));
             }
             _ => self.forward_message(direction, transit),
         }
@@ -241,7 +283,7 @@ impl Simulation {
 
     fn forward_message(&mut self, direction: Direction, transit: Transit) {
         if let Direction::Outbound = direction {
-            return self.enter_uplink(transit);
+            return self.enter_tunnel(direction, transit);
         }
         let Transit { incarnation_id, from, to: node, start_count, message, .. } = transit;
         if incarnation_id != *self.machines[node.as_index()].spec.incarnation_id() {
@@ -257,7 +299,14 @@ impl Simulation {
             .map(|node| self.scenario.get_region_index(self.machines[node.as_index()].identity))
     }
 
-    pub(super) fn enter_uplink(&mut self, transit: Transit) {
+    pub(super) fn leave_tunnel(&mut self, direction: Direction, transit: Transit) {
+        match direction {
+            Direction::Outbound => self.enter_uplink(transit),
+            Direction::Inbound => self.process_message(direction, transit),
+        }
+    }
+
+    fn enter_uplink(&mut self, transit: Transit) {
         let sender = &self.machines[transit.from.as_index()];
         let rate = sender.conditions.limit_link_rate(&self.scenario.hardware);
         let uplink = &mut self.hosts[sender.host_index].uplink;
@@ -325,10 +374,10 @@ impl Simulation {
         let downlink = &mut self.hosts[self.machines[transit.to.as_index()].host_index].downlink;
         let rate = self.scenario.hardware.link_bytes_per_second;
         match downlink.reserve_time(self.now, &transit, rate) {
-            Some((start, _)) if start == self.now => {
-                self.process_message(Direction::Inbound, transit)
+            Some((start, _)) if start == self.now => self.enter_tunnel(Direction::Inbound, transit),
+            Some((start, _)) => {
+                self.schedule_task(start, Task::EnterTunnel(Direction::Inbound, transit))
             }
-            Some((start, _)) => self.schedule_task(start, Task::ReceiveMessage(transit)),
             None => {}
         }
     }
