@@ -31,3 +31,40 @@ Each column compares one commit with its parent. Witnesses keep their 1,601,220 
 | One of each | | | +1.2% |
 
 The builder's increase is probably that of `resolve_signing_keys`, which it calls for each candidate. A shortcut for one key would duplicate that rule.
+
+## Approvals cover the key set
+
+**Problem.** Two approvals under 3 of 3 executed after a change to 2 of 3.
+
+**Rule.** The keys of an account with several keys sign `H(119, digest || key set id)`, as the sender and as a co-signer, under any replay key.
+An account with one key signs as before. So a signature is valid only while its account has exactly the keys and the threshold that it was given under.
+If that set returns, so do its approvals, complete or partial as they were. Only the sequence number revokes them permanently.
+
+| Alternative | Why not |
+|---|---|
+| A change of keys increments the sequence number | It activates a queued proposal, and covers neither co-signers nor payment ids |
+| A hash of the key sets in the sequence | It adds 32 bytes to every transaction in memory, and does not cover payment ids |
+| The digest covers only the threshold | It needs no key set in a segment, but `set-keys` would still leave approvals valid that its user believes revoked |
+
+## A role does not lift a freeze
+
+**Problem.** The status of a controller or a treasury was ignored, so a change that named a frozen account unfroze it without an event.
+
+**Rule.** A stored freeze or closure applies whatever role the account has. As before, nobody can freeze, close or recover an account while it has a role, and it has no pending recovery.
+The controller can unfreeze a treasury. A frozen controller sends nothing, so validators must name another. `change propose` refuses a frozen account.
+
+A stolen controller can freeze its successors before the change activates. It still loses its role and its requests, and a second change, which it cannot disturb, names others.
+Making the change invalid instead would need account proofs in blocks, and would let the thief veto its own replacement.
+
+## Credits to a closed account
+
+**Decision.** They land, and closure never removes a right to spend. The owner can send them on or reopen, and the controller can freeze and recover a closed account whose keys are gone.
+
+| Alternative | Why not |
+|---|---|
+| Decline at the source | The source cannot read another shard's leaf. Declining only local recipients would make the outcome depend on the placement |
+| Return the credit | A credit could then fail after `credited` was proved. It would open the authority, which breaks the bound on mandatory witnesses, and need a grant in the other direction. A returned leg would half-apply a payment |
+| Forward it to a successor | The same, and a closing key or a controller could redirect later income without the recovery delay |
+
+**Review.** A model that wrote none of these three rules, nor the grants' stride, attacked them on paper and found no theft or mint. It required the key set's id in the
+keys that the builder and the forwarded fingerprint compare, also for 1 of n, or a change to a set with the same signing keys would make an honest chunk invalid.

@@ -39,3 +39,17 @@ A model that wrote none of it attacked the rule on paper, and found no unsafe ca
 - The simulator's Byzantine proposer combined a future timestamp with chunks that had deadlines, and its own block was invalid (seed 47).
 - The check of a saved receipt for added fields did not descend into lists, so a leg could have had an unproved note.
 - Python refused to parse a declined amount of 2^63 or more. A customer could have used an order's id that way, and kept the provider from reading the order's status.
+
+## A turn every 8 blocks
+
+**Problem.** With 64 shards a source had its unit once in 63 blocks, and the SDK's transactions expire after 32 to 48.
+
+**Rule.** The preferred sources advance by a *stride* of `ceil((shard_count - 1) / 8)` positions for each block, and there are `stride + 1` of them, so that both positions of each source are preferred together within 8 blocks.
+The lowest window that a chunk can declare becomes `32 * (stride + 1)`: 64 as before for up to 9 shards, and 288 for 64. The units thus take at most half of a window, and every other source keeps at least one credit.
+If `min_applied_credits` is below that window, the stride shrinks to fit it, down to 1. The stride depends only on the genesis, so all destinations prefer a source together.
+
+| Alternative | Why not |
+|---|---|
+| A longer expiry in the SDK | The payment still waits a minute, and its quote expires |
+| A window of at least 16 for each source | No rotation, but 1,008 mandatory credits a block at 64 shards, for a shard that has declared its links too slow |
+| A stride from each destination's window | A payment to two congested destinations might never have both units at once |

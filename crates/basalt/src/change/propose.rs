@@ -16,6 +16,8 @@ use super::file::{ChangeFile, print_change};
 use super::{NetworkArguments, Session};
 use crate::{home_setup::parse_region, output::print_line, production::Descriptor};
 
+const ACCOUNT_READ_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
 #[derive(Args)]
 pub struct ProposeArguments {
     #[command(flatten)]
@@ -150,6 +152,24 @@ impl EditArguments {
     }
 }
 
+/// Fails if `change` gives a role to a frozen account, which could not use it.
+async fn check_named_accounts(client: &basalt_client::Client, change: &Change) -> Result<()> {
+    let accounts = change.edits.iter().flat_map(|edit| match edit {
+        Edit::SetControllers { controllers } => &controllers.accounts[..],
+        Edit::AddCurrency { currency } => std::slice::from_ref(&currency.treasury),
+        _ => &[],
+    });
+    for &account in accounts {
+        // A stalled shard must not prevent the replacement of a stolen controller.
+        let read = tokio::time::timeout(ACCOUNT_READ_TIMEOUT, client.get_authority(account)).await;
+        ensure!(
+            !matches!(read, Ok(Ok(Some(state))) if state.is_frozen),
+            "refused: account {account} is frozen, and a role does not lift a freeze"
+        );
+    }
+    Ok(())
+}
+
 pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
     let ProposeArguments { network, output, expiry_blocks, abandon_history, edits } = arguments;
     ensure!(!output.exists(), "{} exists, and may hold approvals", output.display());
@@ -167,6 +187,7 @@ pub async fn propose_change(arguments: ProposeArguments) -> Result<()> {
         .send_change(&change, None, abandon_history)
         .await?
         .map_err(super::submit::describe_refusal)?;
+    check_named_accounts(&client, &change).await?;
 
     let file = ChangeFile::new(client.spec().signing_domain(), change);
     basalt_files::check_output_file(&output, &["chain_id", "change", "edits"])?;

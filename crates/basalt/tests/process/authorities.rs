@@ -70,7 +70,7 @@ async fn freezes_recovers_and_closes_an_account_once_and_passes_the_audit() {
         .map(|step| format!("account {step}-recovery 4 --public-key {new_key}"));
     let treasury = client.spec().genesis().currencies[0].treasury;
     assert_failure(workspace, &request, "is not frozen");
-    assert_failure(workspace, &format!("account freeze {treasury}"), "which has no status");
+    assert_failure(workspace, &format!("account freeze {treasury}"), "which cannot be frozen");
     assert_failure(workspace, "account freeze 4 --key new.key", "the signing key has public key");
     assert_failure(workspace, "account freeze 999999", "has not been opened");
     let freeze = Operation::ChangeAccount { account: OWNER, change: AccountChange::Freeze };
@@ -256,6 +256,7 @@ async fn a_change_replaces_the_controllers() {
         format!("change propose --output change.json --set-controllers {first},{second}")
     };
     assert_failure(workspace, &propose([10, 12]), "expected an opened account of that shard");
+    assert_failure(workspace, &propose([4, 11]), "is frozen, and a role does not lift a freeze");
     let edits = workspace.run_command(&format!("{} {NETWORK}", propose([11, 10])));
     assert!(edits.contains("after 6000 ms"), "{edits}");
     for node_index in network.list_node_indexes() {
@@ -298,8 +299,12 @@ async fn submits_a_proposal_under_the_current_keys_and_closures() {
     set_keys([0, 2, 3], "--key a.key --key c.key");
     assert_failure(workspace, submission, "has another key");
 
-    // The ledger now accepts the approvals, so a refusal would lead the owner to pay again.
+    // Both approving keys are in this set, but their approvals cover another.
     set_keys([0, 1, 3], "--key a.key --key c.key");
+    assert_failure(workspace, submission, "has another key");
+
+    // The ledger now accepts the approvals, so a refusal would lead the owner to pay again.
+    set_keys([0, 1, 2], "--key a.key --key b.key");
     run_json(workspace, "account close 5");
     assert_failure(workspace, submission, "is closed");
     run_json(workspace, "account reopen 5");

@@ -133,7 +133,7 @@ define_error_codes! {
     OpeningsSuspended = "openings_suspended", 409, NotAccepted, false;
     /// The controller has frozen the sender.
     AccountFrozen = "account_frozen", 409, NotAccepted, false;
-    /// The sender lacks the role for this change, or the account to change has no status.
+    /// The sender lacks the role for this change, or its target is a treasury, a registrar or a controller.
     NotPermitted = "not_permitted", 422, NotAccepted, false;
     /// The sequence number is used, possibly by the same approvals under another expiry height.
     SequenceUsed = "sequence_used", 409, Unknown, false;

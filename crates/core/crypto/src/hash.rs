@@ -42,6 +42,7 @@ pub enum HashDomain {
     CoSignature = 103,
     KeySet = 104,
     SigningKeys = 109,
+    KeySetSignature = 119,
     DerivedKey = 18,
     Proposal = 19,
     PaymentKey = 40,

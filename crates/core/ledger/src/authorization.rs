@@ -4,39 +4,65 @@
 
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
-    AccountId, Hash, HashDomain, PublicKey, SignedTransaction, SigningDomain, Transaction,
+    AccountId, Hash, HashDomain, KeySignature, Operation, PublicKey, Signatures, SignedTransaction,
+    SigningDomain, Transaction, bind_digest,
 };
-use smallvec::{SmallVec, smallvec};
+use borsh::BorshSerialize;
+use smallvec::SmallVec;
 
 use crate::{Authority, RangeList, TransactionError, TransactionRules};
 
+/// The key of one signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[allow(missing_docs)]
+pub struct SigningKey {
+    pub public_key: PublicKey,
+    /// The id of its account's keys, if that has several.
+    pub key_set_id: Option<PublicKey>,
+}
+
 /// The key of each signature of a transaction, in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SigningKeys(SmallVec<[PublicKey; 1]>);
+pub enum SigningKeys {
+    /// The only key of the only signing account.
+    Single(PublicKey),
+    /// Any other list.
+    List(Box<[SigningKey]>),
+}
 
 impl From<PublicKey> for SigningKeys {
     fn from(public_key: PublicKey) -> Self {
-        Self(smallvec![public_key])
+        Self::Single(public_key)
     }
 }
 
-impl FromIterator<PublicKey> for SigningKeys {
-    fn from_iter<I: IntoIterator<Item = PublicKey>>(keys: I) -> Self {
-        Self(keys.into_iter().collect())
+impl FromIterator<SigningKey> for SigningKeys {
+    fn from_iter<I: IntoIterator<Item = SigningKey>>(keys: I) -> Self {
+        match SmallVec::<[_; 2]>::from_iter(keys)[..] {
+            [SigningKey { public_key, key_set_id: None }] => Self::Single(public_key),
+            ref keys => Self::List(keys.into()),
+        }
     }
 }
 
 impl SigningKeys {
-    /// Returns the keys.
-    pub fn as_slice(&self) -> &[PublicKey] {
-        &self.0
+    /// Iterates over the keys.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = SigningKey> {
+        let (single, list) = match *self {
+            Self::Single(public_key) => {
+                (Some(SigningKey { public_key, key_set_id: None }), &[][..])
+            }
+            Self::List(ref keys) => (None, &keys[..]),
+        };
+        single.into_iter().chain(list.iter().copied())
     }
 
-    /// Returns the only key, or the hash of several. A replica forwards this with the transaction.
+    /// Returns the only key, or the hash of a list. A replica forwards this with the transaction.
     pub fn compute_fingerprint(&self) -> PublicKey {
-        match &self.0[..] {
-            [public_key] => *public_key,
-            keys => PublicKey(Hash::from_value(HashDomain::SigningKeys, keys).0),
+        match self {
+            Self::Single(public_key) => *public_key,
+            Self::List(keys) => PublicKey(Hash::from_value(HashDomain::SigningKeys, keys).0),
         }
     }
 }
@@ -49,7 +75,24 @@ pub fn resolve_signing_keys<'a, Ranges: RangeList + 'a>(
     SignedTransaction { transaction, signatures }: &SignedTransaction,
     find_authority: impl Fn(AccountId) -> Option<&'a Authority<Ranges>>,
 ) -> Result<SigningKeys, TransactionError> {
-    let (mut keys, mut remaining) = (SmallVec::new(), signatures.as_slice());
+    // The general rule has the same result for this case, with several times the instructions.
+    if let (Operation::Transfer { .. }, Some(_)) =
+        (&transaction.operation, signatures.find_single())
+        && let Some(authority) = find_authority(transaction.from)
+        && authority.extension().is_none()
+    {
+        return Ok(SigningKeys::Single(authority.public_key));
+    }
+    resolve_key_list(transaction, signatures, find_authority)
+}
+
+#[inline(never)]
+fn resolve_key_list<'a, Ranges: RangeList + 'a>(
+    transaction: &Transaction,
+    signatures: &Signatures,
+    find_authority: impl Fn(AccountId) -> Option<&'a Authority<Ranges>>,
+) -> Result<SigningKeys, TransactionError> {
+    let (mut keys, mut remaining) = (SmallVec::<[_; 2]>::new(), signatures.as_slice());
     for (account, signer_index) in transaction.list_signers().into_iter().zip(0..) {
         let authority = find_authority(account).ok_or(match signer_index {
             0 => TransactionError::UnknownSender { from: account },
@@ -61,13 +104,15 @@ pub fn resolve_signing_keys<'a, Ranges: RangeList + 'a>(
             let signature_count = count as u8;
             return Err(TransactionError::SignatureCount { account, signature_count, threshold });
         }
+        let key_set_id = (account_keys.len() > 1).then_some(authority.public_key);
         for entry in remaining.split_off(..count).expect("the list has the counted entries") {
             let key = account_keys.get(usize::from(entry.key_index));
-            keys.push(*key.ok_or(TransactionError::InvalidSignature)?);
+            let public_key = *key.ok_or(TransactionError::InvalidSignature)?;
+            keys.push(SigningKey { public_key, key_set_id });
         }
     }
     if remaining.is_empty() {
-        Ok(SigningKeys(keys))
+        Ok(keys.into_iter().collect())
     } else {
         Err(TransactionError::InvalidSignature)
     }
@@ -86,10 +131,15 @@ pub fn visit_signature_claims(
         0 => transaction.from,
         _ => transaction.list_signers()[usize::from(signer_index)],
     };
-    for (entry, &public_key) in signatures.as_slice().iter().zip(&keys.0) {
-        let digest =
-            transaction.compute_digest(domain, hash, get_signer(transaction, entry.signer_index));
+    let mut visit_entry = |entry: &KeySignature, public_key, key_set_id| {
+        let signer = get_signer(transaction, entry.signer_index);
+        let digest = bind_digest(transaction.compute_digest(domain, hash, signer), key_set_id);
         visit(SignatureClaim { public_key, digest, signature: entry.signature });
+    };
+    match (keys, signatures.as_slice()) {
+        (&SigningKeys::Single(public_key), [entry]) => visit_entry(entry, public_key, None),
+        (_, entries) => (entries.iter().zip(keys.iter()))
+            .for_each(|(entry, key)| visit_entry(entry, key.public_key, key.key_set_id)),
     }
 }
 

@@ -31,7 +31,7 @@ pub use apply::{
     change_authority, use_replay_key,
 };
 pub use authorization::{
-    SigningKeys, VerifiedTransaction, resolve_signing_keys, verify_signatures,
+    SigningKey, SigningKeys, VerifiedTransaction, resolve_signing_keys, verify_signatures,
     visit_signature_claims,
 };
 pub use nonces::{HeapRanges, InlineRanges, MAX_NONCE_RANGES, NonceError, NonceSet, RangeList};

@@ -1,7 +1,7 @@
 //! The rarely used fields of an authority, and the status that follows from them at a height.
 //!
-//! Neither a change of the controllers nor a restart edits leaves. So a stored status can be void, and
-//! only [`AccountStatus::new`] may interpret it.
+//! Neither a change of the controllers nor a restart edits leaves. So a stored request can be void, and
+//! only [`AccountStatus::new`] may interpret it. A freeze or a closure outlasts both, and any new role.
 
 use basalt_types::encoding::{read_varint, write_varint};
 use basalt_types::{
@@ -81,13 +81,12 @@ impl AccountStatus {
         height: Height,
     ) -> Self {
         match authority.extension() {
-            Some(&AuthorityExtension { is_frozen, is_closed, recovery, .. })
-                if (is_frozen || is_closed) && !spec.is_system_account(account, height) =>
-            {
-                let recovery = recovery.and_then(|request| evaluate_request(spec, request, height));
+            Some(&AuthorityExtension { is_frozen, is_closed, recovery, .. }) => {
+                let request = recovery.filter(|_| !spec.is_system_account(account, height));
+                let recovery = request.and_then(|request| evaluate_request(spec, request, height));
                 Self { is_frozen, is_closed, recovery }
             }
-            _ => Self::default(),
+            None => Self::default(),
         }
     }
 }

@@ -77,7 +77,9 @@ pub enum TransactionError {
     NotOwner { from: AccountId, account: AccountId },
     #[error("account {account} is not on the shard of the sender {from}")]
     ForeignAccount { from: AccountId, account: AccountId },
-    #[error("account {account} is a treasury, a registrar or a controller, which has no status")]
+    #[error(
+        "account {account} is a treasury, a registrar or a controller, which cannot be frozen, closed or recovered"
+    )]
     SystemAccount { account: AccountId },
     #[error("valid_until_ms {valid_until_ms} is below the chain's time {timestamp_ms}")]
     ApprovalExpired { valid_until_ms: u64, timestamp_ms: u64 },

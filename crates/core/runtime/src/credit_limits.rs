@@ -2,7 +2,8 @@
 //!
 //! `M` is `min_applied_credits`. A header's `credit_demands` has, for each other shard, the
 //! distinct credits of all the producer's candidates, at most `max_batch_credits`. Its own element
-//! is the credit window `W`, at most `M`: 0 counts as 4,096, and other values as at least 64. A
+//! is the credit window `W`, at most `M`: 0 counts as 4,096, and other values as at least 64, or from version 5 on
+//! twice the units that it grants to payments: 288 with 64 shards. A
 //! producer declares the window that its byte budget carries. It declares less than 4,096 only
 //! after overdue credits have exceeded that budget, and then half of what it carries, because such
 //! a chunk takes two blocks.
@@ -11,7 +12,7 @@
 //! from its switch block on, and any other keeps its own. Version-1 heights have `W = M`, and
 //! neither the rule for age 7 nor the upper limits on mandatory credits and batches.
 
-use basalt_types::{Feature, Genesis, Parameters, ProtocolVersion};
+use basalt_types::{Feature, Genesis, MAX_LEG_COUNT, Parameters, ProtocolVersion};
 
 use crate::MAX_CREDIT_DELAY_BLOCKS;
 use crate::witness_size::count_max_mandatory_witness_bytes;
@@ -19,7 +20,10 @@ use crate::witness_size::count_max_mandatory_witness_bytes;
 /// The credits per block that a shard accepts while it keeps up with its inbox, and in any case.
 /// `min_applied_credits` may be lower.
 const DEFAULT_CREDIT_WINDOW: u16 = 4096;
-const MIN_CREDIT_WINDOW: u16 = 64;
+/// Every source is preferred once in this many blocks, which is a quarter of the SDK's shortest expiry.
+const MAX_TURN_INTERVAL_BLOCKS: u32 = 8;
+/// The window that each preferred source requires, so that the units take at most half of it.
+const WINDOW_PER_UNIT: u32 = 2 * MAX_LEG_COUNT as u32;
 /// The default `min_applied_credits` and `max_batch_credits` of a version-1 genesis.
 const VERSION_1_DEFAULTS: (u32, u16) = (4096, 2048);
 /// The step by which default limits are lowered until the mandatory credits fit a witness.
@@ -34,6 +38,8 @@ pub struct CreditLimits {
     pub min_applied_credits: u32,
     /// See [`Parameters::max_batch_credits`].
     pub max_batch_credits: u16,
+    /// The number of shards that can send credits to one.
+    pub source_count: u16,
 }
 
 impl CreditLimits {
@@ -45,10 +51,9 @@ impl CreditLimits {
             && version.has(Feature::CreditWindows)
             && (min_applied_credits, max_batch_credits) == VERSION_1_DEFAULTS;
         let raised = is_raised.then(|| Self::fit_defaults(genesis)).flatten();
-        Self {
-            version,
-            ..raised.unwrap_or(Self { version, min_applied_credits, max_batch_credits })
-        }
+        let source_count = genesis.shards.len().saturating_sub(1) as u16;
+        let stated = Self { version, min_applied_credits, max_batch_credits, source_count };
+        Self { version, ..raised.unwrap_or(stated) }
     }
 
     /// Returns the highest version-2 limits, up to the defaults, whose mandatory credits fit the
@@ -59,6 +64,7 @@ impl CreditLimits {
             version: Feature::CreditWindows.get_first_version(),
             min_applied_credits: credit_count.into(),
             max_batch_credits: credit_count,
+            source_count: genesis.shards.len().saturating_sub(1) as u16,
         });
         let max_bytes = genesis.parameters.max_witness_bytes as usize;
         candidates.find(|&limits| count_max_mandatory_witness_bytes(genesis, limits) <= max_bytes)
@@ -71,7 +77,17 @@ impl CreditLimits {
             return self.min_applied_credits;
         }
         let window = if declared_window == 0 { DEFAULT_CREDIT_WINDOW } else { declared_window };
-        self.min_applied_credits.min(window.max(MIN_CREDIT_WINDOW).into())
+        let min_window = WINDOW_PER_UNIT * (self.get_turn_stride() + 1);
+        self.min_applied_credits.min(min_window.max(window.into()))
+    }
+
+    /// Returns the number of positions by which the preferred sources advance with each block.
+    pub(crate) fn get_turn_stride(self) -> u32 {
+        if !self.version.has(Feature::MultiLegPayments) {
+            return 1;
+        }
+        let max_stride = (self.min_applied_credits / WINDOW_PER_UNIT).saturating_sub(1);
+        u32::from(self.source_count).div_ceil(MAX_TURN_INTERVAL_BLOCKS).min(max_stride).max(1)
     }
 
     pub(crate) fn has_windows(self) -> bool {

@@ -17,9 +17,11 @@
 //!   met, up to a total of `max_batch_credits` each.
 //!
 //! Grants do not accumulate, so shares below 16 could exclude a payment for ever. From version 5 on,
-//! if any share would be below both its target and 16, the two sources from the position below get
-//! the lower of those first. Every source is one of them once in `shard_count - 1` blocks, at all
-//! destinations together. For a window below 64, a quarter of it replaces 16, also as a payment's limit.
+//! if any share would be below both its target and 16, `stride + 1` consecutive sources from position
+//! `parent height * stride` get the lower of those first. The stride is `ceil((shard_count - 1) / 8)`, but
+//! at most `min_applied_credits / 32 - 1` and at least 1. A source has one position at the destinations
+//! below it and the next at those above, so it is preferred at all together once in 8 blocks. For a
+//! window below 64, a quarter of it replaces 16, also as a payment's limit.
 //!
 //! Indivisible remainders go to consecutive uncapped sources, from position
 //! `parent height % (shard_count - 1)` among the sources. A destination that all shards flood
@@ -28,9 +30,6 @@
 use basalt_types::{Feature, get_max_leg_credits};
 
 use crate::CreditLimits;
-
-/// A source has one position at the destinations below it, and the next at those above.
-const PREFERRED_SOURCE_COUNT: usize = 2;
 
 /// Returns the grant of each source, given its entry in `demands`. The grants sum to at most
 /// `free_credits`. `rotation` selects the sources that receive indivisible remainders.
@@ -52,6 +51,7 @@ pub(crate) fn allocate_grants(
             free_credits.min(window_credits),
             &targets,
             get_max_leg_credits(window_credits),
+            limits.get_turn_stride() as usize,
             rotation,
         ),
         false => divide_max_min(free_credits.min(window_credits), &targets, rotation),
@@ -64,17 +64,23 @@ pub(crate) fn allocate_grants(
     shares.iter().zip(extras).map(|(share, extra)| (share + extra) as u16).collect()
 }
 
-/// Like [`divide_max_min`], but if any share would be too small for a payment, the first shares from
-/// index `rotation` get enough for one.
-fn divide_with_units(total: u32, limits: &[u32], max_unit: u32, rotation: u64) -> Vec<u32> {
+/// Like [`divide_max_min`], but if any share would be too small for a payment, `stride + 1` shares
+/// from index `rotation * stride` get enough for one.
+fn divide_with_units(
+    total: u32,
+    limits: &[u32],
+    max_unit: u32,
+    stride: usize,
+    rotation: u64,
+) -> Vec<u32> {
     let shares = divide_max_min(total, limits, rotation);
     let get_unit = |index: usize| limits[index].min(max_unit);
     if (0..limits.len()).all(|index| shares[index] >= get_unit(index)) {
         return shares;
     }
     let (mut remaining, mut other_limits, mut units) = (total, limits.to_vec(), Vec::new());
-    for offset in 0..PREFERRED_SOURCE_COUNT.min(limits.len()) {
-        let index = ((rotation % limits.len() as u64) as usize + offset) % limits.len();
+    for offset in 0..(stride + 1).min(limits.len()) {
+        let index = ((rotation % limits.len() as u64) as usize * stride + offset) % limits.len();
         let unit = get_unit(index).min(remaining);
         (remaining, other_limits[index]) = (remaining - unit, 0);
         units.push((index, unit));
@@ -116,6 +122,7 @@ mod tests {
         version: basalt_types::ProtocolVersion::V4,
         min_applied_credits: 4096,
         max_batch_credits: 2048,
+        source_count: 3,
     };
 
     #[test]
@@ -136,20 +143,37 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn grants_a_whole_payment_before_the_default_expiry_with_64_shards() {
-        /// The default of `ClientOptions::expiry_blocks`.
-        const EXPIRY_BLOCKS: usize = 48;
-        const WINDOW_CREDITS: u32 = 512;
-        let limits =
-            CreditLimits { version: Feature::MultiLegPayments.get_first_version(), ..LIMITS };
-        let demands = [2048; 63];
-        let grants = Vec::from_iter((0..2 * demands.len() as u64).map(|rotation| {
-            allocate_grants(limits, WINDOW_CREDITS, WINDOW_CREDITS, &demands, rotation)[0]
-        }));
-        assert!(grants.contains(&16));
-        let wait_blocks = grants.split(|&grant| grant >= 16).map(<[_]>::len).max().unwrap();
-        assert!(wait_blocks < EXPIRY_BLOCKS, "known issue: 16 credits wait {wait_blocks} blocks");
+    fn grants_a_whole_payment_at_all_destinations_every_8_blocks_and_one_credit_always() {
+        for source_count in (2..=130).chain([255]) {
+            let version = Feature::MultiLegPayments.get_first_version();
+            let limits =
+                CreditLimits { version, source_count, min_applied_credits: 12_288, ..LIMITS };
+            let demands = vec![2048; source_count.into()];
+            let windows = [1, 512].map(|window| limits.clamp_window(window));
+            let grants = Vec::from_iter((0..2 * u64::from(source_count) + 8).map(|height| {
+                windows.map(|window| allocate_grants(limits, window, window, &demands, height))
+            }));
+            assert!(grants.iter().flatten().flatten().all(|&grant| grant > 0), "{source_count}");
+            for position in 1..demands.len() {
+                let has_turn = |grants: &[Vec<u16>; 2]| {
+                    grants.iter().all(|grants| grants[position - 1].min(grants[position]) >= 16)
+                };
+                let wait_blocks = grants.split(has_turn).map(<[_]>::len).max().unwrap();
+                assert!(
+                    wait_blocks < 8,
+                    "source {position} of {source_count} waits {wait_blocks} blocks"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn raises_the_lowest_window_only_from_version_5() {
+        let version = Feature::MultiLegPayments.get_first_version();
+        let old = CreditLimits { source_count: 63, ..LIMITS };
+        let new = CreditLimits { version, ..old };
+        let small = CreditLimits { min_applied_credits: 100, ..new };
+        assert_eq!([old, new, small].map(|limits| limits.clamp_window(1)), [64, 288, 96]);
     }
 
     proptest! {

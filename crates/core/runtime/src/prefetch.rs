@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! v(transaction count) || each signed transaction || v(hint count) || the hints
-//! v(offset in the rest of the key) for each signature
+//! for each signature: v(2 * offset of its key in the rest + 1 with a key set) || [v(offset of the set's id)]
 //! the rest: the credit batches || the leaves || the hashes of their proof that no earlier segment has
 //! ```
 //!
@@ -13,7 +13,7 @@
 
 use std::{collections::BTreeMap, convert::identity, io, sync::Arc};
 
-use basalt_ledger::{AccountAccess, visit_signature_claims};
+use basalt_ledger::{AccountAccess, SigningKey, visit_signature_claims};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::encoding::{build_invalid_data, count_encoded_bytes};
 use basalt_types::{
@@ -170,7 +170,7 @@ impl SegmentBuilder {
         let mut segment = Vec::with_capacity(estimated_bytes);
         let (domain, mut claims) = (input.spec.get_signing_domain(input.height), Vec::new());
         append_encoded(&mut segment, &Varint(transactions.len() as u32));
-        for verified in transactions {
+        for verified in &transactions {
             self.transaction_hashes.insert(verified.hash);
             append_encoded(&mut segment, &verified.signed);
             verified.visit_claims(domain, |claim| claims.push(claim));
@@ -178,12 +178,19 @@ impl SegmentBuilder {
         let hints = if input.has_hints { compute_signature_hints(&claims) } else { Vec::new() };
         append_encoded(&mut segment, &Varint(hints.len() as u32));
         segment.extend_from_slice(hints.as_flattened().as_flattened());
-        for SignatureClaim { public_key, .. } in claims {
-            let offset = key_offsets.entry(public_key).or_insert_with(|| {
-                rest.extend(public_key.0);
-                rest.len() - public_key.0.len()
-            });
-            append_encoded(&mut segment, &Varint(*offset as u32));
+        let mut get_offset = |key: PublicKey| {
+            *key_offsets.entry(key).or_insert_with(|| {
+                rest.extend(key.0);
+                rest.len() - key.0.len()
+            }) as u32
+        };
+        for key in transactions.iter().flat_map(|verified| verified.keys.iter()) {
+            let tagged_offset =
+                get_offset(key.public_key) << 1 | u32::from(key.key_set_id.is_some());
+            append_encoded(&mut segment, &Varint(tagged_offset));
+            if let Some(id) = key.key_set_id {
+                append_encoded(&mut segment, &Varint(get_offset(id)));
+            }
         }
         segment.extend_from_slice(&rest);
         segment
@@ -208,11 +215,20 @@ impl VerifiedSegment {
         let hints = reader.read_hashes(2 * hint_count as usize)?.as_chunks().0;
         let count_signatures = |signed: &SignedTransaction| signed.signatures.as_slice().len();
         let signature_count = transactions.iter().map(count_signatures).sum();
-        let offsets = reader.read_list(signature_count, |Varint(offset)| offset as usize)?;
-        let mut keys = offsets.into_iter().map(|offset| {
-            let key = reader.remaining.get(offset..).and_then(<[u8]>::first_chunk).copied();
-            key.map(PublicKey)
+        let mut offsets = Vec::with_capacity(signature_count);
+        for _ in 0..signature_count {
+            let Varint(tagged_offset) = reader.read()?;
+            let id_offset = (tagged_offset & 1 == 1).then(|| reader.read()).transpose()?;
+            offsets.push((tagged_offset >> 1, id_offset.map(|Varint(offset)| offset)));
+        }
+        let read_key = |offset: u32| {
+            let key = reader.remaining.get(offset as usize..).and_then(<[u8]>::first_chunk);
+            key.map(|&key| PublicKey(key))
                 .ok_or_else(|| build_invalid_data(format!("no key at offset {offset}")))
+        };
+        let mut keys = offsets.into_iter().map(|(offset, id_offset)| {
+            let key_set_id = id_offset.map(read_key).transpose()?;
+            Ok(SigningKey { public_key: read_key(offset)?, key_set_id })
         });
         let hashes = hash_transactions(spec, transactions.iter().map(|signed| &signed.transaction));
         let (domain, mut claims) = (spec.get_signing_domain(height), Vec::new());

@@ -295,6 +295,8 @@ impl TestLedger {
         let hash = transaction.compute_hash(self.spec().chain_id());
         let digest =
             transaction.compute_digest(self.spec().signing_domain(), &hash, transaction.from);
+        let key_set_id = key_set.find_covered_id();
+        let digest = basalt_types::bind_digest(digest, key_set_id);
         let signatures =
             Signatures::from_iter(
                 keys.iter().map(|key| KeySignature {
@@ -309,6 +311,7 @@ impl TestLedger {
             .as_slice()
             .iter()
             .map(|one| key_set.public_keys()[usize::from(one.key_index)])
+            .map(|public_key| crate::SigningKey { public_key, key_set_id })
             .collect();
         Arc::new(VerifiedTransaction {
             signed: SignedTransaction { transaction, signatures },
@@ -350,6 +353,7 @@ impl TestLedger {
         let signers = transaction.list_signers();
         let keys = signers.iter().map(|&account| derive_account_key(account).get_public_key());
         let signed = sign_for_signers(transaction, self.spec(), derive_account_key);
+        let keys = keys.map(|public_key| crate::SigningKey { public_key, key_set_id: None });
         Arc::new(VerifiedTransaction { signed, hash, keys: keys.collect() })
     }
 

@@ -271,7 +271,7 @@ impl ChainSpec {
     }
 
     /// Returns whether `account` is a registrar, a controller or a treasury at `height`. Such an
-    /// account has no status.
+    /// account cannot be frozen, closed or recovered, but keeps an earlier freeze or closure.
     pub fn is_system_account(&self, account: AccountId, height: Height) -> bool {
         let mut currencies = self.iter_currencies().take(self.count_currencies(height));
         account == self.get_registrar_account(self.get_shard(account))

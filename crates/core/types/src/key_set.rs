@@ -93,6 +93,18 @@ impl KeySet {
             _ => PublicKey(Hash::from_value(HashDomain::KeySet, self).0),
         }
     }
+
+    /// Returns the id that signatures [cover](bind_digest), unless the set has only one key.
+    pub fn find_covered_id(&self) -> Option<PublicKey> {
+        (self.public_keys.len() > 1).then(|| self.compute_id())
+    }
+}
+
+/// Returns what a key signs for its account's `digest`. With several keys that covers `key_set_id`, so a
+/// signature counts only under the keys and the threshold that it was given under.
+#[inline]
+pub fn bind_digest(digest: Hash, key_set_id: Option<PublicKey>) -> Hash {
+    key_set_id.map_or(digest, |id| Hash::from_value(HashDomain::KeySetSignature, &(digest, id)))
 }
 
 impl BorshSerialize for KeySet {

@@ -82,7 +82,7 @@ pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };
 pub use inbox::{CountedBatch, InboxSummary, ShardLeaf, compute_inbox_root};
-pub use key_set::{KeySet, KeySetError};
+pub use key_set::{KeySet, KeySetError, bind_digest};
 pub use late::{MAX_INCLUSION_DELAY_BLOCKS, iter_inclusion_heights};
 pub use leg::{Leg, LegCountError, Legs, MAX_LEG_COUNT, Payment, get_max_leg_credits};
 pub use outcome::{DeclineReason, Outcome};

@@ -6,7 +6,7 @@ use basalt_api::{OperationJson, list_new_keys};
 use basalt_runtime::{TransactionRules, validate_transaction};
 use basalt_types::{
     AccountId, ChainSpec, Hash, Height, KeySet, KeySignature, ProvenKey, PublicKey, ReplayKey,
-    Sequence, Signature, Signatures, Transaction, ed25519::build_message,
+    Sequence, Signature, Signatures, Transaction, bind_digest, ed25519::build_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub(crate) const PROPOSAL_VERSION: u16 = 1;
 #[allow(missing_docs)]
 pub struct Approver {
     pub account: AccountId,
-    /// The keys that the account had when the proposal was created.
+    /// The keys that the account had when the proposal was created, which the approvals cover.
     pub keys: KeySet,
     /// The signature of each key that has approved.
     pub approvals: BTreeMap<PublicKey, Signature>,
@@ -37,7 +37,7 @@ impl Approver {
 /// its JSON is the format of a proposal file.
 ///
 /// Whoever has all approvals can execute it, once, until `valid_until_ms`. Only another transaction
-/// with the same sequence number revokes them. An approval counts whenever its account has its key.
+/// with the same sequence number revokes them. They count only while their account has the same keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -99,7 +99,7 @@ impl Proposal {
             return Err(build_rejection("approvers must be the sender and then the co-signers"));
         }
         for Approver { account, keys, approvals } in &self.approvers {
-            let digest = self.compute_digest(&transaction, *account);
+            let digest = self.compute_digest(&transaction, *account, keys);
             for (&public_key, signature) in approvals {
                 if keys.find_key_index(public_key).is_none()
                     || !public_key.verify(&digest, signature)
@@ -118,9 +118,10 @@ impl Proposal {
         Ok(self.verify(spec)?.list_credits().map(|credit| credit.account).collect())
     }
 
-    fn compute_digest(&self, transaction: &Transaction, account: AccountId) -> Hash {
+    fn compute_digest(&self, transaction: &Transaction, account: AccountId, keys: &KeySet) -> Hash {
         let domain = basalt_types::SigningDomain::new(self.chain_id, self.incarnation_id);
-        transaction.compute_digest(&domain, &transaction.compute_hash(&self.chain_id), account)
+        let hash = transaction.compute_hash(&self.chain_id);
+        bind_digest(transaction.compute_digest(&domain, &hash, account), keys.find_covered_id())
     }
 
     /// Adds the approval of `signer` for `account`. The caller must have checked the terms.
@@ -130,22 +131,23 @@ impl Proposal {
         account: AccountId,
         signer: &(impl Signer + ?Sized),
     ) -> Result<(), ClientError> {
-        let (digest, public_key) =
-            (self.compute_digest(&self.verify(spec)?, account), signer.get_public_key());
-        let approver = self.approvers.iter_mut().find(|approver| approver.account == account);
-        let approver = approver.ok_or_else(|| {
+        let (transaction, public_key) = (self.verify(spec)?, signer.get_public_key());
+        let index = self.approvers.iter().position(|approver| approver.account == account);
+        let index = index.ok_or_else(|| {
             build_rejection(format!("account {account} does not sign the proposal"))
         })?;
-        if approver.keys.find_key_index(public_key).is_none() {
+        let keys = &self.approvers[index].keys;
+        if keys.find_key_index(public_key).is_none() {
             return Err(Rejection::UnlistedKey { account, public_key }.into());
         }
+        let digest = self.compute_digest(&transaction, account, keys);
         let signature = signer
             .sign_messages(&[build_message(&digest)])
             .await
             .map_err(ClientError::Signer)?
             .pop();
         let signature = signature.filter(|signature| public_key.verify(&digest, signature));
-        approver
+        self.approvers[index]
             .approvals
             .insert(public_key, signature.ok_or(Rejection::InvalidSignature { public_key })?);
         Ok(())
@@ -167,31 +169,25 @@ impl Proposal {
         Ok(())
     }
 
-    /// Returns exactly the required number of the verified approvals of each account. Like the ledger,
-    /// it applies the `current_keys` of each approver, which an approval does not cover.
+    /// Returns exactly the required number of the verified approvals of each account, which must still
+    /// have the keys that they cover. `current_keys` has those of each approver.
     pub(crate) fn select_signatures(
         &self,
         current_keys: &[KeySet],
     ) -> Result<Signatures, Rejection> {
         let mut signatures = Signatures::default();
         for ((signer_index, approver), keys) in (0..).zip(&self.approvers).zip(current_keys) {
-            let valid =
-                Vec::from_iter(approver.approvals.iter().filter_map(|(&key, &signature)| {
-                    Some(KeySignature {
-                        signer_index,
-                        key_index: keys.find_key_index(key)?,
-                        signature,
-                    })
-                }));
-            let (account, key_count, threshold) = (approver.account, valid.len(), keys.threshold());
-            if key_count < threshold.into() {
-                return Err(match key_count == approver.approvals.len() {
-                    true => Rejection::TooFewKeys { account, key_count, threshold },
-                    false => Rejection::KeyMismatch { account, expected: keys.compute_id() },
-                });
+            let (account, key_count) = (approver.account, approver.approvals.len());
+            if *keys != approver.keys {
+                return Err(Rejection::KeyMismatch { account, expected: keys.compute_id() });
             }
-            for entry in valid.into_iter().take(threshold.into()) {
-                signatures.insert(entry);
+            let threshold = keys.threshold();
+            if key_count < threshold.into() {
+                return Err(Rejection::TooFewKeys { account, key_count, threshold });
+            }
+            for (&key, &signature) in approver.approvals.iter().take(threshold.into()) {
+                let key_index = keys.find_key_index(key).expect("the approvals are verified");
+                signatures.insert(KeySignature { signer_index, key_index, signature });
             }
         }
         Ok(signatures)

@@ -41,6 +41,8 @@ pub struct Sender {
     account: AccountId,
     /// The account's `public_key` if `signers` belong to it.
     pub(crate) public_key: PublicKey,
+    /// What its signatures [cover](basalt_types::bind_digest).
+    pub(crate) key_set_id: Option<PublicKey>,
     /// Each with its `key_index`.
     pub(crate) signers: Arc<[(u8, Arc<dyn Signer>)]>,
     pub(crate) cosigners: Arc<[Sender]>,
@@ -134,6 +136,7 @@ impl Sender {
         Ok(Self {
             account,
             public_key: keys.compute_id(),
+            key_set_id: keys.find_covered_id(),
             signers: indexed.into(),
             cosigners,
             key_proofs,

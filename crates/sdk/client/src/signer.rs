@@ -6,7 +6,7 @@ use basalt_api::{TransactionJson, requires_key_proofs};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
     AccountId, ChainSpec, Hash, KeySignature, MAX_SIGNER_COUNT, ProvenKey, PublicKey, SecretKey,
-    Signature, Signatures, SignedTransaction, Transaction,
+    Signature, Signatures, SignedTransaction, Transaction, bind_digest,
     ed25519::{SignatureClaim, build_message, verify_batch},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -134,14 +134,16 @@ async fn map_slices<T: Clone + Send + 'static, U: Send + 'static>(
 }
 
 impl Client {
-    /// Returns the digest that the keys of the account `signer` sign for `transaction`.
-    pub(crate) fn compute_signed_digest(
+    /// Returns the digest that the keys of `party` sign for `transaction`, as the account `signer`.
+    fn compute_signed_digest(
         &self,
         transaction: &Transaction,
         signer: AccountId,
+        party: &Sender,
     ) -> Hash {
         let hash = transaction.compute_hash(self.spec.chain_id());
-        transaction.compute_digest(self.spec.signing_domain(), &hash, signer)
+        let digest = transaction.compute_digest(self.spec.signing_domain(), &hash, signer);
+        bind_digest(digest, party.key_set_id)
     }
 
     /// Signs `attempts` with one call of each [`Signer`] of the sender and of its co-signers, and
@@ -198,7 +200,7 @@ impl Client {
             let Some(signer_index) = find_signer_index(transaction) else { continue };
             // The sender of an opening can be another registrar account with the same keys.
             let account = if signer_index == 0 { transaction.from } else { party.account() };
-            digests.push(self.compute_signed_digest(transaction, account));
+            digests.push(self.compute_signed_digest(transaction, account, party));
             targets.push((signer_index, signatures));
         }
         for &(key_index, ref signer) in party.signers.iter().filter(|_| !digests.is_empty()) {

@@ -74,10 +74,8 @@ impl<'a> AuthorityModel<'a> {
         self.context.epochs.get_genesis(self.context.epochs.get_epoch(height))
     }
 
-    pub fn is_frozen(&self, account: Account, height: Height) -> bool {
-        self.authorities.get(&account).is_some_and(|authority| {
-            authority.is_frozen && !self.get_genesis(height).is_system_account(account)
-        })
+    pub fn is_frozen(&self, account: Account) -> bool {
+        self.authorities.get(&account).is_some_and(|authority| authority.is_frozen)
     }
 
     /// `public_key` is absent from some histories.
@@ -90,16 +88,15 @@ impl<'a> AuthorityModel<'a> {
     ) {
         let (genesis, default) = (self.get_genesis(height), Authority::default());
         let authority = self.authorities.get(&account).unwrap_or(&default);
-        let has_status = !genesis.is_system_account(account);
         let single_key = authority.keys.as_ref().and_then(KeySet::find_single_key);
         let expected = AuthorityRead {
             keys: authority.keys.clone().filter(|_| single_key.is_none()),
             sequence: authority.sequence,
-            is_frozen: has_status && authority.is_frozen,
-            is_closed: has_status && authority.is_closed,
+            is_frozen: authority.is_frozen,
+            is_closed: authority.is_closed,
             recovery: authority
                 .find_request(genesis)
-                .filter(|_| has_status)
+                .filter(|_| !genesis.is_system_account(account))
                 .map(|request| request.1),
         };
         require!(
@@ -121,7 +118,7 @@ impl<'a> AuthorityModel<'a> {
         let ReplayContext { chain, report, .. } = self.context;
         let Transaction { from, sequence, valid_until_ms, ref operation, ref signatures, .. } =
             *transaction;
-        let is_frozen = self.is_frozen(from, height);
+        let is_frozen = self.is_frozen(from);
         require!(
             report,
             P6,

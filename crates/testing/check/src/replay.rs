@@ -544,10 +544,7 @@ impl ShardModel<'_> {
         let names_leg = |reason, index| decline_reason == Some(reason) && declined_leg == index;
         for (index, Leg { from, .. }) in terms.iter_legs() {
             let is_frozen = names_leg(DeclineReason::AccountFrozen, index);
-            let expected = self
-                .authorities
-                .as_ref()
-                .map_or(is_frozen, |one| one.is_frozen(from, execution_height));
+            let expected = self.authorities.as_ref().map_or(is_frozen, |one| one.is_frozen(from));
             require!(
                 self.report,
                 P6,

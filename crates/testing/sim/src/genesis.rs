@@ -45,6 +45,9 @@ pub(crate) fn sign_with_keys<'a>(
     for (signer_index, account) in (0..).zip(transaction.list_signers()) {
         let (digest, (threshold, keys)) =
             (transaction.compute_digest(domain, &hash, account), get_keys(account));
+        let key_set = basalt_types::KeySet::new(threshold, keys.iter().copied());
+        let digest =
+            basalt_types::bind_digest(digest, key_set.ok().and_then(|set| set.find_covered_id()));
         let indexed_keys =
             (0..).zip(keys).cycle().skip(transaction.expiry_height.0 as usize % keys.len());
         for (key_index, &key) in indexed_keys.take(threshold.into()) {

@@ -46,7 +46,7 @@ impl Sample {
     /// Returns the signature claim of each candidate.
     pub fn list_signature_claims(&self) -> Vec<SignatureClaim> {
         Vec::from_iter(self.candidates.iter().map(|candidate| SignatureClaim {
-            public_key: candidate.keys.as_slice()[0],
+            public_key: candidate.keys.compute_fingerprint(),
             digest: candidate.hash,
             signature: candidate.signed.signatures.as_slice()[0].signature,
         }))

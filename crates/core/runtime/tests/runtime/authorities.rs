@@ -6,8 +6,8 @@ use basalt_runtime::testing::{
     TestLedger, build_block_body, build_payment, build_transfer, derive_account_key,
 };
 use basalt_runtime::{
-    Account, AccountStatus, ExecutionError, NonceError, TransactionError, VerifiedTransaction,
-    validate_witness,
+    Account, AccountStatus, ExecutionError, NonceError, SegmentBuilder, SegmentInput,
+    TransactionError, VerifiedSegment, VerifiedTransaction, validate_witness,
 };
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{
@@ -186,7 +186,6 @@ fn approvals_of_a_sequence_execute_once_under_any_expiry_height() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_lower_threshold_does_not_complete_partial_approvals() {
     let (mut fixture, (keys, set)) = (start_ledger(), create_keys(3));
     assert_eq!(execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set.clone())), APPLIED);
@@ -201,12 +200,49 @@ fn a_lower_threshold_does_not_complete_partial_approvals() {
     let lower = build_next(&fixture, OWNER, build_change(AccountChange::SetKeys(create_keys(2).1)));
     let lower = fixture.sign_with_key_set(lower, &set, &keys);
     assert_eq!(fixture.advance(&[lower])[0].chunk.body.outcomes, [APPLIED]);
-    let outcomes = fixture.advance(&[partial]).remove(0).chunk.body.outcomes;
-    assert_eq!(outcomes, [], "known issue: 2 approvals given under threshold 3 have executed");
+    let built = fixture.build_chunk(ShardId(0), std::slice::from_ref(&partial), usize::MAX);
+    assert_eq!((built.chunk.body.outcomes, built.invalid), (vec![], vec![partial.hash]));
+
+    // A faulty producer claims that the approvals are those of the new set.
+    let approved = fixture.sign_with_key_set(
+        partial.signed.transaction.clone(),
+        &create_keys(2).1,
+        &keys[..2],
+    );
+    let forged = VerifiedTransaction { signed: partial.signed.clone(), ..(*approved).clone() };
+    let built = fixture.build_chunk(ShardId(0), &[Arc::new(forged)], usize::MAX);
+    let result = validate_witness(&fixture.context, &built.witness);
+    assert_eq!(result.err(), Some(ExecutionError::InvalidSignature.into()));
+    assert_eq!(fixture.advance(&[approved])[0].chunk.body.outcomes, [APPLIED]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn a_segment_has_the_key_set_that_its_signatures_cover() {
+    for threshold in [1, 2] {
+        let (mut fixture, (keys, set)) = (start_ledger(), create_keys(threshold));
+        execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set.clone()));
+        let transfer = build_next(&fixture, OWNER, build_transfer(OTHER, 5));
+        let candidates = [
+            fixture.sign_with_key_set(transfer, &set, &keys[..threshold.into()]),
+            sign_next(&fixture, OTHER, build_transfer(OWNER, 5)),
+        ];
+        let (spec, height) = (fixture.spec(), fixture.ledger().height().next());
+        let input = SegmentInput {
+            spec,
+            height,
+            state: &fixture.states[0],
+            update: None,
+            deliveries: &[],
+            candidates: &candidates,
+            byte_budget: usize::MAX,
+            has_hints: true,
+        };
+        let segment = SegmentBuilder::default().build_segment(&input, 0, usize::MAX).unwrap();
+        assert_eq!(VerifiedSegment::new(spec, height, segment).err(), None);
+    }
+}
+
+#[test]
 fn a_frozen_account_stays_frozen_as_a_controller() {
     let mut fixture = start_ledger();
     assert_eq!(execute_change(&mut fixture, CONTROLLER, AccountChange::Freeze), APPLIED);
@@ -216,7 +252,45 @@ fn a_frozen_account_stays_frozen_as_a_controller() {
     let mut genesis = fixture.spec().genesis().clone();
     genesis.controllers.as_mut().unwrap().accounts[0] = OWNER;
     fixture.context.spec = Arc::new(basalt_types::ChainSpec::new(genesis).unwrap());
-    assert!(get_status(&fixture).is_frozen, "known issue: controller {OWNER} is no longer frozen");
+    assert!(get_status(&fixture).is_frozen);
+    for operation in [build_change(AccountChange::Unfreeze), build_transfer(OTHER, 1)] {
+        let error = TransactionError::FrozenSender { from: OWNER };
+        assert_invalid(&fixture, &sign_next(&fixture, OWNER, operation), error);
+    }
+}
+
+#[test]
+fn a_frozen_account_stays_frozen_as_a_treasury_until_an_unfreeze() {
+    let mut fixture = start_ledger();
+    for change in [AccountChange::Freeze, AccountChange::RequestRecovery(create_keys(2).1)] {
+        assert_eq!(execute_change(&mut fixture, CONTROLLER, change), APPLIED);
+    }
+    let mut genesis = fixture.spec().genesis().clone();
+    genesis.currencies[0].treasury = OWNER;
+    fixture.context.spec = Arc::new(basalt_types::ChainSpec::new(genesis).unwrap());
+    assert_eq!(get_status(&fixture), AccountStatus { is_frozen: true, ..Default::default() });
+    assert_eq!(execute_change(&mut fixture, CONTROLLER, AccountChange::Unfreeze), APPLIED);
+    assert_eq!(get_status(&fixture), AccountStatus::default());
+}
+
+#[test]
+fn a_credit_to_a_closed_account_without_keys_can_be_recovered() {
+    let (mut fixture, (keys, set)) = (start_ledger(), create_keys(1));
+    assert_eq!(execute_change(&mut fixture, OWNER, AccountChange::Close), APPLIED);
+    let get_balance = |fixture: &TestLedger| fixture.get_account(OWNER).balances.values()[0];
+    let expected = get_balance(&fixture) + 7;
+    fixture.advance(&[sign_next(&fixture, AccountId(9), build_transfer(OWNER, 7))]);
+    for change in [AccountChange::Freeze, AccountChange::RequestRecovery(set.clone())] {
+        assert_eq!(execute_change(&mut fixture, CONTROLLER, change), APPLIED);
+    }
+    let completion = AccountChange::CompleteRecovery(set.clone());
+    assert!(
+        (0..20).any(|_| execute_change(&mut fixture, CONTROLLER, completion.clone()) == APPLIED)
+    );
+    assert_eq!(get_balance(&fixture), expected);
+    let refund = build_next(&fixture, OWNER, build_transfer(AccountId(9), expected));
+    let refund = fixture.sign_with_key_set(refund, &set, &keys[..1]);
+    assert_eq!(fixture.advance(&[refund])[0].chunk.body.outcomes, [APPLIED]);
 }
 
 #[test]

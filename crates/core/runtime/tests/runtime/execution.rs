@@ -121,7 +121,7 @@ fn the_builder_skips_and_execution_rejects_each_invalid_transaction() {
             TransactionError::UnusableKey { public_key },
         ),
         (
-            with_operation(Operation::OpenAccount { public_key: valid.keys.as_slice()[0] }),
+            with_operation(Operation::OpenAccount { public_key: valid.keys.compute_fingerprint() }),
             TransactionError::NotRegistrar { from: SENDER, registrar: REGISTRAR },
         ),
         (with_expiry(0), TransactionError::Expired { expiry_height: Height(0), height: Height(1) }),

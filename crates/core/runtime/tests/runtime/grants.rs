@@ -187,7 +187,9 @@ fn an_upgrade_raises_only_the_default_credit_limits() {
             [(genesis_version, stated), (V2, expected), (V3, expected)]
         {
             ledger.activate_version(version);
-            let expected = CreditLimits { version, min_applied_credits, max_batch_credits };
+            let source_count = spec.shard_count() - 1;
+            let expected =
+                CreditLimits { version, min_applied_credits, max_batch_credits, source_count };
             assert_eq!(ledger.get_credit_limits(&spec), expected);
         }
     }

@@ -9,7 +9,7 @@ use basalt_runtime::TransactionRules;
 use basalt_types::{
     AccountChange, AccountId, Amount, CurrencyId, KeySet, KeySignature, Leg, Legs,
     MAX_INCLUSION_DELAY_BLOCKS, Operation, Payment, PaymentId, ProvenKey, Reference, ReplayKey,
-    SecretKey, Sequence, SignedTransaction, Transaction,
+    SecretKey, Sequence, SignedTransaction, Transaction, bind_digest,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde_json::json;
@@ -166,6 +166,11 @@ impl ProbeClient<'_> {
         let signatures =
             (0..).zip(transaction.list_signers()).flat_map(|(signer_index, account)| {
                 let digest = transaction.compute_digest(spec.signing_domain(), &hash, account);
+                let is_target = account == accounts.target;
+                let digest = bind_digest(
+                    digest,
+                    state.get_key_set().find_covered_id().filter(|_| is_target),
+                );
                 let keys = accounts.draw_signing_keys(account, state).into_iter();
                 keys.map(move |(key_index, key)| KeySignature {
                     signer_index,

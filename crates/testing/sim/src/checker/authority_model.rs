@@ -77,6 +77,10 @@ pub(super) fn has_valid_signatures(
                 Hash::from_value(HashDomain::CoSignature, &(domain.incarnation_id(), hash, account))
             }
         };
+        let digest = match keys.public_keys() {
+            [_] => digest,
+            _ => Hash::from_value(HashDomain::KeySetSignature, &(digest, keys.compute_id())),
+        };
         let valid = entries.iter().filter(|entry| {
             let key = keys.public_keys().get(usize::from(entry.key_index));
             entry.signer_index == index
@@ -126,10 +130,6 @@ impl Roles {
         }
         roles.system_accounts.extend(roles.controllers.iter().flat_map(|one| &one.accounts));
         roles
-    }
-
-    pub fn is_frozen(&self, account: AccountId, authority: &AuthorityValue) -> bool {
-        authority.is_frozen && !self.system_accounts.contains(&account)
     }
 
     /// Returns whether the sender of `transaction` has the role for its operation.

@@ -591,7 +591,7 @@ impl Model {
     }
 
     fn is_frozen(&self, id: AccountId) -> bool {
-        self.find_authority(id).is_some_and(|authority| self.roles.is_frozen(id, authority))
+        self.find_authority(id).is_some_and(|authority| authority.is_frozen)
     }
 
     fn check_supply(&self) -> Result<(), Violation> {
