@@ -1,6 +1,6 @@
 # Committees that leave out a region
 
-This is a design. Nothing of it is built, no model has attacked it, and its figures are calculated.
+The first three sections are the draft, whose figures are calculated. [The rule](#the-rule) replaced it.
 
 ## Problem
 
@@ -24,3 +24,44 @@ With 5 spare seats, the surviving machines would receive as many bytes at 50,000
 - A change of validators can move validators between regions. The regions must be those of the epoch, which is fixed before its seeds.
 - The share of the bound that the regional tables take lengthens healthy committees, by under one seat if it is half.
 - The certificate must name the region, and the number of tables must stay small for a genesis with many regions.
+
+## The rule
+
+`Feature::RegionalCommittees`, in version 5:
+
+1. A certificate names a prefix and at most one *skipped region*. The draws are those of the plain sequence, without the region's validators, so endorsements count in both.
+2. A region can be skipped if it has at least an eighth and less than a third of the epoch's stake. That allows at most 8. Regions change only with an epoch, after the reveal wait.
+3. A sequence's table assumes that everything it leaves out is honest: `p = threshold / (1 - x)`, where `x` is the share of **this shard's** replicas and the region, rounded up to 1/256.
+4. The plain sequence gets 3/4 of a draw's risk, and the regions share the rest equally. Without such a region the plain sequence gets all. The risks add, so the choice may use any knowledge.
+5. A regional table ends at 24 missing seats. Beyond that the plain sequence and the full committee remain, so liveness is that of version 4.
+6. `m` missing seats may use one part in `8 + m / 4` of the unused risk, instead of one in 32.
+7. The seed factor is 11 instead of 18: 9.03 for the [tree](committees.md#the-seed-bias-level), 1.36 for 2^100 seeds a year at the highest level, and 0.6 for slice holders.
+   With longer blocks that number of seeds shrinks in proportion. Holders keep the tables of version 4, and may be drawn 5.5% as often as committees. They are drawn at most 3.1% as often.
+
+The genesis states its fault threshold as before. A genesis with a single size keeps that size, and has no regional committees.
+
+Present seats that give 3 spare seats, calculated for the reference network at level 0, with replicas of 1.0 to 2.2% of stake:
+
+| Absent | None | 5% | 10% | 20% | A region of 25% |
+|---|---|---|---|---|---|
+| Version 4 | 50.0 | 55.8 | 62.9 | 82.1 | 96.3 |
+| The factor 11 alone | 50.0 | 55.6 | 62.3 | 81.1 | 95.1 |
+| Each shard's own replicas alone | 50.0 | 55.5 | 62.2 | 80.5 | 94.2 |
+| The rule | 48.2 | 54.2 | 61.1 | 80.3 | **68.5** |
+| Lower limit: the absent set is fixed before the seed, and has a quarter of the risk | | | 54.5 | 61.8 | 67 |
+
+The bound has little slack, because a seat is worth 1.55 bits. Spare seats cost more: each takes 3 seats, and 4.3 without a region.
+
+## Review
+
+A model that had not written the rule attacked it on paper, and found no break. It lowered the holders' allowance from 10%, because an adversary can concentrate on a cycle's predictable start, where the mean of 9.03
+does not apply. It also asked for the limit of rule 5: at `p` = 0.455, a table that reaches two-thirds is 2.5 times as long, and at the largest `p`, 0.62, it would exceed the independent seats.
+
+## Rejected
+
+| Option | Why |
+|---|---|
+| Skip the validators that blocks record as absent | A proposer that knows the seed records the honest members. The record is safe only after an honest reveal. A third of stake takes over 200 blocks to reveal. Counting reveals as the bias level does yields 0.66 bits a block with 10% absent and 0.42 with 20%, so the last row would be reached after about 12 and 36 blocks |
+| Skip machines instead of seats | Naming 10 of 100 machines costs 44 bits, and naming their 6 of 66 seats 26. For a scattered set, the plain prefix is already the cheaper description |
+| Draw the replicas too | It saves under one seat more than rule 3, and members would hold the shard |
+| Give the regions half of the risk | 0.7 seats fewer without a region, and 0.4 more always |

@@ -34,7 +34,7 @@ async fn certifies_cross_shard_transfer_without_any_replica_as_endorser() {
         let block = chain.apply_next_block(ledger).await;
         assert_eq!(block.header.height, height);
         let chunk = block.body.find_chunk(shard).unwrap();
-        let committee = duties.find_committee(shard, chunk.seat_count).unwrap();
+        let committee = duties.find_committee(shard, chunk.committee).unwrap();
         let mut endorsed_seat_count = 0;
         for endorser in committee.iter_signers(&chunk.endorsements.signers) {
             endorsed_seat_count += endorser.seat_count;
@@ -45,7 +45,7 @@ async fn certifies_cross_shard_transfer_without_any_replica_as_endorser() {
             );
         }
         let size = committee.size;
-        assert!(3 * size.quorum > 2 * chunk.seat_count, "{size:?}");
+        assert!(3 * size.quorum > 2 * size.seat_count, "{size:?}");
         assert!(endorsed_seat_count >= size.quorum, "{endorsed_seat_count} seats of {size:?}");
     }
 }

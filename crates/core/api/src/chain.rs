@@ -55,6 +55,9 @@ pub struct IncludedChunkJson {
     pub delay_blocks: u8,
     /// Size of the committee.
     pub seat_count: u16,
+    /// The region whose validators have no seats in the committee, if there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skipped_region: Option<String>,
     /// Number of those seats that must endorse the chunk.
     pub quorum: u16,
     /// The committee as `[validator, seat count]` pairs, in the order of the draw. Empty in a

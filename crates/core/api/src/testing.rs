@@ -24,7 +24,7 @@ pub fn finalize_chunks<'a>(
 ) -> FinalizedBlock {
     let chunks = chunks.into_iter().map(|chunk| IncludedChunk {
         header: chunk.header.clone(),
-        seat_count: 4,
+        committee: 4.into(),
         endorsements: AggregateSignature {
             signers: Bitmap::from_indexes(4, 0..3),
             signature: BlsSignature([0; 48]),

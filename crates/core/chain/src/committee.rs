@@ -6,13 +6,16 @@
 //! With nearly a third of stake stopped, any sample can lack a quorum. The *full committee* of all
 //! validators then still has one.
 
+use std::sync::Arc;
+
 use basalt_types::{
-    Bitmap, CommitteeSize, Hash, Placement, SeatDraw, ShardId, TOTAL_STAKE_SEATS, ValidatorId,
+    Bitmap, CommitteeId, CommitteeSize, Hash, SeatDraw, ShardId, TOTAL_STAKE_SEATS, ValidatorId,
     ValidatorSet, count_stake_seats,
 };
 
 use crate::QuorumTable;
 use crate::draw::{Purpose, StakeTable, generate_fractions};
+use crate::sequence::Sequence;
 
 /// The size of the full committee. No drawn committee has this many seats.
 pub const FULL_COMMITTEE_SIZE: CommitteeSize = CommitteeSize::new(TOTAL_STAKE_SEATS);
@@ -60,6 +63,10 @@ pub struct Committee {
     pub size: CommitteeSize,
     /// In the order of their first seats. A certificate's bitmap indexes this list.
     pub members: Vec<Member>,
+    /// See [`CommitteeId::skipped_region`].
+    pub skipped_region: Option<u8>,
+    /// The permitted prefixes.
+    table: Arc<QuorumTable>,
     /// The index in `members` and the number of seats of each draw, in order.
     assignments: Vec<(u16, u16)>,
 }
@@ -68,21 +75,14 @@ impl Committee {
     pub(crate) fn draw(
         validators: &ValidatorSet,
         stakes: &StakeTable,
-        placement: &Placement,
+        sequence: &Sequence,
         seed: &Hash,
         shard: ShardId,
         size: CommitteeSize,
     ) -> Self {
-        let mut excluded = placement.get_replicas(shard);
-        if !excludes_replicas(
-            validators.sum_stake(excluded.iter().copied()),
-            validators.total_stake(),
-        ) {
-            excluded = &[];
-        }
         let mut draws = generate_fractions(seed, Purpose::Committee(shard))
             .map(|fraction| stakes.select_validator(fraction))
-            .filter(|validator| !excluded.contains(validator));
+            .filter(|&validator| !sequence.excludes(validator));
         let capacity = validators.validator_count().min(size.seat_count.into());
         let mut members: Vec<Member> = Vec::with_capacity(capacity);
         let mut member_indexes: Vec<Option<u16>> = vec![None; validators.validator_count()];
@@ -109,7 +109,8 @@ impl Committee {
             assignments.push((member_index, seat_count));
             free_seats -= seat_count;
         }
-        Self { size, members, assignments }
+        let (skipped_region, table) = (sequence.skipped_region, sequence.table.clone());
+        Self { size, members, skipped_region, table, assignments }
     }
 
     /// Returns the full committee, in the order of the ids. It has no prefixes.
@@ -126,7 +127,29 @@ impl Committee {
             members.extend((seat_count > 0).then_some(Member { validator, seat_count }));
             filled_seats += seat_count;
         }
-        Self { size: FULL_COMMITTEE_SIZE, members, assignments: Vec::new() }
+        let (size, table) = (FULL_COMMITTEE_SIZE, QuorumTable::from_sizes(&[FULL_COMMITTEE_SIZE]));
+        Self { size, members, skipped_region: None, table: table.into(), assignments: Vec::new() }
+    }
+
+    /// The value that names this committee in manifests and certificates.
+    pub fn id(&self) -> CommitteeId {
+        CommitteeId::new(self.size.seat_count, self.skipped_region).expect("it was drawn")
+    }
+
+    /// Returns the committee of `prefix`, which must be one of [`Self::iter_prefixes`].
+    pub fn take_prefix(&self, prefix: &Prefix) -> Self {
+        let (mut members, mut free_seats) = (Vec::<Member>::new(), prefix.size.seat_count);
+        let mut assignments = Vec::new();
+        for &(member_index, seat_count) in &self.assignments {
+            let Some(remaining_seats) = free_seats.checked_sub(seat_count) else { break };
+            match members.get_mut(usize::from(member_index)) {
+                Some(member) => member.seat_count += seat_count,
+                None => members.push(Member { seat_count, ..self.members[members.len()] }),
+            }
+            assignments.push((member_index, seat_count));
+            free_seats = remaining_seats;
+        }
+        Self { size: prefix.size, members, assignments, table: self.table.clone(), ..*self }
     }
 
     /// Returns whether the selected validators hold the quorum of all seats.
@@ -135,8 +158,16 @@ impl Committee {
         selected.map(|member| member.seat_count).sum::<u16>() >= self.size.quorum
     }
 
-    /// Iterates over the prefixes that end with a draw and that `table` permits, shortest first.
-    pub fn iter_prefixes<'a>(
+    /// Iterates over the permitted prefixes that end with a draw, shortest first.
+    pub fn iter_prefixes(
+        &self,
+        is_selected: impl Fn(ValidatorId) -> bool,
+    ) -> impl Iterator<Item = Prefix> {
+        self.iter_table_prefixes(&self.table, is_selected)
+    }
+
+    /// Like [`Self::iter_prefixes`], with the sizes of `table`.
+    pub fn iter_table_prefixes<'a>(
         &'a self,
         table: &'a QuorumTable,
         is_selected: impl Fn(ValidatorId) -> bool,

@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use basalt_types::{
-    Bitmap, Feature, Hash, Height, Placement, ProtocolRules, ProtocolVersion, Round, Seed, ShardId,
-    ValidatorId, ValidatorSet,
+    Bitmap, CommitteeId, Feature, Hash, Height, Placement, ProtocolRules, ProtocolVersion, Round,
+    Seed, ShardId, ValidatorId, ValidatorSet,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -303,17 +303,20 @@ impl Duties {
         self.input.get_seed()
     }
 
-    /// Returns the committee sizes that this height permits.
-    pub fn get_quorum_table(&self) -> &QuorumTable {
-        self.topology
-            .committee_rules
-            .get_quorum_table(self.rules.version, self.input.seed_bias_level)
+    /// Returns the sizes of the committees of `shard` that skip no region. `shard` must exist.
+    pub fn get_quorum_table(&self, shard: ShardId) -> Arc<QuorumTable> {
+        self.find_sequence_table(shard, None).expect("the shard exists")
     }
 
-    /// Draws the committee of `shard` with `seat_count` seats, if this height permits both.
-    pub fn find_committee(&self, shard: ShardId, seat_count: u16) -> Option<Committee> {
+    fn find_sequence_table(&self, shard: ShardId, region: Option<u8>) -> Option<Arc<QuorumTable>> {
         let rules = &self.topology.committee_rules;
-        rules.find_committee(self.rules.version, self.get_seed(), shard, seat_count)
+        rules.find_sequence_table(self.rules.version, self.input.seed_bias_level, shard, region)
+    }
+
+    /// Draws the committee `id` of `shard`, if this height permits both.
+    pub fn find_committee(&self, shard: ShardId, id: impl Into<CommitteeId>) -> Option<Committee> {
+        let rules = &self.topology.committee_rules;
+        rules.find_committee(self.rules.version, self.get_seed(), shard, id.into())
     }
 
     /// Returns the committee of all validators, if this height permits it for `shard`.
@@ -321,17 +324,23 @@ impl Duties {
         self.find_committee(shard, crate::FULL_COMMITTEE_SIZE.seat_count)
     }
 
-    /// Draws the shortest committee with at least `min_seat_count` seats, or else the longest.
-    /// `shard` must exist.
+    /// Draws the shortest committee with at least `min_seat_count` seats, or else the longest. It
+    /// skips no region. `shard` must exist.
     pub fn draw_committee(&self, shard: ShardId, min_seat_count: u16) -> Committee {
-        let size = self.get_quorum_table().round_up_size(min_seat_count);
+        let size = self.get_quorum_table(shard).round_up_size(min_seat_count);
         self.find_committee(shard, size.seat_count).expect("the shard exists")
     }
 
-    /// Draws the longest committee of each sequence of `shard`, independent seats first.
+    /// Draws the longest committee of each sequence of `shard`: independent seats, those without
+    /// replacement, and then the ones that skip a region. Every drawn committee is a prefix of one.
     pub fn iter_longest_committees(&self, shard: ShardId) -> impl Iterator<Item = Committee> + '_ {
-        let sizes = self.get_quorum_table().iter_longest_sizes();
-        sizes.map(move |size| self.draw_committee(shard, size.seat_count))
+        let regions = self.topology.committee_rules.iter_skippable_regions(self.rules.version);
+        let ids = [None].into_iter().chain(regions.map(Some)).flat_map(move |region| {
+            let table = self.find_sequence_table(shard, region);
+            let sizes = table.iter().flat_map(|table| table.iter_longest_sizes());
+            Vec::from_iter(sizes.filter_map(|size| CommitteeId::new(size.seat_count, region)))
+        });
+        ids.filter_map(move |id| self.find_committee(shard, id))
     }
 
     /// Returns the present validator at `fraction / 2^64` of the present stake.

@@ -2,8 +2,8 @@
 
 use basalt_runtime::HeaderError;
 use basalt_types::{
-    CertificateError, ChangeError, EpochError, Hash, Height, InboxSummary, ProtocolVersion, Seed,
-    ShardId, SliceId, ValidatorId, encoding::DecodeError,
+    CertificateError, ChangeError, CommitteeId, EpochError, Hash, Height, InboxSummary,
+    ProtocolVersion, Seed, ShardId, SliceId, ValidatorId, encoding::DecodeError,
 };
 
 /// A violated block validity rule.
@@ -40,8 +40,8 @@ pub enum BlockError {
         "chunk of shard {shard} has execution_height {execution_height}, whose chunks are not includable"
     )]
     ClosedHeight { shard: ShardId, execution_height: Height },
-    #[error("shard {shard} has no committee with seat_count {seat_count}")]
-    UnknownCommittee { shard: ShardId, seat_count: u16 },
+    #[error("shard {shard} has no committee with {id}")]
+    UnknownCommittee { shard: ShardId, id: CommitteeId },
     #[error(
         "chunk of shard {shard} has endorsed_seats {endorsed_seats}, below the quorum {quorum}"
     )]

@@ -403,10 +403,10 @@ impl ChainHead {
     }
 
     fn build_chunk_claim(&self, chunk: &IncludedChunk) -> Result<AggregateClaim, BlockError> {
-        let (shard, seat_count) = (chunk.header.shard, chunk.seat_count);
+        let (shard, id) = (chunk.header.shard, chunk.committee);
         let (_, duties) = self.find_execution_height(chunk)?;
-        let committee = duties.find_committee(shard, seat_count);
-        let committee = committee.ok_or(BlockError::UnknownCommittee { shard, seat_count })?;
+        let committee = duties.find_committee(shard, id);
+        let committee = committee.ok_or(BlockError::UnknownCommittee { shard, id })?;
         chunk.endorsements.signers.check_bit_count(committee.members.len())?;
         let signers: Vec<_> = committee.iter_signers(&chunk.endorsements.signers).collect();
         let endorsed_seats = signers.iter().map(|member| member.seat_count).sum();

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use basalt_types::{CommitteeSize, SeatDraw};
 
-use crate::RiskModel;
+use crate::{RiskModel, RiskSchedule};
 
 /// Maps the seat count of a committee to its quorum.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,8 +15,8 @@ pub struct QuorumTable {
 
 impl QuorumTable {
     /// Returns the prefixes of independent seats that `model` permits at `bias_level`.
-    pub fn from_risk_model(model: RiskModel, bias_level: u16) -> Self {
-        Self::from_sizes(&model.derive_prefix_sizes(bias_level))
+    pub fn from_risk_model(model: RiskModel, schedule: RiskSchedule, bias_level: u16) -> Self {
+        Self::from_sizes(&model.derive_prefix_sizes(schedule, bias_level))
     }
 
     /// `sizes` must be ascending and not empty.

@@ -9,13 +9,39 @@ use crate::seed::LEVEL_WEIGHT;
 
 /// Denominator of shares of stake and of seats. One third and decimal percentages are exact.
 pub const SHARE_DENOMINATOR: u32 = 3_000_000;
-/// Each number of missing seats may use one part in this many of the risk that is still unused.
-const RISK_PORTION_DIVISOR: u32 = 32;
+/// A regional table ends here. Its two-thirds quorums would need thousands of seats.
+const MAX_REGIONAL_MISSING_SEATS: u16 = 24;
+
+/// How a table divides its risk among the numbers of missing seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RiskSchedule {
+    /// Each number gets the same portion of the unused risk.
+    Uniform,
+    /// The low numbers of a healthy network get larger portions.
+    Declining,
+    /// Like `Declining`, for a table that only supplements another.
+    Regional,
+}
+
+impl RiskSchedule {
+    /// `missing_count` may use one part in the returned number of the risk that is still unused.
+    fn get_portion_divisor(self, missing_count: u16) -> u32 {
+        match self {
+            Self::Uniform => 32,
+            Self::Declining | Self::Regional => 8 + u32::from(missing_count / 4),
+        }
+    }
+
+    fn get_max_missing_count(self) -> u16 {
+        if self == Self::Regional { MAX_REGIONAL_MISSING_SEATS } else { u16::MAX }
+    }
+}
 
 /// An adversary, and the risk that is accepted for one committee.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RiskModel {
-    /// Probability that a seat is faulty, over [`SHARE_DENOMINATOR`]. It must be at most one half.
+    /// Probability that a seat is faulty, over [`SHARE_DENOMINATOR`]. It must be below two-thirds,
+    /// and at most one half unless the schedule is [`RiskSchedule::Regional`].
     pub faulty_seat_share: u32,
     /// At bias level 0, one in this many committees may be captured.
     pub draws_per_capture: u128,
@@ -61,13 +87,18 @@ impl RiskModel {
     /// Some prefix is captured exactly if, for some `missing_count`, the faulty seats reach its
     /// quorum while only that many seats are honest. Each quorum is the lowest for which the draws
     /// that first do so fit into a portion of the unused risk.
-    pub(crate) fn derive_prefix_sizes(self, bias_level: u16) -> Vec<CommitteeSize> {
+    pub(crate) fn derive_prefix_sizes(
+        self,
+        schedule: RiskSchedule,
+        bias_level: u16,
+    ) -> Vec<CommitteeSize> {
         // Both are scaled by the same factor, which grows by `SHARE_DENOMINATOR` with each seat.
         let (mut unused_risk, mut sequence_probability) = self.compute_max_risk(bias_level);
         // Element `k` counts the uncaptured sequences of `k` faulty and `missing_count` honest seats.
         let mut sequence_counts: Vec<BigUint> = Vec::new();
         let mut sizes: Vec<CommitteeSize> = Vec::new();
-        let (mut missing_count, mut max_missing_count, mut quorum) = (0, u16::MAX, 0);
+        let (mut missing_count, mut max_missing_count, mut quorum) =
+            (0, schedule.get_max_missing_count(), 0);
         while missing_count <= max_missing_count {
             let mut sequence_count = BigUint::from(missing_count == 0);
             for count in &mut sequence_counts {
@@ -75,7 +106,8 @@ impl RiskModel {
                 count.clone_from(&sequence_count);
             }
             let mut risk = &sequence_count * &sequence_probability;
-            while quorum <= 2 * missing_count || &risk * RISK_PORTION_DIVISOR > unused_risk {
+            let portion_divisor = schedule.get_portion_divisor(missing_count);
+            while quorum <= 2 * missing_count || &risk * portion_divisor > unused_risk {
                 quorum += 1;
                 sequence_counts.push(sequence_count.clone());
                 sequence_probability *= self.faulty_seat_share;

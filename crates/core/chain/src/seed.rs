@@ -13,6 +13,9 @@ use basalt_types::{BlockBody, Feature, Hash, HashDomain, Height, Seed};
 pub const MAX_SEED_BIAS_LEVEL: u16 = 268;
 /// Upper bound on the expected weight of the seeds that one height makes computable.
 pub const SEED_TREE_WEIGHT: u32 = 18;
+/// The tighter bound of [`Feature::RegionalCommittees`]. A tree weighs at most 9.03 for each height
+/// that it occupies. The rest covers the seeds at the highest level, and the draws of slice holders.
+pub const TIGHT_SEED_TREE_WEIGHT: u32 = 11;
 /// Numerator and denominator of the weight of one level: 0.3 bits.
 pub(crate) const LEVEL_WEIGHT: [u32; 2] = [13, 16];
 const MISSING_REVEAL_INCREMENT: u16 = 5;

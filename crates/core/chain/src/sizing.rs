@@ -70,6 +70,12 @@ impl FaultThreshold {
         (self.0 / (SHARE_DENOMINATOR / u32::from(TOTAL_STAKE_SEATS))) as u16 + 1
     }
 
+    /// Returns the probability that a seat is faulty if only `eligible` of `total` stake is drawn,
+    /// and all the rest is honest.
+    pub(crate) fn compute_faulty_seat_share(self, eligible: u64, total: u64) -> u32 {
+        (u128::from(self.0) * u128::from(total)).div_ceil(eligible.max(1).into()) as u32
+    }
+
     /// Returns the model of the rules of `version` for `validators`. It assumes the worst case for
     /// every shard: the largest excluded replica set is honest.
     pub(crate) fn build_risk_model(
@@ -90,8 +96,7 @@ impl FaultThreshold {
         }
         replica_stakes.retain(|&stake| excludes_replicas(stake, total_stake));
         let eligible_stake = total_stake.strict_sub(replica_stakes.into_iter().max().unwrap_or(0));
-        let faulty_seat_share =
-            (u128::from(self.0) * u128::from(total_stake)).div_ceil(eligible_stake.max(1).into());
+        let faulty_seat_share = self.compute_faulty_seat_share(eligible_stake, total_stake);
         let weighted_year_ms = match version.has(Feature::SeedBias) {
             false => VERSION_1_WEIGHTED_YEAR_MS,
             true => u128::from(SEED_TREE_WEIGHT) * MILLISECONDS_PER_YEAR,
@@ -99,7 +104,7 @@ impl FaultThreshold {
         let draws_per_capture =
             (YEARS_PER_CAPTURE * weighted_year_ms * genesis.shards.len() as u128)
                 .div_ceil(genesis.parameters.block_interval_ms.max(1).into());
-        RiskModel { faulty_seat_share: faulty_seat_share as u32, draws_per_capture }
+        RiskModel { faulty_seat_share, draws_per_capture }
     }
 
     fn is_tolerated_by(self, genesis: &Genesis, sizes: &[CommitteeSize]) -> bool {

@@ -1,4 +1,5 @@
-//! The fixed grouping of validators by region. It affects routing, never safety.
+//! The fixed grouping of validators by region. Committees are safe with any grouping that is fixed
+//! before the seeds of its epoch.
 
 use std::sync::{Arc, Mutex, PoisonError};
 use std::{cmp::Reverse, collections::BTreeMap};
@@ -30,21 +31,21 @@ impl std::fmt::Debug for Topology {
     }
 }
 
+/// Returns the regions of `validators` in descending order of stake, and equal ones by name.
+pub(crate) fn list_regions(validators: &ValidatorSet) -> Vec<StakeTable> {
+    let mut members_by_name: BTreeMap<&str, Vec<ValidatorId>> = BTreeMap::new();
+    for id in validators.iter_validators() {
+        members_by_name.entry(&validators.get_validator(id).region).or_default().push(id);
+    }
+    let build_table = |members: Vec<_>| StakeTable::new(validators, members.into_iter());
+    let mut regions = Vec::from_iter(members_by_name.into_values().map(build_table));
+    regions.sort_by_key(|region| Reverse(region.total_stake()));
+    regions
+}
+
 impl Topology {
     pub(crate) fn new(spec: Arc<ChainSpec>, validators: Arc<ValidatorSet>) -> Self {
-        let mut members_by_name: BTreeMap<&str, Vec<ValidatorId>> = BTreeMap::new();
-        for validator in validators.iter_validators() {
-            members_by_name
-                .entry(&validators.get_validator(validator).region)
-                .or_default()
-                .push(validator);
-        }
-        let mut regions: Vec<_> = members_by_name
-            .into_values()
-            .map(|members| StakeTable::new(&validators, members.into_iter()))
-            .collect();
-        regions.sort_by_key(|region| Reverse(region.total_stake()));
-
+        let regions = list_regions(&validators);
         let mut region_indexes = vec![0; validators.validator_count()];
         let mut groups = Vec::new();
         for (region_index, region) in regions.iter().enumerate() {

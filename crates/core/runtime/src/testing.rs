@@ -78,7 +78,7 @@ pub fn sign_for_signers<K: std::borrow::Borrow<SecretKey>>(
 pub fn build_block_body(chunks: &[BuiltChunk]) -> BlockBody {
     let chunks = chunks.iter().map(|built| IncludedChunk {
         header: built.chunk.header.clone(),
-        seat_count: 0,
+        committee: 0.into(),
         endorsements: AggregateSignature {
             signers: Bitmap::default(),
             signature: BlsSignature([0; 48]),

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::read_value;
 use crate::{
-    AggregateSignature, Bitmap, BlsSignature, ChunkHeader, DroppedCredits, Feature, Hash,
-    HashDomain, Height, InboxSummary, ProtocolVersion, Readiness, Round, ShardConfirmation,
+    AggregateSignature, Bitmap, BlsSignature, ChunkHeader, CommitteeId, DroppedCredits, Feature,
+    Hash, HashDomain, Height, InboxSummary, ProtocolVersion, Readiness, Round, ShardConfirmation,
     ShardId, SignedChange, SliceCertificate, ValidatorId, ValidatorSet, Vote, VoteCertificate,
     VoteKind,
 };
@@ -104,8 +104,8 @@ impl BlockHeader {
 pub struct IncludedChunk {
     /// The header of the form that takes effect.
     pub header: ChunkHeader,
-    /// Length of the prefix of the drawn seats that certifies the chunk.
-    pub seat_count: u16,
+    /// The committee that certifies the chunk.
+    pub committee: CommitteeId,
     /// Endorsements of [`Self::compute_endorsed_hash`] by a quorum of that committee.
     pub endorsements: AggregateSignature,
     /// Size of the witness, for statistics only. Endorsements do not cover it, so the producer, an
@@ -122,7 +122,7 @@ pub struct IncludedChunk {
 
 impl BorshSerialize for IncludedChunk {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (&self.header, self.seat_count, &self.endorsements).serialize(writer)?;
+        (&self.header, self.committee, &self.endorsements).serialize(writer)?;
         (self.witness_bytes, self.certified_after_ms).serialize(writer)?;
         if self.header.version.has(Feature::CreditOverlay) {
             return self.inbox.serialize(writer);
@@ -135,7 +135,7 @@ impl BorshDeserialize for IncludedChunk {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let header: ChunkHeader = read_value(reader)?;
         Ok(Self {
-            seat_count: read_value(reader)?,
+            committee: read_value(reader)?,
             endorsements: read_value(reader)?,
             witness_bytes: read_value(reader)?,
             certified_after_ms: read_value(reader)?,

@@ -63,6 +63,8 @@ pub enum Feature {
     Prefetch,
     /// Relays forward a minimum for each shard that carries a step from idle.
     MinimumAllowance,
+    /// A committee may skip a region, and each sequence of seats has its own quorums.
+    RegionalCommittees,
 }
 
 impl Feature {
@@ -90,6 +92,7 @@ impl Feature {
             | Self::DelayedOpenings
             | Self::Prefetch
             | Self::MinimumAllowance
+            | Self::RegionalCommittees
             | Self::Restarts
             | Self::KeySets
             | Self::MultiLegPayments

@@ -206,7 +206,7 @@ pub struct GenesisValidator {
     pub network_key: PublicKey,
     /// Voting weight.
     pub stake: u64,
-    /// Validators of one region have short round trips. It affects routing, never safety.
+    /// Validators of one region have short round trips. Committees are safe with any labels.
     pub region: String,
     /// The shards that the validator stores, in ascending order.
     pub shards: Vec<ShardId>,

@@ -15,6 +15,7 @@ pub mod bls;
 mod chain_spec;
 mod change;
 mod chunk;
+mod committee_id;
 mod confirmation;
 mod controllers;
 pub mod encoding;
@@ -64,6 +65,7 @@ pub use change::{
 pub use chunk::{
     BorrowedBody, Chunk, ChunkBody, ChunkHeader, ChunkPointer, ShardSummary, StoredRecord,
 };
+pub use committee_id::{CommitteeId, MAX_SKIPPABLE_REGIONS};
 pub use confirmation::{
     MAX_CONFIRMATION_AGE_BLOCKS, MAX_CONFIRMATIONS_PER_BLOCK, ShardConfirmation,
 };

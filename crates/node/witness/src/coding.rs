@@ -10,8 +10,8 @@ use basalt_runtime::get_max_witness_bytes;
 use basalt_trie::{Trie, compute_root};
 use basalt_types::encoding::{build_invalid_data, read_value};
 use basalt_types::{
-    Bitmap, ChainSpec, Hash, HashDomain, Height, ProtocolVersion, SecretKey, ShardId, Signature,
-    ValidatorId,
+    Bitmap, ChainSpec, CommitteeId, Hash, HashDomain, Height, ProtocolVersion, SecretKey, ShardId,
+    Signature, ValidatorId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -161,8 +161,8 @@ pub struct Manifest {
     pub growth_index: u8,
     /// The index of the first part's relays. Each relay forwards one part for a chunk.
     pub first_relay_index: u16,
-    /// Size of the committee that receives the witness.
-    pub seat_count: u16,
+    /// The committee that receives the witness.
+    pub committee: CommitteeId,
     /// The members of that committee that get no parts. It may have no bytes if there are none.
     pub skipped_members: Bitmap,
     pub layout: PartLayout,
@@ -172,11 +172,16 @@ pub struct Manifest {
 
 impl Manifest {
     /// Returns the manifest of a witness that a whole committee gets without repairs.
-    pub fn new(height: Height, shard: ShardId, seat_count: u16, layout: PartLayout) -> Self {
+    pub fn new(
+        height: Height,
+        shard: ShardId,
+        committee: impl Into<CommitteeId>,
+        layout: PartLayout,
+    ) -> Self {
         Self {
             height,
             shard,
-            seat_count,
+            committee: committee.into(),
             skipped_members: Bitmap::default(),
             layout,
             is_backup: false,
@@ -234,7 +239,7 @@ impl Manifest {
 
     /// Returns the members that get the witness, or `None` if `duties` have no such committee.
     pub fn find_recipients(&self, duties: &Duties) -> Option<Vec<ValidatorId>> {
-        let committee = duties.find_committee(self.shard, self.seat_count)?;
+        let committee = duties.find_committee(self.shard, self.committee)?;
         if self.skipped_members != Bitmap::default() {
             // Relays would copy a padded bitmap with every part.
             self.skipped_members.check_bit_count(committee.members.len()).ok()?;

@@ -24,7 +24,7 @@ impl Attacker {
             return;
         };
         let is_long = self.manifests.get(&(*height, *shard)).is_some_and(|manifest| {
-            manifest.growth_index > 0 || manifest.seat_count >= LONG_PREFIX_SEAT_COUNT
+            manifest.growth_index > 0 || manifest.committee.seat_count() >= LONG_PREFIX_SEAT_COUNT
         });
         let is_chosen = (height.0 + u64::from(shard.0)).is_multiple_of(3);
         for attack in &self.attacks {

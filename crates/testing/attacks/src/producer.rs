@@ -179,12 +179,12 @@ fn count_regions(node: &Node) -> u16 {
 /// Presents a certificate as endorsements that fall short of the quorum of a longer committee.
 fn understate_certificate(node: &Node, chunk: &mut IncludedChunk) {
     let Some(duties) = node.head().find_duties(chunk.header.height) else { return };
-    let Some(committee) = duties.find_committee(chunk.header.shard, chunk.seat_count) else {
+    let Some(committee) = duties.find_committee(chunk.header.shard, chunk.committee) else {
         return;
     };
     let signers =
         committee.iter_signers(&chunk.endorsements.signers).map(|member| member.validator);
-    let longer = duties.draw_committee(chunk.header.shard, chunk.seat_count * 3 / 2);
+    let longer = duties.draw_committee(chunk.header.shard, committee.size.seat_count * 3 / 2);
     chunk.endorsements.signers = longer.build_bitmap(&Vec::from_iter(signers));
-    chunk.seat_count = longer.size.seat_count;
+    chunk.committee = longer.id();
 }

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::Report;
 use crate::chain::{Block, Chain, ChunkHeader};
-use crate::committee::{MAX_YEARLY_RISK, hash_seed_input};
+use crate::committee::{MAX_INDEPENDENT_SEATS, MAX_YEARLY_RISK, hash_seed_input};
 use crate::epochs::Epochs;
 use crate::network::{CommitteeSize, Genesis};
 use crate::report::require;
@@ -40,10 +40,13 @@ fn check_chunk(
     let (&ChunkHeader { shard, seat_count, quorum, .. }, height) = (chunk, block.height);
     let size = CommitteeSize { seat_count, quorum };
     let is_permitted = u64::from(quorum) * 3 > u64::from(seat_count) * 2
-        && (block.seed.is_some() || genesis.committee_sizes.contains(&size));
+        && (block.seed.is_some() || genesis.committee_sizes.contains(&size))
+        && (chunk.skipped_region.is_none()
+            || block.version.has_regional_committees() && seat_count <= MAX_INDEPENDENT_SEATS);
     require!(report, P2, is_permitted, "chunk {height} of shard {shard} has {size:?}");
     if let Some(seed) = block.seed {
-        let expected = genesis.draw_seats(seed, shard, seat_count);
+        let expected =
+            genesis.draw_seats(seed, (shard, chunk.skipped_region.as_deref()), seat_count);
         require!(
             report,
             P2,
@@ -118,7 +121,8 @@ impl Chain {
                 "block {height} has epoch {epoch}, expected {expected}"
             );
         }
-        let (mut sizes_by_level, mut seat_counts) = (BTreeMap::<_, BTreeSet<_>>::new(), Vec::new());
+        let (mut sizes_by_level, mut seat_counts) =
+            (BTreeMap::<_, BTreeMap<_, BTreeSet<_>>>::new(), Vec::new());
         let chunks = self
             .blocks
             .par_iter()
@@ -134,18 +138,29 @@ impl Chain {
                 chunk.shard
             );
             let size = check_chunk(epochs.get_genesis(epoch), block, chunk, report);
-            block.seed.map(|_| ((epoch, block.seed_bias_level), size))
+            // Before version 5, all shards have the same sizes.
+            let shard = block.version.has_regional_committees().then_some(chunk.shard);
+            let key = (epoch, block.seed_bias_level, shard);
+            block.seed.map(|_| (key, chunk.skipped_region.as_deref(), size))
         });
-        for (key, size) in sizes.collect::<Vec<_>>() {
-            sizes_by_level.entry(key).or_default().insert(size);
+        for (key, region, size) in sizes.collect::<Vec<_>>() {
+            sizes_by_level.entry(key).or_default().entry(region).or_default().insert(size);
             seat_counts.push(size.seat_count);
         }
         // Every size that a level has permitted once is open to an adversary at each such height.
         let fault_threshold = epochs.get_genesis(0).compute_fault_threshold();
-        for ((epoch, bias_level), sizes) in sizes_by_level {
-            let sizes = Vec::from_iter(sizes);
-            let risk = epochs.get_genesis(epoch).compute_yearly_risk(&sizes, fault_threshold, 2)
-                / LEVEL_WEIGHT.powi(bias_level);
+        for ((epoch, bias_level, shard), sizes) in sizes_by_level {
+            let genesis = epochs.get_genesis(epoch);
+            let risks = sizes.iter().map(|(&region, sizes)| {
+                let sizes = Vec::from_iter(sizes.iter().copied());
+                match shard {
+                    Some(shard) => {
+                        genesis.compute_sequence_risk((shard, region), &sizes, fault_threshold)
+                    }
+                    None => genesis.compute_yearly_risk(&sizes, fault_threshold, 2),
+                }
+            });
+            let risk = risks.sum::<f64>() / LEVEL_WEIGHT.powi(bias_level);
             require!(
                 report,
                 P2,

@@ -27,6 +27,7 @@ pub struct ChunkHeader {
     pub account_count: u64,
     pub transaction_count: usize,
     pub seat_count: u32,
+    pub skipped_region: Option<String>,
     pub quorum: u32,
     pub seats: Vec<(u16, u16)>,
     pub signers: Vec<u16>,
@@ -38,7 +39,7 @@ pub struct Block {
     #[serde(default)]
     pub epoch: usize,
     #[serde(default, rename = "header")]
-    version: BlockVersion,
+    pub version: BlockVersion,
     hash: Hash,
     parent_hash: Hash,
     timestamp_ms: u64,

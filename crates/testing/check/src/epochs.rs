@@ -1,4 +1,4 @@
-//! The stakes, currencies and controllers of each epoch, derived from the edits that nodes list. Proofs are not verified.
+//! The stakes, regions, currencies and controllers of each epoch, derived from the edits that nodes list. Proofs are not verified.
 
 use serde::Deserialize;
 
@@ -26,10 +26,10 @@ struct Change {
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 enum Edit {
-    AddValidator,
+    AddValidator { region: String },
     RemoveValidator { validator: usize },
     SetStake { validator: usize, stake: u64 },
-    SetRegion,
+    SetRegion { validator: usize, region: String },
     RotateKeys,
     ActivateVersion,
     SetControllers { controllers: Controllers },
@@ -80,13 +80,16 @@ fn apply_edit(genesis: &mut Genesis, first_height: Height, edit: Edit) -> Option
         Edit::AddCurrency { currency } => {
             currencies.push(GenesisCurrency { first_height, ..currency })
         }
-        Edit::AddValidator => validators.push(Validator { stake: 0, shards: Vec::new() }),
+        Edit::AddValidator { region } => {
+            validators.push(Validator { stake: 0, region, shards: Vec::new() })
+        }
         Edit::RemoveValidator { validator } => validators.get_mut(validator)?.stake = 0,
         Edit::SetStake { validator, stake } => validators.get_mut(validator)?.stake = stake,
         Edit::SetControllers { controllers } => {
             genesis.controllers = Some(Controllers { first_height, ..controllers })
         }
-        Edit::SetRegion | Edit::RotateKeys | Edit::ActivateVersion => {}
+        Edit::SetRegion { validator, region } => validators.get_mut(validator)?.region = region,
+        Edit::RotateKeys | Edit::ActivateVersion => {}
     }
     Some(())
 }

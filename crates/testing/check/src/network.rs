@@ -122,6 +122,8 @@ pub struct GenesisCurrency {
 #[derive(Clone, Deserialize)]
 pub struct Validator {
     pub stake: u64,
+    #[serde(default)]
+    pub region: String,
     pub shards: Vec<usize>,
 }
 

@@ -103,6 +103,11 @@ impl BlockVersion {
     pub fn has_credit_overlay(self) -> bool {
         self.0 >= 5
     }
+
+    /// Returns whether committees may skip a region, and have quorums for their shard.
+    pub fn has_regional_committees(self) -> bool {
+        self.0 >= 5
+    }
 }
 
 impl ParseText for BlockVersion {

@@ -66,7 +66,7 @@ fn log_details(report: &LoadReport) {
             record.finalized.block.header.proposer,
             chunks().map(|chunk| chunk.header.transaction_count).sum::<u32>(),
             chunks().map(|chunk| chunk.witness_bytes).sum::<u32>(),
-            Vec::from_iter(chunks().map(|chunk| chunk.seat_count)),
+            Vec::from_iter(chunks().map(|chunk| chunk.committee.seat_count())),
             Vec::from_iter(chunks().map(|chunk| 1000 * u16::from(chunk.header.delay_blocks)
                 + chunk.certified_after_ms.min(999))),
         );

@@ -44,10 +44,10 @@ fn requires_a_quorum_of_seats_rather_than_members() {
 #[test]
 fn rejects_a_committee_size_outside_the_genesis() {
     let (chain, mut block) = build_chain_and_block();
-    block.body.chunks[1].seat_count = 1;
+    block.body.chunks[1].committee = 1.into();
     assert_eq!(
         chain.head.verify_signatures(&block),
-        Err(BlockError::UnknownCommittee { shard: SHARD, seat_count: 1 })
+        Err(BlockError::UnknownCommittee { shard: SHARD, id: 1.into() })
     );
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use basalt_chain::ChainHead;
+use basalt_chain::{ChainHead, Committee};
 use basalt_runtime::testing::{TestConfig, derive_consensus_key};
 use basalt_runtime::{ShardState, build_chunk};
 use basalt_types::bls::ShareSigner;
@@ -67,7 +67,15 @@ impl TestChain {
 
     pub fn certify_header(&self, header: ChunkHeader, member_count: usize) -> IncludedChunk {
         let committee = self.head.duties().draw_committee(header.shard, COMMITTEE_SIZE.seat_count);
-        let seat_count = committee.size.seat_count;
+        self.certify_with_committee(header, &committee, member_count)
+    }
+
+    pub fn certify_with_committee(
+        &self,
+        header: ChunkHeader,
+        committee: &Committee,
+        member_count: usize,
+    ) -> IncludedChunk {
         let mut signers: Vec<_> = committee.iter_validators().take(member_count).collect();
         signers.sort();
         let signature = self.sign_payload(
@@ -78,7 +86,7 @@ impl TestChain {
             AggregateSignature { signers: committee.build_bitmap(&signers), signature };
         IncludedChunk {
             header,
-            seat_count,
+            committee: committee.id(),
             endorsements,
             witness_bytes: 0,
             certified_after_ms: 0,

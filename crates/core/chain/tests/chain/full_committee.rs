@@ -21,7 +21,7 @@ fn build_chain(version: ProtocolVersion, compute_stake: fn(u64) -> u64) -> TestC
 /// Validates a chunk that the first `signer_count` of the 64 validators have endorsed.
 fn validate_certificate(chain: &TestChain, signer_count: usize) -> Result<(), BlockError> {
     let mut chunk = chain.certify_chunk(SHARD, 1);
-    chunk.seat_count = FULL_COMMITTEE_SIZE.seat_count;
+    chunk.committee = FULL_COMMITTEE_SIZE.seat_count.into();
     chunk.endorsements.signers = Bitmap::from_indexes(64, 0..signer_count);
     chain.head.validate_chunk(&chunk).map(drop)
 }
@@ -51,7 +51,7 @@ fn requires_over_two_thirds_of_all_seats() {
 #[test]
 fn is_invalid_before_version_4_and_with_a_single_size() {
     for chain in [build_chain(ProtocolVersion::V3, |_| 1), TestChain::new(build_genesis(16, 4))] {
-        let expected = BlockError::UnknownCommittee { shard: SHARD, seat_count: 20_000 };
+        let expected = BlockError::UnknownCommittee { shard: SHARD, id: 20_000.into() };
         assert_eq!(validate_certificate(&chain, 64), Err(expected));
     }
 }

@@ -8,6 +8,7 @@ mod full_committee;
 mod late;
 mod overlay;
 mod participation;
+mod regional_committees;
 mod repair;
 mod seed_bias;
 mod sizing;

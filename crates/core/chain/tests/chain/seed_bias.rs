@@ -60,7 +60,10 @@ fn seed_tree_weighs_less_than_assumed() {
     }
     // The adversary may arrange to propose after each honest height, so in every second one.
     let weight_per_height = (1.0 + weights[5] + weights[0]) / 2.0;
-    assert!((9.0..f64::from(SEED_TREE_WEIGHT)).contains(&weight_per_height), "{weight_per_height}");
+    assert!(
+        (9.0..f64::from(TIGHT_SEED_TREE_WEIGHT)).contains(&weight_per_height),
+        "{weight_per_height}"
+    );
 }
 
 struct SeedSearch {
@@ -93,7 +96,7 @@ impl SeedSearch {
         for shard in (0..SHARD_COUNT).map(ShardId) {
             let committee = duties.draw_committee(shard, seat_counts[0].max(seat_counts[1]));
             for (capture_count, table) in self.capture_counts.iter_mut().zip(tables) {
-                let mut prefixes = committee.iter_prefixes(table, is_faulty);
+                let mut prefixes = committee.iter_table_prefixes(table, is_faulty);
                 *capture_count += u32::from(prefixes.any(|prefix| prefix.has_quorum()));
             }
         }
@@ -104,10 +107,13 @@ impl SeedSearch {
 fn seed_search_stays_within_the_bound_only_with_the_bias_level() {
     let model = RiskModel {
         faulty_seat_share: SHARE_DENOMINATOR / 3,
-        draws_per_capture: (HEIGHTS_PER_CAPTURE * SEED_TREE_WEIGHT * u32::from(SHARD_COUNT)).into(),
+        draws_per_capture: (HEIGHTS_PER_CAPTURE * TIGHT_SEED_TREE_WEIGHT * u32::from(SHARD_COUNT))
+            .into(),
     };
     let levels = 0..=5 * SEARCH_DEPTH as u16;
-    let loose_tables = levels.map(|level| QuorumTable::from_risk_model(model, level)).collect();
+    let loose_tables = levels
+        .map(|level| QuorumTable::from_risk_model(model, RiskSchedule::Declining, level))
+        .collect();
     let mut search = SeedSearch { loose_tables, seed_count: 0, capture_counts: [0; 2] };
     let (mut head, mut search_count) = (build_genesis_head(), 0);
     while search_count < SEARCH_COUNT {

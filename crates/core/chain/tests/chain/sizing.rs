@@ -5,20 +5,20 @@ use basalt_types::*;
 
 use crate::fixture::build_genesis;
 
-const BIAS_LEVELS: [u16; 6] = [0, 1, 5, 21, 100, MAX_SEED_BIAS_LEVEL];
+pub const BIAS_LEVELS: [u16; 6] = [0, 1, 5, 21, 100, MAX_SEED_BIAS_LEVEL];
 
-fn build_rules(genesis: &Genesis) -> CommitteeRules {
+pub fn build_rules(genesis: &Genesis) -> CommitteeRules {
     let spec = ChainSpec::new(genesis.clone()).unwrap();
     CommitteeRules::new(&spec, spec.get_validator_set(Height(1)).clone())
 }
 
-fn list_sizes(table: &QuorumTable) -> Vec<(u16, u16)> {
+pub fn list_sizes(table: &QuorumTable) -> Vec<(u16, u16)> {
     let sizes = (0..=MAX_INDEPENDENT_SEATS).filter_map(|seat_count| table.find_size(seat_count));
     sizes.map(|size| (size.seat_count, size.quorum)).collect()
 }
 
 /// Returns the probability that the faulty seats reach the quorum of any prefix.
-fn compute_capture_probability(table: &QuorumTable, faulty_share: f64) -> f64 {
+pub fn compute_capture_probability(table: &QuorumTable, faulty_share: f64) -> f64 {
     let (mut distribution, mut captured) = (vec![1.0], 0.0);
     for seat_count in 1..=list_sizes(table).last().unwrap().0 {
         let pairs = distribution.iter().chain(&[0.0]).zip([0.0].iter().chain(&distribution));
@@ -43,7 +43,7 @@ fn compute_yearly_risks(genesis: &Genesis, faulty_stake: f64) -> [f64; 6] {
     let height_count = 365.25 * 86_400_000.0 / f64::from(genesis.parameters.block_interval_ms);
     BIAS_LEVELS.map(|level| {
         let table = rules.get_quorum_table(ProtocolVersion::V2, level);
-        let probability = compute_capture_probability(table, faulty_stake / eligible_share);
+        let probability = compute_capture_probability(&table, faulty_stake / eligible_share);
         probability * 18.0 * height_count * shard_count / 0.8125_f64.powi(level.into())
     })
 }
@@ -84,7 +84,7 @@ fn upgraded_reference_genesis_keeps_its_sizes_in_version_1_and_gets_fixed_tables
     let genesis = build_version_1_genesis(&version_1_sizes);
     assert_eq!(FaultThreshold::from_genesis(&genesis), FaultThreshold::ONE_THIRD);
     let rules = build_rules(&genesis);
-    assert_eq!(list_sizes(rules.get_quorum_table(ProtocolVersion::V1, 0)), version_1_sizes);
+    assert_eq!(list_sizes(&rules.get_quorum_table(ProtocolVersion::V1, 0)), version_1_sizes);
     for (level, expected) in [
         (0, [(39, 39), (104, 80), (262, 175)]),
         (MAX_SEED_BIAS_LEVEL, [(90, 90), (104, 101), (643, 429)]),
@@ -92,7 +92,7 @@ fn upgraded_reference_genesis_keeps_its_sizes_in_version_1_and_gets_fixed_tables
         let started_at = std::time::Instant::now();
         let table = rules.get_quorum_table(ProtocolVersion::V2, level);
         println!("level {level}: derived in {:?}", started_at.elapsed());
-        let sizes = list_sizes(table);
+        let sizes = list_sizes(&table);
         assert_eq!(
             [sizes[0], sizes[104 - usize::from(sizes[0].0)], sizes[sizes.len() - 1]],
             expected

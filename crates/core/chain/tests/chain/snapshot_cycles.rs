@@ -1,6 +1,6 @@
 //! Snapshot cycles, their holders and their certificates.
 
-use basalt_chain::{BlockError, FaultThreshold, MIN_CYCLE_BLOCKS, SnapshotCycle};
+use basalt_chain::{BlockError, CommitteeRules, FaultThreshold, MIN_CYCLE_BLOCKS, SnapshotCycle};
 use basalt_types::*;
 
 use crate::fixture::{TestChain, build_genesis};
@@ -87,7 +87,8 @@ fn large_network_needs_a_quorum_of_seats_outside_the_shard() {
     let (validators, holders) =
         (chain.head.validators(), chain.head.draw_holders(&get_running(&chain), 0));
     let initial = holders.initial_members();
-    let shortest = chain.head.duties().get_quorum_table().round_up_size(1);
+    let rules = CommitteeRules::new(chain.head.spec(), validators.clone());
+    let shortest = rules.get_quorum_table(ProtocolVersion::LATEST, 0).round_up_size(1);
     assert!((30..=usize::from(shortest.seat_count)).contains(&initial.len()), "{initial:?}");
     assert!(holders.has_quorum(validators, |id| initial.contains(&id)));
     assert!(!holders.has_quorum(validators, |id| initial[1..].contains(&id)));

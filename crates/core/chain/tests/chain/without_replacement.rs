@@ -75,8 +75,9 @@ fn is_derived_for_64_validators_but_not_for_512() {
         let (mut genesis, states) = build_genesis(16, replicas_per_shard);
         genesis.committee_sizes = FaultThreshold::ONE_THIRD.derive_genesis_sizes(&genesis);
         let head = TestChain::new((genesis, states)).head;
-        let sizes = (MAX_INDEPENDENT_SEATS..=u16::MAX)
-            .filter_map(|seat_count| head.duties().get_quorum_table().find_size(seat_count));
+        let sizes = (MAX_INDEPENDENT_SEATS..=u16::MAX).filter_map(|seat_count| {
+            head.duties().get_quorum_table(ShardId(0)).find_size(seat_count)
+        });
         let seat_counts = (6667..=10_000).filter(|_| expected);
         assert!(sizes.eq(seat_counts.map(|seat_count| CommitteeSize { seat_count, ..SIZE })));
     }

@@ -155,7 +155,7 @@ fn describe_certified_chunk(
     let rules = gateway.get_committee_rules(chunk.header.get_execution_height());
     let table = rules.get_quorum_table(body.version, body.seed.map_or(0, |seed| seed.bias_level));
     let committee = body.seed.and_then(|seed| {
-        rules.find_committee(body.version, seed, chunk.header.shard, chunk.seat_count)
+        rules.find_committee(body.version, seed, chunk.header.shard, chunk.committee)
     });
     let size = committee.as_ref().map(|committee| committee.size);
     let members = committee.iter().flat_map(|committee| &committee.members);
@@ -169,8 +169,10 @@ fn describe_certified_chunk(
         transaction_count: chunk.header.transaction_count,
         outgoing_credit_count: chunk.header.credit_counts.iter().copied().map(u32::from).sum(),
         delay_blocks: chunk.header.delay_blocks,
-        seat_count: chunk.seat_count,
-        quorum: size.unwrap_or_else(|| table.round_up_size(chunk.seat_count)).quorum,
+        seat_count: chunk.committee.seat_count(),
+        skipped_region: (chunk.committee.skipped_region())
+            .and_then(|index| Some(rules.find_region_name(index)?.to_owned())),
+        quorum: size.unwrap_or_else(|| table.round_up_size(chunk.committee.seat_count())).quorum,
         seats: members.map(|member| (member.validator, member.seat_count)).collect(),
         signers: signers.map(|member| member.validator).collect(),
         endorser_count: chunk.endorsements.signers.iter().count() as u32,

@@ -123,12 +123,10 @@ impl Aggregator {
         if !std::mem::take(&mut self.has_new_endorsements) {
             return;
         }
-        let table = height.duties().get_quorum_table();
-        let prefix = announced.longest_committees.iter().find_map(|committee| {
-            committee.iter_prefixes(table, |id| self.has_endorsed(id)).find(Prefix::has_quorum)
+        let drawn = announced.longest_committees.iter().find_map(|longest| {
+            let mut prefixes = longest.iter_prefixes(|id| self.has_endorsed(id));
+            Some(longest.take_prefix(&prefixes.find(Prefix::has_quorum)?))
         });
-        let drawn =
-            prefix.map(|prefix| height.duties().draw_committee(self.shard, prefix.size.seat_count));
         if let Some(committee) = drawn.or_else(|| self.find_endorsed_full_committee(height)) {
             let quorum = committee.size.quorum;
             self.start_aggregation(context, height, committee, quorum);
@@ -206,7 +204,7 @@ impl Aggregator {
         let signers = committee.build_bitmap(&verified.signers);
         let chunk = IncludedChunk {
             header: announced.header.clone(),
-            seat_count: committee.size.seat_count,
+            committee: committee.id(),
             endorsements: AggregateSignature { signers, signature: verified.signature },
             witness_bytes: announced.witness_bytes,
             certified_after_ms: 0,

@@ -61,11 +61,12 @@ impl EndorsementHistory {
         let (silent, spare_factor) = (self.list_silent(), self.estimate_spare_factor());
         let record = find_timely_record(parent.validators(), block);
         // A full committee may have members that were sent no witness.
-        let is_drawn = |chunk: &&IncludedChunk| chunk.seat_count != FULL_COMMITTEE_SIZE.seat_count;
+        let is_drawn =
+            |chunk: &&IncludedChunk| chunk.committee != FULL_COMMITTEE_SIZE.seat_count.into();
         for chunk in block.body.chunks.iter().filter(is_drawn) {
             let (shard, height) = (chunk.header.shard, chunk.header.get_execution_height());
             let Some(duties) = parent.find_duties(height) else { continue };
-            let Some(committee) = duties.find_committee(shard, chunk.seat_count) else { continue };
+            let Some(committee) = duties.find_committee(shard, chunk.committee) else { continue };
             let mut is_counted = vec![false; self.miss_rates.len()];
             for (index, id) in committee.iter_validators().enumerate() {
                 let has_signed = chunk.endorsements.signers.contains(index);
@@ -77,9 +78,7 @@ impl EndorsementHistory {
                     is_counted[id.as_index()] = has_signed || !silent.contains(&id);
                 }
             }
-            let table = duties.get_quorum_table();
-            let prefixes =
-                Vec::from_iter(committee.iter_prefixes(table, |id| is_counted[id.as_index()]));
+            let prefixes = Vec::from_iter(committee.iter_prefixes(|id| is_counted[id.as_index()]));
             let Some((whole, shorter)) = prefixes.split_last() else { continue };
             self.record_spare_factor(compute_spare_factor(whole));
             if chunk.header.delay_blocks > 0
@@ -88,7 +87,7 @@ impl EndorsementHistory {
                     covers_any_member(prefix) && compute_spare_factor(prefix) >= spare_factor
                 })
             {
-                let first = duties.draw_committee(shard, first.size.seat_count);
+                let first = committee.take_prefix(first);
                 for (index, id) in first.iter_validators().enumerate() {
                     if is_counted[id.as_index()] && !chunk.endorsements.signers.contains(index) {
                         let miss_rate = &mut self.miss_rates[id.as_index()];

@@ -125,7 +125,7 @@ impl Growth {
                 aggregator.has_endorsed(id)
                     || (self.served.contains(&id) && !recipients.unreachable.contains(&id))
             };
-            if !can_certify(duties, &recipients.committee, may_endorse) {
+            if !can_certify(&recipients.committee, may_endorse) {
                 let committee = choose_recipients(context, duties, shard).committee;
                 if self.add_members(context.timers.now(), committee, recipients) {
                     return true;
@@ -214,10 +214,9 @@ fn find_grown_committee(
     failure_share: f64,
     min_member_count: f64,
 ) -> Option<Committee> {
-    let table = duties.get_quorum_table();
     let shorten_committee = |longest: Committee| {
-        let endorsed = longest.iter_prefixes(table, &has_endorsed);
-        let mut prefixes = endorsed.zip(longest.iter_prefixes(table, &is_candidate));
+        let endorsed = longest.iter_prefixes(&has_endorsed);
+        let mut prefixes = endorsed.zip(longest.iter_prefixes(&is_candidate));
         let (prefix, _) = prefixes.find(|(endorsed, added)| {
             let variance = f64::from(added.squared_seats) * failure_share * (1.0 - failure_share);
             let expected_seats = f64::from(added.selected_seats) * (1.0 - failure_share);
@@ -226,7 +225,7 @@ fn find_grown_committee(
                 && f64::from(added.selected_seats).powi(2)
                     >= min_member_count * f64::from(added.squared_seats)
         })?;
-        Some(duties.draw_committee(shard, prefix.size.seat_count))
+        Some(longest.take_prefix(&prefix))
     };
     let committees = duties.iter_longest_committees(shard).filter_map(shorten_committee);
     committees

@@ -79,7 +79,7 @@ impl PayloadEncoder {
             format,
             growth_index: 0,
             first_relay_index,
-            seat_count: recipients.committee.size.seat_count,
+            committee: recipients.committee.id(),
             skipped_members: recipients.build_skipped_bitmap(),
             layout,
             repair_delay_ms: repair_delay.as_millis().try_into().unwrap_or(u16::MAX),

@@ -82,7 +82,7 @@ impl Progress {
         sender: ValidatorId,
         chunk: IncludedChunk,
     ) {
-        let committee = height.duties().find_committee(chunk.header.shard, chunk.seat_count);
+        let committee = height.duties().find_committee(chunk.header.shard, chunk.committee);
         let Some(committee) = committee.filter(|_| chunk.header.height == height.height()) else {
             return context.ban_peer(sender, "endorsements of an unknown committee");
         };

@@ -17,10 +17,10 @@
 //!   absent: It is *unreachable*. Its seats are not counted, and it is sent nothing.
 //! - Most members do not answer: This node is overloaded itself, so only the recorded ones count.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, iter::repeat};
 
 use basalt_chain::{Committee, Duties, Prefix};
-use basalt_types::{Acknowledgements, Block, CommitteeSize, ShardId, ValidatorId, ValidatorSet};
+use basalt_types::{Acknowledgements, Block, ShardId, ValidatorId, ValidatorSet};
 use basalt_witness::Recipients;
 
 use crate::context::{Context, height_context::HeightContext};
@@ -40,7 +40,7 @@ pub(super) fn choose_recipients(context: &Context, duties: &Duties, shard: Shard
         None => {
             let spare_factor = chain.endorsement_history.estimate_spare_factor();
             let drawn = choose_cheapest_committee(duties, shard, is_counted, spare_factor);
-            if can_certify(duties, &drawn, is_counted) {
+            if can_certify(&drawn, is_counted) {
                 drawn
             } else {
                 let full = duties.find_full_committee(shard);
@@ -50,7 +50,7 @@ pub(super) fn choose_recipients(context: &Context, duties: &Duties, shard: Shard
     };
     let is_reachable = |id| !unreachable.contains(&id);
     // Without a reachable quorum, the chunk's only chance is that members have returned.
-    let has_quorum = can_certify(duties, &committee, is_reachable);
+    let has_quorum = can_certify(&committee, is_reachable);
     let members =
         committee.iter_validators().filter(|&id| is_reachable(id) || !has_quorum).collect();
     Recipients { committee, members, uncounted, unreachable }
@@ -76,11 +76,10 @@ pub(super) fn list_unreachable(
 
 /// Returns whether the selected validators have a quorum of `committee` or of one of its prefixes.
 pub(super) fn can_certify(
-    duties: &Duties,
     committee: &Committee,
     is_selected: impl Fn(ValidatorId) -> bool + Copy,
 ) -> bool {
-    let mut prefixes = committee.iter_prefixes(duties.get_quorum_table(), is_selected);
+    let mut prefixes = committee.iter_prefixes(is_selected);
     committee.has_quorum(is_selected) || prefixes.any(|prefix| prefix.has_quorum())
 }
 
@@ -133,18 +132,17 @@ pub(super) fn compute_spare_factor(prefix: &Prefix) -> f64 {
 ///
 /// Without a quarter of stake, the last spare seats cost about ten copies each, and every copy
 /// delays the endorsements of all shards. See `journal/outages.md`.
-fn find_economical_size(
-    prefixes: impl Iterator<Item = Prefix>,
+fn find_economical_prefix<T>(
+    prefixes: impl Iterator<Item = (T, Prefix)>,
     spare_factor: f64,
-) -> Option<CommitteeSize> {
+) -> Option<(T, Prefix)> {
     let compute_cost = |prefix: &Prefix| {
         f64::from(prefix.selected_members).powf(COPY_COST_EXPONENT)
             / compute_spare_factor(prefix).min(spare_factor)
     };
     prefixes
-        .filter(covers_any_member)
-        .min_by(|left, right| compute_cost(left).total_cmp(&compute_cost(right)))
-        .map(|prefix| prefix.size)
+        .filter(|(_, prefix)| covers_any_member(prefix))
+        .min_by(|(_, left), (_, right)| compute_cost(left).total_cmp(&compute_cost(right)))
 }
 
 fn choose_cheapest_committee(
@@ -153,11 +151,10 @@ fn choose_cheapest_committee(
     is_counted: impl Fn(ValidatorId) -> bool + Copy,
     spare_factor: f64,
 ) -> Committee {
-    let (table, longest) =
-        (duties.get_quorum_table(), Vec::from_iter(duties.iter_longest_committees(shard)));
-    let prefixes = longest.iter().flat_map(|committee| committee.iter_prefixes(table, is_counted));
-    match find_economical_size(prefixes, spare_factor) {
-        Some(size) => duties.draw_committee(shard, size.seat_count),
+    let longest = Vec::from_iter(duties.iter_longest_committees(shard));
+    let prefixes = longest.iter().flat_map(|one| repeat(one).zip(one.iter_prefixes(is_counted)));
+    match find_economical_prefix(prefixes, spare_factor) {
+        Some((longest, prefix)) => longest.take_prefix(&prefix),
         // Independent seats give every height a chance of a quorum, however much is missing.
         None => draw_longest_committee(duties, shard),
     }
@@ -165,6 +162,8 @@ fn choose_cheapest_committee(
 
 #[cfg(test)]
 mod tests {
+    use basalt_types::CommitteeSize;
+
     use super::*;
 
     #[test]
@@ -186,8 +185,8 @@ mod tests {
                 max_member_seats,
                 squared_seats: selected_seats.into(),
             });
-            let size = find_economical_size(prefixes.into_iter(), spare_factor);
-            assert_eq!(size.map(|size| size.seat_count), expected);
+            let found = find_economical_prefix(repeat(()).zip(prefixes), spare_factor);
+            assert_eq!(found.map(|(_, prefix)| prefix.size.seat_count), expected);
         }
     }
 }

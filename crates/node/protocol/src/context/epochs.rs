@@ -176,7 +176,10 @@ impl Context {
         let duties = self.chain.head.following_duties().clone();
         if duties.validators().epoch() != self.chain.head.validators().epoch() {
             self.outbox.spawn_job(Lane::Background, "prepare_epoch", move |_| {
-                let _ = (duties.validators().scheme(), duties.get_quorum_table());
+                let _ = (
+                    duties.validators().scheme(),
+                    duties.get_quorum_table(basalt_types::ShardId(0)),
+                );
                 Ok(JobResult::EpochPrepared)
             });
         }

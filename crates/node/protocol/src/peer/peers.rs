@@ -124,7 +124,7 @@ impl Context {
         let mut blocks = iter_inclusion_heights(height).map_while(find_recent);
         let chunk = blocks.find_map(|recent| recent.finalized.block.body.find_chunk(shard))?;
         let recent = find_recent(chunk.header.get_execution_height())?;
-        let committee = recent.duties.find_committee(shard, chunk.seat_count)?;
+        let committee = recent.duties.find_committee(shard, chunk.committee)?;
         Some(
             committee
                 .iter_signers(&chunk.endorsements.signers)

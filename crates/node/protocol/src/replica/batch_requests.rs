@@ -199,7 +199,7 @@ fn list_includable_signers(
     chunk: &IncludedChunk,
 ) -> Option<Vec<ValidatorId>> {
     let duties = chain.head.find_duties(chunk.header.get_execution_height())?;
-    let committee = duties.find_committee(chunk.header.shard, chunk.seat_count)?;
+    let committee = duties.find_committee(chunk.header.shard, chunk.committee)?;
     let signers = committee.iter_signers(&chunk.endorsements.signers);
     Some(signers.map(|member| member.validator).collect())
 }

@@ -118,7 +118,7 @@ impl RelayAllowance {
         let inbox = ledger.get_inbox(shard);
         let credit_counts = || inbox.iter().map(|entry| usize::from(entry.credit_count));
         let mandatory_count = ledger.count_due_credits(height.parent.spec(), shard);
-        let shortest_size = height.duties().get_quorum_table().round_up_size(0);
+        let shortest_size = height.duties().get_quorum_table(shard).round_up_size(0);
         let demand = Demand {
             base_bytes: compute_shard_bytes(height, BASE_BYTES_PER_VALIDATOR),
             min_bytes: compute_shard_bytes(height, MIN_BYTES_PER_VALIDATOR)

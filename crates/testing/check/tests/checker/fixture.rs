@@ -11,6 +11,7 @@ use rand_chacha::rand_core::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
 pub const GENESIS_TIME_MS: u64 = 0x01a2_f3c4_d5e6;
+const REGION_COUNT: usize = 5;
 pub const HEAD_HEIGHT: u64 = 20;
 pub const EXPIRY_HEIGHT: u64 = 9;
 
@@ -85,7 +86,9 @@ impl Fixture {
             "committee_sizes": [{ "seat_count": 180, "quorum": 121 }],
             "currencies": [{ "code": "USD", "supply": "9000000000", "treasury": "BP89-3" }],
             "shards": [{ "account_count": 2 }, { "account_count": 2 }],
-            "validators": vec![json!({ "stake": 1, "shards": [] }); 30],
+            "validators": Vec::from_iter((0..30).map(|index| {
+                json!({ "stake": 1, "shards": [], "region": (index % REGION_COUNT).to_string() })
+            })),
         });
         let options = CheckOptions { complete_for: Some(Partition::ALL), ..Default::default() };
         let mut fixture = Self { genesis, options, responses, records: Vec::new() };
@@ -112,12 +115,17 @@ impl Fixture {
     }
 
     /// Draws a committee from the 30 equal validators. Its first `signer_count` members sign.
-    pub fn set_certificate(
+    pub fn set_certificate(&mut self, height: u64, shard: u8, size: [u16; 2], signer_count: usize) {
+        self.set_regional_certificate((height, shard), size, signer_count, None);
+    }
+
+    /// Like [`Self::set_certificate`], without the validators of `skipped_region`.
+    pub fn set_regional_certificate(
         &mut self,
-        height: u64,
-        shard: u8,
+        (height, shard): (u64, u8),
         [seat_count, quorum]: [u16; 2],
         signer_count: usize,
+        skipped_region: Option<usize>,
     ) {
         let mut stream =
             ChaCha8Rng::from_seed(hash_seed_input(&[&derive_seed(height), &[3, shard]]));
@@ -128,12 +136,16 @@ impl Fixture {
         }
         while let free_seats @ 1.. = seat_count - held_seats.iter().sum::<u16>() {
             let validator = ((u128::from(stream.next_u64()) * 30) >> 64) as usize;
+            if skipped_region == Some(validator % REGION_COUNT) {
+                continue;
+            }
             let held = &mut held_seats[validator];
             members.extend((*held == 0).then_some(validator));
             *held += if seat_count > 4096 { free_seats.min(666 - *held) } else { 1 };
         }
         let chunk = &mut self.get_block(height)["chunks"][usize::from(shard)];
         (chunk["seat_count"], chunk["quorum"]) = (json!(seat_count), json!(quorum));
+        chunk["skipped_region"] = json!(skipped_region.map(|index| index.to_string()));
         chunk["seats"] = members.iter().map(|&id| json!([id, held_seats[id]])).collect();
         chunk["signers"] = members.into_iter().take(signer_count).collect();
     }

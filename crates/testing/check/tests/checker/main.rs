@@ -70,6 +70,24 @@ fn requires_a_safe_quorum_above_two_thirds() {
     }
 }
 
+/// Without a fifth of the stake a seat is faulty with probability 5/12, so 40 seats carry 43% of the risk.
+#[test]
+fn requires_a_quorum_for_the_stake_outside_a_skipped_region() {
+    for (version, certificates, expected) in [
+        ("0500", &[(40, 0)][..], NONE),
+        ("0500", &[(39, 0)], &[P2]),
+        ("0500", &[(40, 0), (40, 1), (40, 2)], &[P2]),
+        ("0400", &[(60, 0)], &[P2]),
+    ] {
+        assert_violations(expected, |fixture| {
+            for (height, &(seat_count, region)) in (4..).zip(certificates) {
+                fixture.get_block(height)["header"] = json!(version);
+                fixture.set_regional_certificate((height, 1), [seat_count; 2], 30, Some(region));
+            }
+        });
+    }
+}
+
 #[test]
 fn requires_the_seats_and_bias_level_that_follow_from_the_seeds() {
     assert_violations(&[P2], |fixture| {

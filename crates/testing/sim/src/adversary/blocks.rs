@@ -144,7 +144,7 @@ impl Adversary {
         chunk.header.state_root = Hash(self.rng.random());
         // A late chunk has the committee of its execution height.
         let Some(duties) = head.find_duties(chunk.header.get_execution_height()) else { return };
-        let committee = duties.find_committee(chunk.header.shard, chunk.seat_count);
+        let committee = duties.find_committee(chunk.header.shard, chunk.committee);
         let committee = committee.expect("the original certificate is valid");
         let is_claimed = |&id: &ValidatorId| {
             behavior == Behavior::ForgedCertificate || self.controls_node(id.into())

@@ -118,11 +118,9 @@ impl Adversary {
 
     /// Returns a committee of any permitted size in which the adversary holds a quorum.
     fn find_captured(&self, head: &ChainHead, shard: ShardId) -> Option<Committee> {
-        let duties = head.duties();
-        duties.iter_longest_committees(shard).find_map(|longest| {
-            let mut prefixes = longest
-                .iter_prefixes(duties.get_quorum_table(), |id| self.controls_node(id.into()));
-            duties.find_committee(shard, prefixes.find(Prefix::has_quorum)?.size.seat_count)
+        head.duties().iter_longest_committees(shard).find_map(|longest| {
+            let mut prefixes = longest.iter_prefixes(|id| self.controls_node(id.into()));
+            Some(longest.take_prefix(&prefixes.find(Prefix::has_quorum)?))
         })
     }
 
@@ -137,11 +135,10 @@ impl Adversary {
         };
         let committee = self.find_captured(head, shard).or(target);
         let committee = committee.expect("the genesis has a committee size");
-        let (producer, seat_count) =
-            (head.duties().get_chunk_producer(shard), committee.size.seat_count);
+        let producer = head.duties().get_chunk_producer(shard);
 
         let layout = PartLayout::new(built.witness.len(), built.witness.len());
-        let manifest = Manifest::new(height, shard, seat_count, layout);
+        let manifest = Manifest::new(height, shard, committee.id(), layout);
         let key = crate::derive_network_key(producer);
         let part_count =
             if self.plan.waits_for_capture { 0 } else { layout.data_part_count.into() };

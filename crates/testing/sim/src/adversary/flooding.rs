@@ -82,7 +82,7 @@ impl Adversary {
     ) {
         let duties = head.duties();
         let size = duties
-            .get_quorum_table()
+            .get_quorum_table(shard)
             .iter_longest_sizes()
             .choose(&mut self.rng)
             .expect("a table has a size");

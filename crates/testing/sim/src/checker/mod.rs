@@ -47,7 +47,7 @@ use basalt_types::{
     MAX_INDEPENDENT_SEATS, PeerId, ShardId, SigningPayload,
 };
 
-use self::capture_risk::{CaptureRisk, is_within_risk};
+use self::capture_risk::{CaptureRisk, find_skipped_share, is_within_risk};
 use self::claims::Claims;
 use self::counting::CountingChecker;
 pub(crate) use self::model::Model;
@@ -219,10 +219,11 @@ impl Checker {
     }
 
     fn check_endorsements(&self, chunk: &IncludedChunk) -> Result<(), Violation> {
-        let (spec, shard, seat_count) = (self.head().spec(), chunk.header.shard, chunk.seat_count);
+        let (spec, shard, id) = (self.head().spec(), chunk.header.shard, chunk.committee);
+        let seat_count = id.seat_count();
         let execution_height = chunk.header.get_execution_height();
         let parent = self.find_head(execution_height.saturating_sub(1));
-        let committee = parent.and_then(|head| head.duties().find_committee(shard, seat_count));
+        let committee = parent.and_then(|head| head.duties().find_committee(shard, id));
         let members = committee.iter().flat_map(|committee| &committee.members).enumerate();
         let signers = members.filter(|(index, _)| chunk.endorsements.signers.contains(*index));
         let payload = SigningPayload::Endorsement { chunk_hash: chunk.compute_endorsed_hash() };
@@ -232,8 +233,10 @@ impl Checker {
             signers: signers.clone().map(|(_, member)| member.validator).collect(),
             signature: chunk.endorsements.signature,
         }]);
-        let endorsed_stake =
-            validators.sum_stake(signers.clone().map(|(_, member)| member.validator));
+        let signer_ids = signers.clone().map(|(_, member)| member.validator);
+        let endorsed_stake = validators.sum_stake(signer_ids.clone());
+        let skipped_share = (id.skipped_region())
+            .map_or(Some(0.0), |index| find_skipped_share(validators, index, signer_ids));
         let (height, total_stake) = (chunk.header.height, validators.total_stake());
         let endorsed_seats =
             signers.filter(|_| is_signed).map(|(_, member)| member.seat_count).sum();
@@ -246,7 +249,8 @@ impl Checker {
             });
         }
         let bias_level = self.capture_risk.get_bias_level(execution_height);
-        if !is_within_risk(spec.genesis(), bias_level, seat_count, endorsed_seats) {
+        let (rules, seats) = ((chunk.header.version, bias_level), [seat_count, endorsed_seats]);
+        if !skipped_share.is_some_and(|share| is_within_risk(spec.genesis(), rules, seats, share)) {
             return Err(Violation::CaptureRisk {
                 shard,
                 height,

@@ -84,7 +84,8 @@ impl Simulation {
         }
         self.counters.add("chain.blocks", self.head().height().0);
         let chunks = self.blocks().iter().flat_map(|record| &record.finalized.block.body.chunks);
-        let chunk_count = chunks.filter(|chunk| chunk.seat_count > MAX_INDEPENDENT_SEATS).count();
+        let chunk_count =
+            chunks.filter(|chunk| chunk.committee.seat_count() > MAX_INDEPENDENT_SEATS).count();
         self.counters.add("chain.chunks_without_replacement", chunk_count as u64);
         let statements =
             self.blocks().iter().map(|record| record.finalized.block.body.readiness.len());

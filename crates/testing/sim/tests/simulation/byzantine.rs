@@ -103,7 +103,7 @@ fn default_committees_stop_the_same_adversary() -> TestResult {
         let (spec, duties) = (record.head.spec(), record.head.duties());
         for committee in spec.iter_shards().flat_map(|shard| duties.iter_longest_committees(shard))
         {
-            let mut prefixes = committee.iter_prefixes(duties.get_quorum_table(), |id| id.0 < 2);
+            let mut prefixes = committee.iter_prefixes(|id| id.0 < 2);
             assert_eq!(
                 prefixes.find(|prefix| prefix.has_quorum()),
                 None,

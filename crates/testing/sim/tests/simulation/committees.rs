@@ -67,6 +67,29 @@ fn loss_of_a_tenth_of_stake_adds_few_copies_and_sends_it_none() -> TestResult {
     Ok(())
 }
 
+/// Without a quarter of the stake, a prefix of the plain sequence has about 83 reachable members.
+#[test]
+fn lost_region_is_skipped_with_few_more_copies() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 324, 4);
+    scenario.config.max_direct_bytes = 0;
+    let lost = BTreeSet::from_iter(
+        scenario.iter_nodes().filter(|&node| scenario.get_region_index(node) == 0),
+    );
+    let mut simulation = start_simulation(scenario)?;
+    let lost_index = simulation.head().topology().get_region_index(ValidatorId(0)) as u8;
+    let fault = FaultKind::Partition { blocks_inbound: true, blocks_outbound: true };
+    simulation.inject_fault(fault, lost.clone(), 60 * SECOND);
+    finalize_blocks(&mut simulation, 4)?;
+    let recipients = list_recipients(&mut simulation, 3, |_, _| false)?;
+    let member_count = compute_mean_count(&recipients);
+    assert!(member_count <= 66, "member_count {member_count}");
+    assert!(recipients.iter().all(|members| members.is_disjoint(&lost)));
+    let blocks = get_latest_blocks(&simulation, 3).iter();
+    let mut chunks = blocks.flat_map(|record| &record.finalized.block.body.chunks);
+    assert!(chunks.any(|chunk| chunk.committee.skipped_region() == Some(lost_index)));
+    Ok(())
+}
+
 #[test]
 fn validators_that_blocks_falsely_record_as_missing_get_witnesses_and_lengthen_no_prefix()
 -> TestResult {
@@ -166,7 +189,7 @@ fn aggregators_certify_with_a_shorter_prefix_than_was_announced() -> TestResult 
         (!is_endorsement || endorsers.contains(&from)).then_some(Duration::ZERO)
     }));
     let chunks = list_chunks(finalize_blocks(&mut simulation, 1)?, ShardId(0));
-    assert_eq!(chunks[0].seat_count, shortest.size.seat_count);
+    assert_eq!(chunks[0].committee.seat_count(), shortest.size.seat_count);
     Ok(())
 }
 
@@ -183,13 +206,14 @@ fn chain_includes_every_chunk_at_the_highest_bias_level() -> TestResult {
         20,
         |message| matches!(message, Message::AtHeight(_, HeightMessage::Proposal { proposal, .. }) if proposal.block.body.seed_reveal.is_some()),
     )?;
-    assert!(manifests.iter().all(|manifest| manifest.seat_count >= 88));
-    let independent_count = manifests.iter().filter(|manifest| manifest.seat_count < 700).count();
+    assert!(manifests.iter().all(|manifest| manifest.committee.seat_count() >= 88));
+    let independent_count =
+        manifests.iter().filter(|manifest| manifest.committee.seat_count() < 700).count();
     assert!(5 * independent_count > 3 * manifests.len(), "independent_count {independent_count}");
     for record in get_latest_blocks(&simulation, 20) {
         let body = &record.finalized.block.body;
         assert_eq!((body.seed.unwrap().bias_level, body.chunks.len()), (MAX_SEED_BIAS_LEVEL, 2));
-        assert!(body.chunks.iter().all(|chunk| chunk.seat_count >= 88));
+        assert!(body.chunks.iter().all(|chunk| chunk.committee.seat_count() >= 88));
     }
     Ok(())
 }

@@ -230,7 +230,7 @@ fn deceive(deception: Deception, duties: Arc<Duties>) -> Option<Interceptor> {
             {
                 is_dropped = deception == Silence;
                 if let Some(chunk) = evidence {
-                    let committee = duties.draw_committee(SHARD, chunk.seat_count);
+                    let committee = duties.find_committee(SHARD, chunk.committee).unwrap();
                     let seat_count: u16 = committee
                         .iter_signers(&chunk.endorsements.signers)
                         .map(|member| member.seat_count)
@@ -386,7 +386,7 @@ fn useless_endorsements_of_a_quarter_of_stake_stall_no_shard() -> TestResult {
         simulation.set_interceptor(Some(Box::new(move |from, _, message| {
             let (mut message, mut delay) = (message.clone(), Duration::ZERO);
             if let Some(manifest) =
-                find_manifest(&message).filter(|manifest| manifest.seat_count >= 110)
+                find_manifest(&message).filter(|manifest| manifest.committee.seat_count() >= 110)
             {
                 long_prefixes.insert((manifest.height, manifest.shard));
             }

@@ -14,7 +14,9 @@ const SHARD: ShardId = ShardId(0);
 fn check_draws_without_replacement(simulation: &mut Simulation) -> TestResult {
     let manifests = collect_manifests(simulation, 5, |_| false)?;
     assert_eq!(count_chunks(get_latest_blocks(simulation, 5)), 4 * 5);
-    assert!(manifests.iter().all(|manifest| manifest.seat_count > MAX_INDEPENDENT_SEATS));
+    assert!(
+        manifests.iter().all(|manifest| manifest.committee.seat_count() > MAX_INDEPENDENT_SEATS)
+    );
     Ok(())
 }
 
@@ -29,10 +31,11 @@ fn small_network_draws_without_replacement_while_a_spare_member_is_running() -> 
     assert_eq!(count_chunks(get_latest_blocks(&simulation, 10)), 4 * 10);
     // A member of a draw without replacement has 416 seats, and the usual spares are those of 4.
     let mut short_count = 0;
-    for manifest in manifests.iter().filter(|manifest| manifest.seat_count > MAX_INDEPENDENT_SEATS)
+    for manifest in
+        manifests.iter().filter(|manifest| manifest.committee.seat_count() > MAX_INDEPENDENT_SEATS)
     {
         let parent = &simulation.blocks()[manifest.height.0 as usize - 2].head;
-        let committee = parent.duties().draw_committee(manifest.shard, manifest.seat_count);
+        let committee = parent.duties().find_committee(manifest.shard, manifest.committee).unwrap();
         let running = committee.members.iter().filter(|member| member.validator.0 >= 9);
         let spare_seats =
             running.map(|member| member.seat_count).sum::<u16>() - committee.size.quorum;

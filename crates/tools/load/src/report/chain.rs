@@ -38,7 +38,7 @@ impl BlockRecord {
             witness_bytes: witness_sizes().sum(),
             max_witness_bytes: witness_sizes().max().unwrap_or(0),
             certified_after_ms: chunks().map(|chunk| u64::from(chunk.certified_after_ms)).collect(),
-            seat_counts: chunks().map(|chunk| u64::from(chunk.seat_count)).collect(),
+            seat_counts: chunks().map(|chunk| u64::from(chunk.committee.seat_count())).collect(),
         }
     }
 }
