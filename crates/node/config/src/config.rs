@@ -43,6 +43,8 @@ pub struct ApiConfig {
     pub listen_address: SocketAddr,
     /// The reverse proxies whose `X-Forwarded-For` header identifies the client.
     pub trusted_proxies: Vec<IpAddr>,
+    /// The limit on connections. The default is 131,072 on an observer and 16,384 on a validator.
+    pub max_connections: Option<NonZeroUsize>,
 }
 
 impl Default for ApiConfig {
@@ -50,6 +52,7 @@ impl Default for ApiConfig {
         Self {
             listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into(),
             trusted_proxies: Vec::new(),
+            max_connections: None,
         }
     }
 }

@@ -17,12 +17,12 @@ use tokio_util::sync::CancellationToken;
 use crate::Backend;
 use crate::barrier::ReadBarrier;
 use crate::chain_view::ChainView;
-use crate::concurrency::Limits;
+use crate::concurrency::{Batcher, Limits, RateLimit};
 use crate::indexer::Indexer;
 use crate::metrics::Metrics;
 use crate::peer_ranking::PeerPenalties;
 use crate::replica::{PastStateCache, ReplicaTable};
-use crate::service::BlockCache;
+use crate::service::{BlockCache, StatusBatch, StreamBatch, SubmissionBatch};
 use crate::silent_peers::SilentPeers;
 use crate::sources::{Departures, ObserverListCache};
 use crate::validator_probe::ValidatorProbe;
@@ -55,7 +55,13 @@ pub struct Gateway {
     pub(crate) chain: ChainView,
     /// The rules of the epochs that requests have read lately, by epoch.
     committee_rules: Mutex<BTreeMap<u32, Arc<CommitteeRules>>>,
-    pub(crate) barrier: ReadBarrier,
+    pub(crate) barriers: Batcher<ReadBarrier>,
+    pub(crate) submission_batches: Batcher<SubmissionBatch>,
+    pub(crate) status_batches: Batcher<StatusBatch>,
+    pub(crate) stream_batches: Batcher<StreamBatch>,
+    pub(crate) account_stream_token: Arc<()>,
+    /// Limits the reads of senders that precede routed submissions.
+    pub(crate) sender_checks: Mutex<RateLimit>,
     pub(crate) replicas: Arc<ReplicaTable>,
     pub(crate) block_cache: BlockCache,
     pub(crate) past_state: Arc<PastStateCache>,
@@ -86,7 +92,12 @@ impl Gateway {
         let metrics = Metrics::default();
         Ok(Arc::new(Self {
             indexer: Indexer::start(&replicas, &backend)?,
-            barrier: ReadBarrier::new(backend.clone()),
+            barriers: Batcher::default(),
+            submission_batches: Batcher::default(),
+            status_batches: Batcher::default(),
+            stream_batches: Batcher::default(),
+            account_stream_token: Arc::default(),
+            sender_checks: Mutex::default(),
             chain: ChainView::default(),
             committee_rules: Mutex::default(),
             block_cache: BlockCache::new(spec.clone()),

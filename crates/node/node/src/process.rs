@@ -47,7 +47,11 @@ const MAX_API_BLOCKING_THREADS: usize = 16;
 const DESCRIPTORS_PER_PEER: usize = 3;
 /// For the runtimes, the listeners and the handshakes of unknown hosts.
 const RESERVED_DESCRIPTORS: usize = 256;
+/// For the blocks and checkpoints of an observer that stores no shard.
+const GATEWAY_STORAGE_DESCRIPTORS: usize = 1024;
 const MIN_API_CONNECTIONS: usize = 16;
+const DEFAULT_VALIDATOR_CONNECTIONS: usize = 1 << 14;
+const DEFAULT_OBSERVER_CONNECTIONS: usize = 1 << 17;
 /// Time for which a halted node stays connected, so that its proof reaches its peers.
 const HALT_FLUSH_TIME: Duration = Duration::from_secs(1);
 /// Time for which the old machine of a rekeyed validator runs.
@@ -370,17 +374,26 @@ fn resolve_thread_count(configured: Option<NonZeroUsize>, max_default: usize) ->
 }
 
 /// Gives API connections half of the file descriptors that peers cannot use. The other half is for
-/// storage, where a failure to open a file stops the node.
+/// storage, where a failure to open a file stops the node. An observer without shards needs few.
 fn build_server_options(home: &LoadedHome) -> ServerOptions {
     let network = &home.config.network;
     let peer_count =
         home.spec.get_latest_validators().validator_count() + network.allowed_observers.len();
     let file_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
     let reserved_count = DESCRIPTORS_PER_PEER * peer_count + RESERVED_DESCRIPTORS;
-    let default_count = ServerOptions::default().max_connections;
-    let max_connections =
-        (file_limit.saturating_sub(reserved_count) / 2).clamp(MIN_API_CONNECTIONS, default_count);
-    if max_connections < default_count {
+    let free_count = file_limit.saturating_sub(reserved_count);
+    let (default_count, storage_count) = match &home.config.observer {
+        None => (DEFAULT_VALIDATOR_CONNECTIONS, usize::MAX),
+        Some(observer) if observer.shards.is_empty() => {
+            (DEFAULT_OBSERVER_CONNECTIONS, GATEWAY_STORAGE_DESCRIPTORS)
+        }
+        Some(_) => (DEFAULT_OBSERVER_CONNECTIONS, usize::MAX),
+    };
+    let configured_count = home.config.api.max_connections.map_or(default_count, usize::from);
+    let max_connections = (free_count - storage_count.min(free_count.div_ceil(2)))
+        .min(configured_count)
+        .max(MIN_API_CONNECTIONS);
+    if max_connections < configured_count {
         tracing::warn!(
             file_limit,
             max_connections,

@@ -1,31 +1,32 @@
-//! Resources that a client can hold for as long as it chooses: connections, streams and buffers.
+//! Resources that a client can hold for as long as it chooses, such as streams and buffers.
 //!
 //! One client may use a whole pool. A full pool never refuses, because that would favor whoever
 //! arrived first. It evicts a lease of the client that holds the most: the least recently renewed
 //! one in that client's largest class. Classes separate the programs that share an address.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use super::{ClientId, Requester};
 
 #[derive(Clone, Copy)]
-struct LeaseKey {
-    client: ClientId,
-    class_id: u64,
+pub(super) struct LeaseKey {
+    pub client: ClientId,
+    pub class_id: u64,
     sequence_number: u64,
 }
 
-struct Holder {
-    unit_count: usize,
-    eviction: CancellationToken,
+pub(super) struct Holder {
+    pub unit_count: usize,
+    pub eviction: CancellationToken,
 }
 
 #[derive(Default)]
@@ -35,50 +36,121 @@ struct Class {
     holders: BTreeMap<u64, Holder>,
 }
 
+#[derive(Default)]
+struct Client {
+    unit_count: usize,
+    /// With their ids. Never empty.
+    classes: SmallVec<[(u64, Class); 1]>,
+}
+
+impl Client {
+    fn add_to_class(&mut self, key: LeaseKey, holder: Holder) {
+        let classes = &mut self.classes;
+        let index = classes.iter().position(|&(id, _)| id == key.class_id).unwrap_or_else(|| {
+            classes.push((key.class_id, Class::default()));
+            classes.len() - 1
+        });
+        classes[index].1.unit_count += holder.unit_count;
+        classes[index].1.holders.insert(key.sequence_number, holder);
+    }
+
+    fn remove_from_class(&mut self, key: LeaseKey) -> Option<Holder> {
+        let (_, class) = self.classes.iter_mut().find(|(id, _)| *id == key.class_id)?;
+        let holder = class.holders.remove(&key.sequence_number)?;
+        class.unit_count -= holder.unit_count;
+        self.classes.retain(|(_, class)| !class.holders.is_empty());
+        Some(holder)
+    }
+}
+
 /// The leases that have not been evicted.
 #[derive(Default)]
-struct LeaseTable {
-    unit_count: usize,
-    next_sequence_number: u64,
-    clients: HashMap<ClientId, BTreeMap<u64, Class>>,
+pub(super) struct LeaseTable {
+    pub unit_count: usize,
+    last_sequence_number: u64,
+    clients: HashMap<ClientId, Client>,
+    /// Each client with its `unit_count`.
+    ranking: BTreeSet<(usize, ClientId)>,
 }
 
 impl LeaseTable {
-    fn insert_holder(&mut self, client: ClientId, class_id: u64, holder: Holder) -> LeaseKey {
-        let sequence_number = self.next_sequence_number;
-        self.next_sequence_number += 1;
+    pub fn insert_holder(&mut self, client: ClientId, class_id: u64, holder: Holder) -> LeaseKey {
         self.unit_count += holder.unit_count;
-        let class = self.clients.entry(client).or_default().entry(class_id).or_default();
-        class.unit_count += holder.unit_count;
-        class.holders.insert(sequence_number, holder);
-        LeaseKey { client, class_id, sequence_number }
+        let state = self.clients.entry(client).or_default();
+        self.ranking.remove(&(state.unit_count, client));
+        state.unit_count += holder.unit_count;
+        self.ranking.insert((state.unit_count, client));
+        self.last_sequence_number += 1;
+        let key = LeaseKey { client, class_id, sequence_number: self.last_sequence_number };
+        state.add_to_class(key, holder);
+        key
     }
 
-    fn remove_holder(&mut self, key: LeaseKey) -> Option<Holder> {
-        let classes = self.clients.get_mut(&key.client)?;
-        let class = classes.get_mut(&key.class_id)?;
-        let holder = class.holders.remove(&key.sequence_number)?;
+    pub fn remove_holder(&mut self, key: LeaseKey) -> Option<Holder> {
+        let state = self.clients.get_mut(&key.client)?;
+        let holder = state.remove_from_class(key)?;
         self.unit_count -= holder.unit_count;
-        class.unit_count -= holder.unit_count;
-        if class.holders.is_empty() {
-            classes.remove(&key.class_id);
-        }
-        if classes.is_empty() {
+        self.ranking.remove(&(state.unit_count, key.client));
+        state.unit_count -= holder.unit_count;
+        if state.classes.is_empty() {
             self.clients.remove(&key.client);
+        } else {
+            self.ranking.insert((state.unit_count, key.client));
         }
         Some(holder)
     }
 
-    fn select_eviction_target(&self) -> Option<LeaseKey> {
-        let candidates = self.clients.iter().flat_map(|(&client, classes)| {
-            let client_total: usize = classes.values().map(|class| class.unit_count).sum();
-            classes.iter().filter_map(move |(&class_id, class)| {
-                let sequence_number = *class.holders.keys().next()?;
-                let rank = (client_total, class.unit_count, Reverse(sequence_number));
-                Some((rank, LeaseKey { client, class_id, sequence_number }))
-            })
+    /// Makes the lease of `key` the last of the class `class_id` of `client`, unless it is evicted.
+    pub fn move_holder(&mut self, key: &mut LeaseKey, client: ClientId, class_id: u64) {
+        if key.client != client {
+            if let Some(holder) = self.remove_holder(*key) {
+                *key = self.insert_holder(client, class_id, holder);
+            }
+        } else if let Some(state) = self.clients.get_mut(&client)
+            && let Some(holder) = state.remove_from_class(*key)
+        {
+            self.last_sequence_number += 1;
+            *key = LeaseKey { client, class_id, sequence_number: self.last_sequence_number };
+            state.add_to_class(*key, holder);
+        }
+    }
+
+    /// Returns the units of `client`, and those of its class `class_id`.
+    pub fn count_units(&self, client: ClientId, class_id: u64) -> (usize, usize) {
+        self.clients.get(&client).map_or((0, 0), |Client { unit_count, classes }| {
+            let class = classes.iter().find(|(id, _)| *id == class_id);
+            (*unit_count, class.map_or(0, |(_, class)| class.unit_count))
+        })
+    }
+
+    pub fn find_largest_client(&self) -> Option<ClientId> {
+        self.ranking.last().map(|&(_, client)| client)
+    }
+
+    /// Returns the least recently renewed lease in the largest class of `client`.
+    pub fn select_eviction_target(&self, client: ClientId) -> Option<LeaseKey> {
+        let candidates = self.clients.get(&client)?.classes.iter().filter_map(|(id, class)| {
+            Some((class.unit_count, Reverse(*class.holders.keys().next()?), *id))
         });
-        candidates.max_by_key(|(rank, _)| *rank).map(|(_, key)| key)
+        let (_, Reverse(sequence_number), class_id) = candidates.max()?;
+        Some(LeaseKey { client, class_id, sequence_number })
+    }
+
+    /// Evicts leases of the largest clients until at most `max_unit_count` units remain.
+    pub fn evict_leases(&mut self, max_unit_count: usize, evictions: &Counter) {
+        while self.unit_count > max_unit_count
+            && let Some(client) = self.find_largest_client()
+            && let Some(key) = self.select_eviction_target(client)
+        {
+            self.evict_lease(key, evictions);
+        }
+    }
+
+    pub fn evict_lease(&mut self, key: LeaseKey, evictions: &Counter) {
+        if let Some(holder) = self.remove_holder(key) {
+            holder.eviction.cancel();
+            evictions.inc();
+        }
     }
 }
 
@@ -119,13 +191,7 @@ impl LeasePool {
     fn register_holder(&self, class_id: u64, unit_count: usize) -> LeaseKey {
         let Requester { client, eviction, .. } = Requester::get_current();
         let mut table = self.table.lock();
-        while table.unit_count + unit_count > self.capacity
-            && let Some(target) =
-                table.select_eviction_target().and_then(|key| table.remove_holder(key))
-        {
-            target.eviction.cancel();
-            self.evictions.inc();
-        }
+        table.evict_leases(self.capacity - unit_count, &self.evictions);
         table.insert_holder(client, class_id, Holder { unit_count, eviction })
     }
 }
@@ -140,20 +206,8 @@ pub(crate) struct Lease {
 impl Lease {
     /// Records progress, which makes this lease the last of its class to be evicted.
     pub fn renew(&self) {
-        let LeaseKey { client, class_id, .. } = *self.key.lock();
-        self.move_holder(client, class_id);
-    }
-
-    /// Renews the lease in another `class`, possibly of another `client`.
-    pub fn reassign(&self, client: ClientId, class: impl Hash) {
-        self.move_holder(client, compute_class_id(class));
-    }
-
-    fn move_holder(&self, client: ClientId, class_id: u64) {
-        let (mut key, mut table) = (self.key.lock(), self.table.lock());
-        if let Some(holder) = table.remove_holder(*key) {
-            *key = table.insert_holder(client, class_id, holder);
-        }
+        let key = &mut *self.key.lock();
+        self.table.lock().move_holder(key, key.client, key.class_id);
     }
 }
 

@@ -1,8 +1,11 @@
 //! The limits of a node's API, and their fair sharing between clients.
 
+mod batcher;
+mod connections;
 mod cpu;
 mod lease;
 mod queue;
+mod rate;
 mod requester;
 
 use std::time::Duration;
@@ -11,8 +14,11 @@ use basalt_api::{Disposition, ErrorCode, Problem};
 use basalt_types::ShardId;
 use tokio::sync::OwnedSemaphorePermit;
 
+pub(crate) use batcher::{Batch, Batcher, Member};
+pub(crate) use connections::{ConnectionLease, ConnectionPool};
 pub(crate) use lease::{Lease, LeasePool, compute_class_id, get_size_class};
 pub(crate) use queue::Limit;
+pub(crate) use rate::RateLimit;
 pub(crate) use requester::{ClientId, Requester};
 
 use crate::metrics::Metrics;
@@ -24,8 +30,8 @@ const DOWNLOAD_QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
 pub(crate) struct Limits {
     pub request_bytes: LeasePool,
     pub response_bytes: LeasePool,
-    /// Each stream holds at most one page of events.
-    pub streams: LeasePool,
+    /// Each stream of a shard holds at most one page of events.
+    pub shard_streams: LeasePool,
     pub expensive_polls: Limit,
     /// Requests whose response can have megabytes: chunks, snapshot parts and checkpoints.
     pub downloads: Limit,
@@ -37,6 +43,8 @@ pub(crate) struct Limits {
     /// Requests that collect a page of up to 500 KB: statements and block ranges. A request first
     /// waits for its body and its heights, because the client chooses how long those take.
     pub listings: Limit,
+    /// Reads of a page for an account stream.
+    pub stream_pages: Limit,
     pub disk_reads: Limit,
     pub state_replays: Limit,
     /// Searches that ask many validators at once.
@@ -56,7 +64,7 @@ impl Limits {
         Self {
             request_bytes: create_pool("request_bytes", 256 << 20),
             response_bytes: create_pool("response_bytes", 128 << 20),
-            streams: create_pool("streams", 512),
+            shard_streams: create_pool("streams", 512),
             expensive_polls: Limit::new("threads", thread_count, Duration::MAX),
             downloads: Limit::new("concurrent downloads", 8, DOWNLOAD_QUEUE_TIMEOUT),
             chunk_encodings: Limit::new("concurrent chunk encodings", 3, QUEUE_TIMEOUT),
@@ -65,6 +73,7 @@ impl Limits {
                 .map(|_| Limit::new("chunks of one shard from peers", 8, DOWNLOAD_QUEUE_TIMEOUT))
                 .collect(),
             listings: Limit::new("concurrent listings", 512, DOWNLOAD_QUEUE_TIMEOUT),
+            stream_pages: Limit::new("concurrent reads for streams", 256, DOWNLOAD_QUEUE_TIMEOUT),
             disk_reads: Limit::new("concurrent disk reads", 8, QUEUE_TIMEOUT),
             state_replays: Limit::new("concurrent replay of a past state", 1, QUEUE_TIMEOUT),
             block_searches: Limit::new("concurrent search for a block", 1, QUEUE_TIMEOUT),

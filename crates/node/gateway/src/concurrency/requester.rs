@@ -12,7 +12,7 @@ tokio::task_local! {
 }
 
 /// The unit of fair sharing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum ClientId {
     Address(IpAddr),
     Peer(PeerId),

@@ -18,6 +18,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const DECODED_SIZE_FACTOR: usize = 12;
 /// The limits on item counts bound that size.
 const MAX_DECODED_BYTES: usize = 4 << 20;
+/// A request body of at most this size, such as one transfer, counts as memory of its connection.
+const MAX_UNLEASED_BODY_BYTES: usize = 1 << 10;
 /// A response of at most this size needs no lease, and a larger one is sent in frames of this size.
 const FRAME_BYTES: usize = 16 << 10;
 
@@ -40,7 +42,7 @@ pub(super) async fn receive_body(
                 let detail = format!("the body exceeds {max_bytes} bytes");
                 return Err(ApiError::new(ErrorCode::RequestTooLarge, detail));
             }
-            if byte_count > buffer.capacity() {
+            if byte_count > buffer.capacity().max(MAX_UNLEASED_BODY_BYTES) {
                 let capacity = byte_count.next_power_of_two().min(max_bytes);
                 let added_bytes = capacity - buffer.capacity();
                 leases
@@ -56,6 +58,9 @@ pub(super) async fn receive_body(
         ApiError::new(ErrorCode::RequestTimeout, detail)
     })??;
     drop(leases);
+    if buffer.len() <= MAX_UNLEASED_BODY_BYTES {
+        return Ok((buffer.into(), None));
+    }
     let byte_count = (DECODED_SIZE_FACTOR * buffer.len()).min(MAX_DECODED_BYTES);
     let lease = pool.acquire(get_size_class(buffer.len()), byte_count).await;
     Ok((buffer.into(), Some(lease)))

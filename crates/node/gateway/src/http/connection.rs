@@ -5,18 +5,15 @@ use std::{net::IpAddr, sync::Arc};
 use axum::body::Body;
 use axum::extract::{MatchedPath, Request};
 use axum::{http::HeaderMap, response::Response};
+use basalt_api::{ErrorCode, Problem, routes};
 use http_body_util::BodyExt;
 
-use crate::concurrency::{ClientId, Lease, Requester, compute_class_id};
+use crate::concurrency::{ClientId, ConnectionLease, Requester, compute_class_id};
 
-/// The class of a connection's lease.
+/// The class of an established connection.
 #[derive(Hash)]
-pub(super) enum Activity<'a> {
-    /// It has not sent a complete request header.
-    Unused,
-    Serving {
-        route: Option<&'a str>,
-    },
+enum Activity<'a> {
+    Serving { route: Option<&'a str> },
     Idle,
 }
 
@@ -24,7 +21,7 @@ pub(super) enum Activity<'a> {
 pub(super) struct Connection {
     pub remote_address: IpAddr,
     pub trusted_proxies: Arc<[IpAddr]>,
-    pub lease: Lease,
+    pub lease: ConnectionLease,
 }
 
 /// Marks the connection as idle when it is dropped.
@@ -32,14 +29,17 @@ pub(super) struct ActivityGuard(Arc<Connection>, ClientId);
 
 impl Drop for ActivityGuard {
     fn drop(&mut self) {
-        self.0.lease.reassign(self.1, Activity::Idle);
+        self.0.lease.reassign(self.1, compute_class_id(Activity::Idle));
     }
 }
 
 impl ActivityGuard {
     /// Attributes the connection of `request`, if it arrived on one, to its client and route.
-    pub fn start(request: &mut Request) -> Option<Self> {
-        let connection = request.extensions_mut().remove::<Arc<Connection>>()?;
+    /// Fails if the connection is new and the node has no capacity for it.
+    pub fn start(request: &mut Request) -> Result<Option<Self>, Problem> {
+        let Some(connection) = request.extensions_mut().remove::<Arc<Connection>>() else {
+            return Ok(None);
+        };
         let client = identify_client(
             connection.remote_address,
             request.headers(),
@@ -50,8 +50,14 @@ impl ActivityGuard {
         Requester::update_current(|current| {
             (current.client, current.route_id) = (client, route_id)
         });
-        connection.lease.reassign(client, Activity::Serving { route });
-        Some(Self(connection, client))
+        // An orchestrator would restart a full node whose probes fail.
+        let is_probe = matches!(route, Some(routes::HEALTH | routes::READINESS | routes::METRICS));
+        let class_id = compute_class_id(Activity::Serving { route });
+        if !connection.lease.establish(client, class_id, !is_probe) && !is_probe {
+            let detail = "the node is at its limit of connections";
+            return Err(Problem::new(ErrorCode::Overloaded, detail));
+        }
+        Ok(Some(Self(connection, client)))
     }
 
     /// Keeps the guard until the body of `response` is dropped.

@@ -54,7 +54,10 @@ pub(super) async fn list_addresses(State(gateway): GatewayState) -> Json<Address
     Json(AddressListResponse { records: gateway.backend.list_address_records() })
 }
 
-async fn select_chain_head(gateway: &Gateway, query: ReadQuery) -> Result<Arc<ChainHead>, Problem> {
+async fn select_chain_head(
+    gateway: &Arc<Gateway>,
+    query: ReadQuery,
+) -> Result<Arc<ChainHead>, Problem> {
     gateway.select_head(query.min_height).await?;
     let head = gateway.chain_head.lock().clone();
     head.ok_or_else(|| Problem::new(ErrorCode::NodeBehind, "the node has no chain state yet"))

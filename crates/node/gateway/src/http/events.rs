@@ -14,7 +14,11 @@ use serde::Serialize;
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Query};
 use super::shards::check_shard;
-use crate::{concurrency::wait_for_eviction, service::EventSource};
+use crate::concurrency::{Lease, get_size_class, wait_for_eviction};
+use crate::service::EventSource;
+
+/// A larger page of an account stream counts as a response until it is sent.
+const MAX_UNLEASED_PAGE_BYTES: usize = 4 << 10;
 
 /// Stream the finalized events of a shard or an account
 ///
@@ -46,16 +50,19 @@ pub(super) async fn stream_events(
         Some(cursor) => cursor,
         None => Cursor::from_height_end(gateway.select_head(query.min_height).await?.view.height()),
     };
-    let lease = gateway.limits.streams.acquire(query.shard, 1).await;
+    let (lease, token) = match query.shard {
+        Some(shard) => (Some(gateway.limits.shard_streams.acquire(shard, 1).await), None),
+        None => (None, Some(gateway.account_stream_token.clone())),
+    };
     let shutdown = gateway.shutdown.clone().cancelled_owned();
 
     // The first event has only an id, so that a client can resume before it has received any data.
     let start = stream::iter([Event::default().id(cursor.to_string())]);
     let source = EventSource { gateway, shard, account: query.account, cursor };
-    let pages = stream::unfold(Some((source, lease)), async |state| {
-        let (mut source, lease) = state?;
+    let pages = stream::unfold(Some((source, lease, token)), async |state| {
+        let (mut source, lease, token) = state?;
         // An unread stream stops requesting pages, and so is evicted first.
-        lease.renew();
+        lease.iter().for_each(Lease::renew);
         let page = tokio::select! {
             page = source.fetch_next_page() => page,
             problem = wait_for_eviction() => Err(problem),
@@ -66,10 +73,17 @@ pub(super) async fn stream_events(
                 return Some((stream::iter([build_event("problem", &problem)]).boxed(), None));
             }
         };
-        let spec = source.gateway.spec.clone();
+        let (spec, byte_count) = (source.gateway.spec.clone(), size_of_val(&events[..]));
+        let mut page_lease = None;
+        if lease.is_none() && byte_count > MAX_UNLEASED_PAGE_BYTES {
+            let pool = &source.gateway.limits.response_bytes;
+            page_lease =
+                Some(pool.acquire(("events", get_size_class(byte_count)), byte_count).await);
+        }
         // A reader that stays behind has no page that ends with a height.
         let mut previous_height = None;
         let events = events.into_iter().flat_map(move |event| {
+            page_lease.iter().for_each(Lease::renew);
             let height = event.cursor.height;
             let completed_height = previous_height.replace(height).filter(|&other| other < height);
             let event = build_event("transaction", &event.to_ledger_event(&spec))
@@ -77,7 +91,7 @@ pub(super) async fn stream_events(
             completed_height.map(build_height_event).into_iter().chain([event])
         });
         let progress = source.get_completed_height().map(build_height_event);
-        Some((stream::iter(events.chain(progress)).boxed(), Some((source, lease))))
+        Some((stream::iter(events.chain(progress)).boxed(), Some((source, lease, token))))
     });
     let events = start.chain(pages.flatten()).take_until(shutdown).map(Ok::<_, Infallible>);
     // nginx otherwise withholds events until they fill a buffer.

@@ -5,12 +5,14 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
+use axum::http::{Method, header::CONNECTION};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use axum::{http::header::CONNECTION, middleware::Next};
-use basalt_api::{ErrorCode, limits::MAX_WAIT_MS};
+use basalt_api::{ErrorCode, Problem, limits::MAX_WAIT_MS};
 use tokio::time::{Instant, sleep};
 
 use super::codec::{ApiError, ApiResult};
+use super::isolation::wait_for_isolation;
 use super::{GatewayState, body, connection::ActivityGuard, incarnation};
 use crate::{Gateway, concurrency::wait_for_eviction};
 
@@ -25,6 +27,8 @@ pub(super) enum RouteKind {
     /// It states nothing about the network's ledger, so it answers on any branch.
     Local,
     Ledger,
+    /// A ledger route with a `wait`, which ends when the node is cut off.
+    Waiting,
 }
 
 /// The outer layer, of every route: metrics, leases of the connection and the response, and headers.
@@ -35,7 +39,11 @@ pub(super) async fn track_request(
 ) -> Response {
     let (started_at, activity) = (Instant::now(), ActivityGuard::start(&mut request));
     let route = request.extensions().get().map_or("unmatched", MatchedPath::as_str).to_owned();
-    let mut response = body::lease_response(&gateway, next.run(request).await).await;
+    let (response, activity) = match activity {
+        Ok(activity) => (next.run(request).await, activity),
+        Err(problem) => (build_closing_response(problem), None),
+    };
+    let mut response = body::lease_response(&gateway, response).await;
     incarnation::mark_response(&gateway, &mut response);
     let (metrics, seconds) = (&gateway.metrics, started_at.elapsed().as_secs_f64());
     metrics.request_seconds.get_or_create(&[("route", route)]).observe(seconds);
@@ -62,7 +70,7 @@ pub(super) async fn guard_request(
         if kind != RouteKind::Bootstrap {
             incarnation::check_request(&gateway, &mut request)?;
         }
-        if kind != RouteKind::Ledger {
+        if matches!(kind, RouteKind::Bootstrap | RouteKind::Local) {
             return Ok(next.run(request).await);
         }
         if let Err(problem) = gateway.check_branch(ErrorCode::NodeBehind) {
@@ -70,7 +78,12 @@ pub(super) async fn guard_request(
                 .await
                 .into());
         }
-        let response = next.run(request).await;
+        let isolation = wait_for_isolation(&gateway, request.method() == Method::POST);
+        let response = tokio::select! {
+            biased;
+            response = next.run(request) => response,
+            problem = isolation, if kind == RouteKind::Waiting => ApiError::from(problem).into_response(),
+        };
         // The node may have halted meanwhile. `NodeBehind` would deny that a submission had an effect.
         gateway.check_branch(ErrorCode::ShardUnavailable)?;
         Ok(response)
@@ -78,12 +91,14 @@ pub(super) async fn guard_request(
     tokio::select! {
         biased;
         result = respond => result,
-        problem = wait_for_eviction() => {
-            Ok(([(CONNECTION, "close")], ApiError::from(problem)).into_response())
-        }
+        problem = wait_for_eviction() => Ok(build_closing_response(problem)),
         () = sleep(REQUEST_TIMEOUT) => {
             let detail = format!("the request did not finish within {REQUEST_TIMEOUT:?}");
             Err(ApiError::new(ErrorCode::ShardUnavailable, detail))
         }
     }
+}
+
+fn build_closing_response(problem: Problem) -> Response {
+    ([(CONNECTION, "close")], ApiError::from(problem)).into_response()
 }

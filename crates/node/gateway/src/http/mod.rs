@@ -60,8 +60,8 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(transactions::get_transaction))
         .routes(describe!(payments::get_payment))
         .routes(describe!(chain::get_head))
-        .route_layer(from_fn_with_state(gateway.clone(), isolation::end_wait_when_isolated));
-    let ledger_routes = waiting_routes
+        .route_layer(create_guard(RouteKind::Waiting));
+    let ledger_routes = OpenApiRouter::new()
         .routes(describe!(transactions::submit_batch))
         .routes(describe!(transactions::get_statuses))
         .routes(describe!(payments::get_payment_statuses))
@@ -93,6 +93,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(chain::get_genesis))
         .routes(describe!(epochs::list_addresses))
         .route_layer(create_guard(RouteKind::Bootstrap))
+        .merge(waiting_routes)
         .merge(ledger_routes)
         .merge(local_routes.into())
         // Diagnostics read no body and never wait.

@@ -9,9 +9,9 @@ use hyper_util::{server::graceful::GracefulShutdown, service::TowerToHyperServic
 use tokio::net::{TcpListener, TcpStream};
 use tokio_io_timeout::TimeoutWriter;
 
-use super::connection::{Activity, Connection};
+use super::connection::Connection;
 use crate::Gateway;
-use crate::concurrency::{LeasePool, Requester};
+use crate::concurrency::{ConnectionPool, Requester};
 
 /// Closes a connection without a complete request header. It exceeds the idle timeouts of common
 /// client pools, so that a client does not send a request on a connection that is being closed.
@@ -27,7 +27,7 @@ const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// The arguments of [`Gateway::serve`].
 #[derive(Clone, Debug)]
 pub struct ServerOptions {
-    /// At this number of connections, each new one evicts another. Must be positive.
+    /// The limit on open connections. Must be positive.
     pub max_connections: usize,
     /// The reverse proxies whose `X-Forwarded-For` header identifies the client.
     pub trusted_proxies: Arc<[IpAddr]>,
@@ -55,7 +55,7 @@ impl Gateway {
             .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(MAX_BUFFER_BYTES);
         let evictions = self.metrics.get_eviction_counter("connections");
-        let pool = LeasePool::new(options.max_connections, evictions);
+        let pool = ConnectionPool::new(options.max_connections, evictions);
         let (graceful_shutdown, mut tasks) = (GracefulShutdown::new(), tokio::task::JoinSet::new());
         while let Some(result) = self.shutdown.run_until_cancelled(listener.accept()).await {
             while tasks.try_join_next().is_some() {}
@@ -69,7 +69,7 @@ impl Gateway {
             };
             let Ok(stream) = configure_stream(stream) else { continue };
             let requester = Requester::new(remote_address.into());
-            let lease = requester.clone().run_future(pool.acquire(Activity::Unused, 1)).await;
+            let lease = pool.acquire(&requester).await;
             let (router, trusted_proxies) = (router.clone(), options.trusted_proxies.clone());
             let connection = Arc::new(Connection { remote_address, trusted_proxies, lease });
             let service = service_fn(move |mut request| {

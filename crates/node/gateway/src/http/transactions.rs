@@ -64,8 +64,10 @@ pub(super) async fn submit_transaction(
     };
     let transaction = signed.transaction.clone();
     let batch = BinaryBatch { chain_id, transactions: vec![signed] };
+    let accepted_height = gateway.chain.get_head_height();
+    // Boxing frees the state of the submission before the wait.
     let BatchResponse { height, mut results } =
-        gateway.submit_batch(batch, query.min_height).await?;
+        Box::pin(gateway.submit_batch(batch, query.min_height)).await?;
     let BatchItem { id, status, error } = results.remove(0);
     let needs_read =
         error.as_ref().map_or(wait.is_some() || status.state.is_executed(), |problem| {
@@ -78,13 +80,24 @@ pub(super) async fn submit_transaction(
 
     if needs_read {
         let is_accepted = status.state == TransactionState::Accepted;
-        let confirmation =
-            if is_accepted { Confirmation::ExpiredOnly } else { Confirmation::EveryAbsence };
+        let includes_proof = query.proof == Some(true);
         let read_latest = async {
             let view = gateway.select_head(height.or(query.min_height)).await?.view;
-            gateway
-                .read_submission(&transaction, view, wait, query.proof == Some(true), confirmation)
-                .await
+            if is_accepted {
+                let submitted = (id, &transaction);
+                return gateway
+                    .wait_for_accepted(submitted, accepted_height, view, wait, includes_proof)
+                    .await;
+            }
+            let confirmation = Confirmation::EveryAbsence;
+            Box::pin(gateway.read_submission(
+                &transaction,
+                view,
+                wait,
+                includes_proof,
+                confirmation,
+            ))
+            .await
         };
         match Box::pin(read_latest).await {
             Ok(latest) if is_accepted || latest.status.state.is_executed() => result = Ok(latest),

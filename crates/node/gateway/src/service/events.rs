@@ -3,11 +3,12 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::limits::MAX_STATEMENT_ENTRIES;
-use basalt_api::{Cursor, HeightRange, Problem, StatementOrder};
+use basalt_api::{Cursor, ErrorCode, HeightRange, Problem, StatementOrder};
 use basalt_types::{AccountId, Height, ShardId};
 use basalt_verify::AccountEvent;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::idle_streams::{IdleResult, StreamBatch};
 use super::statement::EventPage;
 use crate::replica::{EventsQuery, MAX_PAGE_EVENTS, get_resume_height};
 use crate::{Gateway, chain_view::BlockView, routing::remove_unconfirmed_gap};
@@ -16,6 +17,8 @@ use crate::{Gateway, chain_view::BlockView, routing::remove_unconfirmed_gap};
 const STREAM_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same in block intervals, which applies if it is longer.
 const STREAM_STALL_BLOCKS: u32 = 10;
+/// An account stream that is further behind the head reads by itself.
+const MAX_SHARING_LAG_BLOCKS: u64 = 4;
 const STREAM_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Limits the gap that `problem` names, if any, to the `required` heights, and states it in the detail.
@@ -73,13 +76,51 @@ impl EventSource {
         STREAM_STALL_TIMEOUT.max(Duration::from_millis(interval_ms.into()) * STREAM_STALL_BLOCKS)
     }
 
+    /// Waits with the shard's other streams. Returns a height through which the account has no event,
+    /// or else `None` with the cursor at the position from which to read.
+    async fn skip_idle_heights(&mut self) -> Result<Option<Height>, Problem> {
+        let (gateway, from_height) = (&self.gateway, get_resume_height(self.cursor));
+        let is_current = self.get_completed_height().is_some()
+            && from_height.saturating_add(MAX_SHARING_LAG_BLOCKS)
+                >= gateway.chain.get_head_height();
+        let Some(account) =
+            self.account.filter(|_| is_current && gateway.has_many_account_streams())
+        else {
+            return Ok(None);
+        };
+        let interval = Duration::from_millis(gateway.spec.parameters().block_interval_ms.into());
+        let duration =
+            self.get_stall_timeout() + interval * gateway.get_max_unreported_blocks() as u32;
+        let result = gateway.join_batch(StreamBatch { shard: self.shard, from_height }, account);
+        match timeout(duration, result).await.ok().flatten() {
+            Some(IdleResult::Complete(height)) => Ok(Some(height)),
+            Some(IdleResult::ReadFrom(height)) => {
+                self.cursor = Cursor::from_height_end(height.saturating_sub(1));
+                Ok(None)
+            }
+            None => {
+                let detail = format!("the stream has made no progress for {duration:?}");
+                Err(Problem::new(ErrorCode::NodeBehind, detail))
+            }
+        }
+    }
+
     async fn try_fetch_page(&mut self) -> Result<Vec<AccountEvent>, Problem> {
+        if let Some(height) = self.skip_idle_heights().await? {
+            self.cursor = Cursor::from_height_end(height);
+            return Ok(Vec::new());
+        }
         let next_height = self.get_completed_height().map_or(self.cursor.height, Height::next);
         let view =
             self.gateway.chain.wait_for_head(next_height, self.get_stall_timeout()).await?.view;
+        let _permit = match self.account {
+            Some(_) => Some(self.gateway.limits.stream_pages.acquire().await?),
+            None => None,
+        };
         let mut page = Box::pin(self.read_page(&view)).await?;
         page.events.retain(|event| event.cursor > self.cursor);
         page.truncate(MAX_PAGE_EVENTS);
+        page.events.shrink_to_fit();
         self.cursor = page.end;
         Ok(page.events)
     }

@@ -8,6 +8,7 @@ mod blocks;
 mod chunk_scan;
 mod events;
 mod history_paths;
+mod idle_streams;
 mod inbox;
 mod lookup;
 mod openings;
@@ -24,27 +25,34 @@ mod statement;
 mod status;
 mod submit;
 mod summaries;
+mod wait;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, Problem, limits::MIN_HEIGHT_WAIT_MS};
 use basalt_types::{AccountId, Height, ShardId};
 
 pub(crate) use blocks::BlockCache;
 pub(crate) use events::EventSource;
+pub(crate) use idle_streams::StreamBatch;
 pub(crate) use lookup::Confirmation;
+pub(crate) use submit::SubmissionBatch;
+pub(crate) use wait::StatusBatch;
 
-use crate::{Gateway, chain_view::Head};
+use crate::{Gateway, barrier::ReadBarrier, chain_view::Head};
 
 const MIN_HEIGHT_TIMEOUT: Duration = Duration::from_millis(MIN_HEIGHT_WAIT_MS as u64);
 
 impl Gateway {
     /// Returns a head that is not below any height that the client has seen: at least `min_height`
     /// if the client sent one, and otherwise at least a new read barrier.
-    pub(crate) async fn select_head(&self, min_height: Option<Height>) -> Result<Head, Problem> {
+    pub(crate) async fn select_head(
+        self: &Arc<Self>,
+        min_height: Option<Height>,
+    ) -> Result<Head, Problem> {
         let min_height = match min_height {
             Some(min_height) => min_height,
-            None => self.barrier.wait_for_height().await.ok_or_else(|| {
+            None => self.join_batch(ReadBarrier, ()).await.ok_or_else(|| {
                 let detail = "the read barrier timed out; a request with min_height needs none";
                 Problem::new(ErrorCode::NodeBehind, detail)
             })?,

@@ -11,12 +11,13 @@ use basalt_api::{
     PaymentStatus, PaymentsProof, Problem, TransactionState,
 };
 use basalt_history::Execution;
-use basalt_types::{Height, ShardId, Transaction};
+use basalt_types::{Height, ShardId, Transaction, TransactionId};
 use basalt_verify::is_absence_decisive;
 use futures::future::join_all;
 
 use super::payment_set::UnusedPayments;
-use super::status::{StatusBuilder, Wait};
+use super::status::StatusBuilder;
+use super::wait::{Subject, Wait};
 use crate::replica::{PaymentOutcomesQuery, ProvedChunk};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
@@ -96,21 +97,22 @@ impl Gateway {
     }
 
     /// Looks up `key` at each head from `view` on, until `wait` ends or the payment is still unused
-    /// at `last_height`.
+    /// at the expiry of `attempt`.
     pub(crate) async fn wait_for_payment(
         self: &Arc<Self>,
         key: PaymentKey,
         mut view: Arc<BlockView>,
         wait: Wait,
-        last_height: Option<Height>,
+        attempt: Option<TransactionId>,
     ) -> (Arc<BlockView>, PaymentFindings) {
+        let subject = attempt.map_or(Subject::Payment(key), |id| Subject::Attempt(id, key));
         loop {
             let findings;
             (view, findings) = self.find_recent_payments(&[key], view).await;
             let state = findings.statuses[&key].as_ref().map(|payment| payment.status.state);
             let is_expired = state == Ok(TransactionState::Pending)
-                && last_height.is_some_and(|last| last <= view.height());
-            match self.continue_wait(wait.filter(|_| !is_expired), state, &view).await {
+                && attempt.is_some_and(|id| id.expiry_height <= view.height());
+            match self.continue_wait(subject, wait.filter(|_| !is_expired), state, &view).await {
                 Some(next_view) => view = next_view,
                 None => return (view, findings),
             }

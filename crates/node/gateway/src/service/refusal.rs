@@ -22,6 +22,9 @@ use super::Confirmation;
 use crate::{Gateway, chain_view::BlockView};
 
 const MAX_CONCURRENT_SENDER_READS: usize = 64;
+/// Each check costs a query and a signature verification. Beyond this rate, the replica finds a wrong
+/// key, and the refusal has the disposition `unknown`, as in a batch.
+const MAX_SENDER_CHECKS_PER_SECOND: std::num::NonZeroU32 = std::num::NonZeroU32::new(200).unwrap();
 
 /// A sender's account with the block that it was read at.
 type SenderRead = Result<(Arc<BlockView>, Account), Problem>;
@@ -61,6 +64,7 @@ impl Gateway {
         let sender = first.transaction.from;
         if (self.validator.is_some() && self.replicas.get(&self.spec.get_shard(sender)).is_some())
             || transactions.iter().any(|signed| signed.transaction.from != sender)
+            || self.sender_checks.lock().admit_units(1, MAX_SENDER_CHECKS_PER_SECOND).is_err()
         {
             return false;
         }

@@ -6,10 +6,11 @@ use basalt_api::{
     ErrorCode, OperationJson, PaymentKey, PaymentStatus, Problem, TransactionResponse,
     TransactionState, TransactionStatus, WaitStage,
 };
-use basalt_types::Transaction;
+use basalt_types::{Height, Transaction, TransactionId};
 
 use super::Confirmation;
-use super::status::{Wait, get_absent_status};
+use super::status::get_absent_status;
+use super::wait::{Subject, Wait};
 use crate::{Gateway, chain_view::BlockView};
 
 impl Gateway {
@@ -41,6 +42,48 @@ impl Gateway {
         results.collect()
     }
 
+    /// Like [`Self::read_submission`], for a transaction that a replica has accepted while the head was
+    /// at `accepted_height` or above. If it executes, the shared look-ups give the whole answer.
+    pub(crate) async fn wait_for_accepted(
+        self: &Arc<Self>,
+        (id, transaction): (TransactionId, &Transaction),
+        accepted_height: Height,
+        mut view: Arc<BlockView>,
+        wait: Wait,
+        includes_proof: bool,
+    ) -> Result<TransactionResponse, Problem> {
+        let key = PaymentKey::from_transaction(transaction);
+        let subject = key.map_or(Subject::Transaction(id), |key| Subject::Attempt(id, key));
+        let min_height = view.height().max(accepted_height.next());
+        if let Some(stage) = wait
+            && let Some(progress) = self.wait_for_stage(subject, min_height, stage).await
+        {
+            view = progress.view;
+            match progress.found {
+                Some(_) if includes_proof => {
+                    let confirmation = Confirmation::EveryAbsence;
+                    let read = self.read_transaction(id, view, wait, true, confirmation);
+                    return Box::pin(read).await;
+                }
+                Some(PaymentStatus { status, .. }) => {
+                    let operation =
+                        OperationJson::from_operation(&self.spec, &transaction.operation);
+                    return Ok(TransactionResponse {
+                        id,
+                        payment_id: key.map(|key| key.payment_id),
+                        height: Some(view.height()),
+                        status,
+                        operation: Some(operation),
+                        proof: None,
+                    });
+                }
+                None => {}
+            }
+        }
+        let confirmation = Confirmation::ExpiredOnly;
+        Box::pin(self.read_submission(transaction, view, wait, includes_proof, confirmation)).await
+    }
+
     /// Like [`Self::read_transaction`], with the statuses of [`Self::read_submission_statuses`].
     pub(crate) async fn read_submission(
         self: &Arc<Self>,
@@ -55,8 +98,7 @@ impl Gateway {
             return self.read_transaction(id, view, wait, includes_proof, confirmation).await;
         };
         let debit_wait = wait.map(|(_, deadline)| (WaitStage::Debit, deadline));
-        let (view, findings) =
-            self.wait_for_payment(key, view, debit_wait, Some(id.expiry_height)).await;
+        let (view, findings) = self.wait_for_payment(key, view, debit_wait, Some(id)).await;
         let (payment, height) = (findings.get_status(&key)?, Some(view.height()));
         // That transaction is proved to have executed, so no claim of its absence is accepted.
         let read_first = |first_id, view, wait| {

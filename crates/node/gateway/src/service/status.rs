@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use basalt_api::{
     Encoded, OperationJson, Problem, TransactionProof, TransactionResponse, TransactionState,
-    TransactionStatus, WaitStage, compute_opening_report_height,
+    TransactionStatus, compute_opening_report_height,
 };
 use basalt_history::{Destination, Execution};
 use basalt_runtime::TransactionRules;
@@ -17,13 +17,10 @@ use basalt_types::{
 };
 use futures::future::join_all;
 use smallvec::SmallVec;
-use tokio::time::Instant;
 
 use super::Confirmation;
+use super::wait::{Subject, Wait};
 use crate::{Gateway, chain_view::BlockView, replica::ProvedChunk, routing::Route};
-
-/// The stage that a request waits for, and the end of that wait.
-pub(crate) type Wait = Option<(WaitStage, Instant)>;
 
 type ChunkKey = (ShardId, Height);
 type CreditChunks = SmallVec<[ChunkKey; 1]>;
@@ -166,21 +163,6 @@ impl Gateway {
         statuses
     }
 
-    /// Returns the block after `view`, unless `state` or the deadline ends `wait` first.
-    pub(super) async fn continue_wait(
-        &self,
-        wait: Wait,
-        state: Result<TransactionState, &Problem>,
-        view: &BlockView,
-    ) -> Option<Arc<BlockView>> {
-        let (stage, deadline) = wait.filter(|(_, deadline)| Instant::now() < *deadline)?;
-        if state.map_or_else(|problem| !problem.retryable, |state| state.has_reached(stage)) {
-            return None;
-        }
-        let head = self.chain.wait_for_head(view.height().next(), deadline - Instant::now());
-        Some(head.await.ok()?.view)
-    }
-
     /// Returns the status of `id` at `view` or, with `wait`, at the first later head at which it has
     /// reached that stage or the deadline has passed.
     pub(crate) async fn read_transaction(
@@ -206,7 +188,12 @@ impl Gateway {
                 Err(problem) => Err(problem),
             };
             match self
-                .continue_wait(wait, status.as_ref().map(|(status, _)| status.state), &view)
+                .continue_wait(
+                    Subject::Transaction(id),
+                    wait,
+                    status.as_ref().map(|(status, _)| status.state),
+                    &view,
+                )
                 .await
             {
                 Some(next_view) => view = next_view,

@@ -17,20 +17,20 @@ use basalt_runtime::{
     validate_payment_time, validate_transaction,
 };
 use basalt_types::{
-    Feature, Height, ProtocolVersion, ProvenKey, Signature, SignedTransaction, Transaction,
+    Feature, Height, ProtocolVersion, ProvenKey, ShardId, Signature, SignedTransaction, Transaction,
 };
 use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::Gateway;
-use crate::concurrency::check_item_count;
+use crate::concurrency::{Batch, Batcher, Member, check_item_count};
 use crate::replica::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};
 use crate::routing::{Route, truncate_detail};
 
 /// Time for which a response waits for the second replica: about the longest round trip.
 const SECOND_COPY_TIMEOUT: Duration = Duration::from_millis(250);
 
-enum Verdict {
+pub(crate) enum Verdict {
     /// The transaction goes to the next replica, if there is one.
     Undecided,
     /// The transaction may be invalid, or may have executed.
@@ -41,7 +41,7 @@ enum Verdict {
     Refused(Problem),
 }
 
-struct Submission {
+pub(crate) struct Submission {
     /// Position in the request.
     index: usize,
     signed: SignedTransaction,
@@ -54,6 +54,43 @@ struct Submission {
 struct ShardSubmission<'a> {
     route: Route<'a>,
     submissions: Vec<Submission>,
+}
+
+/// The first attempts of the requests that have one transaction each.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct SubmissionBatch(ShardId);
+
+impl Batch for SubmissionBatch {
+    /// With the height that its replica needs.
+    type Item = (SignedTransaction, Height);
+    type Output = Submission;
+
+    const MIN_INTERVAL: Duration = Duration::from_millis(15);
+    const MAX_ITEM_COUNT: usize = MAX_BATCH_TRANSACTIONS;
+
+    fn get_batcher(gateway: &Gateway) -> &Batcher<Self> {
+        &gateway.submission_batches
+    }
+
+    async fn process_members(self, gateway: Arc<Gateway>, members: Vec<Member<Self>>) {
+        let (items, senders): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+        let min_height = items.iter().map(|&(_, height)| height).max().unwrap_or_default();
+        let submissions = items.into_iter().map(|(signed, _)| Submission {
+            index: 0,
+            signed,
+            verdict: Verdict::Undecided,
+            may_be_held: false,
+        });
+        let route = Route::new(&gateway, self.0);
+        let mut shard = ShardSubmission { route, submissions: submissions.collect() };
+        shard.send_undecided(min_height).await;
+        for (mut submission, sender) in shard.submissions.into_iter().zip(senders) {
+            if matches!(submission.verdict, Verdict::Undecided) {
+                submission.verdict = Verdict::Refused(shard.route.build_problem());
+            }
+            _ = sender.send(submission);
+        }
+    }
 }
 
 fn build_query(min_height: Height, submissions: &[&mut Submission]) -> SubmitQuery {
@@ -84,7 +121,7 @@ impl ShardSubmission<'_> {
         while !open.is_empty() {
             let reply = route.fetch_next_reply(&build_query(min_height, &open)).await;
             for submission in &mut open {
-                submission.may_be_held = route.may_have_hidden_effect();
+                submission.may_be_held |= route.may_have_hidden_effect();
             }
             let Some(admissions) = reply else { break };
             if admissions.len() != open.len() {
@@ -123,7 +160,7 @@ impl Gateway {
     /// Waits for `min_height`, and then for the read barrier, while `has_unknown_currency` holds.
     /// The client may have learned of a currency that a change added above `min_height`.
     async fn wait_for_currencies(
-        &self,
+        self: &Arc<Self>,
         min_height: Option<Height>,
         has_unknown_currency: impl Fn() -> bool,
     ) -> Result<(), Problem> {
@@ -138,7 +175,7 @@ impl Gateway {
 
     /// Converts `transactions`. A currency is unknown only after the read barrier.
     pub(crate) async fn convert_transactions(
-        &self,
+        self: &Arc<Self>,
         transactions: &[TransactionJson],
         min_height: Option<Height>,
     ) -> Result<Vec<SignedTransaction>, Problem> {
@@ -248,6 +285,15 @@ impl Gateway {
                 route: Route::new(self, shard),
                 submissions: indexes.into_iter().map(prepare_submission).collect(),
             }));
+
+        if let [ShardSubmission { route, submissions }] = &mut shards[..]
+            && let [submission @ Submission { verdict: Verdict::Undecided, .. }] =
+                &mut submissions[..]
+        {
+            let item = (submission.signed.clone(), admission_height);
+            let result = self.join_batch(SubmissionBatch(route.shard), item).await;
+            *submission = result.ok_or_else(|| route.build_problem())?;
+        }
 
         // Each further pass uses up an attempt of some route.
         let mut height = None;

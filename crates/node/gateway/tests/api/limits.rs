@@ -100,7 +100,9 @@ async fn connection_flood_spares_other_activities_and_other_clients() {
         server.assert_available().await;
         server.cluster.finalize_blocks(1);
         assert_eq!(read_status(&mut poll).await, "200", "request={request:?}");
-        assert!(server.count_evictions("connections") > 40, "request={request:?}");
+        let closed = flood.iter().map(|stream| stream.try_read(&mut [0; 4096]));
+        let refused_count = closed.filter(Result::is_ok).count();
+        assert!(server.count_evictions("connections") + refused_count > 40, "request={request:?}");
         assert_eq!(server.count_evictions("request_bytes"), 0, "request={request:?}");
     }
 }
@@ -109,13 +111,39 @@ async fn connection_flood_spares_other_activities_and_other_clients() {
 async fn evicted_long_poll_gets_a_retryable_error() {
     let server = Server::start(16).await;
     let mut polls = Vec::new();
-    for _ in 0..32 {
+    for _ in 0..14 {
         polls.push(server.send_text(&format!("{LONG_POLL}\r\n")).await);
     }
-    server.assert_available().await;
+    server.start_download("/v1/blocks?min_height=1").await;
     assert_eq!(read_status(&mut polls[0]).await, "429");
     let response = read_until_closed(&mut polls[0]).await;
     assert!(response.contains(r#""disposition":"unknown","retryable":true"#), "{response}");
+}
+
+#[tokio::test]
+async fn full_node_refuses_new_clients_and_keeps_the_established_ones() {
+    for has_one_address in [false, true] {
+        let mut server = Server::start(16).await;
+        let mut polls = Vec::new();
+        for index in 0..20 {
+            let host = if has_one_address { 0 } else { index };
+            let request = format!("{LONG_POLL}X-Forwarded-For: 192.0.2.{host}\r\n\r\n");
+            let mut poll = server.send_text(&request).await;
+            // Two connections are reserved for new clients.
+            if index < 14 {
+                polls.push(poll);
+                continue;
+            }
+            let response = read_until_closed(&mut poll).await;
+            let expected = r#""disposition":"not_accepted","retryable":true"#;
+            assert!(response.starts_with("HTTP/1.1 429") && response.contains(expected));
+        }
+        server.start_download(routes::HEALTH).await;
+        server.cluster.finalize_blocks(1);
+        for poll in &mut polls {
+            assert_eq!(read_status(poll).await, "200", "has_one_address={has_one_address}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -28,6 +28,7 @@ mod routing;
 mod same_block;
 mod sequences;
 mod slow_peers;
+mod small_clients;
 mod sources;
 mod stream_timeouts;
 mod transactions;

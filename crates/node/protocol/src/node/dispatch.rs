@@ -98,7 +98,10 @@ impl Node {
                 let (record, consensus) = (self.write_ahead.record(), &self.current.consensus);
                 self.recovery.handle_safety_message(context, record, consensus, peer, message)
             }
-            (Message::HeadQuery { nonce }, _) => {
+            (Message::HeadQuery { nonce }, from) => {
+                if from.is_some() {
+                    self.read_barrier.record_query(context);
+                }
                 self.recovery.handle_query(context, self.write_ahead.record(), peer, nonce)
             }
             (Message::Receipts(deliveries), _) => {

@@ -1,9 +1,11 @@
 //! Finds, without trusting a clock, a height at or above every height finalized before a read.
 //!
-//! The node queries a quorum, once for all waiting reads, which takes one round trip. In a large
-//! network validators cannot afford that, so they use their acknowledgements, which take
-//! 1 to 2 blocks. A validator signs that of block `h` after the read arrived. Once block `h + 1` is final
-//! and contains that signature, it cannot have existed at the arrival, so `h` suffices.
+//! The node queries a quorum, once for all waiting reads, which takes one round trip. The validators
+//! share a budget for such queries. Each receives all of them, and so knows how much of it is left.
+//!
+//! Without budget, a validator uses its acknowledgements, which take 1 to 2 blocks. It signs that of
+//! block `h` after the read arrived. Once block `h + 1` is final and contains that signature, it cannot
+//! have existed at the arrival, so `h` suffices.
 //!
 //! Gateways and clients wait for a fixed time. So the intervals between queries do not grow with the
 //! block interval, and a validator does not wait for more than [`MAX_ACKNOWLEDGEMENT_WAIT`] of long blocks.
@@ -11,6 +13,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use basalt_types::{Height, ValidatorId};
+use rand::RngExt;
 
 use super::probe::Probe;
 
@@ -23,10 +26,15 @@ const READ_TIMEOUT_MS: u32 = 6000;
 const MAX_UNACKNOWLEDGED_BLOCKS: u64 = 3;
 /// The duration of those blocks at the default interval.
 const MAX_ACKNOWLEDGEMENT_WAIT: Duration = Duration::from_secs(MAX_UNACKNOWLEDGED_BLOCKS);
-const MIN_PROBE_INTERVAL_MS: u32 = 200;
+/// The minimum interval between probes is 1 ms for two validators, within these bounds.
+const MIN_PROBE_INTERVALS_MS: (u32, u32) = (10, 200);
 const VALIDATOR_PROBE_INTERVAL_MS: u32 = 1000;
 /// Limit on the queries of all validators together for reads that their acknowledgements would answer.
 const MAX_OPTIONAL_QUERIES_PER_SECOND: u32 = 10_000;
+/// The time for which unused budget accumulates.
+const BUDGET_BURST: Duration = Duration::from_secs(1);
+/// Limits the time for which a past burst of queries, such as that of a restart, exhausts the budget.
+const MAX_BUDGET_DEBT: Duration = Duration::from_secs(10);
 
 struct WaitingRead {
     request: RequestId,
@@ -45,6 +53,10 @@ pub(crate) struct ReadBarrier {
     was_voting: bool,
     probe_count: u64,
     last_probe_at: Option<Duration>,
+    /// The time at which the budget covers all queries that this node has received from validators.
+    budget_covered_at: Duration,
+    /// The end of the backoff that follows an exhausted budget.
+    backoff_end: Duration,
 }
 
 impl ReadBarrier {
@@ -55,6 +67,8 @@ impl ReadBarrier {
             was_voting: false,
             probe_count: 0,
             last_probe_at: None,
+            budget_covered_at: Duration::ZERO,
+            backoff_end: Duration::ZERO,
         }
     }
 
@@ -76,6 +90,26 @@ impl ReadBarrier {
             min_fresh_height: signed_height.map_or(Height(u64::MAX), Height::next),
             earlier_probe_count: self.probe_count,
         });
+    }
+
+    /// Charges the budget for a validator's probe, one query of which has arrived.
+    pub fn record_query(&mut self, context: &Context) {
+        let validator_count = context.chain.head.validators().validator_count() as u32;
+        let cost = Duration::from_secs(validator_count.into()) / MAX_OPTIONAL_QUERIES_PER_SECOND;
+        let now = context.timers.now();
+        self.budget_covered_at =
+            (self.budget_covered_at.max(now) + cost).min(now + MAX_BUDGET_DEBT);
+    }
+
+    /// Returns whether budget is left. If not, a random backoff of about `share_interval_ms` keeps the
+    /// waiting validators from probing together once it is.
+    fn check_budget(&mut self, context: &mut Context, share_interval_ms: u32) -> bool {
+        let now = context.timers.now();
+        if now >= self.backoff_end && self.budget_covered_at > now + BUDGET_BURST {
+            let backoff_ms = context.rng.random_range(0..=2 * share_interval_ms);
+            self.backoff_end = now + Duration::from_millis(u64::from(backoff_ms) + 1);
+        }
+        now >= self.backoff_end
     }
 
     pub fn handle_reply(&mut self, from: ValidatorId, reply: &HeadReply) {
@@ -126,12 +160,16 @@ impl ReadBarrier {
             validator_count.pow(2) / (MAX_OPTIONAL_QUERIES_PER_SECOND / 1000);
         let interval_ms = match context.chain.validator_id() {
             None => 0,
+            Some(_) if self.probe.is_some() || self.check_budget(context, optional_interval_ms) => {
+                0
+            }
             Some(_) if needs_probe => optional_interval_ms.min(VALIDATOR_PROBE_INTERVAL_MS),
             // Rarer probes would load every validator and hasten hardly any read.
             Some(_) if optional_interval_ms > VALIDATOR_PROBE_INTERVAL_MS => return,
             Some(_) => optional_interval_ms,
         };
-        let interval_ms = interval_ms.max(MIN_PROBE_INTERVAL_MS);
+        let (low_ms, high_ms) = MIN_PROBE_INTERVALS_MS;
+        let interval_ms = interval_ms.max((validator_count / 2).clamp(low_ms, high_ms));
         let interval =
             context.timers.scale_ms(interval_ms).min(Duration::from_millis(interval_ms.into()));
         if self.probe.is_none()

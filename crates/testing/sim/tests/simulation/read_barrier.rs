@@ -1,5 +1,7 @@
 //! Reads at the instant at which a barrier one block too low would be stale.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use basalt_protocol::{HeightMessage, Message};
@@ -50,7 +52,7 @@ fn barrier_takes_one_round_trip_at_any_time_of_a_height() -> TestResult {
     Ok(())
 }
 
-/// Gateways and clients wait for a fixed time. Above 100 validators, only overdue reads cause a query.
+/// Gateways and clients wait for a fixed time.
 #[test]
 fn barrier_is_not_slower_with_a_longer_block_interval() -> TestResult {
     for (validator_count, max_duration) in [(16, SECOND), (104, 4 * SECOND)] {
@@ -87,5 +89,37 @@ fn barrier_repeats_a_lost_query_as_soon_with_a_longer_block_interval() -> TestRe
     simulation.set_interceptor(build_filter(|_, _, _| Some(Duration::ZERO)));
     simulation.run_for(2 * SECOND)?;
     assert_eq!(simulation.counters().get("client.read_answered"), 1);
+    Ok(())
+}
+
+/// The budget allows 96 probes a second. With reads at every validator, they would start 520.
+#[test]
+fn barrier_takes_one_round_trip_in_a_large_network_until_the_budget_is_used() -> TestResult {
+    const VALIDATOR_COUNT: u16 = 104;
+    let mut scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 2);
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, 12)?;
+    for round in 1..=4 {
+        (0..8).for_each(|index| simulation.request_read_barrier(PeerId(index)));
+        simulation.run_for(Duration::from_millis(450))?;
+        assert_eq!(simulation.counters().get("client.read_answered"), round * 8);
+    }
+
+    let query_count = Arc::new(AtomicU64::new(0));
+    let counter = query_count.clone();
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        counter.fetch_add(matches!(message, Message::HeadQuery { .. }).into(), Relaxed);
+        Some(Duration::ZERO)
+    }));
+    for _ in 0..25 {
+        (0..VALIDATOR_COUNT).for_each(|index| simulation.request_read_barrier(PeerId(index)));
+        simulation.run_for(SECOND / 5)?;
+    }
+    finalize_blocks(&mut simulation, 3)?;
+    let expected = 4 * 8 + 25 * u64::from(VALIDATOR_COUNT);
+    assert_eq!(simulation.counters().get("client.read_answered"), expected);
+    // The reads wait for at most 7 s, and the budget has a burst of 1 s.
+    assert!(query_count.load(Relaxed) <= 8 * 10_000, "{query_count:?}");
     Ok(())
 }
