@@ -1,7 +1,6 @@
 """Freezes, recoveries, key sets and proposals against real nodes."""
 
 import asyncio
-import time
 from dataclasses import dataclass
 
 import pytest
@@ -77,10 +76,9 @@ def test_recovers_a_frozen_account_to_several_keys(start_localnet):
         execute(client, *controller, completion)
     execute(client, *controller, ChangeAccount(owner, "request_recovery", KEY_SET))
     recovery = client.get_account(owner).recovery
-    client.wait_for_height(recovery.due_height)
-    while client.get_head_height() and client.verified_timestamp_ms < recovery.due_time_ms:
-        time.sleep(0.1)
+    assert client.wait_for_due_recovery(owner)
     execute(client, *controller, completion)
+    assert not client.wait_for_due_recovery(owner)
     account = client.get_account(owner)
     assert (account.public_key, account.keys) == (recovery.public_key, KEY_SET)
     assert (account.is_frozen, account.recovery) == (False, None)

@@ -50,7 +50,6 @@ def provider(client, localnet, derive_sender):
 
 def create_order(client, provider, number, **changes):
     sender = format_account_id(number)
-    client.get_head_height()
     quote = Quote(
         sender=sender,
         recipient=format_account_id(number + 1),
@@ -61,7 +60,7 @@ def create_order(client, provider, number, **changes):
         rate=Decimal("17.2531"),
         fee=199,
         fee_account=format_account_id(number + 3),
-        valid_until_ms=client.verified_timestamp_ms + 600_000,
+        valid_until_ms=client.get_chain_time_ms() + 600_000,
         reference="order 1",
     )
     payment = replace(quote, **changes).to_payment(client.genesis)
@@ -115,6 +114,20 @@ def test_exchange_pays_once_and_shows_on_every_statement(
         document["operation"]["legs"][1][name] = value
         with pytest.raises(ProofError):
             verifier.verify_receipt(json.dumps(document))
+
+
+def test_executes_an_order_with_the_external_keys_of_its_cosigners(client, provider, derive_sender):
+    order, (sender, key) = create_order(client, provider, 540), derive_sender(540)
+    key, provider_key = (
+        SimpleNamespace(public_key=one.public_key, sign_messages=one.sign_messages)
+        for one in (key, provider.key)
+    )
+    options = {"payment_id": order.payment_id}
+    with pytest.raises(RejectedError, match="which has not signed"):
+        client.execute_order(sender, key, order.payment, **options)
+    options["cosigners"] = {provider.group.select_member(sender): provider_key}
+    first, repeat = (client.execute_order(sender, key, order.payment, **options) for _ in range(2))
+    assert (first.state, repeat.id) == ("credited", first.id)
 
 
 def test_decline_names_its_leg_and_lets_the_order_continue(

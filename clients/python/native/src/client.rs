@@ -165,6 +165,17 @@ impl Client {
         create_call(&self.connection, async |client, _| Ok(client.get_head_height().await?))
     }
 
+    fn get_chain_time_ms(&self) -> Result<Call> {
+        create_call(&self.connection, async |client, _| Ok(client.get_chain_time_ms().await?))
+    }
+
+    fn wait_for_due_recovery(&self, account_id: &str) -> Result<Call> {
+        let account = parse_account(account_id)?;
+        create_call(&self.connection, async move |client, _| {
+            Ok(client.wait_for_due_recovery(account).await?)
+        })
+    }
+
     fn wait_for_height(&self, height: u64) -> Result<Call> {
         create_call(&self.connection, async move |client, _| {
             Ok(client.wait_for_height(Height(height)).await?)
@@ -345,13 +356,20 @@ impl Client {
         key: KeyArgument,
         operation: OperationArgument,
         payment_id: &str,
+        cosigners: Vec<(String, KeyArgument)>,
     ) -> Result<Call> {
         let from = parse_account(sender)?;
         let payment_id = parse_payment_id(payment_id, from)?;
+        let cosigners = (cosigners.into_iter())
+            .map(|(account, key)| key.bind_account(parse_account(&account)?))
+            .collect::<Result<Vec<_>>>()?;
         let (create_sender, (terms, new_keys)) =
             (key.bind_account(from)?, operation.parse_terms()?);
         create_call(&self.connection, async move |client, progress| {
-            let sender = create_sender(progress).with_new_keys(new_keys);
+            let cosigners =
+                cosigners.iter().map(|create_cosigner| create_cosigner(progress.clone()));
+            let sender =
+                create_sender(progress.clone()).with_cosigners(cosigners).with_new_keys(new_keys);
             let operation =
                 parse_with_currencies(&client, |codes| resolve_operation(&terms, codes)).await?;
             let error = match client.execute_order(&sender, payment_id, operation, |_| {}).await {

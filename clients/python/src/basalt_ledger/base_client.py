@@ -1,7 +1,7 @@
 """What `Client` and `AsyncClient` share: the options, and the calls before their start."""
 
 import json
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from os import PathLike
 from typing import Any, Self
@@ -91,7 +91,7 @@ class BaseClient:
 
     @property
     def verified_timestamp_ms(self) -> int:
-        """The chain's time: the timestamp of the latest verified head or block."""
+        """The timestamp of the latest verified head or block. `get_chain_time_ms` refreshes it."""
         return self._native.get_verified_timestamp_ms()
 
     def export_epochs(self) -> str:
@@ -106,6 +106,11 @@ class BaseClient:
 def get_head_height(self: BaseClient) -> Call[int]:
     """Return the finalized height according to two nodes, or one if no other answers."""
     return Call(self._native.get_head_height(), int)
+
+
+def get_chain_time_ms(self: BaseClient) -> Call[int]:
+    """Return the timestamp of the head, from which to count a deadline."""
+    return Call(self._native.get_chain_time_ms(), int)
 
 
 def wait_for_height(self: BaseClient, height: int) -> Call[int]:
@@ -255,16 +260,26 @@ def submit_attempts(
 
 
 def execute_order(
-    self: BaseClient, sender: str, key: AccountKey, operation: Operation, *, payment_id: UUID | str
+    self: BaseClient,
+    sender: str,
+    key: AccountKey,
+    operation: Operation,
+    *,
+    payment_id: UUID | str,
+    cosigners: Mapping[str, AccountKey] | None = None,
 ) -> Call[Receipt]:
     """Execute the order whose first id is `payment_id` at most once, and return its outcome.
 
     It repeats `resolve_payment_id`, `prepare_attempt` and `submit_attempt` if a signature or an id
     expires unused. Any process may call it again with the same `payment_id`.
+    `cosigners` has the key of each other debited account. One elsewhere uses `cosign_order`.
     """
-    terms = get_operation_argument(operation)
-    call = self._native.execute_order(sender, get_key_argument(key), terms, str(payment_id))
-    return Call(call, parse_receipt, key)
+    terms, cosigners = get_operation_argument(operation), cosigners or {}
+    cosigner_keys = [(account, get_key_argument(one)) for account, one in cosigners.items()]
+    call = self._native.execute_order(
+        sender, get_key_argument(key), terms, str(payment_id), cosigner_keys
+    )
+    return Call(call, parse_receipt, key, *cosigners.values())
 
 
 def cosign_order(
@@ -322,6 +337,11 @@ def rebalance_group(
 def get_controller(self: BaseClient, account_id: str) -> Call[str | None]:
     """Return the account that may now freeze and recover `account_id`, if the chain has one."""
     return Call(self._native.get_controller(account_id), lambda controller: controller)
+
+
+def wait_for_due_recovery(self: BaseClient, account_id: str) -> Call[bool]:
+    """Wait until the account's recovery can complete. Return False once it has no request."""
+    return Call(self._native.wait_for_due_recovery(account_id), bool)
 
 
 def list_closed_accounts(self: BaseClient, account_ids: Iterable[str]) -> Call[list[str]]:

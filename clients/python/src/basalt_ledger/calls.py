@@ -30,9 +30,9 @@ class Call(Generic[T]):
     """A call that has not started. `parse_result` converts its decoded JSON."""
 
     def __init__(
-        self, call: _native.Call, parse_result: Callable[[Any], T], signer: AccountKey | None = None
+        self, call: _native.Call, parse_result: Callable[[Any], T], *keys: AccountKey
     ) -> None:
-        self._call, self._parse_result, self._signer = call, parse_result, signer
+        self._call, self._parse_result, self._keys = call, parse_result, keys
 
     def run_blocking(self) -> T:
         """Return the result. Any exception, such as `KeyboardInterrupt`, cancels the call."""
@@ -42,8 +42,8 @@ class Call(Generic[T]):
             try:
                 call.start(notifier, 0)
                 while (text := call.poll_result()) is None:
-                    if self._signer and (request := call.take_messages()) is not None:
-                        signatures = request_signatures(self._signer, *request)
+                    if self._keys and (request := call.take_messages()) is not None:
+                        signatures = request_signatures(self._keys, *request)
                         call.send_signatures(check_synchronous(signatures))
                     else:
                         # A fork copies a waiting greenlet, which must not take the notification.
@@ -62,8 +62,8 @@ class Call(Generic[T]):
         try:
             call.start(listener.notifier, token)
             while (text := call.poll_result()) is None:
-                if self._signer and (request := call.take_messages()) is not None:
-                    signatures = request_signatures(self._signer, *request)
+                if self._keys and (request := call.take_messages()) is not None:
+                    signatures = request_signatures(self._keys, *request)
                     if inspect.isawaitable(signatures):
                         signatures = await signatures
                     call.send_signatures(list(signatures))

@@ -38,6 +38,7 @@ class Client(BaseClient):
     """A client that trusts no single node. Threads, greenlets and forked processes may share it."""
 
     get_head_height = _make_blocking(base_client.get_head_height)
+    get_chain_time_ms = _make_blocking(base_client.get_chain_time_ms)
     wait_for_height = _make_blocking(base_client.wait_for_height)
     get_block_version = _make_blocking(base_client.get_block_version)
     get_block_timestamp_ms = _make_blocking(base_client.get_block_timestamp_ms)
@@ -61,6 +62,7 @@ class Client(BaseClient):
     open_group = _make_blocking(base_client.open_group)
     rebalance_group = _make_blocking(base_client.rebalance_group)
     get_controller = _make_blocking(base_client.get_controller)
+    wait_for_due_recovery = _make_blocking(base_client.wait_for_due_recovery)
     list_closed_accounts = _make_blocking(base_client.list_closed_accounts)
     create_proposal = _make_blocking(base_client.create_proposal)
     submit_proposal = _make_blocking(base_client.submit_proposal)
@@ -118,6 +120,7 @@ class AsyncClient(BaseClient):
     """`Client` for asyncio. Canceling a task cancels its call. Event loops may share it."""
 
     get_head_height = _make_async(base_client.get_head_height)
+    get_chain_time_ms = _make_async(base_client.get_chain_time_ms)
     wait_for_height = _make_async(base_client.wait_for_height)
     get_block_version = _make_async(base_client.get_block_version)
     get_block_timestamp_ms = _make_async(base_client.get_block_timestamp_ms)
@@ -141,6 +144,7 @@ class AsyncClient(BaseClient):
     open_group = _make_async(base_client.open_group)
     rebalance_group = _make_async(base_client.rebalance_group)
     get_controller = _make_async(base_client.get_controller)
+    wait_for_due_recovery = _make_async(base_client.wait_for_due_recovery)
     list_closed_accounts = _make_async(base_client.list_closed_accounts)
     create_proposal = _make_async(base_client.create_proposal)
     submit_proposal = _make_async(base_client.submit_proposal)

@@ -160,11 +160,18 @@ def get_key_argument(
     return get_signer_argument(key)
 
 
-def request_signatures(key: AccountKey, public_key: bytes, messages: list[bytes]) -> Signatures:
-    """Pass `messages` to the signer of `key` that has `public_key`."""
-    if isinstance(key, KeySetSigner):
-        key = next(signer for signer in key.signers if signer.public_key == public_key)
-    return key.sign_messages(messages)
+def request_signatures(
+    keys: Sequence[AccountKey], public_key: bytes, messages: list[bytes]
+) -> Signatures:
+    """Pass `messages` to the signer among `keys` that has `public_key`."""
+    signers = [
+        signer
+        for key in keys
+        for signer in (key.signers if isinstance(key, KeySetSigner) else [key])
+    ]
+    if len(signers) > 1:
+        signers = [signer for signer in signers if signer.public_key == public_key]
+    return signers[0].sign_messages(messages)
 
 
 def check_synchronous(signatures: Signatures) -> list[bytes]:

@@ -3,6 +3,7 @@
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
+    time::Duration,
 };
 
 use basalt_api::{
@@ -18,6 +19,8 @@ use parking_lot::Mutex;
 use crate::{Client, ClientError, NodeClient, NodeError, verification::check_min_height};
 
 const MAX_CONCURRENT_READS: usize = 16;
+/// A wait for a recovery notices its cancellation within this time.
+const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The last verified inbox of each shard, with its root. All balances of a shard and height share one.
 #[derive(Default)]
@@ -59,6 +62,23 @@ impl Client {
     ) -> Result<Option<AccountResponse>, ClientError> {
         let shard = Some(self.spec.get_shard(account));
         self.call_any(shard, |node| self.fetch_account(node, account, None, false)).await
+    }
+
+    /// Waits until the requested recovery of `account` can complete, because an earlier completion is
+    /// declined and uses its payment id. Returns false once the account has no request.
+    pub async fn wait_for_due_recovery(&self, account: AccountId) -> Result<bool, ClientError> {
+        loop {
+            let Some(state) = self.get_authority(account).await? else { return Ok(false) };
+            let Some(recovery) = state.recovery else { return Ok(false) };
+            let remaining_ms =
+                recovery.due_time_ms.saturating_sub(self.get_verified_timestamp_ms());
+            if remaining_ms == 0 && state.height >= recovery.due_height {
+                return Ok(true);
+            }
+            tokio::time::sleep(Duration::from_millis(remaining_ms).min(RECOVERY_POLL_INTERVAL))
+                .await;
+            self.wait_for_height(state.height.next()).await?;
+        }
     }
 
     /// Returns those of `accounts` that are proved to be closed. The flag is advisory, so one node

@@ -46,6 +46,13 @@ impl Client {
         Ok(self.get_verified_height())
     }
 
+    /// Returns the timestamp of the head, from which to count a deadline. That of
+    /// [`Self::get_verified_timestamp_ms`] is as old as the client's last read.
+    pub async fn get_chain_time_ms(&self) -> Result<u64, ClientError> {
+        self.get_head_height().await?;
+        Ok(self.get_verified_timestamp_ms())
+    }
+
     /// Continues from the `height` that an earlier process has verified. Reads fail below it. A height
     /// is valid only in the incarnation in which it was saved.
     pub fn with_saved_height(self, height: Height) -> Self {
