@@ -79,3 +79,8 @@ directly, for growth beyond the allowance. That is limited to 15 MB, and a commi
 - **Restrictions** for wasted payloads still last 600 blocks, and a long overload can give honest producers a few.
 - **Coalitions.** `all-flooding` with 20% of stake left 62% of the rate after a crash, against 57% before these changes (42 hosts, 20 s, seed 2). Faulty
   producers' chunks take a fifth of the saturated hosts' time, so 85% is out of reach. Their members' pulls from producers are another fifth of the witness bytes.
+
+## The first second after a region returns
+
+Its p99 was 4.0 to 4.6 s on three seeds of `--load region-loss --rate 25000 --hosts 16`. The nodes were not the cause. A returning replica has the head 0.3 s after the heal, and refuses transfers as `Unavailable` for 0.6 s more,
+while it applies its shard's chunks. A gateway then asks another replica at once, but the simulated client ignored refusals until its 3 s timeout. Measurements now reroute them, and that second has 1.7 to 1.9 s. The tests keep the stricter client.

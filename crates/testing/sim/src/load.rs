@@ -84,6 +84,9 @@ pub struct LoadGenerator {
     pub transfers_per_second: f64,
     /// The share of transfers that shard 0 sends in addition to its own, as on 64 shards.
     pub hot_shard_share: f64,
+    /// Whether a transfer goes to another replica once one is `Unavailable`, as it does in a gateway.
+    /// Tests leave it off, so that every refusal costs them `RETRY_SECONDS`. See `journal/fault-onset.md`.
+    pub reroutes_refusals: bool,
     rng: ChaCha8Rng,
     due_count: f64,
     transfer_count: u64,
@@ -124,6 +127,7 @@ impl LoadGenerator {
             simulation,
             transfers_per_second,
             hot_shard_share: 0.0,
+            reroutes_refusals: false,
             rng,
             due_count: 0.0,
             transfer_count: 0,
@@ -253,6 +257,7 @@ impl LoadGenerator {
     }
 
     fn poll_transfers(&mut self, debit_latencies: &mut Vec<Duration>) {
+        let unavailable = self.simulation.take_unavailable_transactions();
         for mut transfer in std::mem::take(&mut self.pending) {
             if let Some((height, _)) = self.simulation.find_outcome(&transfer.hash) {
                 let record = &self.simulation.blocks()[height.0 as usize - 1];
@@ -270,6 +275,7 @@ impl LoadGenerator {
             let age_ms = (self.simulation.now() - transfer.scheduled_at).as_millis();
             let status = self.simulation.get_status(transfer.node);
             if status.is_some_and(|status| status.is_isolated)
+                || (self.reroutes_refusals && unavailable.contains(&transfer.hash))
                 || age_ms.is_multiple_of(u128::from(1000 * RETRY_SECONDS))
             {
                 (_, transfer.node) = self.submit_transaction(&transfer.transaction);

@@ -124,6 +124,7 @@ impl LoadArguments {
         scenario.config = serde_json::from_value(config)?;
         case.limit_links(&mut scenario);
         let mut generator = LoadGenerator::start(scenario, self.rate.into())?;
+        generator.reroutes_refusals = true;
         generator.simulation.run_for(Duration::from_millis(self.phase_ms.into()))?;
         let print_report = |name: &str, report: LoadReport| {
             log_details(&report);

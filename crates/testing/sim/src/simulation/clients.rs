@@ -1,6 +1,6 @@
 //! Client requests, and the checks of their answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use basalt_mempool::AdmissionError;
@@ -47,6 +47,8 @@ pub(super) struct Clients {
     request_count: u64,
     open_requests: BTreeMap<RequestId, (ProcessId, Height, Request)>,
     accepted: BTreeMap<Hash, Acceptance>,
+    /// The transactions that a replica has refused as `Unavailable`.
+    unavailable: BTreeSet<Hash>,
     /// Unexecuted transactions of replaced branches, each with the transaction that repeats its order.
     delayed: Vec<(SignedTransaction, Option<Transaction>)>,
 }
@@ -59,6 +61,7 @@ impl Clients {
             request_count: 0,
             open_requests: BTreeMap::new(),
             accepted: BTreeMap::new(),
+            unavailable: BTreeSet::new(),
             delayed: Vec::new(),
         }
     }
@@ -98,6 +101,11 @@ impl Simulation {
         self.send_request(node, Request::Read { min_height }, |request| Input::ReadBarrier {
             request,
         });
+    }
+
+    /// Returns the transactions that replicas have refused as `Unavailable` since the last call.
+    pub fn take_unavailable_transactions(&mut self) -> BTreeSet<Hash> {
+        std::mem::take(&mut self.clients.unavailable)
     }
 
     /// Returns whether an honest node has accepted the transaction.
@@ -194,6 +202,9 @@ impl Simulation {
             let hash = transaction.compute_hash(self.chain.spec.chain_id());
             tracing::debug!("{:.3?} node {node}: {result:?} for {hash} {transaction:?}", self.now);
             self.counters.add(if result.is_ok() { "client.accepted" } else { "client.refused" }, 1);
+            if result == Err(AdmissionError::Unavailable) {
+                self.clients.unavailable.insert(hash);
+            }
             if result.is_ok() && self.is_honest(node) {
                 self.clients
                     .accepted
