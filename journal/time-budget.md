@@ -163,3 +163,17 @@ The two machines that were last in 15 of 17 heights were slower: 80% busy with h
 
 A machine is half busy at 25,000/s, so most of its cost is fixed. Caches and page tables of virtual machines differ from ours, so only they can answer: where do the cycles of the present code go?
 How much of it is the benchmark's own, namely the sampling of threads and an emulated disk that can lose power? What do link-time and profile-guided optimization gain there?
+
+Commit 1bdfecc7 at a quarter of 100,000/s, on one set of 25 machines, one run of 20 s each. **Five of the machines lost 25 to 69% of their CPU time,** and not always the same five, so
+even this network collapsed in three of six runs. Latencies therefore say nothing about the variants, and only the costs are comparable.
+
+| Variant | Network thread, ms per MB sent | API threads, ms | Busy ms per machine and second | Stolen | Credit p99 |
+|---|---|---|---|---|---|
+| Default | 18.2 | 104 | 2,338 | 347 | 2.9 s |
+| The emulated disk, and samples each 25 ms, as in all earlier runs | 19.2 | 116 | 2,487 | 536 | 10.5 s |
+| Fat LTO with one codegen unit; builds in 15 minutes | 17.4 | 98 | 2,207 | 423 | 4.1 s |
+| Profile-guided, trained on 32 local validators | 14.9 | 92 | 2,367, for 14% more bytes | 358 | 5.3 s |
+| glibc with huge pages | 17.8 | 111 | 2,331 | 413 | 7.3 s |
+
+A profile-guided build saves about 5% of a machine, but needs two builds, a training run and `llvm-profdata`, so it is not the default. The benchmark now samples once a second, and only machines that must lose power use the emulated disk.
+Page faults took 160 to 210 ms a second in the first 16 s of load, while the heaps grew, so short runs overstate the cost.
