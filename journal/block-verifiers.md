@@ -74,3 +74,14 @@ already counts for every prefix. So the probability of any failure is unchanged,
 of stake before. The audit verifies every signature and shows it. Changes stay verified by every voter, because they would be permanent.
 
 **Liveness.** Verifiers are honest voters that prevote one verification later. Faulty verifiers or collectors can only force rule 4, which costs the wait and one verification after the certificate instead of before it.
+
+## A committee that verifies before it prevotes
+
+**Rejected too, because P2 would rest on the capture bound instead of on two-thirds of stake.** It never ran.
+
+On the reference network, verification took 261 ms of an idle machine's 1,387 busy ms a second: 36 ms for 7.1 of its 8 validators, because slow machines keep standby off. Each took 114 ms of wall time,
+and ended after the prevote certificate had arrived.
+
+The committee of shard `h mod shard_count`, at 171 seats, would prevote only for a verified block. A prevote certificate with its quorum would let the other 84% of validators skip the chunk certificates, which saves about
+200 ms a machine and second (calculated). Forging would need a capture that the bound counts already, and only valid blocks would be locked. A second model found it safe under these conditions: only that prefix counts, members never skip,
+everyone verifies the seed reveal and the slice certificates, and the genesis tolerates a third of faulty stake. Each prevote certificate would wait for one verification.
