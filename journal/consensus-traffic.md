@@ -72,3 +72,21 @@ needed its own to accept a commit. Validators that acknowledge and then withhold
 | Logging the first prevote at the start of the height | The record does not name the block, so that would save two syncs of 4 ms. But an old disk copy would look current to the rollback checks for most of a height |
 | Partial aggregates of each region | It adds a wait and two verifications, to save about 10 ms of queueing (calculated) |
 | Cheaper pairings | `certificates.md` and `pairings-with-ifma.md` have what blst allows |
+
+## Standby beside slow machines
+
+On the reference network, 7.1 of a machine's 8 validators verified each block, because some machines are always late and standby needed 31/32 of stake on time. Validators now rank by the head's
+acknowledgements and then by stake, and the first five sixths of stake vote. So the late ones abstain first, and standby ends only when a sixth is missing.
+
+From `basalt-sim --load healthy --hosts 50 --cores 2 --log-normal-stakes --rate 0 --seconds 12` with 30 ms for a verification, one run each:
+
+| Stake on standby | Validators that verify (calculated) | Proposal to finality, mean ms | Messages a second |
+|---|---|---|---|
+| None | 100% | 284 | 50,110 |
+| 1/16 | 70% | 258 | 46,893 |
+| 1/8 | 56% | 250 | 44,835 |
+| **1/6** | 49% | 253 | 43,940 |
+| 1/4 | 37% | 254 | 42,525 |
+
+A sixth leaves a fifth of the voting stake as slack. The cost: if more than that fails at once, such as a region, that one block can take 200 ms longer. A validator that has found itself slow keeps verifying, since without
+that sample it declared itself recovered every few blocks.

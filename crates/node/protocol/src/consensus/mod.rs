@@ -19,7 +19,7 @@
 //! - The rounds of proposers that do not answer pings time out together, before the height starts.
 //! - No validator prevotes before the height starts, so a proposer cannot advance the schedule.
 //! - Proposals spread through relays.
-//! - The smallest validators, with at most 1/16 of stake together, vote only if a block needs them.
+//! - The smallest and slowest validators, with at most a sixth of stake together, vote only if a block needs them.
 //!
 //! With 1 s blocks, the first round times out 400 ms after its proposal is due, or 1,300 ms if it
 //! has one.
@@ -294,12 +294,13 @@ impl Consensus {
     }
 
     /// Fetches and verifies the blocks that the node needs in order to precommit or to finalize.
-    pub fn poll_candidates(&mut self, context: &mut Context) {
+    /// A node that `is_stalling` also verifies on standby, because that shows when it has recovered.
+    pub fn poll_candidates(&mut self, context: &mut Context, is_stalling: bool) {
         self.adopt_epoch_end(context);
         let is_needed =
             self.round() > Round(0) || context.peers.reachability.sum_unanswered_stake() > 0;
         self.standby.take_if(|standby| is_needed || standby.poll_timeout(&mut context.timers));
-        if self.standby.is_none() {
+        if self.standby.is_none() || is_stalling {
             self.candidates.start_verification(context);
         }
         let prevotes = self.prevote_certificates.get(&self.voter.round());

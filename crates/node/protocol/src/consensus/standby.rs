@@ -1,19 +1,21 @@
-//! The smallest validators vote only on blocks that need them.
+//! The smallest and the slowest validators vote only on blocks that need them.
 //!
-//! Where stakes are uneven, a sixteenth of stake is a large share of the validators. Their votes
+//! Where stakes are uneven, a sixth of stake is half of the validators. Their votes
 //! rarely complete a quorum, but queue ahead of others at the collectors, and each costs the
 //! verification of the block. Abstaining is always safe, and a commit implies a valid block.
+//!
+//! Validators rank by the head's acknowledgements, the timely ones first, and then by stake. One is on standby if
+//! those ranked above it have acknowledged with enough stake. A false record can only cause [`STANDBY_TIMEOUT_MS`].
 
 use std::time::Duration;
 
 use basalt_kernel::Timers;
+use basalt_types::ValidatorId;
 
 use crate::context::height_context::HeightContext;
 
-/// The validators on standby hold at most the total stake divided by this.
-const STANDBY_STAKE_DIVISOR: u64 = 16;
-/// Nobody is on standby after a block whose timely acknowledgements lack a larger part of stake.
-const MISSING_STAKE_DIVISOR: u64 = 32;
+/// The validators that vote at once lack at most the total stake divided by this.
+const STANDBY_STAKE_DIVISOR: u64 = 6;
 /// Time without the next certificate after which a validator on standby votes.
 const STANDBY_TIMEOUT_MS: u32 = 200;
 
@@ -28,12 +30,17 @@ impl Standby {
     pub fn new(chain: &HeightContext) -> Option<Self> {
         let (own_id, validators) = (chain.validator_id()?, chain.head.validators());
         let parent = &chain.recent_blocks.back()?.finalized.block;
-        let timely_stake = parent.body.acknowledgements.as_ref()?.sum_timely_stake(validators);
-        let get_stake = |id| validators.get_validator(id).stake;
-        let smaller = validators.iter_validators().filter(|&id| get_stake(id) <= get_stake(own_id));
+        let record = parent.body.acknowledgements.as_ref()?;
+        let get_rank = |id: ValidatorId| {
+            let is_timely = record.is_timely(id.as_index()) && chain.head.duties().is_present(id);
+            (is_timely, validators.get_validator(id).stake)
+        };
+        let preferred = validators.iter_validators().filter(|&id| {
+            record.aggregate.signers.contains(id.as_index()) && get_rank(id) > get_rank(own_id)
+        });
         let total_stake = validators.total_stake();
-        let is_standby = validators.sum_stake(smaller) <= total_stake / STANDBY_STAKE_DIVISOR
-            && total_stake.saturating_sub(timely_stake) <= total_stake / MISSING_STAKE_DIVISOR;
+        let is_standby =
+            total_stake - validators.sum_stake(preferred) <= total_stake / STANDBY_STAKE_DIVISOR;
         is_standby.then_some(Self { progress_at: None })
     }
 

@@ -425,7 +425,8 @@ impl Node {
         };
         self.chunks.poll(context, &proposal);
         current.acknowledgements.poll(context);
-        current.consensus.poll_candidates(context);
+        let is_stalling = self.stall_detector.declines_chunk_duties(&context.timers);
+        current.consensus.poll_candidates(context, is_stalling);
         current.consensus.poll_delivery(context, expected_round);
         if !is_voting {
             return;

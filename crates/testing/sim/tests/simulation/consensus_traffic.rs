@@ -202,12 +202,44 @@ fn smallest_validators_vote_only_while_stake_is_missing() -> TestResult {
     let vote_count = filter_votes(&mut simulation, |_, _| false);
     finalize_blocks(&mut simulation, BLOCK_COUNT)?;
     assert_eq!(vote_count.get(), 0);
-    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [PeerId(28)], 3600 * SECOND);
+    // The other large validators hold 80% of stake.
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), (26..29).map(PeerId), 3600 * SECOND);
     finalize_blocks(&mut simulation, 3)?;
     vote_count.set(0);
     finalize_blocks(&mut simulation, BLOCK_COUNT)?;
     // Each sends its prevote to at least three other collectors.
     assert!(vote_count.get() >= 10 * 3 * BLOCK_COUNT, "vote_count {}", vote_count.get());
+    Ok(())
+}
+
+#[test]
+fn late_validators_vote_only_if_the_timely_ones_lack_over_a_sixth_of_stake() -> TestResult {
+    // Ten of the 64 validators hold under a sixth of stake, and eleven more.
+    for (late_count, expects_votes) in [(10, false), (11, true)] {
+        let mut simulation = start_network()?;
+        let voters = Rc::new(RefCell::new(std::collections::BTreeSet::new()));
+        let shared_voters = voters.clone();
+        simulation.set_interceptor(build_filter(move |from, _, message| match message {
+            Message::AtHeight(_, HeightMessage::Acknowledgement { .. }) if from.0 < late_count => {
+                None
+            }
+            Message::AtHeight(height, HeightMessage::Vote(_)) if from.0 < late_count => {
+                shared_voters.borrow_mut().insert((*height, from));
+                Some(Duration::ZERO)
+            }
+            _ => Some(Duration::ZERO),
+        }));
+        finalize_blocks(&mut simulation, 3)?;
+        voters.take();
+        check_latency(&mut simulation, SECOND)?;
+        // A late proposer's own acknowledgement is in its block, so it votes at the next height.
+        let count = voters.take().len() as u32;
+        assert_eq!(
+            count > 3 * BLOCK_COUNT,
+            expects_votes,
+            "late_count {late_count}, count {count}"
+        );
+    }
     Ok(())
 }
 
