@@ -1,6 +1,6 @@
 # Snapshot cycles of large shards
 
-This is a design. Nothing of it is built, no model has attacked it, and all figures are calculated for blocks of 1 s.
+The [second design](#second-design-a-clock-for-each-cycle) is built, with the changes of its review. All figures are calculated for blocks of 1 s unless stated.
 
 ## Problem
 
@@ -62,3 +62,55 @@ into an outage, which `shard-recovery.md` rejected. The overdue alert stays the 
 - A sender that fills a shard's chunks raises the cycle rate only up to 2 parts a block.
 - In the simulator: the time to the first certificate at 763 parts, with a third of stake silent; the credit p99 during the first cycles of all 64 shards; the kept bytes over three cycles; and
   the planted bug `released-chunks` across the activation.
+
+## Second design: a clock for each cycle
+
+The first design ignores what its traffic costs. The 183 MB of 64 shards go to 37 holders each: 433 GB, or 8.5 MB/s for each machine of the reference network over
+512 blocks. At the measured 41 ms a megabyte that is 350 ms of CPU time a second, on machines whose packets already limit the rate.
+
+**The 37 copies cannot be avoided.** Some honest validator must see each byte and compare it with the state root, because a coded piece proves only what its encoder chose.
+A risk budget of their own would save the holders a seventh.
+
+**Endorsers cannot keep coded shares under the same promise.** A quorum is the lowest that has one honest signer, and a share of 1/k needs k. With 55 of 62 seats, each
+further one multiplies the risk by 13, or costs a further member, which is 2% of the main job's traffic. A subset of the signers fails likewise: the adversary picks the
+signers. Members outside the certificate could drop a chunk, but they are about a tenth, and a segment is rewritten only once three quarters of it are unneeded.
+
+So the copies stay, and only their pace changes. Each shard has a *cycle clock* in the chain state, which replaces the cycle's age in blocks in every formula: the opening of
+slices, extensions, the interval and the timeout. A tick is 1,024 records, a quarter of a part. From version 5 on, a block advances the clock by the largest of:
+
+1. One tick, as before.
+2. **Load:** half a record for each transaction of the shard and each credit sent to it, so one for a transfer. An interval is 2 records of clock for each record of the snapshot, and
+   the certified snapshot is at most 1.5 intervals old, so endorsers keep about 3 transfers for each record at any rate.
+3. **Renewal:** while the shard has no certified snapshot of this epoch, 1/576 of the snapshot. With 256 blocks of stagger that is 14 minutes. It applies only in a block that has
+   timely chunks of over 15/16 of the shards, and none of whose last 8 predecessors lacked them. A network that is short of capacity thus falls back to the earlier pace.
+
+A block advances the clock by at most one tick for each 8 parts of a slice, and at most 8 ticks, so that an extension lasts at least 32 blocks and a holder needs at most 2 parts a block.
+Which slices a certificate may name, who may sign it, and what a certified snapshot releases do not change. A wrong clock can therefore cost traffic or disk, but no data.
+
+### Review, and what was built
+
+A model that had not written the designs attacked both.
+
+| Draft | Finding | Built |
+|---|---|---|
+| A cycle starts when its clock reaches the interval | A sender moves the clock, and so picks among about 16 seeds for the holders: 25% of the committees' draws | An early start needs a height that equals the shard modulo 16. That leaves two seeds. With at most one tick for 5 parts of a slice, holders stay under 5% of the draws |
+| The timeout follows the clock | Links that cannot carry the pace would extend every slice to two-thirds of stake, time out, and start again at that pace | The timeout counts blocks. A slice with three extensions holds its clock at one tick |
+| Renewal yields only to late chunks | It would add 7.5 MB/s for each machine to every measurement of the first 14 minutes, before any chunk is late | It also yields above 512 transactions for each shard and block |
+| One record for each transfer | 2.2 MB/s for each machine at 100,000/s, against 1.4 before | A third of a record for each transaction and credit while a cycle runs, and a whole one between cycles. The peak stays, and the pause shrinks |
+
+Two local rules save traffic. The first extension adds a fifth instead of half, because two silent holders need 46 seats: 44 copies instead of 55. A holder requests
+its parts 300 to 450 ms after the start of a height, when the reference network's machines had 1.5 instead of 3 busy cores. Neither was measured on that network.
+
+| 64 shards of 3.1 million accounts | Before | After |
+|---|---|---|
+| Last first certificate, up to 32,000 transfers/s (chain rules, holders that use all their time) | Height 3,308 | Below 900, also with one extension of every slice |
+| The same at 50,000 or 100,000/s | Height 3,308 | The same: **the target of 15 minutes is missed under load**, on purpose |
+| Oldest kept chunk at 100,000/s, with an hour of ids | 8 hours | 6.1 hours |
+| Kept transfers for each record at 1,560, 5,000 and 8,000 a block | 4.6, 14.6, 23 | 3.5, 3.9, 4.5 |
+
+**The disk is bounded, but not small:** 34 million transfers of 6 kB in all, for each of 64 shards, are 16 GB for the average validator. Only erasure coding over all validators
+would change the factor. Members could verify a commitment to the code of each chunk, which costs them three more hashes of its body, and send each validator its piece.
+Once two-thirds of stake have signed for their pieces, 3 copies would replace 50. That needs a header field, a dispersal, a certificate and a decoding recovery, and was not built.
+
+A simulation of 220 parts certified them in under 600 blocks instead of 880, with no extension. It needed 8 minutes and 45 GB, because the checker and the disks are in memory. The highest pace
+therefore follows `repair_after_blocks` when that is below 576, which lets a shard of 10 parts test it.

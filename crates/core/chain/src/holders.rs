@@ -44,10 +44,13 @@ impl Holders {
     }
 
     /// Returns the number of extensions after which `validator` stores the slice, if it is a member.
-    /// Each extension adds half as many members as there are.
+    /// The first extension adds a fifth, which replaces two silent holders, and each further one half.
     pub fn find_first_extension(&self, validator: ValidatorId) -> Option<u64> {
         let rank = self.members.iter().position(|&member| member == validator)?;
-        let extend = |&count: &usize| Some(count + MIN_EXTENSION_MEMBERS.max(count / 2));
+        let extend = |&count: &usize| {
+            let divisor = if count == self.initial_count { 5 } else { 2 };
+            Some(count + MIN_EXTENSION_MEMBERS.max(count / divisor))
+        };
         let counts = std::iter::successors(Some(self.initial_count), extend);
         Some(counts.take_while(|&count| count <= rank).count() as u64)
     }

@@ -4,6 +4,7 @@
 
 mod committee;
 mod committee_rules;
+mod cycle_clock;
 mod draw;
 mod duties;
 mod epoch;
@@ -27,6 +28,7 @@ mod topology;
 
 pub use committee::{Committee, FULL_COMMITTEE_SIZE, Member, Prefix};
 pub use committee_rules::CommitteeRules;
+pub use cycle_clock::{MAX_TICKS_PER_BLOCK, TICKS_PER_PART};
 pub use duties::Duties;
 pub use epoch::{ACTIVATION_DELAY_BLOCKS, AcceptedChange, EpochState};
 pub use error::BlockError;
@@ -38,7 +40,7 @@ pub use repair::MAX_LEARNERS_PER_SHARD;
 pub use risk::{RiskModel, RiskSchedule, SHARE_DENOMINATOR};
 pub use seed::{MAX_SEED_BIAS_LEVEL, SEED_TREE_WEIGHT, TIGHT_SEED_TREE_WEIGHT};
 pub use sizing::FaultThreshold;
-pub use snapshot_cycles::{BLOCKS_PER_PART, MIN_CYCLE_BLOCKS, SnapshotCycle, SnapshotCycles};
+pub use snapshot_cycles::{MIN_CYCLE_BLOCKS, SnapshotCycle, SnapshotCycles};
 pub use state::{ChainState, MAX_UNREPLICATED_BLOCKS};
 pub use step_limits::{ONLINE_WINDOW_BLOCKS, READY_REPLICA_COUNT};
 pub use topology::Topology;

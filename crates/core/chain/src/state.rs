@@ -71,7 +71,7 @@ impl BorshSerialize for ChainState {
             &participation.confirmed_heights,
             writer,
         )?;
-        self.version().write_field(ProtocolVersion::V5, history, writer)
+        self.version().write_field(ProtocolVersion::V5, &(history, &snapshot_cycles.clocks), writer)
     }
 }
 
@@ -103,7 +103,8 @@ impl BorshDeserialize for ChainState {
             state.version().read_field(ProtocolVersion::V3, reader)?;
         state.participation.confirmed_heights =
             state.version().read_field(ProtocolVersion::V4, reader)?;
-        state.history = state.version().read_field(ProtocolVersion::V5, reader)?;
+        (state.history, state.snapshot_cycles.clocks) =
+            state.version().read_field(ProtocolVersion::V5, reader)?;
         Ok(state)
     }
 }
@@ -394,9 +395,11 @@ impl ChainState {
             .transpose()?;
         let [input, next_input] = &self.draw_inputs;
         let snapshot_cycles = self.snapshot_cycles.apply_body(
+            spec.parameters(),
             body,
             input.get_seed(),
-            &ledger,
+            ledger.height(),
+            ledger.shards(),
             config.first_height,
         )?;
         let seed = derive_seed(next_input.get_seed(), ledger.height(), body);

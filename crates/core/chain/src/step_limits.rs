@@ -313,9 +313,11 @@ impl ChainState {
             let retired_stake = earlier_stake.saturating_add(leaving_stake);
             if earlier_stake > 0 && leaving_stake > 0 && retired_stake > total_stake / STEP_DIVISOR
             {
-                let renewal = self
-                    .snapshot_cycles()
-                    .estimate_renewal_height(self.ledger(), current.first_height);
+                let renewal = self.snapshot_cycles().estimate_renewal_height(
+                    spec.parameters(),
+                    self.ledger(),
+                    current.first_height,
+                );
                 let block_count =
                     renewal.map_or(1, |height| height.count_blocks_since(self.height()));
                 return Err(ChangeError::UncoveredSnapshot {

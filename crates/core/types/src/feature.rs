@@ -59,6 +59,8 @@ pub enum Feature {
     Controllers,
     /// The API accepts a new key only with its proof of possession.
     KeyProofs,
+    /// Load and a missing certified snapshot raise the pace of a shard's snapshot cycles.
+    CycleClocks,
     /// Members accept a witness as a delta against segments that precede it.
     Prefetch,
     /// Relays forward a minimum for each shard that carries a step from idle.
@@ -89,6 +91,7 @@ impl Feature {
             | Self::PendingChunkBackups => ProtocolVersion::V4,
             Self::CreditOverlay
             | Self::AccountRecords
+            | Self::CycleClocks
             | Self::DelayedOpenings
             | Self::Prefetch
             | Self::MinimumAllowance

@@ -84,6 +84,8 @@ pub enum Violation {
     WrongRecords { shard: ShardId, height: Height },
     #[error("P6: transaction {hash} was ruled out at height {claim_height}, and final at {height}")]
     FalseClaim { hash: Hash, claim_height: Height, height: Height },
+    #[error("the snapshot cycles of shard {shard} differ from the model at height {height}")]
+    WrongSnapshotCycle { shard: ShardId, height: Height },
     #[error("node {node} signed two different values of {step} at height {height}, round {round}")]
     Equivocation { node: PeerId, height: Height, round: Round, step: &'static str },
     #[error("node {node} banned the honest peer {peer}: {reason}")]

@@ -43,7 +43,7 @@ fn snapshot_is_certified_by_its_last_slice_and_survives_an_unfinished_cycle() {
     let mut chain = start_chain(2, 4, 33 * 4096);
     let cycle = get_running(&chain);
     assert_eq!([0, 1].map(|index| cycle.get_slice_parts(index)), [0..16, 16..33]);
-    assert_eq!([66, 67].map(|height| cycle.count_extensions(1, Height(height))), [None, Some(0)]);
+    assert_eq!([65, 66].map(|tick_count| cycle.count_extensions(1, tick_count)), [None, Some(0)]);
     let find_certified = |chain: &TestChain| {
         chain.head.state().snapshot_cycles().find_certified(SHARD).map(|cycle| cycle.start_height)
     };
@@ -68,7 +68,7 @@ fn snapshot_is_certified_by_its_last_slice_and_survives_an_unfinished_cycle() {
 fn small_network_needs_signers_with_over_a_third_of_stake() {
     let chain = start_chain(3, 4, 2);
     let cycle = get_running(&chain);
-    assert_eq!(cycle.get_interval_blocks(), MIN_CYCLE_BLOCKS);
+    assert_eq!(cycle.get_interval_ticks(), MIN_CYCLE_BLOCKS);
     let (slice, holders) =
         (cycle.iter_slices().next().unwrap(), chain.head.draw_holders(&cycle, 0));
     assert_eq!((holders.initial_members().len(), holders.members().len()), (5, 9));

@@ -107,8 +107,11 @@ pub(super) async fn list_validators(
         epoch: config.epoch,
         validators: validators.collect(),
         pending_change,
-        snapshot_renewal_height: (head.state().snapshot_cycles())
-            .estimate_renewal_height(head.ledger(), config.first_height),
+        snapshot_renewal_height: (head.state().snapshot_cycles()).estimate_renewal_height(
+            head.spec().parameters(),
+            head.ledger(),
+            config.first_height,
+        ),
     }))
 }
 

@@ -1,8 +1,8 @@
 //! A holder's download of one slice: one part at a time, at the pace of the cycle.
 
-use std::time::Duration;
+use std::ops::RangeInclusive;
 
-use basalt_chain::{BLOCKS_PER_PART, Holders, SnapshotCycle};
+use basalt_chain::{Holders, MAX_TICKS_PER_BLOCK, SnapshotCycle, TICKS_PER_PART};
 use basalt_kernel::Retry;
 use basalt_runtime::verify_snapshot_part;
 use basalt_store::{Store, StoreError};
@@ -16,10 +16,13 @@ use crate::context::{Context, job::JobResult};
 use crate::sync::large_part::{LargePart, PartKey, PartRange, RangeResult};
 use crate::{Event, Lane, Message, Request};
 
-/// The time between the first requests for two parts is random, so that the holders' requests spread
-/// over the blocks. It includes the transfer, so a source that answers just in time delays nothing.
-const MAX_PART_DELAY_MS: u32 = BLOCKS_PER_PART as u32 * 1000;
-const MIN_PART_DELAY_MS: u32 = MAX_PART_DELAY_MS / 2;
+/// The ticks between the first requests for two parts. They vary, so that the holders' requests spread
+/// over the blocks, and include the transfer, so a source that answers just in time delays nothing.
+const PART_DELAY_TICKS: RangeInclusive<u64> = TICKS_PER_PART / 2..=TICKS_PER_PART;
+const FIRST_PART_DELAY_TICKS: RangeInclusive<u64> = 0..=1;
+/// The first request for a part is this long after the start of a height. Machines are least busy
+/// then, between the witnesses and the proposal.
+const REQUEST_OFFSET_MS: RangeInclusive<u32> = 300..=450;
 const PART_TIMEOUT_MS: u32 = 1500;
 /// Number of requests for a part that stay in the region.
 const LOCAL_ATTEMPT_COUNT: u32 = 3;
@@ -29,7 +32,7 @@ const SHARE_INTERVAL_MS: u32 = 4000;
 enum Phase {
     /// A job is running.
     Working,
-    /// The last of `missing_indexes` is requested from `next_request_at` on.
+    /// The last of `missing_indexes` is requested from `next_request_tick` on.
     Requesting(Retry),
     Signed(SignatureShare, Retry),
 }
@@ -44,8 +47,11 @@ pub(super) struct SliceDownload {
     asked_peers: Vec<ValidatorId>,
     /// The peer that served the previous part.
     last_source: Option<ValidatorId>,
-    /// The earliest time of the first request for the next part.
-    next_request_at: Duration,
+    /// The cycle's clock from which the next part is requested, and the time in that height.
+    next_request_tick: u64,
+    request_offset_ms: u32,
+    /// The head at which that tick was reached.
+    due_height: Option<Height>,
     phase: Phase,
     large_part: LargePart,
 }
@@ -67,7 +73,9 @@ impl SliceDownload {
             missing_indexes: Vec::new(),
             asked_peers: Vec::new(),
             last_source: None,
-            next_request_at: Duration::ZERO,
+            next_request_tick: 0,
+            request_offset_ms: context.rng.random_range(REQUEST_OFFSET_MS),
+            due_height: None,
             phase: Phase::Working,
             large_part: LargePart::default(),
         };
@@ -89,7 +97,8 @@ impl SliceDownload {
 
     pub fn set_missing_indexes(&mut self, context: &mut Context, missing_indexes: Vec<u32>) {
         self.missing_indexes = missing_indexes;
-        self.delay_next_request(context, 0..MIN_PART_DELAY_MS);
+        self.next_request_tick =
+            self.count_ticks(context) + context.rng.random_range(FIRST_PART_DELAY_TICKS);
         self.schedule_part(context);
     }
 
@@ -135,7 +144,7 @@ impl SliceDownload {
     ) {
         if let Err(reason) = result {
             context.ban_peer(from, reason);
-            self.next_request_at = Duration::ZERO;
+            self.next_request_tick = 0;
             return self.schedule_part(context);
         }
         self.missing_indexes.pop();
@@ -151,16 +160,25 @@ impl SliceDownload {
     pub fn poll(&mut self, context: &mut Context) {
         let next_key = self.get_next_key();
         self.large_part.poll(context, |key| Some(key) == next_key);
+        let tick_count = self.count_ticks(context);
         match &mut self.phase {
             Phase::Working => {}
             Phase::Requesting(retry) => {
-                let timers = &mut context.timers;
-                if (retry.attempt_count > 0
-                    || timers.poll_deadline(self.next_request_at).is_ready())
+                let (timers, height_start) = (&mut context.timers, context.chain.height_start);
+                // A short height ends before the offset.
+                let height = context.chain.head.height();
+                let is_due = tick_count >= self.next_request_tick
+                    && (*self.due_height.get_or_insert(height) < height
+                        || timers.poll_delay(height_start, self.request_offset_ms).is_ready());
+                if (retry.attempt_count > 0 || is_due)
                     && let Some(attempt_index) = retry.poll(timers, 0, PART_TIMEOUT_MS)
                 {
                     if attempt_index == 0 {
-                        self.delay_next_request(context, MIN_PART_DELAY_MS..MAX_PART_DELAY_MS);
+                        // A download catches up by at most one block of the highest pace.
+                        let min_tick = tick_count.saturating_sub(MAX_TICKS_PER_BLOCK);
+                        self.next_request_tick = self.next_request_tick.max(min_tick)
+                            + context.rng.random_range(PART_DELAY_TICKS);
+                        self.due_height = None;
                     }
                     self.request_part(context, attempt_index);
                 }
@@ -184,8 +202,9 @@ impl SliceDownload {
         Some((self.slice.shard, self.summary.last_chunk.height, *self.missing_indexes.last()?))
     }
 
-    fn delay_next_request(&mut self, context: &mut Context, delays_ms: std::ops::Range<u32>) {
-        self.next_request_at = context.timers.compute_deadline(context.rng.random_range(delays_ms));
+    fn count_ticks(&self, context: &Context) -> u64 {
+        let head = &context.chain.head;
+        head.state().snapshot_cycles().count_ticks(self.slice.shard, head.height())
     }
 
     /// Continues with the next part. After the last, syncs the slice and signs.

@@ -138,7 +138,8 @@ impl Slices {
         self.open.retain(|&slice, _| cycles.find_awaiting_cycle(slice).is_some());
         self.active.clear();
         for (slice, cycle) in cycles.iter_uncertified_slices() {
-            let Some(extension_count) = cycle.count_extensions(slice.index, head.height()) else {
+            let tick_count = cycles.count_ticks(slice.shard, head.height());
+            let Some(extension_count) = cycle.count_extensions(slice.index, tick_count) else {
                 continue;
             };
             let draw_holders = || head.draw_holders(cycle, slice.index);

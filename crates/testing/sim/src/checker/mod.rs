@@ -17,6 +17,7 @@
 //! - P6: Every account of every honest replica equals the model. A transaction never executes after
 //!   a replica's state has shown it as expired, its nonce as used or its payment id as never used.
 //! - Records: Each chunk has exactly the model's records, with their pointers and credit heights.
+//! - Snapshot cycles: Each starts, advances and is certified at the heights of the model.
 //! - Restarts: No order is paid by a delayed transaction and by its repeat. No chunk executes at or
 //!   below the first height, and only registrars send transactions below `resume_height`.
 //! - Signing: No honest validator sends two votes or proposals for one round and step. In generated
@@ -28,6 +29,7 @@ mod authority_model;
 mod capture_risk;
 mod claims;
 mod counting;
+mod cycle_model;
 mod late_chunks;
 mod model;
 mod payment_model;
@@ -50,6 +52,7 @@ use basalt_types::{
 use self::capture_risk::{CaptureRisk, find_skipped_share, is_within_risk};
 use self::claims::Claims;
 use self::counting::CountingChecker;
+use self::cycle_model::CycleModel;
 pub(crate) use self::model::Model;
 use self::records::RecordModel;
 use self::signatures::SignatureLog;
@@ -81,6 +84,7 @@ pub(crate) struct Checker {
     capture_risk: CaptureRisk,
     records: RecordModel,
     counting: CountingChecker,
+    cycles: CycleModel,
     /// The hashes of a transaction of a replaced branch, and of the one that repeats its order.
     orders: Vec<[Hash; 2]>,
     pub claims: Claims,
@@ -99,6 +103,7 @@ impl Checker {
             capture_risk: CaptureRisk::default(),
             records: RecordModel::default(),
             counting: CountingChecker::default(),
+            cycles: CycleModel::default(),
             orders: Vec::new(),
             claims: Claims::default(),
             model: Model::new(chain),
@@ -210,6 +215,7 @@ impl Checker {
         let result = result.and(self.records.check_block(head.spec(), &self.model, chunks));
         let result =
             result.and(self.counting.check_block(&self.model, head, &finalized.block, chunks));
+        let result = result.and(self.cycles.check_block(head, &finalized.block, chunks));
         self.model.currency_count = head.validators().config().currencies.len() as u8;
         self.model.roles = authority_model::Roles::new(head.spec(), head.validators().epoch());
         self.capture_risk

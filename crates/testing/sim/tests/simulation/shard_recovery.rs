@@ -89,6 +89,29 @@ fn shard_recovers_once_its_first_snapshot_is_certified() -> TestResult {
 }
 
 #[test]
+fn first_cycle_runs_at_two_ticks_a_block_without_further_holders() -> TestResult {
+    let mut scenario = Scenario { account_count: 4 * 40_000, ..Scenario::new(get_seed(), 16, 4) };
+    scenario.parameters.repair_after_blocks = Some(16);
+    scenario.config.snapshot_interval_blocks = ProtocolConfig::default().snapshot_interval_blocks;
+    let mut simulation = Simulation::new(scenario);
+    simulation.run_until(60 * SECOND, |state| find_certified(state).is_some())?;
+    // The first 8 blocks have one tick each.
+    let (head, cycles) = (simulation.head(), simulation.head().state().snapshot_cycles());
+    assert!(cycles.count_ticks(SHARD, head.height()) >= 2 * head.height().0 - 12);
+    let cycle = find_certified(&simulation).unwrap().clone();
+    for slice in cycle.iter_slices() {
+        let holders = simulation.head().draw_holders(&cycle, slice.index);
+        let key = (SHARD, cycle.snapshot_height(), cycle.get_slice_parts(slice.index).start);
+        let has_part = |&id: &ValidatorId| {
+            simulation.get_store(id.into()).unwrap().slice_parts().contains(&key)
+        };
+        let storing = Vec::from_iter(holders.members().iter().copied().filter(has_part));
+        assert_eq!(storing, holders.initial_members(), "slice {} was extended", slice.index);
+    }
+    recover_shard(&mut simulation)
+}
+
+#[test]
 fn parts_above_the_message_limit_are_certified_and_restore_replicas() -> TestResult {
     // The only part of each shard has over 10 MiB.
     let scenario = Scenario::new(get_seed(), 8, 2);
