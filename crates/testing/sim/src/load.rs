@@ -39,8 +39,19 @@ impl Scenario {
     pub fn from_cloud_hosts(seed: u64, host_count: usize) -> Self {
         let validator_count = host_count * Hardware::CLOUD.nodes_per_host;
         let shard_count = (host_count as f64 * REFERENCE_SHARD_COUNT / 100.0).round() as u16;
-        let stakes = basalt_genesis::draw_stakes(seed, validator_count as u16);
-        Self { stakes, ..Self::from_hosts(seed, Hardware::CLOUD, validator_count, shard_count) }
+        let mut scenario = Self::from_hosts(seed, Hardware::CLOUD, validator_count, shard_count);
+        // As in a generated network, the hosts get about equal stakes.
+        let mut host_stakes = vec![0; validator_count];
+        let mut free_nodes = Vec::from_iter(scenario.iter_nodes());
+        let mut stakes = basalt_genesis::draw_stakes(seed, validator_count as u16);
+        stakes.sort_unstable();
+        for stake in stakes.into_iter().rev() {
+            free_nodes.sort_by_key(|&node| host_stakes[scenario.get_host_index(node)]);
+            let node = free_nodes.remove(0);
+            host_stakes[scenario.get_host_index(node)] += stake;
+            scenario.stakes[node.as_index()] = stake;
+        }
+        scenario
     }
 
     fn from_hosts(seed: u64, hardware: Hardware, validator_count: usize, shard_count: u16) -> Self {
