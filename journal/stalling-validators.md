@@ -41,3 +41,28 @@ without detection, and no validator reported stalling at the end.
 
 Above a third of stake it gains nothing. The first rule, three stalls in 3 s, missed the fourth row entirely. The window is
 now 8 s, and the stalls must also fill a tenth of it, so that rare short stalls do not enlarge the committees.
+
+## Slow machines
+
+**Problem.** On the reference network 5.5% of chunks were certified over 180 ms after the median, so nearly every block waited. Of 1,607 chunks in four runs, by the slowness of the producer's machine:
+
+| Machines | Slowest 3 | Next 7 | Next 15 | Fastest 75 |
+|---|---|---|---|---|
+| Late chunks | 57% | 20% | 10% | 2.1% |
+| From a witness to its endorsement at 50,000/s, ms | 161 | 109 | 72 | 51 |
+
+Half of the late chunks were built late, and the others waited for relays or members. The chain marked at most 11 of 800 validators as absent: the rules above need delays of 100 to 150 ms in one step, and a slow machine loses less than that in each.
+
+**Options.** A lower absolute threshold marks everyone under load, and nobody below it. A proposer's own timing is one noisy sample, and a longer memory in the chain is what a faulty third could abuse. So the validator keeps the memory, an average of its
+endorsement latency, and the proposer only compares the reports. It marks those above 1.25 times the median plus 18 ms, slowest first, up to a fifth of each region. A first rule, 1.4 times plus 6 ms and a fifth of all stake, took one of three hosts from a region with full links: 37,000 instead of 49,000/s. The report replaces the flag's byte. The duration of block verification would be a more uniform sample, but marked validators may abstain from it.
+
+**Gain by itself,** with `basalt-sim --load healthy --cloud --hosts 50`, seed 0, with the first rule and before its hosts had equal stakes. Times are ms after the median close:
+
+| Rate | Reports | Certificates p50, p90, p99 | Proposed, p50 | Credit p50, p99 |
+|---|---|---|---|---|
+| 25,000/s | Off | 250, 324, 506 | 355 | 1.15 s, 1.77 s |
+| | On | 231, 301, 441 | 319 | 1.13 s, 1.72 s |
+| 50,000/s | Off | 370, 547, 963 | 680 | 1.54 s, 2.94 s |
+| | On | 308, 439, 768 | 472 | 1.38 s, 2.77 s |
+
+**Cost.** The others relay up to a quarter more. Producers probe the marked validators. A faulty third that reports no latency can hold up to 42% of the duties. A stopped proposer's aggregators now stay in its region, because most absent proposers are only slow.

@@ -56,7 +56,7 @@ fn build_height_messages(finalized: &FinalizedBlock, signed: SignedVote) -> Vec<
         HeightMessage::ChunkAnnouncement { header, witness_bytes: 100 },
         HeightMessage::ChunkProgress { shard, evidence: Some(Box::new(included.clone())) },
         HeightMessage::CertifiedChunk(Box::new(included)),
-        HeightMessage::Acknowledgement { share, is_stalling: false },
+        HeightMessage::Acknowledgement { share, speed: basalt_protocol::SpeedReport::UNKNOWN },
         HeightMessage::Proposal { proposal, signature, relay_role: None },
         HeightMessage::Vote(signed),
         HeightMessage::Certificate(certificate),

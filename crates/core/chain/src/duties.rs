@@ -99,7 +99,15 @@ impl Duties {
         });
         let mut proposers =
             (0..DISTINCT_PROPOSER_ROUNDS).map(|round| duties.get_proposer(Round(round)));
-        let region = proposers.find(|&id| duties.is_present(id)).map_or(&duties.present, |id| {
+        // An absent validator whose region runs is more often slow than stopped, and then proposes.
+        let may_propose = |&id: &ValidatorId| {
+            let index = duties.topology.get_region_index(id);
+            duties.is_present(id)
+                || rules.has(Feature::SpeedReports)
+                    && duties.present_by_region[index].total_stake()
+                        > duties.topology.get_region_stake(index) / 2
+        };
+        let region = proposers.find(may_propose).map_or(&duties.present, |id| {
             &duties.present_by_region[duties.topology.get_region_index(id)]
         });
         let fractions = generate_spaced_fractions(&duties.input.seed, Purpose::Aggregators);
@@ -248,7 +256,7 @@ impl Duties {
     }
 
     /// Returns the validators that turn the endorsements of `shard` into a certificate: one in the
-    /// region of the first present proposer, and the chunk producer as a backup. They may coincide.
+    /// region of the likely proposer, and the chunk producer as a backup. They may coincide.
     pub fn get_aggregators(&self, shard: ShardId) -> [ValidatorId; 2] {
         [self.regional_aggregators[shard.as_index()], self.get_chunk_producer(shard)]
     }

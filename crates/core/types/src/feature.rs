@@ -67,6 +67,9 @@ pub enum Feature {
     MinimumAllowance,
     /// A committee may skip a region, and each sequence of seats has its own quorums.
     RegionalCommittees,
+    /// Acknowledgements carry a latency, and an absent proposer of a running region keeps the
+    /// aggregators in that region.
+    SpeedReports,
 }
 
 impl Feature {
@@ -96,6 +99,7 @@ impl Feature {
             | Self::Prefetch
             | Self::MinimumAllowance
             | Self::RegionalCommittees
+            | Self::SpeedReports
             | Self::Restarts
             | Self::KeySets
             | Self::MultiLegPayments

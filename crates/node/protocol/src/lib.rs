@@ -29,6 +29,7 @@ pub use basalt_witness::{
     encode_witness, initialize_coding_tables,
 };
 pub use consensus::Voter;
+pub use consensus::slowness::SpeedReport;
 pub use consensus::write_ahead::{load_epochs, load_head, reset_vote_record};
 pub use context::config::{ProtocolConfig, RetentionError};
 pub use context::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};

@@ -1,9 +1,12 @@
 //! Storing and endorsing the valid chunks of this node's committees.
 
+use std::time::Duration;
+
 use basalt_kernel::Identity;
 use basalt_store::Store;
 use basalt_types::{Chunk, ChunkPointer, ShardId, SignatureShare, SigningPayload};
 
+use crate::consensus::slowness::LatencyAverage;
 use crate::context::{Context, job::JobResult};
 use crate::{HeightMessage, HeightStep, Lane, Message};
 
@@ -13,6 +16,8 @@ pub(crate) struct Endorsement {
     pointer: ChunkPointer,
     share: SignatureShare,
     is_backup: bool,
+    /// When the witness was complete.
+    started_at: Duration,
 }
 
 /// Endorsements whose chunks are on disk.
@@ -25,10 +30,15 @@ pub(crate) struct ValidatedChunk {
 
 impl ValidatedChunk {
     /// Signs the endorsement of `chunk`, which must be valid.
-    pub(super) fn endorse(identity: &Identity, chunk: Chunk, is_backup: bool) -> Self {
+    pub(super) fn endorse(
+        identity: &Identity,
+        chunk: Chunk,
+        is_backup: bool,
+        started_at: Duration,
+    ) -> Self {
         let (shard, pointer) = (chunk.header.shard, chunk.header.compute_pointer());
         let share = identity.sign_payload(SigningPayload::Endorsement { chunk_hash: pointer.hash });
-        Self { chunk, endorsement: Endorsement { shard, pointer, share, is_backup } }
+        Self { chunk, endorsement: Endorsement { shard, pointer, share, is_backup, started_at } }
     }
 }
 
@@ -37,6 +47,7 @@ impl ValidatedChunk {
 pub(crate) struct EndorsementWriter {
     pending: Vec<ValidatedChunk>,
     is_writing: bool,
+    pub latency: LatencyAverage,
 }
 
 impl EndorsementWriter {
@@ -67,7 +78,8 @@ impl EndorsementWriter {
 
     pub fn finish_write(&mut self, context: &mut Context, endorsements: DurableEndorsements) {
         self.is_writing = false;
-        for Endorsement { shard, pointer, share, is_backup } in endorsements {
+        for Endorsement { shard, pointer, share, is_backup, started_at } in endorsements {
+            self.latency.record_sample(&context.timers, started_at);
             if let Some(duties) = context.chain.head.find_duties(pointer.height)
                 && context.chain.is_includable(shard, pointer.height)
             {

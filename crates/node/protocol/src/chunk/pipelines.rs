@@ -90,6 +90,10 @@ impl ChunkPipelines {
         self.writer.finish_write(context, endorsements);
     }
 
+    pub fn build_speed_report(&self) -> crate::SpeedReport {
+        self.writer.latency.build_report()
+    }
+
     /// Performs the duties of a relay, a committee member and an aggregator.
     pub fn poll(&mut self, context: &mut Context, proposal: &ProposalState) {
         // Recovery restarts the current height.

@@ -95,7 +95,8 @@ impl WitnessValidator {
     ) {
         let Manifest { shard, is_backup, .. } = payload.manifest;
         self.started.insert((shard, is_backup));
-        self.running.insert(shard, context.timers.now());
+        let started_at = context.timers.now();
+        self.running.insert(shard, started_at);
         if !is_backup {
             self.pending.remove(&shard);
         }
@@ -106,7 +107,7 @@ impl WitnessValidator {
             (height.parent.get_chunk_context(), context.chain.identity().clone());
         context.spawn_chunk_job(height, shard, job, move || {
             let result = validate_payload(&chunk_context, &payload, segments)
-                .map(|chunk| ValidatedChunk::endorse(&identity, chunk, is_backup))
+                .map(|chunk| ValidatedChunk::endorse(&identity, chunk, is_backup, started_at))
                 .map_err(|error| error.to_string());
             Some(ChunkJobResult::WitnessValidated { is_backup, result })
         });

@@ -4,7 +4,8 @@
 //! the requests of stalling validators to be marked as late if no timely quorum would remain.
 //!
 //! A quorum can take as long as a slow validator near the proposer does, so each validator is also
-//! compared with its own region. One that is slower than that counts as stalling.
+//! compared with its own region. One that is slower than that counts as stalling, and so does one
+//! that reports a much longer [latency](super::slowness) than most.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,6 +13,7 @@ use basalt_types::{
     Acknowledgements, Bitmap, Readiness, ShardId, SignatureShare, SigningPayload, ValidatorId,
 };
 
+use crate::consensus::slowness::{Signer, SpeedReport, list_slow_signers};
 use crate::consensus::tally::{Aggregation, Tally};
 use crate::context::Context;
 use crate::context::height_context::HeightContext;
@@ -34,6 +36,10 @@ pub(crate) struct AcknowledgementPool {
     late_signers: Vec<ValidatorId>,
     /// Signers that have asked to be recorded as late, or are later than their regions.
     stalling_signers: Vec<ValidatorId>,
+    /// The signers that are neither late nor stalling.
+    timely_signers: Vec<Signer>,
+    /// Those of them that the latest aggregation found slow.
+    slow_signers: Vec<ValidatorId>,
     /// By region index: the stake that has arrived, and when that became half of the region's.
     regions: BTreeMap<usize, (u64, Option<Duration>)>,
     next_aggregation: Duration,
@@ -55,6 +61,8 @@ impl AcknowledgementPool {
             late_after: None,
             late_signers: Vec::new(),
             stalling_signers: Vec::new(),
+            timely_signers: Vec::new(),
+            slow_signers: Vec::new(),
             regions: BTreeMap::new(),
             next_aggregation: context.timers.now(),
             is_provisional: false,
@@ -100,11 +108,12 @@ impl AcknowledgementPool {
         self.tally.has_share(signer)
     }
 
-    /// Returns whether `signer` has acknowledged the parent block, and is neither late nor stalling.
+    /// Returns whether `signer` has acknowledged the parent block, and is not late, stalling or slow.
     pub fn has_timely_share(&self, signer: ValidatorId) -> bool {
         self.has_share(signer)
             && !self.late_signers.contains(&signer)
             && !self.stalling_signers.contains(&signer)
+            && !self.slow_signers.contains(&signer)
     }
 
     pub fn handle_share(
@@ -112,24 +121,25 @@ impl AcknowledgementPool {
         context: &mut Context,
         from: ValidatorId,
         share: SignatureShare,
-        is_stalling: bool,
+        report: SpeedReport,
     ) {
         // A new validator acknowledges before it gets any stake.
-        if !self.tally.insert_share(
-            from,
-            share,
-            context.chain.head.validators().get_validator(from).stake,
-        ) {
+        let stake = context.chain.head.validators().get_validator(from).stake;
+        if !self.tally.insert_share(from, share, stake) {
             return;
         }
-        let is_behind_region = self.record_arrival(context, from);
-        self.stalling_signers.extend((is_stalling || is_behind_region).then_some(from));
+        let is_stalling = self.record_arrival(context, from) || report == SpeedReport::STALLING;
+        self.stalling_signers.extend(is_stalling.then_some(from));
         self.first_arrival.get_or_insert(context.timers.now());
         if self.tally.weight() >= context.chain.head.validators().quorum_stake()
             && context.timers.now()
                 > *self.late_after.get_or_insert(context.timers.compute_deadline(LATE_AFTER_MS))
         {
             self.late_signers.push(from);
+        } else if !is_stalling {
+            let is_present = context.chain.head.following_duties().is_present(from);
+            let region_index = context.chain.head.topology().get_region_index(from);
+            self.timely_signers.push(Signer { id: from, stake, region_index, is_present, report });
         }
         self.poll(context);
     }
@@ -175,9 +185,15 @@ impl AcknowledgementPool {
                 aggregate: verified.to_aggregate_signature(validator_count),
                 late: Bitmap::from_indexes(validator_count, late.iter().map(|id| id.as_index())),
             };
+            self.timely_signers.retain(|signer| self.tally.has_share(signer.id));
+            let topology = context.chain.head.topology();
+            let stakes = (0..topology.region_count()).map(|index| topology.get_region_stake(index));
+            self.slow_signers = list_slow_signers(&self.timely_signers, &Vec::from_iter(stakes));
             // If over a third of stake stalls, the network is overloaded and nobody can take over
             // the duties. A record without a timely quorum would also hide stopped validators.
-            let record = build_record(&[&self.late_signers[..], &self.stalling_signers].concat());
+            let record = build_record(
+                &[&self.late_signers[..], &self.stalling_signers, &self.slow_signers].concat(),
+            );
             let has_quorum = record.sum_timely_stake(context.chain.head.validators())
                 >= context.chain.head.validators().quorum_stake();
             // Which of the stalling signers arrive late is then a matter of chance.

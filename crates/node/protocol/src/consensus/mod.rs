@@ -33,6 +33,7 @@ mod delivery;
 mod malachite;
 mod monitor;
 mod proposal;
+pub(crate) mod slowness;
 mod standby;
 pub(crate) mod tally;
 mod timeout;

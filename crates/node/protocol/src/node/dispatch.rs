@@ -286,8 +286,8 @@ impl Node {
             HeightMessage::CertifiedChunk(chunk) => {
                 current.assembler.handle_chunk(context, &current.acknowledgements, from, *chunk)
             }
-            HeightMessage::Acknowledgement { share, is_stalling } => {
-                current.acknowledgements.handle_share(context, from, share, is_stalling)
+            HeightMessage::Acknowledgement { share, speed } => {
+                current.acknowledgements.handle_share(context, from, share, speed)
             }
             HeightMessage::Readiness { shard, signature } => {
                 let readiness = basalt_types::Readiness { shard, validator: from, signature };

@@ -12,7 +12,7 @@ use basalt_chain::ChainHead;
 use basalt_kernel::{Probe, StallDetector};
 use basalt_store::{Store, StoreError};
 use basalt_types::{
-    FinalizedBlock, Height, RestartNotice, Round, ShardId, SignatureShare, SigningPayload,
+    Feature, FinalizedBlock, Height, RestartNotice, Round, ShardId, SignatureShare, SigningPayload,
     ValidatorId,
 };
 
@@ -30,7 +30,7 @@ use crate::slices::Slices;
 use crate::sync::handover::Handover;
 use crate::{
     Action, Event, HaltCause, HeightMessage, HeightStep, Input, Message, NodeSetup, NodeStatus,
-    Now, Role, SharedShardView, VotingState,
+    Now, Role, SharedShardView, SpeedReport, VotingState,
     context::Context,
     node::early_messages::EarlyMessages,
     replica::Replica,
@@ -481,14 +481,18 @@ impl Node {
         let payload = SigningPayload::Acknowledgement { block_hash: context.chain.head.hash() };
         let sign = || context.chain.identity().sign_payload(payload);
         let share = *self.current.own_acknowledgement.get_or_insert_with(sign);
+        let speed = if self.stall_detector.declines_chunk_duties(&context.timers) {
+            SpeedReport::STALLING
+        } else if context.chain.head.duties().rules().has(Feature::SpeedReports) {
+            self.chunks.build_speed_report()
+        } else {
+            SpeedReport::UNKNOWN
+        };
         let proposers = rounds.map(|round| context.chain.head.duties().get_proposer(Round(round)));
         self.write_ahead.send_after_sync(
             &context.chain,
             proposers.collect(),
-            HeightMessage::Acknowledgement {
-                share,
-                is_stalling: self.stall_detector.declines_chunk_duties(&context.timers),
-            },
+            HeightMessage::Acknowledgement { share, speed },
         );
     }
 

@@ -89,9 +89,8 @@ pub enum HeightMessage {
     Endorsement { shard: ShardId, chunk_hash: Hash, share: SignatureShare },
     /// Aggregator to block proposers.
     CertifiedChunk(Box<IncludedChunk>),
-    /// Validator to block proposers: its acknowledgement of the parent block. With `is_stalling`
-    /// it asks to be recorded as late, and so to be passed over for duties.
-    Acknowledgement { share: SignatureShare, is_stalling: bool },
+    /// Validator to block proposers: its acknowledgement of the parent block.
+    Acknowledgement { share: SignatureShare, speed: crate::SpeedReport },
     /// Learner to block proposers: the signature of its [`basalt_types::Readiness`].
     Readiness { shard: ShardId, signature: Signature },
     /// Block proposer to relays, and relay to its group.

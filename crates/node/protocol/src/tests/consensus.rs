@@ -109,7 +109,13 @@ fn iter_acknowledgements() -> impl Iterator<Item = (Step, Vec<Output>)> {
     let digest = payload.compute_digest(LEDGER.spec().signing_domain());
     GENESIS.validators().iter_validators().map(move |id| {
         let share = derive_consensus_key(id).sign_share(&digest);
-        (Receive(id, HeightMessage::Acknowledgement { share, is_stalling: false }), vec![])
+        (
+            Receive(
+                id,
+                HeightMessage::Acknowledgement { share, speed: crate::SpeedReport::UNKNOWN },
+            ),
+            vec![],
+        )
     })
 }
 

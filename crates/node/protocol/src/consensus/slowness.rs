@@ -1,0 +1,162 @@
+//! Which validators are much slower than most, by their own measurements.
+//!
+//! A block waits for the last of all shards' producers and relays, so those must not include the slowest
+//! machines. One late acknowledgement shows little of that, and a validator alone cannot tell a slow
+//! machine from a loaded network. Each therefore reports its average, and the proposer compares them.
+//!
+//! A false report moves its sender's duties, as silence would. Those of a third of stake can lower the
+//! median to the honest quartile, and the slow validators still hold at most [`MAX_SLOW_PERCENT`].
+
+use std::time::Duration;
+
+use basalt_kernel::Timers;
+use basalt_types::ValidatorId;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The unit of a report, in thousandths of the block interval.
+const UNIT_MS: u32 = 2;
+/// The weight that the earlier samples keep after a block interval.
+const DECAY_PER_INTERVAL: f64 = 0.8;
+/// A present validator is slow above this multiple of the median plus this many units, and an absent
+/// one above the second pair. Smaller differences delay a block less than the uneven relaying would.
+const THRESHOLDS: [(f64, f64); 2] = [(1.25, 9.0), (1.1, 5.0)];
+/// The share of each region's stake that may be slow. The rest of the region takes over its relaying.
+const MAX_SLOW_PERCENT: u64 = 20;
+/// The share of all stake that may be slow, late or missing. It must leave a timely quorum.
+const MAX_UNTIMELY_PERCENT: u64 = 30;
+
+/// What a validator says about its speed when it acknowledges a block. Release 0.4.0 decodes only
+/// [`Self::UNKNOWN`] and [`Self::STALLING`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpeedReport(u8);
+
+impl SpeedReport {
+    /// It has no measurement.
+    pub const UNKNOWN: Self = Self(0);
+    /// It asks to be recorded as late, and so to be passed over for duties.
+    pub const STALLING: Self = Self(1);
+    const FIRST_LATENCY: u8 = 2;
+
+    fn find_latency_units(self) -> Option<u8> {
+        self.0.checked_sub(Self::FIRST_LATENCY)
+    }
+}
+
+/// The average time from a complete witness to this validator's endorsement. Old samples lose weight
+/// only against newer ones, because a small validator is in few committees.
+#[derive(Default)]
+pub(crate) struct LatencyAverage {
+    units: f64,
+    weight: f64,
+    updated_at: Duration,
+}
+
+impl LatencyAverage {
+    pub fn record_sample(&mut self, timers: &Timers, started_at: Duration) {
+        let age = timers.now() - std::mem::replace(&mut self.updated_at, timers.now());
+        let interval_count = age.div_duration_f64(timers.scale_ms(1000));
+        self.weight = self.weight * DECAY_PER_INTERVAL.powf(interval_count) + 1.0;
+        let sample = (timers.now() - started_at).div_duration_f64(timers.scale_ms(UNIT_MS));
+        self.units += (sample - self.units) / self.weight;
+    }
+
+    pub fn build_report(&self) -> SpeedReport {
+        let report = SpeedReport((self.units as u8).saturating_add(SpeedReport::FIRST_LATENCY));
+        if self.weight > 0.0 { report } else { SpeedReport::UNKNOWN }
+    }
+}
+
+/// A timely acknowledgement.
+pub(super) struct Signer {
+    pub id: ValidatorId,
+    pub stake: u64,
+    pub region_index: usize,
+    pub is_present: bool,
+    pub report: SpeedReport,
+}
+
+/// Returns those of the timely `signers` that are slow, the slowest first.
+pub(super) fn list_slow_signers(signers: &[Signer], region_stakes: &[u64]) -> Vec<ValidatorId> {
+    let scale_stake = |stake, percent| (u128::from(stake) * u128::from(percent) / 100) as u64;
+    let total_stake: u64 = region_stakes.iter().sum();
+    let untimely_stake =
+        total_stake.saturating_sub(signers.iter().map(|signer| signer.stake).sum());
+    let mut free_stake =
+        scale_stake(total_stake, MAX_UNTIMELY_PERCENT).saturating_sub(untimely_stake);
+    let mut free_region_stakes =
+        Vec::from_iter(region_stakes.iter().map(|&stake| scale_stake(stake, MAX_SLOW_PERCENT)));
+    let mut reports = Vec::from_iter(
+        signers.iter().filter_map(|signer| Some((signer.report.find_latency_units()?, signer))),
+    );
+    reports.sort_by_key(|&(units, _)| units);
+    let mut faster_stake = 0;
+    let Some(&(median, _)) = reports.iter().find(|(_, signer)| {
+        faster_stake += signer.stake;
+        faster_stake > total_stake / 2
+    }) else {
+        return Vec::new();
+    };
+    let slow = reports.into_iter().rev().filter(|&(units, signer)| {
+        let (factor, margin) = THRESHOLDS[usize::from(!signer.is_present)];
+        f64::from(units) > f64::from(median) * factor + margin
+    });
+    slow.filter_map(|(_, signer)| {
+        let region_stake = &mut free_region_stakes[signer.region_index];
+        (free_stake, *region_stake) =
+            (free_stake.checked_sub(signer.stake)?, region_stake.checked_sub(signer.stake)?);
+        Some(signer.id)
+    })
+    .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_kernel::Now;
+
+    use super::*;
+
+    #[test]
+    fn slow_signers_exceed_the_median_and_leave_a_timely_quorum() {
+        // Each of 10 validators has a tenth of stake, in two alternating regions. A negative latency is that of an absent one.
+        for (latencies, expected) in [
+            (&[20, 20, 20, 20, 20, 20, 20, 20, 34, 35][..], &[9][..]),
+            (&[20, 20, 20, 20, 20, 20, 20, 20, -27, -28], &[9]),
+            (&[1, 1, 1, 1, 1, 1, 1, 1, 10, 11], &[9]),
+            (&[20, 20, 20, 20, 20, 20, 20, 90, 70, 80], &[7, 8]),
+            (&[20, 20, 20, 20, 20, 20, 80, 90], &[7]),
+            (&[20, 20, 20, 20, 20, 20, 90], &[]),
+            (&[0, 0, 0, 20, 20, 20, 20, 20, 20, 20], &[]),
+            (&[90; 10], &[]),
+        ] {
+            let signers =
+                Vec::from_iter((0..).zip(latencies).map(|(id, &units): (_, &i8)| Signer {
+                    id: ValidatorId(id),
+                    stake: 10,
+                    region_index: usize::from(id % 2),
+                    is_present: units >= 0,
+                    report: SpeedReport(units.unsigned_abs() + SpeedReport::FIRST_LATENCY),
+                }));
+            let slow =
+                Vec::from_iter(list_slow_signers(&signers, &[50, 50]).into_iter().map(|id| id.0));
+            assert_eq!(slow, expected, "latencies={latencies:?}");
+        }
+    }
+
+    #[test]
+    fn average_prefers_recent_samples_and_saturates() {
+        for (samples_ms, expected_units) in [
+            (&[][..], None),
+            (&[(1000, 40), (1000, 80)], Some(30)),
+            (&[(1000, 40), (11_000, 80)], Some(38)),
+            (&[(9000, 9000)], Some(253)),
+        ] {
+            let mut average = LatencyAverage::default();
+            for &(end_ms, latency_ms) in samples_ms {
+                let monotonic = Duration::from_millis(end_ms);
+                let timers = Timers::new(Now { monotonic, unix_ms: 0 }, 1000);
+                average.record_sample(&timers, Duration::from_millis(end_ms - latency_ms));
+            }
+            assert_eq!(average.build_report().find_latency_units(), expected_units);
+        }
+    }
+}
