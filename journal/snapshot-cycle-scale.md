@@ -114,3 +114,21 @@ Once two-thirds of stake have signed for their pieces, 3 copies would replace 50
 
 A simulation of 220 parts certified them in under 600 blocks instead of 880, with no extension. It needed 8 minutes and 45 GB, because the checker and the disks are in memory. The highest pace
 therefore follows `repair_after_blocks` when that is below 576, which lets a shard of 10 parts test it.
+
+## Full disks
+
+A run of the reference network halted when its machines' disks filled within the same minute. Each node had warned, and then exited with the name of a file, so no API was left to say why, and no
+read was answered. Stake-proportional data fills the largest validators first, so refusing only submissions would not have helped.
+
+| Option | Verdict |
+|---|---|
+| Drop the oldest endorsed chunks | They may be the only copies outside the replicas |
+| Refuse submissions at a full node | Replicas with space keep accepting, and the large validators still fill and exit |
+| **Below a reserve, endorse no transaction, store no slice and write no snapshot** | Built. A few such validators count as silent members. With over a third of stake, payments stop while blocks and reads continue, and resume without a restart |
+
+Blocks still take about 40 kB a second with 64 shards, so a reserve of 1 GiB lasts seven hours (calculated). A replica that is full alone keeps storing its shard's chunks, and exits as before once the reserve is gone.
+
+## Empty disks
+
+An empty validator replayed up to 1,024 blocks, or the 256 to 512 after the second-newest checkpoint. Under load it managed 4 to 9 blocks a second. A peer now answers its first request with its own head
+as a checkpoint, and the blocks follow by backfill, which pauses while a snapshot is downloaded. The shard remains: 183 MB without payment ids and 580 MB with an hour of them, for each of a machine's eight validators.

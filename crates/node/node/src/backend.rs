@@ -53,6 +53,8 @@ pub(crate) enum Phase {
     Isolated,
     /// A write to the node's disk does not end, so it cannot vote.
     DiskStalled,
+    /// The free space is below the reserve, so the node takes no transactions.
+    DiskFull,
     /// The node has found a duplicate process or a fork, and waits for its operator.
     Halted,
     /// A removed validator gets no blocks. It may have missed the one that released it.
@@ -74,6 +76,7 @@ impl Phase {
             _ if !status.is_caught_up => Self::SyncingBlocks,
             _ if status.is_isolated => Self::Isolated,
             _ if head_age > stall_timeout => Self::Stalled,
+            _ if status.is_disk_full => Self::DiskFull,
             _ if status.shards.iter().any(is_behind) => Self::SyncingState,
             VotingState::Rejoining | VotingState::Resumable => Self::Rejoining,
             _ if status.is_awaiting_time_step => Self::Resuming,
@@ -239,6 +242,7 @@ mod tests {
                 is_isolated: false,
                 silent_validators: Default::default(),
                 has_hung_write: false,
+                is_disk_full: false,
                 clock_offset_ms: 0,
                 shards,
             };
@@ -278,6 +282,7 @@ mod tests {
             is_isolated: false,
             silent_validators: Default::default(),
             has_hung_write: false,
+            is_disk_full: false,
             clock_offset_ms: 0,
             height: Height(100),
             voting_state: VotingState::Voting,

@@ -1,8 +1,13 @@
 //! Warns in the log before the data file system fills, because history grows without a bound by
-//! default and a node stops on a full disk.
+//! default, and tells the protocol while the free space is below the reserve.
 
 use std::{collections::VecDeque, path::PathBuf, time::Duration};
 
+use tokio::sync::watch;
+
+/// The default reserve is this part of the file system, up to a size that holds a large snapshot.
+const RESERVE_DIVISOR: u64 = 16;
+const MAX_DEFAULT_RESERVE_BYTES: u64 = 1 << 30;
 const SAMPLE_INTERVAL_SECONDS: u64 = 10;
 const HOUR_SECONDS: u64 = 3600;
 /// The growth is measured over at most this period, which covers a daily cycle of traffic.
@@ -50,14 +55,39 @@ impl DiskForecast {
     }
 }
 
+/// Returns whether the disk is full. It stays so until a quarter more than the reserve is available.
+fn is_below_reserve(was_full: bool, available_bytes: u64, reserve_bytes: u64) -> bool {
+    available_bytes < reserve_bytes + u64::from(was_full) * (reserve_bytes / 4)
+}
+
 /// Samples the file system of `data_directory` periodically. Never returns.
-pub(crate) async fn monitor_disk(data_directory: PathBuf) {
+pub(crate) async fn monitor_disk(
+    data_directory: PathBuf,
+    reserve_mib: Option<u32>,
+    disk_state: watch::Sender<bool>,
+) {
     let mut forecast = DiskForecast::default();
-    loop {
+    for seconds in 0_u64.. {
         if let Ok(usage) = rustix::fs::statvfs(&data_directory) {
             let available_bytes = usage.f_bavail * usage.f_frsize;
-            let warning = forecast.add_sample(available_bytes, usage.f_blocks * usage.f_frsize);
-            if let Some(DiskWarning { growth_bytes, period_seconds }) = warning {
+            let capacity_bytes = usage.f_blocks * usage.f_frsize;
+            let default_bytes = MAX_DEFAULT_RESERVE_BYTES.min(capacity_bytes / RESERVE_DIVISOR);
+            let reserve_bytes = reserve_mib.map_or(default_bytes, |mib| u64::from(mib) << 20);
+            let was_full = *disk_state.borrow();
+            if is_below_reserve(was_full, available_bytes, reserve_bytes) != was_full {
+                disk_state.send_replace(!was_full);
+                if !was_full {
+                    tracing::error!(
+                        available_bytes,
+                        reserve_bytes,
+                        "the disk is full: the node keeps voting, but takes no transactions until it has space"
+                    );
+                }
+            }
+            if seconds.is_multiple_of(SAMPLE_INTERVAL_SECONDS)
+                && let Some(DiskWarning { growth_bytes, period_seconds }) =
+                    forecast.add_sample(available_bytes, capacity_bytes)
+            {
                 tracing::warn!(
                     available_bytes,
                     growth_bytes,
@@ -66,7 +96,7 @@ pub(crate) async fn monitor_disk(data_directory: PathBuf) {
                 );
             }
         }
-        tokio::time::sleep(Duration::from_secs(SAMPLE_INTERVAL_SECONDS)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 
@@ -106,6 +136,13 @@ mod tests {
     fn warns_early_in_a_fast_fill_and_at_each_halving() {
         assert_eq!(list_warning_seconds(DiskForecast::default(), 400), [10, 210, 310, 360, 390]);
         assert_eq!(list_warning_seconds(run_idle_days(CAPACITY_BYTES / 200), 400)[0], 60);
+    }
+
+    #[test]
+    fn disk_is_full_from_below_the_reserve_until_a_quarter_above_it() {
+        let samples = [(false, 400), (false, 399), (true, 499), (true, 500)];
+        let results = samples.map(|(was_full, bytes)| is_below_reserve(was_full, bytes, 400));
+        assert_eq!(results, [false, true, true, false]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use basalt_network::{InboundMessage, Network};
 use basalt_protocol::{Action, Event, Input, Message, Node, Priority, Request, RequestId};
 use basalt_store::StoreError;
 use basalt_types::{Height, PeerId, ProtocolVersion, ShardId, SignedTransaction, encoding};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Interval, Sleep};
 
 use crate::{MessageFilter, backend::SharedShardViews};
@@ -92,6 +92,8 @@ pub(crate) struct EventLoop {
     pub membership: MembershipHandle,
     /// The observers that the node was last told about.
     pub observers: Vec<PeerId>,
+    /// Whether the free space is below the reserve.
+    pub disk_state: watch::Receiver<bool>,
     pub filter: Option<Box<dyn MessageFilter>>,
     /// Whether the network has the notice for peers of other incarnations.
     pub has_restart_notice: bool,
@@ -157,6 +159,9 @@ impl EventLoop {
             }
             Some(request) = self.client_requests.recv(), if accepts_requests => {
                 Ok(Some(self.pending_replies.register_request(request)))
+            }
+            Ok(()) = self.disk_state.changed() => {
+                Ok(Some(Input::SetDiskFull(*self.disk_state.borrow_and_update())))
             }
             () = timer => Ok(Some(Input::Timeout)),
             _ = phase_timer.tick() => {

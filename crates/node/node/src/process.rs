@@ -193,7 +193,9 @@ impl RunningNode {
         let listener = api_runtime
             .block_on(async { basalt_network::bind_listener(address) })
             .map_err(|source| NodeError::ApiListener { address, source })?;
-        api_runtime.spawn(monitor_disk(home.home.data_directory()));
+        let (disk_sender, disk_state) = tokio::sync::watch::channel(false);
+        let reserve_mib = protocol_config.disk_reserve_mib;
+        api_runtime.spawn(monitor_disk(home.home.data_directory(), reserve_mib, disk_sender));
         api_runtime.spawn(answer_peer_queries(network.clone(), gateway.clone()));
         let api_server =
             api_runtime.spawn(gateway.clone().serve(listener, build_server_options(home)));
@@ -227,6 +229,7 @@ impl RunningNode {
             traffic_metrics,
             client_requests,
             pending_replies,
+            disk_state,
             filter: None,
             has_restart_notice: false,
             shard_views: backend.shard_views.clone(),

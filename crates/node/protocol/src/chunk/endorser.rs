@@ -58,7 +58,7 @@ impl EndorsementWriter {
     pub fn poll(&mut self, context: &mut Context) {
         self.pending.retain(|ValidatedChunk { chunk, endorsement }| {
             context.chain.is_includable(endorsement.shard, endorsement.pointer.height)
-                && (chunk.body.transactions.is_empty() || !context.is_chain_time_behind())
+                && (chunk.body.transactions.is_empty() || !context.refuses_transactions())
         });
         if self.is_writing || self.pending.is_empty() {
             return;

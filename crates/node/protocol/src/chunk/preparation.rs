@@ -108,7 +108,7 @@ pub(super) fn start_build(
     let byte_budget = (plan.byte_budget.min(allowance.get_max_witness_bytes()))
         .min(segments.count_bytes() + remaining_bytes);
     let BuildInput { view, batches, mut candidates } = source.select_input(byte_budget);
-    if context.is_chain_time_behind() {
+    if context.refuses_transactions() {
         candidates.clear();
     }
     let setup = ChunkSetup { recipients, encoder, prefetched_at: segments.started_at };

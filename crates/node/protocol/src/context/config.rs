@@ -7,6 +7,9 @@ use basalt_types::{Height, ed25519::has_ifma};
 use basalt_witness::DisseminationConfig;
 use serde::{Deserialize, Serialize};
 
+/// An empty node has no history that a checkpoint would divide, so it replays at most this many blocks.
+const MAX_EMPTY_REPLAY_BLOCKS: u64 = 64;
+
 /// See [`ProtocolConfig::validate_retention`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -33,6 +36,9 @@ pub struct ProtocolConfig {
     pub snapshot_interval_blocks: NonZeroU64,
     /// Deletes no history whatever the retention, and catches up by replay instead of snapshots while peers can serve it.
     pub archive: bool,
+    /// With less free space, the node keeps voting but takes no transactions. Unset, it is a sixteenth of
+    /// the file system, and at most 1,024.
+    pub disk_reserve_mib: Option<u32>,
     /// Upper bound on the size of the witnesses that this node produces.
     pub max_chunk_bytes: usize,
     /// How long before the start of its height a chunk may be sent after late chunks, for
@@ -90,6 +96,7 @@ impl Default for ProtocolConfig {
             retention_start_height: 0,
             snapshot_interval_blocks: NonZeroU64::new(256).expect("256 is not zero"),
             archive: false,
+            disk_reserve_mib: None,
             max_chunk_bytes: 8 << 20,
             max_lead_ms: 500,
             same_block_credits: None,
@@ -149,6 +156,12 @@ impl ProtocolConfig {
     /// Returns the number of missing heights from which a checkpoint or snapshot replaces replay.
     pub(crate) fn get_max_replay_blocks(&self) -> u64 {
         if self.archive { u64::MAX } else { self.snapshot_interval_blocks.get().saturating_mul(4) }
+    }
+
+    /// Like [`Self::get_max_replay_blocks`], for the blocks after `head_height`.
+    pub(crate) fn get_min_skipped_blocks(&self, head_height: Height) -> u64 {
+        let is_empty = head_height == Height(0) && !self.archive;
+        self.get_max_replay_blocks().min(if is_empty { MAX_EMPTY_REPLAY_BLOCKS } else { u64::MAX })
     }
 }
 

@@ -145,6 +145,8 @@ pub struct NodeStatus {
     pub silent_validators: basalt_types::Bitmap,
     /// Whether a write of blocks or votes has not ended for 10 block intervals, and at least 5 s.
     pub has_hung_write: bool,
+    /// See [`crate::Input::SetDiskFull`].
+    pub is_disk_full: bool,
     /// The local wall clock minus the stake-weighted median of all. It is 0 on an observer.
     pub clock_offset_ms: i64,
     /// The stored shards, without those of which the node is only a learner.

@@ -80,6 +80,10 @@ pub enum Input {
     SubmitChange(Arc<SignedChange>),
     /// The observers that may connect have changed.
     SetObservers(Vec<PeerId>),
+    /// The free space has fallen below the reserve, or returned. The node spends the reserve on blocks,
+    /// votes and its shards' chunks. It accepts, produces and endorses no transaction, and writes no
+    /// snapshot, slice or backfill. If many disks fill, payments stop instead of the chain.
+    SetDiskFull(bool),
 }
 
 /// Something that the driver must do.

@@ -42,6 +42,8 @@ pub(crate) struct Context {
     /// The observers that may connect.
     pub observers: Vec<PeerId>,
     pub retirements: Arc<basalt_chain::Retirements>,
+    /// See [`crate::Input::SetDiskFull`].
+    pub is_disk_full: bool,
 }
 
 impl Context {
@@ -62,7 +64,13 @@ impl Context {
             should_flush: false,
             observers,
             retirements: Arc::default(),
+            is_disk_full: false,
         }
+    }
+
+    /// Returns whether the node builds and endorses only chunks without transactions.
+    pub fn refuses_transactions(&self) -> bool {
+        self.is_disk_full || self.is_chain_time_behind()
     }
 
     pub fn advance_head(&mut self, finalized: FinalizedBlock, head: Arc<ChainHead>) {

@@ -26,6 +26,7 @@ impl Node {
             Input::Timeout => {}
             Input::SubmitChange(signed) => context.handle_change(None, signed),
             Input::SetObservers(observers) => context.observers = observers,
+            Input::SetDiskFull(is_full) => context.is_disk_full = is_full,
             Input::JobFinished(completion) => {
                 if let Some(result) = completion.into_result() {
                     self.dispatch_job_result(result)
@@ -35,6 +36,7 @@ impl Node {
                 let is_ready = context.chain.validator_id().is_some()
                     && self.recovery.is_caught_up(&context.chain)
                     && !self.isolation_detector.is_isolated()
+                    && !context.is_disk_full
                     && !context.is_awaiting_time_step();
                 match self
                     .replicas

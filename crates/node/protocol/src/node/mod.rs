@@ -92,7 +92,7 @@ pub struct Node {
     closing_shards: Vec<ShardId>,
     mempool_handoff: MempoolHandoff,
     /// The parts of the last reported status whose change triggers a new report.
-    reported_status: Option<(Height, VotingState, [bool; 3], u64, u64)>,
+    reported_status: Option<(Height, VotingState, [bool; 4], u64, u64)>,
 }
 
 impl Node {
@@ -481,13 +481,14 @@ impl Node {
         let payload = SigningPayload::Acknowledgement { block_hash: context.chain.head.hash() };
         let sign = || context.chain.identity().sign_payload(payload);
         let share = *self.current.own_acknowledgement.get_or_insert_with(sign);
-        let speed = if self.stall_detector.declines_chunk_duties(&context.timers) {
-            SpeedReport::STALLING
-        } else if context.chain.head.duties().rules().has(Feature::SpeedReports) {
-            self.chunks.build_speed_report()
-        } else {
-            SpeedReport::UNKNOWN
-        };
+        let speed =
+            if context.is_disk_full || self.stall_detector.declines_chunk_duties(&context.timers) {
+                SpeedReport::STALLING
+            } else if context.chain.head.duties().rules().has(Feature::SpeedReports) {
+                self.chunks.build_speed_report()
+            } else {
+                SpeedReport::UNKNOWN
+            };
         let proposers = rounds.map(|round| context.chain.head.duties().get_proposer(Round(round)));
         self.write_ahead.send_after_sync(
             &context.chain,
@@ -507,7 +508,7 @@ impl Node {
         let summary = Some((
             height,
             voting_state,
-            [is_caught_up, is_isolated, has_hung_write],
+            [is_caught_up, is_isolated, has_hung_write, self.context.is_disk_full],
             view_heights.map(|height| height.next().0).sum(),
             self.context.peers.reachability.count_changes(),
         ));
@@ -523,6 +524,7 @@ impl Node {
                 is_isolated,
                 silent_validators: self.context.peers.reachability.build_silent_set(),
                 has_hung_write,
+                is_disk_full: self.context.is_disk_full,
                 clock_offset_ms: self.context.estimate_clock_offset_ms(),
                 shards,
             }));

@@ -22,6 +22,7 @@ impl CycleSnapshotWriter {
             cycle.start_height > self.start_height
                 && follower.get_applied_height() >= Some(cycle.snapshot_height())
                 && context.chain.validator_id().is_some()
+                && !context.is_disk_full
         }) else {
             return;
         };

@@ -94,7 +94,8 @@ impl Replica {
             ReplicaJobResult::TransactionsVerified(output) => {
                 self.ingress.finish_verification(context, output)
             }
-            ReplicaJobResult::ChunksApplied { view_height, applied } => {
+            ReplicaJobResult::ChunksApplied { view_height, mut applied } => {
+                applied.snapshot.take_if(|_| context.is_disk_full);
                 self.finish_applying(&mut context.outbox, view_height, *applied)
             }
             ReplicaJobResult::ChunksSynced { view_height } => {

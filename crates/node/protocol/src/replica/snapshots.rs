@@ -107,10 +107,13 @@ impl Snapshots {
         }
     }
 
+    /// Returns whether a snapshot that is newer than the state is being downloaded.
+    pub fn is_downloading_state(&self) -> bool {
+        self.download.as_ref().is_some_and(|download| !download.is_backfill)
+    }
+
     pub(super) fn write_snapshot(&mut self, outbox: &mut Outbox, frozen: FrozenState) {
-        if self.download.as_ref().is_some_and(|download| !download.is_backfill)
-            || std::mem::replace(&mut self.is_busy, true)
-        {
+        if self.is_downloading_state() || std::mem::replace(&mut self.is_busy, true) {
             return;
         }
         (self.written_height, self.repair) = (frozen.summary().last_chunk.height, None);
@@ -135,6 +138,7 @@ impl Snapshots {
         let height = follower.headers.get_head_summary(&context.chain).last_chunk.height;
         if height > self.written_height
             && !self.is_busy
+            && !context.is_disk_full
             && context.chain.head.height().count_blocks_since(height) >= STOPPED_SHARD_BLOCKS
             && follower.is_current(&context.chain)
             && let Some(view) = follower.view.read().as_ref()

@@ -122,7 +122,9 @@ impl Slices {
         }
         for slice in &self.active {
             let open = self.open.get_mut(slice).expect("an active slice is open");
-            open.download.iter_mut().for_each(|download| download.poll(context));
+            if let Some(download) = open.download.as_mut().filter(|_| !context.is_disk_full) {
+                download.poll(context);
+            }
             open.collector.iter_mut().for_each(|collector| collector.poll(context));
         }
     }

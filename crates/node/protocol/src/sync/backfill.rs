@@ -113,6 +113,9 @@ impl Backfill {
     pub fn poll(&mut self, context: &mut Context, replicas: &Replicas, is_caught_up: bool) {
         let is_requesting = |task: &&Task| matches!(task.phase, Phase::Requesting { .. });
         let mut pending_count = self.0.values().filter(is_requesting).count();
+        // Old history would take the bandwidth of the download that the node needs to be ready.
+        let is_paused = context.is_disk_full
+            || replicas.values().any(|replica| replica.snapshots.is_downloading_state());
         for shard in [None].into_iter().chain(replicas.keys().copied().map(Some)) {
             let task = self.0.entry(shard).or_insert_with(|| Task::new(context, shard));
             let (Phase::Waiting(deadline) | Phase::Requesting { deadline, .. }) = task.phase else {
@@ -123,6 +126,7 @@ impl Backfill {
             }
             task.is_caught_up = is_caught_up;
             if matches!(task.phase, Phase::Waiting(_))
+                && !is_paused
                 && pending_count < MAX_PENDING_REQUESTS
                 && task.send_request(context, shard).is_some()
             {

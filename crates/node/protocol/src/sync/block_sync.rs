@@ -227,7 +227,9 @@ impl BlockSync {
         let is_replay_failing = self.behind_retry.attempt_count > MAX_REPLAY_ATTEMPTS;
         // Peers that have the next blocks may all lack those that link them to the latest epoch.
         self.min_skipped_blocks = match self.link_attempt_count {
-            0..=MAX_REPLAY_ATTEMPTS => context.chain.config.get_max_replay_blocks(),
+            0..=MAX_REPLAY_ATTEMPTS => {
+                context.chain.config.get_min_skipped_blocks(context.chain.head.height())
+            }
             _ => 0,
         };
         if !self.asked_peers.contains(&peer) {

@@ -3,9 +3,11 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use basalt_chain::ChainHead;
 use basalt_history::{MAX_HISTORY_RECORDS, collect_items, read_history};
 use basalt_runtime::{VerifiedBatch, derive_deliveries};
 use basalt_store::{Store, StoreError};
+use basalt_types::encoding::encode;
 use basalt_types::{
     BatchId, Bitmap, ChainSpec, Chunk, ChunkHeader, ChunkPointer, FinalizedBlock, Hash, Height,
     MAX_INCLUSION_DELAY_BLOCKS, PeerId, ReceiptDelivery, ShardId, iter_inclusion_heights,
@@ -14,7 +16,7 @@ use borsh::BorshSerialize;
 
 use super::large_part::{read_part_answer, read_range_answer};
 use super::request_queue::RequestQueue;
-use crate::context::job::JobResult;
+use crate::context::{height_context::HeightContext, job::JobResult};
 use crate::{Lane, Message, Request, context::Context};
 
 /// Further items of a request are ignored.
@@ -102,7 +104,12 @@ impl Server {
     fn start_request(&mut self, context: &mut Context) {
         let Some((peer, request)) = self.queue.start_request() else { return };
         let spec = context.chain.spec.clone();
+        let checkpoint = find_head_checkpoint(&context.chain, &request);
         context.outbox.spawn_job(Lane::Serving, "serve_request", move |store| {
+            if let Some((block, head)) = checkpoint {
+                let answer = Some(Message::Checkpoint { block, state: encode(head.state()) });
+                return Ok(JobResult::RequestServed { peer, answer });
+            }
             let answer = match read_answer(&spec, store, request) {
                 // The scrubber reports and repairs unreadable data.
                 Err(error) if error.is_read_error() => None,
@@ -144,6 +151,20 @@ impl Server {
         }
         true
     }
+}
+
+/// Returns the head if `request` comes from an empty node that would skip enough blocks. That node is
+/// then current after one answer, on a chain of any age, and backfills the blocks afterwards.
+fn find_head_checkpoint(
+    chain: &HeightContext,
+    request: &Request,
+) -> Option<(FinalizedBlock, Arc<ChainHead>)> {
+    let &Request::Blocks { first_height: Height(1), min_skipped_blocks } = request else {
+        return None;
+    };
+    let recent =
+        chain.recent_blocks.back().filter(|_| chain.head.height().0 > min_skipped_blocks)?;
+    Some((recent.finalized.clone(), chain.head.clone()))
 }
 
 fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {

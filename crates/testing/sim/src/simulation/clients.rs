@@ -95,6 +95,12 @@ impl Simulation {
         hash
     }
 
+    /// Tells the running process of `node` whether its free space is below the reserve.
+    pub fn set_disk_full(&mut self, node: PeerId, is_full: bool) {
+        let event = ProcessEvent::ClientRequest(Box::new(Input::SetDiskFull(is_full)));
+        self.schedule_event(self.now, node, event);
+    }
+
     /// Asks `node` for a read barrier. An answer below the current head is a violation.
     pub fn request_read_barrier(&mut self, node: PeerId) {
         let min_height = self.head().height();

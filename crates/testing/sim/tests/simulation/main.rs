@@ -14,6 +14,7 @@ mod epochs;
 mod flooding;
 mod forged_history;
 mod forwarding;
+mod full_disks;
 mod history;
 mod history_operations;
 mod isolation;

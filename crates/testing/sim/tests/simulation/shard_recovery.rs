@@ -112,6 +112,27 @@ fn first_cycle_runs_at_two_ticks_a_block_without_further_holders() -> TestResult
 }
 
 #[test]
+fn empty_node_starts_from_the_head_and_backfills_the_blocks() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
+    scenario.config.retention_blocks = None;
+    scenario.config.snapshot_interval_blocks = ProtocolConfig::default().snapshot_interval_blocks;
+    let mut simulation = Simulation::new(scenario);
+    finalize_blocks(&mut simulation, 80)?;
+    let wiped = list_replicas(&simulation, SHARD)[0];
+    simulation.set_interceptor(build_filter(move |_, to, message| {
+        let is_replay =
+            matches!(message, Message::Blocks(blocks) if blocks[0].block.header.height.0 < 80);
+        (to != wiped || !is_replay).then_some(Duration::ZERO)
+    }));
+    wipe_disks(&mut simulation, &[wiped])?;
+    simulation.run_for(SECOND)?;
+    simulation.run_until(10 * SECOND, |state| is_current(state, wiped))?;
+    simulation.run_until_recovered()?;
+    assert!(simulation.get_store(wiped).unwrap().blocks().contains(&Height(1)));
+    Ok(())
+}
+
+#[test]
 fn parts_above_the_message_limit_are_certified_and_restore_replicas() -> TestResult {
     // The only part of each shard has over 10 MiB.
     let scenario = Scenario::new(get_seed(), 8, 2);

@@ -1,0 +1,50 @@
+//! Disks that fill stop at most the payments, and those resume once there is space.
+
+use basalt_sim::{Scenario, Simulation};
+use basalt_types::{Height, PeerId};
+
+use crate::support::*;
+
+const VALIDATOR_COUNT: u16 = 16;
+/// Longer than the interval of a snapshot cycle.
+const FULL_BLOCK_COUNT: usize = 40;
+
+fn count_transactions(simulation: &Simulation) -> usize {
+    let blocks = get_latest_blocks(simulation, FULL_BLOCK_COUNT);
+    blocks.iter().flat_map(|block| &block.chunks).map(|chunk| chunk.body.transactions.len()).sum()
+}
+
+/// Returns the number of records that `node` has written since `height` and that its votes do not need.
+fn count_optional_records(simulation: &Simulation, node: PeerId, height: Height) -> usize {
+    let store = simulation.get_store(node).unwrap();
+    let endorsed = store.endorsed_chunks().list_keys(..).into_iter().filter(|key| {
+        let chunk = store.endorsed_chunks().get(key).unwrap().unwrap();
+        key.1.height > height && !chunk.body.transactions.is_empty()
+    });
+    let parts = store.slice_parts().list_keys(..).into_iter().map(|key| key.1);
+    let snapshots = store.iter_shards().flat_map(|stored| stored.snapshots().list_heights());
+    endorsed.count() + parts.chain(snapshots).filter(|&other| other > height).count()
+}
+
+#[test]
+fn chain_continues_while_disks_are_full() -> TestResult {
+    for full_count in [3, VALIDATOR_COUNT] {
+        let mut simulation =
+            start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 4))?;
+        let nodes = Vec::from_iter((0..full_count).map(PeerId));
+        nodes.iter().for_each(|&node| simulation.set_disk_full(node, true));
+        finalize_blocks(&mut simulation, 4)?;
+        let height = simulation.head().height();
+        finalize_blocks(&mut simulation, FULL_BLOCK_COUNT as u32)?;
+        assert_eq!(count_transactions(&simulation) == 0, full_count == VALIDATOR_COUNT);
+        for &node in &nodes {
+            assert!(simulation.get_status(node).unwrap().is_disk_full, "node {node}");
+            assert_eq!(count_optional_records(&simulation, node, height), 0, "node {node}");
+            simulation.set_disk_full(node, false);
+        }
+        finalize_blocks(&mut simulation, 10)?;
+        simulation.run_until_recovered()?;
+        assert!(count_transactions(&simulation) > 0);
+    }
+    Ok(())
+}
