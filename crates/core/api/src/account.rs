@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use basalt_runtime::{Account, AccountStatus, Balances};
-use basalt_types::{AccountId, Amount, ChainSpec, Height, KeySet, Nonce, PublicKey, ShardId};
+use basalt_types::{
+    AccountId, Amount, ChainSpec, CurrencyId, Height, KeySet, Nonce, PublicKey, ShardId,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountProof, schema};
+use crate::{AccountProof, HoldJson, get_currency_code, schema};
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
@@ -46,9 +48,16 @@ pub struct AccountResponse {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::KeySet>)]
     pub keys: Option<KeySet>,
-    /// Minor units by currency code, for every currency at `height`.
+    /// The available minor units by currency code, for every currency at `height`.
     #[schema(value_type = BTreeMap<String, schema::Amount>)]
     pub balances: BTreeMap<String, Amount>,
+    /// The same for what open holds reserve. A node of release 0.4.0 omits it.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, schema::Amount>)]
+    pub held: BTreeMap<String, Amount>,
+    /// The open holds that the account has sent, oldest first. Omitted if there is none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<HoldJson>,
     /// The lowest nonce above all used ones. Pending transactions are not counted.
     #[schema(value_type = schema::Nonce)]
     pub next_nonce: Nonce,
@@ -87,9 +96,18 @@ impl AccountResponse {
             due_height: recovery.due_time.height.saturating_sub(1),
             due_time_ms: recovery.due_time.timestamp_ms,
         });
+        let authority = &account.authority;
+        let currencies = spec.iter_currencies().take(spec.count_currencies(height)).zip(0..);
+        let held = currencies.map(|(currency, index)| {
+            (currency.code.clone(), authority.get_held_amount(CurrencyId(index)))
+        });
+        let describe_hold =
+            |hold| HoldJson::from_hold(hold, |currency| get_currency_code(spec, currency));
         Self {
             id,
             height,
+            held: held.collect(),
+            holds: authority.get_open_holds().iter().map(describe_hold).collect(),
             shard: spec.get_shard(id),
             public_key: account.public_key(),
             keys: account.authority.extension().and_then(|extension| extension.keys.clone()),

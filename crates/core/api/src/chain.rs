@@ -313,6 +313,9 @@ pub struct SnapshotJson {
     #[serde(default)]
     #[schema(value_type = String, required = true)]
     pub payments: Encoded<PaymentSetSummary>,
+    /// Number of open holds. Release 0.4.0 omits it.
+    #[serde(default)]
+    pub hold_count: u32,
     /// Number of parts.
     pub part_count: u32,
 }
@@ -326,6 +329,7 @@ impl SnapshotJson {
             account_count: self.account_count,
             last_chunk,
             payments: self.payments.0,
+            hold_count: self.hold_count,
         }
     }
 }

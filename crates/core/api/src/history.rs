@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ErrorCode, OperationJson, Problem, schema};
+use crate::{ErrorCode, HoldEffect, OperationJson, Problem, schema};
 
 /// A position in the history of a shard. It follows from finalized chunks, so all nodes agree on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,13 +65,13 @@ impl TryFrom<String> for Cursor {
     }
 }
 
-/// Whether money left or entered an account.
+/// Whether money left or entered an account's available balance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
-    /// The account is the sender.
+    /// The account is the sender, or a hold reserved the amount.
     Debit,
-    /// The account is the recipient.
+    /// The account is the recipient, or a hold released the amount.
     Credit,
 }
 
@@ -97,9 +97,16 @@ pub struct StatementEntry {
     /// The index, from 0, of the leg of a payment that moved the money.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leg: Option<u8>,
-    /// Whether money left or entered the account.
+    /// The hold that the transaction created or ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::TransactionId>)]
+    pub hold_id: Option<TransactionId>,
+    /// Present with `hold_id`. Only `capture` moved money between accounts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_effect: Option<HoldEffect>,
+    /// Whether money left or entered the available balance.
     pub direction: Direction,
-    /// The recipient of a debit, or the sender of a credit.
+    /// The other account of the leg.
     #[schema(value_type = schema::AccountId)]
     pub counterparty: AccountId,
     /// The currency code.
@@ -109,7 +116,7 @@ pub struct StatementEntry {
     pub amount: Amount,
     /// The sender's text.
     pub reference: String,
-    /// The account's balance in `currency` after this entry.
+    /// The account's available balance in `currency` after this entry.
     #[schema(value_type = schema::Amount)]
     pub balance: Amount,
 }
@@ -175,6 +182,18 @@ pub enum EventKind {
     Closed,
     /// That mark was removed.
     Reopened,
+    /// The account created a hold.
+    HoldCreated,
+    /// A hold of the account ended with a payment.
+    HoldSettled,
+    /// A hold of the account ended with a void.
+    HoldVoided,
+    /// A hold of the account ended after its expiry.
+    HoldExpired,
+    /// A leg of a hold moved an amount from the available balance to the held one.
+    Reserved,
+    /// The end of a hold moved the whole amount of a leg back. A `debit` follows for what it pays.
+    Released,
     /// A transaction of the account was applied, and changed only other accounts.
     Applied,
 }
@@ -222,7 +241,7 @@ pub struct LedgerEvent {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::AccountId>)]
     pub opened_account: Option<AccountId>,
-    /// The account's balance after a debit or a credit, in its currency. A node's stream may omit it.
+    /// The account's available balance after a change, in its currency. A node's stream may omit it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Amount>)]
     pub balance: Option<Amount>,

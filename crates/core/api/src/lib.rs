@@ -12,6 +12,7 @@ mod encoded;
 mod epochs;
 mod history;
 mod history_proof;
+mod hold;
 mod id_text;
 pub mod limits;
 mod new_keys;
@@ -51,6 +52,7 @@ pub use history_proof::{
     HistoryProof, InboxEvidence, LeafEvidence, LockHistoryProof, LockQuery, ProvedRecord,
     RecordEvidence, ShardHistoryProof, ShardHistoryQuery, TimeProof, TimeQuery,
 };
+pub use hold::{HoldEffect, HoldJson};
 pub use id_text::TransactionIdText;
 pub use new_keys::{
     check_suspension, compute_opening_report_height, has_suspended_openings, list_new_keys,

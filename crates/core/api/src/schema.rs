@@ -30,7 +30,7 @@ define_text_schema! {
     TransactionId, "^[0-9a-fA-F]{96}([0-9a-fA-F]{8})?$", "Expiry height (8 bytes), sender (8 bytes) and hash of a transaction, then their CRC-32, which is optional on input.";
     Encoded, "^([0-9a-fA-F]{2})*$", "The canonical binary encoding of a value, in hexadecimal.";
     Cursor, "^[0-9]+-[0-9]+$", "A position in the history of a shard. It is valid on every node.";
-    DeclineReason, "^(insufficient_funds|unknown_recipient|shard_full|deadline_passed|unknown_account|account_frozen|account_not_frozen|recovery_not_requested|recovery_not_due)$", "Why a transaction only used its nonce.";
+    DeclineReason, "^(insufficient_funds|unknown_recipient|shard_full|deadline_passed|unknown_account|account_frozen|account_not_frozen|recovery_not_requested|recovery_not_due|hold_expired|hold_not_found|too_many_holds)$", "Why a transaction only used its nonce.";
 }
 
 /// A body in the canonical binary encoding.

@@ -34,7 +34,7 @@ pub enum TransactionState {
     Debited,
     /// Final: the debits and the credits are all in finalized blocks.
     Credited,
-    /// Final: the account was opened or the key was replaced.
+    /// Final: the transaction took effect and credits nobody, like an opening or a hold.
     Applied,
     /// Final: executed without any effect other than using the payment id or nonce.
     Declined,

@@ -2,15 +2,15 @@
 
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, KeySet, KeySignature, Leg, Legs,
+    AccountId, Amount, ChainSpec, CurrencyId, Hash, Height, Hold, KeySet, KeySignature, Leg, Legs,
     MAX_KEY_COUNT, MAX_SIGNER_COUNT, Nonce, Operation, Payment, PaymentId, PublicKey, Reference,
-    ReplayKey, Sequence, Signature, Signatures, SignedTransaction, Transaction,
+    ReplayKey, Sequence, Settlement, Signature, Signatures, SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ChangeKind, ErrorCode, Problem, schema};
+use crate::{ChangeKind, ErrorCode, HoldJson, Problem, schema};
 
 /// Returns the code of `currency`, or `#` and its index if no such currency is known.
 pub fn get_currency_code(spec: &ChainSpec, currency: CurrencyId) -> String {
@@ -120,6 +120,37 @@ pub enum OperationJson {
         #[schema(value_type = Option<schema::KeySet>)]
         keys: Option<KeySet>,
     },
+    /// Moves the amounts of up to 16 legs from available to held. Requires protocol version 5.
+    Hold {
+        /// The most that a settlement can pay.
+        #[schema(min_items = 1, max_items = 16)]
+        legs: Vec<LegJson>,
+        /// The account, on the sender's shard, that may settle or void the hold.
+        #[schema(value_type = schema::AccountId)]
+        settler: AccountId,
+        /// No block with a later timestamp pays a leg. At most 31 days ahead.
+        expires_at_ms: u64,
+        /// No block with a later timestamp creates the hold.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        valid_until_ms: Option<u64>,
+        /// Text of at most 64 UTF-8 bytes, shown on the statements of all legs.
+        #[serde(default)]
+        #[schema(value_type = String, max_length = 64)]
+        reference: Reference,
+    },
+    /// Ends a hold, pays its legs and releases the rest. The sender must be the hold's settler.
+    Settle {
+        /// The hold, as its sender's account lists it.
+        hold: HoldJson,
+        /// What each leg pays, up to its held amount. All zero is a void.
+        #[schema(value_type = Vec<schema::Amount>, min_items = 1, max_items = 16)]
+        amounts: Vec<Amount>,
+    },
+    /// Only in responses: a producer ended an expired hold. Nobody signed it.
+    Release {
+        /// The hold.
+        hold: HoldJson,
+    },
 }
 
 impl OperationJson {
@@ -146,6 +177,18 @@ impl OperationJson {
                     valid_until_ms,
                     reference,
                 }
+            }
+            Operation::Hold(terms) => {
+                let Hold { legs, settler, expires_at_ms, valid_until_ms, reference } = *terms;
+                let legs = LegJson::from_legs(&legs, get_code);
+                Self::Hold { legs, settler, expires_at_ms, valid_until_ms, reference }
+            }
+            Operation::Settle(settlement) => Self::Settle {
+                hold: HoldJson::from_hold(&settlement.hold, get_code),
+                amounts: settlement.amounts,
+            },
+            Operation::Release(hold) => {
+                Self::Release { hold: HoldJson::from_hold(&hold, get_code) }
             }
             Operation::ChangeAccount { account, change } => Self::ChangeAccount {
                 account,
@@ -183,6 +226,14 @@ impl OperationJson {
                 Payment { legs: LegJson::to_legs(&legs, find_currency)?, valid_until_ms, reference }
                     .into()
             }
+            Self::Hold { legs, settler, expires_at_ms, valid_until_ms, reference } => {
+                let legs = LegJson::to_legs(&legs, find_currency)?;
+                Hold { legs, settler, expires_at_ms, valid_until_ms, reference }.into()
+            }
+            Self::Settle { hold, amounts } => {
+                Settlement { hold: hold.to_hold(find_currency)?, amounts }.into()
+            }
+            Self::Release { hold } => Operation::Release(hold.to_hold(find_currency)?.into()),
             Self::ChangeAccount { account, change, keys } => {
                 Operation::ChangeAccount { account, change: change.to_change(keys)? }
             }

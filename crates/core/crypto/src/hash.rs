@@ -37,10 +37,10 @@ pub enum HashDomain {
     AccountLeaf = 16,
     AccountAuthority = 17,
     AccountRecord = 100,
-    /// 102 is reserved for held totals.
     ExtendedAuthority = 101,
     CoSignature = 103,
     KeySet = 104,
+    OpenHolds = 105,
     SigningKeys = 109,
     KeySetSignature = 119,
     DerivedKey = 18,

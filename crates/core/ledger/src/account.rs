@@ -3,12 +3,12 @@
 //! ```text
 //! authority = P(17,  public key || nonces || v(last_lock_height))
 //!           | P(101, public key || nonces || v(last_lock_height) || extension)
-//! leaf      = P(16, authority || balances || v(last_record_height) || hash of the held totals)
+//! leaf      = P(16, authority || balances || v(last_record_height))
 //! ```
 //!
 //! The inputs of domains 16 and 17 omit their trailing zero fields, so an account without a record has the
-//! hash of version 1. `P` pads with zeros, so omitting any other field would give two accounts one hash. No
-//! operation sets held totals. A credit opens neither them nor the authority, and so keeps a bounded size.
+//! hash of version 1. `P` pads with zeros, so omitting any other field would give two accounts one hash. The
+//! extension has the holds. A credit does not open the authority, and so keeps a bounded size.
 
 use std::cmp::Ordering;
 use std::io::{self, Read, Write};
@@ -18,18 +18,19 @@ use basalt_types::encoding::{
     build_invalid_data, count_encoded_bytes, read_value, read_varint, write_varint,
 };
 use basalt_types::{
-    AccountId, Amount, Balances, CurrencyId, Hash, HashDomain, Height, Nonce, PublicKey, ReplayKey,
-    Sequence, ShardSummary,
+    AccountId, Amount, Balances, CurrencyId, Hash, HashDomain, Height, Nonce, OpenHold, PublicKey,
+    ReplayKey, Sequence, ShardSummary,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountMut, AuthorityExtension, HeapRanges, NonceError, NonceSet, RangeList, append_encoded,
+    AccountMut, AuthorityExtension, HeapRanges, HoldList, NonceError, NonceSet, RangeList,
+    append_encoded,
 };
 
 /// An encoded account adds this to its balance count for each field that follows the balances.
 const TRAILING_FIELD_UNIT: usize = 64;
-/// It adds this if its authority has an extension, which comes last.
+/// It adds this if its authority has an extension, which comes last, with any open holds.
 const EXTENSION_FLAG: usize = 1024;
 
 /// The part of an account that only its own transactions read. A credit needs only its hash.
@@ -76,6 +77,35 @@ impl<Ranges: RangeList> Authority<Ranges> {
         self.extension().map_or(0, |extension| extension.sequence)
     }
 
+    /// Returns the account's open holds, if it has any.
+    #[inline]
+    pub fn find_holds(&self) -> Option<&HoldList> {
+        self.extension().map(|extension| &extension.holds).filter(|holds| !holds.is_empty())
+    }
+
+    /// Returns the open holds that the account has sent. See [`HoldList::as_slice`].
+    #[inline]
+    pub fn get_open_holds(&self) -> &[OpenHold] {
+        self.find_holds().map_or(&[], HoldList::as_slice)
+    }
+
+    /// Returns how much of `currency` open holds reserve from the account.
+    pub fn get_held_amount(&self, currency: CurrencyId) -> Amount {
+        self.extension().map_or(Amount(0), |extension| extension.held.get(currency))
+    }
+
+    /// Writes the list of the open holds, if there are any. All other encodings have only its hash.
+    #[inline]
+    pub fn write_holds<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.find_holds().map_or(Ok(()), |holds| holds.write_contents(writer))
+    }
+
+    /// Reads the output of [`Self::write_holds`], which must match that hash.
+    #[inline]
+    pub fn read_holds<R: Read>(&mut self, reader: &mut R) -> io::Result<()> {
+        self.extension.as_mut().map_or(Ok(()), |extension| extension.holds.read_contents(reader))
+    }
+
     /// Checks that the account can use the nonce or the sequence number of `replay_key` at `height`.
     #[inline]
     pub fn validate_replay_key(
@@ -85,7 +115,7 @@ impl<Ranges: RangeList> Authority<Ranges> {
         max_expiry_blocks: u32,
     ) -> Result<(), NonceError> {
         match replay_key {
-            ReplayKey::Payment(_) => Ok(()),
+            ReplayKey::Payment(_) | ReplayKey::Absent => Ok(()),
             ReplayKey::Nonce(nonce) => self.nonces.validate(nonce, height, max_expiry_blocks),
             ReplayKey::Sequence(Sequence { number, .. }) => {
                 let expected = self.get_sequence();
@@ -184,7 +214,8 @@ impl BorshSerialize for Account {
         )?;
         let mut values = balances.iter().chain(&fields[..field_count]);
         values.try_for_each(|value| write_varint(value, writer))?;
-        extension.iter().try_for_each(|extension| extension.serialize(writer))
+        extension.iter().try_for_each(|extension| extension.serialize(writer))?;
+        self.authority.write_holds(writer)
     }
 }
 
@@ -205,7 +236,8 @@ impl BorshDeserialize for Account {
         }
         let [last_record_height, last_lock_height] = fields;
         let extension = read_extension(counts & EXTENSION_FLAG != 0, reader)?;
-        let authority = Authority { public_key, nonces, last_lock_height, extension };
+        let mut authority = Authority { public_key, nonces, last_lock_height, extension };
+        authority.read_holds(reader)?;
         Ok(Self { authority, balances, last_record_height })
     }
 }

@@ -1,8 +1,8 @@
 //! The only code that changes an account. Each role supplies its own [`AccountStore`].
 
 use basalt_types::{
-    AccountChange, AccountId, Balances, ChainSpec, Height, Operation, Parameters, ReplayKey,
-    StoredRecord, Transaction,
+    AccountChange, AccountId, Amount, Balances, ChainSpec, Height, OpenHold, Operation, Parameters,
+    ReplayKey, StoredRecord, Transaction,
 };
 
 use crate::{Authority, Effect, ExecutionTime, NonceError, Posting, RangeList, RecoveryRequest};
@@ -38,7 +38,7 @@ pub fn use_replay_key<Ranges: RangeList>(
     parameters: &Parameters,
 ) -> Result<(), NonceError> {
     match transaction.replay_key {
-        ReplayKey::Payment(_) => Ok(()),
+        ReplayKey::Payment(_) | ReplayKey::Absent => Ok(()),
         ReplayKey::Nonce(nonce) => {
             authority.nonces.insert(nonce, height, parameters.max_expiry_blocks)
         }
@@ -76,7 +76,39 @@ pub fn change_authority<Ranges: RangeList>(
     });
 }
 
-/// Like [`apply_posting`], for any `posting` of a `transaction` that executes at `time`.
+/// Applies to `authority` what `effect`, of `transaction`, does to its held totals and its open holds.
+/// Returns `None`, and changes nothing, if it ends what is not held, or if `effect` concerns no hold.
+#[must_use]
+pub fn change_holds<Ranges: RangeList>(
+    spec: &ChainSpec,
+    authority: &mut Authority<Ranges>,
+    effect: Effect,
+    transaction: &Transaction,
+) -> Option<()> {
+    let mut result = Some(());
+    match (effect, &transaction.operation) {
+        (Effect::Reserve(..) | Effect::Release(..), _) => {
+            let (currency, change) = effect.get_balance_change()?;
+            let held =
+                authority.get_held_amount(currency).0.checked_add_signed(change.checked_neg()?)?;
+            authority.update_extension(|extension| extension.held.set(currency, Amount(held)));
+        }
+        (Effect::HoldCreation, Operation::Hold(terms)) => {
+            let (id, terms) = (transaction.compute_id(spec.chain_id()), (**terms).clone());
+            authority
+                .update_extension(|extension| extension.holds.push_hold(OpenHold { id, terms }));
+        }
+        (Effect::HoldRemoval, operation) => {
+            let id = operation.find_ended_hold()?.id;
+            authority.update_extension(|extension| result = extension.holds.remove_hold(id));
+        }
+        _ => return None,
+    }
+    result
+}
+
+/// Like [`apply_posting`], for any `posting` of a `transaction` that executes at `time`. After
+/// `None`, the caller must discard `store`.
 #[inline]
 #[must_use]
 pub fn apply_transaction_posting(
@@ -89,6 +121,18 @@ pub fn apply_transaction_posting(
     match (posting.effect, &transaction.operation) {
         (Effect::AccountChange, Operation::ChangeAccount { change, .. }) => {
             change_authority(store.find_account_mut(posting.account)?.authority?, change, time);
+            Some(())
+        }
+        (
+            Effect::Reserve(..) | Effect::Release(..) | Effect::HoldCreation | Effect::HoldRemoval,
+            _,
+        ) => {
+            let AccountMut { authority, balances, .. } = store.find_account_mut(posting.account)?;
+            change_holds(spec, authority?, posting.effect, transaction)?;
+            if let Some((currency, change)) = posting.effect.get_balance_change() {
+                let add_change = |value: u64| value.checked_add_signed(change);
+                balances.update_balance(spec, posting.account, currency, add_change)?;
+            }
             Some(())
         }
         _ => apply_posting(spec, store, posting),
@@ -125,7 +169,11 @@ pub fn apply_posting(
                 ExecutionTime::default(),
             );
         }
-        Effect::AccountChange => return None,
+        Effect::AccountChange
+        | Effect::Reserve(..)
+        | Effect::Release(..)
+        | Effect::HoldCreation
+        | Effect::HoldRemoval => return None,
     }
     Some(())
 }

@@ -15,6 +15,7 @@ mod account;
 mod apply;
 mod authorization;
 pub mod hashing;
+mod hold_list;
 mod nonces;
 mod operations;
 mod posting;
@@ -28,12 +29,13 @@ pub use account::{
 };
 pub use apply::{
     AccountMut, AccountStore, apply_posting, apply_record, apply_transaction_posting,
-    change_authority, use_replay_key,
+    change_authority, change_holds, use_replay_key,
 };
 pub use authorization::{
     SigningKey, SigningKeys, VerifiedTransaction, resolve_signing_keys, verify_signatures,
     visit_signature_claims,
 };
+pub use hold_list::HoldList;
 pub use nonces::{HeapRanges, InlineRanges, MAX_NONCE_RANGES, NonceError, NonceSet, RangeList};
 pub use operations::{AccountAccess, LOCK_LEAF_INDEX, LedgerView, TransactionRules};
 pub use posting::{Debit, Effect, Posting};
@@ -45,8 +47,8 @@ pub use status::{
     AccountStatus, AuthorityExtension, ExecutionTime, PendingRecovery, RecoveryRequest,
 };
 pub use validation::{
-    TransactionError, validate_expiry, validate_feature, validate_sender, validate_sender_status,
-    validate_sequence_time, validate_transaction,
+    TransactionError, validate_expiry, validate_feature, validate_hold_lifetime, validate_release,
+    validate_sender, validate_sender_status, validate_sequence_time, validate_transaction,
 };
 
 /// Appends the canonical encoding of `value` to `buffer`.

@@ -33,6 +33,14 @@ pub enum Effect {
     KeyRotation(PublicKey),
     /// The account's keys or status change, as the operation's [`basalt_types::AccountChange`] says.
     AccountChange,
+    /// The amount moves from the balance to the held total. The account is on the sender's shard.
+    Reserve(CurrencyId, Amount),
+    /// The amount moves back. A settlement then debits what it pays.
+    Release(CurrencyId, Amount),
+    /// The account gains the open hold that the transaction creates.
+    HoldCreation,
+    /// The account loses the open hold that the operation names.
+    HoldRemoval,
 }
 
 /// An amount that leaves an account.
@@ -45,15 +53,27 @@ pub struct Debit {
 }
 
 impl Effect {
-    /// Returns the signed change of a balance. An applied amount is below 2^63, like the supply.
+    /// Returns the signed change of an available balance. An applied amount is below 2^63, like the supply.
     pub fn get_balance_change(self) -> Option<(CurrencyId, i64)> {
         match self {
-            Self::Debit(currency, amount) => {
+            Self::Debit(currency, amount) | Self::Reserve(currency, amount) => {
                 Some((currency, amount.0.cast_signed().wrapping_neg()))
             }
-            Self::Credit(currency, amount) => Some((currency, amount.0.cast_signed())),
-            Self::Opening(_) | Self::KeyRotation(_) | Self::AccountChange => None,
+            Self::Credit(currency, amount) | Self::Release(currency, amount) => {
+                Some((currency, amount.0.cast_signed()))
+            }
+            Self::Opening(_)
+            | Self::KeyRotation(_)
+            | Self::AccountChange
+            | Self::HoldCreation
+            | Self::HoldRemoval => None,
         }
+    }
+
+    /// Returns the change of the shard's number of open holds.
+    #[inline]
+    pub fn get_hold_count_change(self) -> i32 {
+        i32::from(matches!(self, Self::HoldCreation)) - i32::from(matches!(self, Self::HoldRemoval))
     }
 }
 

@@ -5,11 +5,12 @@
 
 use basalt_types::encoding::{read_varint, write_varint};
 use basalt_types::{
-    AccountId, ChainSpec, Height, KeySet, MAX_INCLUSION_DELAY_BLOCKS, ProtocolVersion, PublicKey,
+    AccountId, Balances, ChainSpec, Height, KeySet, MAX_INCLUSION_DELAY_BLOCKS, ProtocolVersion,
+    PublicKey,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Authority, RangeList};
+use crate::{Authority, HoldList, RangeList};
 
 /// The point in the chain at which a chunk executes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +43,10 @@ pub struct AuthorityExtension {
     pub is_frozen: bool,
     pub is_closed: bool,
     pub recovery: Option<RecoveryRequest>,
+    /// The sums of the legs of open holds that debit the account. They are never masked.
+    pub held: Balances,
+    /// The open holds that the account has sent.
+    pub holds: HoldList,
 }
 
 /// A requested recovery that can still complete.

@@ -1,14 +1,15 @@
 //! Validity rules of a single transaction.
 
 use basalt_types::{
-    AccountChange, AccountId, ChainSpec, CurrencyId, Feature, Height, MAX_APPROVAL_LIFETIME_MS,
-    Operation, PaymentId, ProtocolVersion, PublicKey, Sequence, ShardId, Transaction,
+    AccountChange, AccountId, Amount, ChainSpec, CurrencyId, Feature, Height,
+    MAX_APPROVAL_LIFETIME_MS, MAX_HOLD_LIFETIME_MS, OpenHold, Operation, PaymentId,
+    ProtocolVersion, PublicKey, ReplayKey, Sequence, ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountStatus, Authority, NonceError, RangeList, operations::ChangeAccount,
-    operations::validate_operation,
+    AccountStatus, Authority, ExecutionTime, NonceError, RangeList, operations::ChangeAccount,
+    operations::Settle, operations::validate_operation,
 };
 
 /// A transaction that a chunk must not include.
@@ -85,14 +86,87 @@ pub enum TransactionError {
     ApprovalExpired { valid_until_ms: u64, timestamp_ms: u64 },
     #[error("valid_until_ms {valid_until_ms} exceeds {max_valid_until_ms}, which is 7 days ahead")]
     ApprovalTooLong { valid_until_ms: u64, max_valid_until_ms: u64 },
+    #[error("the settler {settler} is not on the shard of the hold's sender {from}")]
+    ForeignSettler { from: AccountId, settler: AccountId },
+    #[error("expires_at_ms {expires_at_ms} exceeds {max_expires_at_ms}, which is 31 days ahead")]
+    HoldTooLong { expires_at_ms: u64, max_expires_at_ms: u64 },
+    #[error(
+        "the sender is {from}, expected the hold's settler, {settler}; a controller can only void"
+    )]
+    NotSettler { from: AccountId, settler: AccountId },
+    #[error("the settlement has {amount_count} amounts, expected one for each of {leg_count} legs")]
+    AmountCount { amount_count: usize, leg_count: usize },
+    #[error("leg {leg} pays {amount}, which exceeds its held amount {held_amount}")]
+    ExcessAmount { leg: u8, amount: Amount, held_amount: Amount },
+    #[error("only producers release a hold, after its expiry; its settler can void it earlier")]
+    SubmittedRelease,
+    #[error(
+        "a release must have the hold's sender, no replay key, and expiry_height {expiry_height}"
+    )]
+    MalformedRelease { expiry_height: Height },
+    #[error(
+        "the hold has expires_at_ms {expires_at_ms}, and the chain's time is only {timestamp_ms}"
+    )]
+    EarlyRelease { expires_at_ms: u64, timestamp_ms: u64 },
+    #[error("no open hold has the id and the terms of the release")]
+    UnknownHold,
+    #[error("only a release can lack a replay key")]
+    MissingReplayKey,
 }
 
 /// Checks the rules that depend only on `transaction`, the genesis and the known currencies.
+/// It refuses every release, so that no admission path accepts one. See [`validate_release`].
 pub fn validate_transaction(
     spec: &ChainSpec,
     transaction: &Transaction,
 ) -> Result<(), TransactionError> {
-    validate_operation(spec, transaction)
+    validate_operation(spec, transaction)?;
+    match transaction.replay_key {
+        ReplayKey::Absent => Err(TransactionError::MissingReplayKey),
+        _ => Ok(()),
+    }
+}
+
+/// Checks `transaction`, the release of `hold`, for a chunk that executes at `time`, except that the hold
+/// must also be open. A restart may have undone its settlement, so it waits until settlers can send again.
+pub fn validate_release(
+    spec: &ChainSpec,
+    transaction: &Transaction,
+    hold: &OpenHold,
+    time: ExecutionTime,
+    last_inclusion_height: Height,
+) -> Result<(), TransactionError> {
+    let Transaction { from, replay_key, expiry_height, .. } = *transaction;
+    if (from, replay_key, expiry_height) != (hold.id.from, ReplayKey::Absent, last_inclusion_height)
+    {
+        return Err(TransactionError::MalformedRelease { expiry_height: last_inclusion_height });
+    }
+    let (expires_at_ms, timestamp_ms) = (hold.terms.expires_at_ms, time.timestamp_ms);
+    if timestamp_ms <= expires_at_ms {
+        return Err(TransactionError::EarlyRelease { expires_at_ms, timestamp_ms });
+    }
+    match spec.find_restart(time.height).filter(|_| spec.is_restricted(time.height)) {
+        Some(restart) => Err(TransactionError::Restricted { resume_height: restart.resume_height }),
+        None => Ok(()),
+    }
+}
+
+/// Checks that any hold that `operation` creates expires within 31 days of `last_inclusion_ms`.
+#[inline]
+pub fn validate_hold_lifetime(
+    operation: &Operation,
+    last_inclusion_ms: u64,
+) -> Result<(), TransactionError> {
+    let max_expires_at_ms = last_inclusion_ms.saturating_add(MAX_HOLD_LIFETIME_MS);
+    match operation {
+        Operation::Hold(terms) if terms.expires_at_ms > max_expires_at_ms => {
+            Err(TransactionError::HoldTooLong {
+                expires_at_ms: terms.expires_at_ms,
+                max_expires_at_ms,
+            })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Checks that `version` has the `feature` that a transaction needs, if it needs one.
@@ -161,6 +235,9 @@ pub fn validate_sender(
         if *change == AccountChange::Freeze {
             return Ok(());
         }
+    }
+    if let Operation::Settle(settlement) = &transaction.operation {
+        Settle { from, settlement }.validate_role(spec, height)?;
     }
     let Some(restart) = spec.find_restart(height).filter(|_| spec.is_restricted(height)) else {
         return Ok(());

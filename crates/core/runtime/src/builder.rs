@@ -6,9 +6,7 @@
 
 use std::sync::Arc;
 
-use basalt_ledger::{
-    apply_posting, apply_transaction_posting, use_replay_key, validate_sender_status,
-};
+use basalt_ledger::{apply_posting, use_replay_key, validate_sender_status};
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
     BatchId, Chunk, CreditKey, DeclineReason, Hash, Outcome, ReceiptDelivery, SignedTransaction,
@@ -35,6 +33,8 @@ use crate::{
 const TRANSACTION_RESERVE_DIVISOR: usize = 4;
 /// The bytes reserved for each candidate: a transaction with a leaf and an unshared path.
 const RESERVED_BYTES_PER_CANDIDATE: usize = 1024;
+/// Releases take at most `byte_budget / RELEASE_SHARE_DIVISOR`, so that many expiries do not stall a shard.
+const RELEASE_SHARE_DIVISOR: usize = 4;
 
 /// A chunk with everything that its producer distributes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,7 +70,7 @@ pub enum BuildError {
 /// The witness stays within `byte_budget`, except for what guarantees progress. The credits that are
 /// mandatory in some block that may include the chunk, or else the oldest available segment, and a due
 /// pruning are always applied and do not reduce the transactions' reserve. The first transaction may
-/// exceed that reserve.
+/// exceed that reserve, and the first release of an expired hold the releases' share.
 /// With `has_hints`, it spends 64 bytes per signature on a
 /// [`basalt_types::ed25519::SignatureHint`].
 pub fn build_chunk(
@@ -107,9 +107,15 @@ pub fn build_chunk(
     selector.apply_batches(&ChunkInput { incoming: &incoming, partial_batch, ..selector.input })?;
     selector.declare_credit_window(&inbox, &batches, byte_budget - reserved_bytes);
     let is_pruning = selector.select_pruning(max_witness_bytes)?;
+    let mut transactions = selector.select_releases(byte_budget / RELEASE_SHARE_DIVISOR);
     let max_bytes =
         (selector.size.byte_count() + reserved_bytes).clamp(byte_budget, max_witness_bytes);
-    let (transactions, invalid) = selector.select_transactions(candidates, max_bytes);
+    let (selected, invalid) = selector.select_transactions(candidates, max_bytes);
+    if transactions.is_empty() {
+        transactions = selected;
+    } else {
+        transactions.extend(selected);
+    }
 
     let proofs = Vec::from_iter(batches.iter().map(SelectedBatch::build_proof));
     let input = ChunkInput::new(context, shard, &selector.demands, &incoming, &transactions);
@@ -255,6 +261,33 @@ impl<'a> Selector<'a> {
         })
     }
 
+    /// Returns releases of expired holds, by account and the earliest first, that add at most `byte_budget`.
+    fn select_releases(&mut self, byte_budget: usize) -> Vec<SignedTransaction> {
+        let (state, input) = (self.state, self.input);
+        let max_witness_bytes = input.spec.parameters().max_witness_bytes as usize;
+        let max_bytes = max_witness_bytes.min(self.size.byte_count() + byte_budget);
+        let leaves = state.holds.iter_expired_leaves(input.parent_timestamp_ms);
+        let holds = leaves.flat_map(|index| state.get_leaf(index).authority.get_open_holds());
+        let mut releases = Vec::new();
+        for hold in holds.filter(|hold| hold.terms.expires_at_ms < input.parent_timestamp_ms) {
+            let release = hold.clone().into_release(input.get_last_inclusion_height());
+            let max_bytes = if releases.is_empty() { max_witness_bytes } else { max_bytes };
+            let has_access = |index, depth| self.draft.has_access(index, depth);
+            if input.validate_transaction(&release.transaction).is_err()
+                || !self.size.try_add_transaction(&release, has_access, 0, max_bytes)
+            {
+                break;
+            }
+            let transaction = &release.transaction;
+            self.draft.load_authorities(transaction);
+            transaction.visit_postings(Outcome::Applied, |posting| {
+                self.draft.apply_posting(posting, transaction)
+            });
+            releases.push(release);
+        }
+        releases
+    }
+
     /// Returns the selected transactions and the hashes of the invalid candidates.
     fn select_transactions(
         &mut self,
@@ -367,7 +400,7 @@ impl<'a> Selector<'a> {
         payment_key: Option<RecordKey>,
         max_bytes: usize,
     ) -> Option<()> {
-        let ChunkInput { spec, shard, .. } = self.input;
+        let spec = self.input.spec;
         let height = self.input.get_last_inclusion_height();
         let (transaction, parameters) = (&candidate.signed.transaction, spec.parameters());
         self.input.validate_transaction(transaction).ok()?;
@@ -395,7 +428,7 @@ impl<'a> Selector<'a> {
         let is_selected = has_grants
             && self.size.try_add_transaction(
                 &candidate.signed,
-                |index| self.draft.has_authority(index),
+                |index, depth| self.draft.has_access(index, depth),
                 proof_bytes + self.count_copied_bytes(transaction, &credit_keys),
                 max_bytes,
             );
@@ -411,18 +444,8 @@ impl<'a> Selector<'a> {
             self.payment_keys.insert(key);
             self.payment_paths.include_path();
         }
-        transaction.visit_postings(outcome, |posting| {
-            if spec.get_shard(posting.account) == shard {
-                // Only a forged supply can overflow a balance, and `apply_chunk` reports that.
-                let _ = apply_transaction_posting(
-                    spec,
-                    &mut self.draft,
-                    posting,
-                    transaction,
-                    self.input.get_time(),
-                );
-            }
-        });
+        transaction
+            .visit_postings(outcome, |posting| self.draft.apply_posting(posting, transaction));
         Some(())
     }
 
@@ -452,6 +475,7 @@ impl<'a> Selector<'a> {
                     | Err(TransactionError::ExpiryTooFar { .. }
                         | TransactionError::PaymentTooEarly { .. }
                         | TransactionError::ApprovalTooLong { .. }
+                        | TransactionError::HoldTooLong { .. }
                         | TransactionError::Restricted { .. })
             )
     }

@@ -8,18 +8,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{
-    AccountStatus, AccountStore, ChunkItems, Effect, ExecutionTime, LedgerView, RecordError,
-    apply_record, apply_transaction_posting, resolve_signing_keys, use_replay_key,
-    validate_feature, validate_sender, validate_sender_status, validate_sequence_time,
-    visit_signature_claims,
+    AccountStatus, AccountStore, ChunkItems, Effect, ExecutionTime, HoldList, LedgerView,
+    RecordError, apply_record, apply_transaction_posting, resolve_signing_keys, use_replay_key,
+    validate_feature, validate_hold_lifetime, validate_release, validate_sender,
+    validate_sender_status, validate_sequence_time, visit_signature_claims,
 };
 use basalt_trie::{ProofError, Trie};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
     AccountId, Amount, BatchId, BorrowedBody, ChainSpec, Chunk, ChunkBody, ChunkHeader, Credit,
-    CurrencyId, DeclineReason, Feature, Hash, HashDomain, Height, MAX_ACCOUNTS_PER_SHARD, Outcome,
-    PartialBatch, ProtocolVersion, ReceiptBatch, ReplayKey, SameBlockCredits, ShardId,
-    ShardSummary, SignedTransaction, StoredRecord, Transaction,
+    CurrencyId, DeclineReason, Feature, Hash, HashDomain, Height, Leg, MAX_ACCOUNTS_PER_SHARD,
+    Operation, Outcome, PartialBatch, ProtocolVersion, ReceiptBatch, ReplayKey, SameBlockCredits,
+    ShardId, ShardSummary, SignedTransaction, StoredRecord, Transaction,
 };
 
 use crate::hashing::{hash_large_value, hash_outcomes, hash_transactions};
@@ -186,8 +186,16 @@ impl<'a> ChunkInput<'a> {
     /// Checks the rules of `transaction` that depend on neither an account nor the payment set.
     pub fn validate_transaction(&self, transaction: &Transaction) -> Result<(), TransactionError> {
         validate_feature(transaction.find_feature(), self.version)?;
+        let operation = &transaction.operation;
+        if let Operation::Release(hold) = operation {
+            let last_height = self.get_last_inclusion_height();
+            return validate_release(self.spec, transaction, hold, self.get_time(), last_height);
+        }
         validate_transaction(self.spec, transaction)?;
-        for Credit { currency, .. } in transaction.list_credits() {
+        validate_hold_lifetime(operation, self.get_last_inclusion_ms())?;
+        let transfer_leg = transaction.find_leg(None);
+        let legs = operation.find_legs().map_or(transfer_leg.as_slice(), |legs| legs);
+        for &Leg { currency, .. } in legs {
             if currency.as_index() >= self.spec.genesis().currencies.len()
                 && currency.as_index() >= self.spec.count_currencies(self.height)
             {
@@ -201,7 +209,7 @@ impl<'a> ChunkInput<'a> {
         let list_timestamps =
             || [self.parent_timestamp_ms, self.get_last_inclusion_ms()].into_iter();
         match transaction.replay_key {
-            ReplayKey::Nonce(_) => Ok(()),
+            ReplayKey::Nonce(_) | ReplayKey::Absent => Ok(()),
             ReplayKey::Payment(_) if !self.version.has(Feature::PaymentIds) => {
                 Err(TransactionError::PaymentIdUnsupported)
             }
@@ -345,6 +353,7 @@ pub(crate) fn apply_chunk(
         input,
         store: LeafStore::new(input.spec, input.shard, input.before.account_count, &mut state),
         signature_claims: Vec::with_capacity(input.transactions.len()),
+        hold_count: input.before.hold_count,
     };
     let (inbox_batches, same_block_batches) =
         SameBlockCredits::split_incoming(input.same_block_credits, input.incoming);
@@ -367,7 +376,8 @@ pub(crate) fn apply_chunk(
     let outcome_leaves = hash_outcomes(&transaction_hashes, &outcomes);
     let (records, records_root) =
         executor.apply_records(&credit_heights, &outcomes, &outcome_leaves)?;
-    let Executor { store: LeafStore { account_count, .. }, signature_claims, .. } = executor;
+    let Executor { store: LeafStore { account_count, .. }, signature_claims, hold_count, .. } =
+        executor;
 
     let state_root = if state.leaves.is_empty() {
         input.before.state_root
@@ -414,6 +424,7 @@ pub(crate) fn apply_chunk(
         unknown_recipients: input.list_unknown_recipients(&outcomes),
         records_root,
         min_deadline_ms: input.find_min_deadline_ms(&outcomes),
+        hold_count,
     };
     Ok(Execution {
         header,
@@ -431,6 +442,7 @@ struct Executor<'a> {
     input: &'a ChunkInput<'a>,
     store: LeafStore<'a>,
     signature_claims: Vec<SignatureClaim>,
+    hold_count: u32,
 }
 
 /// What the transaction at `index` reads.
@@ -472,6 +484,18 @@ impl LedgerView for TransactionView<'_> {
     fn find_status(&self, account: AccountId) -> Option<AccountStatus> {
         let Executor { input, store, .. } = self.executor;
         Some(AccountStatus::new(input.spec, account, store.find_authority(account)?, input.height))
+    }
+
+    fn find_holds(&self, account: AccountId) -> Option<&HoldList> {
+        self.executor.store.find_authority(account)?.find_holds()
+    }
+
+    fn get_hold_count(&self) -> u32 {
+        self.executor.hold_count
+    }
+
+    fn get_spec(&self) -> &ChainSpec {
+        self.executor.input.spec
     }
 
     fn get_time(&self) -> ExecutionTime {
@@ -540,8 +564,16 @@ impl Executor<'_> {
             .map_err(|error| ExecutionError::Transaction { index, error })?;
         let transaction = &transactions[index].transaction;
         let outcome = transaction.decide_outcome(&TransactionView { executor: self, index });
+        if transaction.replay_key == ReplayKey::Absent && outcome != Outcome::Applied {
+            return Err(ExecutionError::Transaction {
+                index,
+                error: TransactionError::UnknownHold,
+            });
+        }
         let mut is_applied = true;
         transaction.visit_postings(outcome, |posting| {
+            self.hold_count =
+                self.hold_count.saturating_add_signed(posting.effect.get_hold_count_change());
             is_applied &= match spec.get_shard(posting.account) == shard {
                 true => apply_transaction_posting(
                     spec,
@@ -566,6 +598,10 @@ impl Executor<'_> {
         let (input, transaction) = (self.input, &signed.transaction);
         input.validate_transaction(transaction)?;
         let keys = resolve_signing_keys(signed, |account| self.store.find_authority(account))?;
+        if transaction.replay_key == ReplayKey::Absent {
+            // Only a release gets here, and it has no signer.
+            return Ok(());
+        }
         let domain = input.spec.get_signing_domain(input.height);
         visit_signature_claims(signed, &hash, &keys, domain, |claim| {
             self.signature_claims.push(claim)
@@ -605,7 +641,7 @@ impl Executor<'_> {
 
 #[cfg(test)]
 mod tests {
-    use basalt_types::{Nonce, Operation};
+    use basalt_types::Nonce;
 
     use super::*;
     use crate::partial_state::list_leaf_accesses;

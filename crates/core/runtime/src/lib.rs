@@ -24,6 +24,7 @@ mod draft_state;
 mod execution;
 mod grants;
 mod header_rules;
+mod hold_index;
 mod inbox_proof;
 mod ledger;
 mod mandatory_credits;
@@ -46,8 +47,9 @@ pub use basalt_ledger::{
     Account, AccountProof, AccountProofError, AccountStatus, Authority, Debit, Effect,
     ExecutionTime, LOCK_LEAF_INDEX, MAX_NONCE_RANGES, NonceError, NonceSet, Posting, SigningKey,
     SigningKeys, TransactionError, TransactionRules, VerifiedTransaction, resolve_signing_keys,
-    validate_expiry, validate_feature, validate_sender, validate_sender_status,
-    validate_sequence_time, validate_transaction, verify_signatures, visit_signature_claims,
+    validate_expiry, validate_feature, validate_hold_lifetime, validate_sender,
+    validate_sender_status, validate_sequence_time, validate_transaction, verify_signatures,
+    visit_signature_claims,
 };
 use basalt_ledger::{append_encoded, hashing};
 pub use basalt_types::Balances;

@@ -26,31 +26,68 @@ pub(crate) fn find_leaf_index(
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LeafAccess {
     pub index: u32,
-    pub has_authority: bool,
+    pub depth: AccessDepth,
+}
+
+/// How much of a leaf a witness has. Each variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum AccessDepth {
+    Balances,
+    Authority,
+    Holds,
+}
+
+impl AccessDepth {
+    /// Returns the account and the depth of `access`, unless it is that of the last account.
+    #[inline]
+    pub fn from_access(access: AccountAccess) -> Option<(AccountId, Self)> {
+        match access {
+            AccountAccess::Sender(account)
+            | AccountAccess::CoSigner(account)
+            | AccountAccess::Target(account) => Some((account, Self::Authority)),
+            AccountAccess::Holds(account) => Some((account, Self::Holds)),
+            AccountAccess::Recipient(account) => Some((account, Self::Balances)),
+            AccountAccess::LastAccount => None,
+        }
+    }
+}
+
+impl LeafAccess {
+    #[inline]
+    pub fn has_authority(self) -> bool {
+        self.depth >= AccessDepth::Authority
+    }
 }
 
 /// Returns the existing leaves that `input` names, in index order. The list does not depend on
 /// outcomes, so a validator derives it before it decodes any leaf.
 pub(crate) fn list_leaf_accesses(input: &ChunkInput) -> Vec<LeafAccess> {
-    // The low bit is 0 for an access to the authority, so that deduplication keeps that one.
+    // The two low bits are a position in this list, so that deduplication keeps the deepest access.
+    const DEPTHS: [AccessDepth; 3] =
+        [AccessDepth::Holds, AccessDepth::Authority, AccessDepth::Balances];
+    let build_key = |index: u32, depth| index << 2 | (AccessDepth::Holds as u32 - depth as u32);
+    let find_key = |account, depth| Some(build_key(input.find_leaf_index(account)?, depth));
     let mut keys = Vec::with_capacity(2 * input.transactions.len());
-    let build_key = |account, low_bit: u32| Some(input.find_leaf_index(account)? << 1 | low_bit);
     for batch in input.incoming {
-        keys.extend(batch.credits.iter().filter_map(|credit| build_key(credit.account, 1)));
+        keys.extend(
+            batch
+                .credits
+                .iter()
+                .filter_map(|credit| find_key(credit.account, AccessDepth::Balances)),
+        );
     }
     for signed in input.transactions {
-        signed.transaction.visit_accesses(|access| match access {
-            AccountAccess::Sender(account)
-            | AccountAccess::CoSigner(account)
-            | AccountAccess::Target(account) => keys.extend(build_key(account, 0)),
-            AccountAccess::Recipient(account) => keys.extend(build_key(account, 1)),
+        signed.transaction.visit_accesses(|access| match AccessDepth::from_access(access) {
+            Some((account, depth)) => keys.extend(find_key(account, depth)),
             // The path of the last leaf has every sibling that appended leaves need.
-            AccountAccess::LastAccount => keys.push((input.before.account_count - 1) << 1 | 1),
+            None => keys.push(build_key(input.before.account_count - 1, AccessDepth::Balances)),
         });
     }
     keys.sort_unstable();
-    keys.dedup_by_key(|key| *key >> 1);
-    keys.iter().map(|key| LeafAccess { index: key >> 1, has_authority: key & 1 == 0 }).collect()
+    keys.dedup_by_key(|key| *key >> 2);
+    keys.iter()
+        .map(|key| LeafAccess { index: key >> 2, depth: DEPTHS[*key as usize & 3] })
+        .collect()
 }
 
 /// A touched account.
@@ -61,6 +98,8 @@ pub(crate) struct Leaf {
     pub authority_position: Option<u32>,
     /// With an `authority_position`, valid only after [`PartialState::compute_leaf_hashes`].
     pub authority_hash: Hash,
+    /// Whether a witness has the list of the account's open holds.
+    pub has_holds: bool,
     pub balances: Balances,
     pub last_record_height: Height,
 }
@@ -77,7 +116,7 @@ pub(crate) struct PartialState {
 impl PartialState {
     /// Creates a state with capacity for `accesses`.
     pub fn with_capacity(accesses: &[LeafAccess]) -> Self {
-        let sender_count = accesses.iter().filter(|access| access.has_authority).count();
+        let sender_count = accesses.iter().filter(|access| access.has_authority()).count();
         Self {
             leaves: Vec::with_capacity(accesses.len()),
             authorities: Vec::with_capacity(sender_count),
@@ -91,6 +130,7 @@ impl PartialState {
             index,
             authority_position: None,
             authority_hash,
+            has_holds: false,
             balances: Balances::default(),
             last_record_height: Height(0),
         })

@@ -13,7 +13,7 @@
 
 use std::{collections::BTreeMap, convert::identity, io, sync::Arc};
 
-use basalt_ledger::{AccountAccess, SigningKey, visit_signature_claims};
+use basalt_ledger::{SigningKey, visit_signature_claims};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::encoding::{build_invalid_data, count_encoded_bytes};
 use basalt_types::{
@@ -22,7 +22,7 @@ use basalt_types::{
 use foldhash::{HashMap, HashSet};
 
 use crate::hashing::hash_transactions;
-use crate::partial_state::LeafAccess;
+use crate::partial_state::{AccessDepth, LeafAccess};
 use crate::receipts::sum_delivery;
 use crate::signatures::{compute_signature_hints, verify_signatures};
 use crate::witness::{Varint, write_batch, write_leaf};
@@ -68,8 +68,7 @@ pub struct SegmentBuilder {
 struct Selection<'a> {
     batches: Vec<(ReceiptBatch, &'a [Hash])>,
     transactions: Vec<&'a VerifiedTransaction>,
-    /// Whether each leaf has its authority.
-    leaves: BTreeMap<u32, bool>,
+    leaves: BTreeMap<u32, AccessDepth>,
     estimated_bytes: usize,
 }
 
@@ -103,15 +102,20 @@ impl SegmentBuilder {
             state.trie.leaf_count(),
             self.leaf_indexes.len() + credit_count + candidates.clone().count(),
         );
-        let add_leaf = |selection: &mut Selection, account, has_authority: bool| {
+        let add_leaf = |selection: &mut Selection, account, depth: AccessDepth| {
             let Some(index) = state.find_leaf_index(spec, account) else { return };
             let is_sent = self.leaf_indexes.contains(&index);
             // A segment has the key of each of its signatures.
-            if has_authority || !is_sent {
-                *selection.leaves.entry(index).or_insert_with(|| {
+            if depth > AccessDepth::Balances || !is_sent {
+                let selected_depth = selection.leaves.entry(index).or_insert_with(|| {
                     selection.estimated_bytes += if is_sent { 0 } else { leaf_bytes };
-                    false
-                }) |= has_authority;
+                    AccessDepth::Balances
+                });
+                if depth == AccessDepth::Holds && *selected_depth < depth {
+                    let holds = state.get_leaf(index).authority.find_holds();
+                    selection.estimated_bytes += holds.map_or(0, |holds| holds.byte_count());
+                }
+                *selected_depth = depth.max(*selected_depth);
             }
         };
         let mut selection = Selection::default();
@@ -120,12 +124,10 @@ impl SegmentBuilder {
             if selection.estimated_bytes >= max_bytes {
                 break;
             }
-            candidate.signed.transaction.visit_accesses(|access| match access {
-                AccountAccess::Sender(account)
-                | AccountAccess::CoSigner(account)
-                | AccountAccess::Target(account) => add_leaf(&mut selection, account, true),
-                AccountAccess::Recipient(account) => add_leaf(&mut selection, account, false),
-                AccountAccess::LastAccount => {}
+            candidate.signed.transaction.visit_accesses(|access| {
+                if let Some((account, depth)) = AccessDepth::from_access(access) {
+                    add_leaf(&mut selection, account, depth);
+                }
             });
             selection.estimated_bytes += count_encoded_bytes(&candidate.signed);
             selection.transactions.push(candidate);
@@ -133,10 +135,9 @@ impl SegmentBuilder {
         for delivery in batches {
             if selection.estimated_bytes + delivery.transfers.len() * leaf_bytes / 2 <= max_bytes {
                 let batch = sum_delivery(spec, delivery);
-                batch
-                    .credits
-                    .iter()
-                    .for_each(|credit| add_leaf(&mut selection, credit.account, false));
+                batch.credits.iter().for_each(|credit| {
+                    add_leaf(&mut selection, credit.account, AccessDepth::Balances)
+                });
                 selection.batches.push((batch, &delivery.proof));
             }
         }
@@ -150,8 +151,7 @@ impl SegmentBuilder {
             self.batch_ids.insert(batch.id);
             write_batch(&mut rest, input.spec, &batch, proof);
         }
-        let accesses =
-            leaves.iter().map(|(&index, &has_authority)| LeafAccess { index, has_authority });
+        let accesses = leaves.iter().map(|(&index, &depth)| LeafAccess { index, depth });
         let mut state = input.state.extract_leaves(accesses.collect());
         input.update.iter().for_each(|update| update.apply_to_leaves(&mut state));
         let mut key_offsets = HashMap::default();

@@ -199,8 +199,7 @@ impl ShardState {
             pages.extend(part.page);
             leaf_hashes.extend(part.leaf_hashes);
         }
-        let trie = Trie::from_leaves(leaf_hashes);
-        let state = Self { shard, last_chunk: summary.last_chunk, pages, trie, payments };
+        let state = Self::from_pages(shard, summary.last_chunk, pages, leaf_hashes, payments);
         if state.summary() != summary {
             let part_count = count_snapshot_parts(&summary);
             return Err(SnapshotError::Incomplete { part_count, state_root: summary.state_root });

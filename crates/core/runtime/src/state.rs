@@ -12,7 +12,10 @@ use basalt_types::{
 use crate::account_page::{AccountPage, PAGE_ACCOUNTS};
 use crate::execution::{ChunkInput, Execution, ParentSource, apply_chunk};
 use crate::header_rules::validate_previous;
-use crate::partial_state::{Leaf, LeafAccess, PartialState, find_leaf_index, list_leaf_accesses};
+use crate::hold_index::HoldIndex;
+use crate::partial_state::{
+    AccessDepth, Leaf, LeafAccess, PartialState, find_leaf_index, list_leaf_accesses,
+};
 use crate::payments::{ChunkPayments, is_pruning_due};
 use crate::signatures::verify_signatures;
 use crate::witness::{count_witness_bytes, validate_witness_bytes};
@@ -28,6 +31,7 @@ pub struct ShardState {
     pub(crate) pages: Vec<AccountPage>,
     pub(crate) trie: Trie,
     pub(crate) payments: PaymentSet,
+    pub(crate) holds: HoldIndex,
 }
 
 impl std::fmt::Debug for ShardState {
@@ -79,7 +83,7 @@ impl StateUpdate {
             {
                 state.authorities[position as usize].1.clone_from(authority);
             }
-            *leaf = Leaf { authority_position, ..changed.clone() };
+            *leaf = Leaf { authority_position, has_holds: leaf.has_holds, ..changed.clone() };
         }
     }
 }
@@ -93,14 +97,21 @@ impl ShardState {
             let page_accounts = accounts.by_ref().take(PAGE_ACCOUNTS).collect();
             pages.push(AccountPage::new(page_accounts, &mut leaf_hashes));
         }
-        let trie = Trie::from_leaves(leaf_hashes);
-        Self {
-            shard,
-            last_chunk: ChunkPointer::default(),
-            pages,
-            trie,
-            payments: PaymentSet::default(),
+        Self::from_pages(shard, ChunkPointer::default(), pages, leaf_hashes, PaymentSet::default())
+    }
+
+    pub(crate) fn from_pages(
+        shard: ShardId,
+        last_chunk: ChunkPointer,
+        pages: Vec<AccountPage>,
+        leaf_hashes: Vec<Hash>,
+        payments: PaymentSet,
+    ) -> Self {
+        let mut holds = HoldIndex::default();
+        for (index, account) in (0..).zip(pages.iter().flat_map(|page| page.iter())) {
+            holds.update_leaf(index, &[], account.authority.get_open_holds());
         }
+        Self { shard, last_chunk, pages, trie: Trie::from_leaves(leaf_hashes), payments, holds }
     }
 
     /// The shard that this state belongs to.
@@ -120,6 +131,7 @@ impl ShardState {
             account_count: self.trie.leaf_count(),
             last_chunk: self.last_chunk,
             payments: self.payments.summary(),
+            hold_count: self.holds.hold_count(),
         }
     }
 
@@ -179,18 +191,19 @@ impl ShardState {
     }
 
     pub(crate) fn extract_leaves(&self, accesses: Vec<LeafAccess>) -> PartialState {
-        let recipients = accesses.iter().filter(|access| !access.has_authority);
+        let recipients = accesses.iter().filter(|access| !access.has_authority());
         let authorities = recipients.map(|access| &self.get_leaf(access.index).authority);
         let mut recipient_hashes = hash_authorities(authorities).into_iter();
         let mut state = PartialState::with_capacity(&accesses);
         for access in accesses {
             let account = self.get_leaf(access.index);
-            let leaf = if access.has_authority {
+            let leaf = if access.has_authority() {
                 state.push_account(access.index, account.authority.convert_storage())
             } else {
                 let hash = recipient_hashes.next().expect("each recipient has a hash");
                 state.push_recipient(access.index, hash)
             };
+            leaf.has_holds = access.depth == AccessDepth::Holds;
             leaf.balances.clone_from(&account.balances);
             leaf.last_record_height = account.last_record_height;
         }
@@ -352,7 +365,11 @@ impl ShardState {
                 continue;
             };
             let account = Account { authority, balances, last_record_height };
-            if leaf.index < update.before.account_count {
+            if leaf.has_holds {
+                let before = std::mem::replace(self.get_leaf_mut(leaf.index), account.clone());
+                let [before, after] = [&before, &account].map(|one| one.authority.get_open_holds());
+                self.holds.update_leaf(leaf.index, before, after);
+            } else if leaf.index < update.before.account_count {
                 *self.get_leaf_mut(leaf.index) = account;
             } else {
                 self.push_leaf(account);

@@ -9,9 +9,9 @@ use basalt_ledger::TransactionRules;
 use basalt_types::{
     AccountId, AggregateSignature, Amount, BatchId, Bitmap, BlockBody, BlsSecretKey, BlsSignature,
     ChainSpec, Chunk, CommitteeSize, Controllers, Currency, CurrencyId, GENESIS_VERSION, Genesis,
-    GenesisShard, GenesisValidator, Hash, HashDomain, Height, IncludedChunk, KeySet, KeySignature,
-    Leg, Legs, Nonce, Operation, Parameters, Payment, PaymentId, ReceiptBatch, Reference,
-    SecretKey, ShardId, Signatures, SignedTransaction, Transaction, ValidatorId,
+    GenesisShard, GenesisValidator, Hash, HashDomain, Height, Hold, IncludedChunk, KeySet,
+    KeySignature, Leg, Legs, Nonce, Operation, Parameters, Payment, PaymentId, ReceiptBatch,
+    Reference, SecretKey, ShardId, Signatures, SignedTransaction, Transaction, ValidatorId,
 };
 
 use crate::{
@@ -57,6 +57,12 @@ pub fn build_payment(legs: &[(u64, u64, u8, u64)], valid_until_ms: Option<u64>) 
     });
     let legs = Legs::new(legs).expect("a test has from 1 to 16 legs");
     Payment { legs, valid_until_ms, reference: Default::default() }.into()
+}
+
+/// Returns the terms of a hold of `legs`, which are as in [`build_payment`].
+pub fn build_hold(legs: &[(u64, u64, u8, u64)], settler: AccountId, expires_at_ms: u64) -> Hold {
+    let legs = build_payment(legs, None).find_legs().expect("a payment has legs").clone();
+    Hold { legs, settler, expires_at_ms, valid_until_ms: None, reference: Reference::default() }
 }
 
 /// Signs `transaction` for each of its signers, with the only key of that account.

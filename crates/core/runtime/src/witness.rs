@@ -23,12 +23,13 @@
 //!   or, from version 5 on:
 //!     (public key || nonces || v(2 * last_lock_height + 1 if an extension follows) || any extension,
 //!      of a signer or of an account to change, otherwise the authority's hash)
+//!     || the list of any open holds, if the chunk creates or ends a hold of this sender
 //!     || balances || v(height - last_record_height, or 0 without a record)
 //! proof of the touched leaves against the previous state_root
 //! chunk hash
 //! ```
 //!
-//! The touched leaves are the credited accounts, the signers, the accounts to change, the existing same-shard recipients,
+//! The touched leaves are the credited accounts, the signers, the accounts to change, those of ended holds, the existing same-shard recipients,
 //! and the last leaf if the chunk has an opening. The validator derives their indexes, the credit
 //! count of each whole batch, the outcomes and the header. A missing, surplus or altered byte after
 //! the hints makes the witness invalid, as does a size above [`get_max_witness_bytes`].
@@ -224,6 +225,7 @@ pub(crate) fn write_leaf(
     if let Some(authority) = state.get_authority(leaf) {
         authority
             .write_packed(record_height.is_some(), buffer)
+            .and_then(|()| if leaf.has_holds { authority.write_holds(buffer) } else { Ok(()) })
             .expect("writing to a Vec cannot fail");
     } else {
         append_encoded(buffer, &leaf.authority_hash);

@@ -12,7 +12,7 @@ use basalt_types::{
 use borsh::BorshDeserialize;
 
 use crate::execution::ChunkInput;
-use crate::partial_state::{LeafAccess, PartialState};
+use crate::partial_state::{AccessDepth, LeafAccess, PartialState};
 use crate::receipts::validate_receipts_root;
 use crate::segments::{BatchPart, SEGMENT_CREDITS, find_divisible_hash, hash_batches};
 use crate::witness::{HINTS_TAG, Varint, count_receipt_proof_hashes, find_inbox_indexes};
@@ -150,11 +150,13 @@ impl<'a> WitnessReader<'a> {
     ) -> io::Result<PartialState> {
         let mut state = PartialState::with_capacity(&accesses);
         for access in accesses {
-            let leaf = if access.has_authority {
-                state.push_account(
-                    access.index,
-                    Authority::read_packed(record_height.is_some(), &mut self.remaining)?,
-                )
+            let leaf = if access.has_authority() {
+                let mut authority =
+                    Authority::read_packed(record_height.is_some(), &mut self.remaining)?;
+                if access.depth == AccessDepth::Holds {
+                    authority.read_holds(&mut self.remaining)?;
+                }
+                state.push_account(access.index, authority)
             } else {
                 state.push_recipient(access.index, Hash(self.read_hashes(1)?[0]))
             };

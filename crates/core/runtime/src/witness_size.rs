@@ -1,6 +1,6 @@
 //! Upper bounds on witness size: while a chunk is built, and for the mandatory credits of a genesis.
 
-use basalt_ledger::{AccountAccess, TransactionRules};
+use basalt_ledger::{AccountAccess, HoldList, TransactionRules};
 use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
@@ -10,6 +10,7 @@ use basalt_types::{
 };
 use smallvec::SmallVec;
 
+use crate::partial_state::AccessDepth;
 use crate::segments::{SEGMENT_CREDITS, count_max_part_bytes};
 use crate::witness::{count_receipt_proof_hashes, pack_credit, pack_pointer};
 use crate::{CreditLimits, ShardState};
@@ -128,11 +129,11 @@ impl<'a> WitnessSizeCounter<'a> {
     }
 
     /// Adds `signed` if the witness stays within `max_bytes`, and returns whether it did.
-    /// `has_authority` tells whether the witness already has the authority of a leaf index.
+    /// `has_access` tells whether the witness already has a leaf index to a depth above its balances.
     pub fn try_add_transaction(
         &mut self,
         signed: &SignedTransaction,
-        has_authority: impl Fn(u32) -> bool,
+        has_access: impl Fn(u32, AccessDepth) -> bool,
         payment_proof_bytes: usize,
         max_bytes: usize,
     ) -> bool {
@@ -144,7 +145,10 @@ impl<'a> WitnessSizeCounter<'a> {
             | AccountAccess::CoSigner(account)
             | AccountAccess::Target(account) => {
                 let index = state.find_leaf_index(spec, account);
-                let Some(index) = index.filter(|&index| !has_authority(index)) else { return };
+                let Some(index) = index.filter(|&index| !has_access(index, AccessDepth::Authority))
+                else {
+                    return;
+                };
                 // The full authority replaces its hash.
                 item_bytes += state
                     .get_leaf(index)
@@ -152,6 +156,12 @@ impl<'a> WitnessSizeCounter<'a> {
                     .count_packed_bytes(self.record_height.is_some());
                 item_bytes -= HASH_BYTES;
                 indexes.push(index);
+            }
+            AccountAccess::Holds(account) => {
+                let index = state.find_leaf_index(spec, account);
+                let index = index.filter(|&index| !has_access(index, AccessDepth::Holds));
+                let holds = index.and_then(|index| state.get_leaf(index).authority.find_holds());
+                item_bytes += holds.map_or(0, HoldList::count_content_bytes);
             }
             AccountAccess::Recipient(account) => {
                 indexes.extend(state.find_leaf_index(spec, account))

@@ -21,6 +21,21 @@ const PAYMENTS_FLAG: u32 = 1 << 31;
 const RECORDS_FLAG: u32 = 1 << 31;
 /// Set in the encoded `delay_blocks` of a header that ends with its `min_deadline_ms`.
 const DEADLINE_FLAG: u8 = 1 << 7;
+/// The same for a `hold_count` above 0, which comes last.
+const HEADER_HOLDS_FLAG: u8 = 1 << 6;
+/// Set in the encoded `account_count` of a summary that ends with a `hold_count` above 0.
+const SUMMARY_HOLDS_FLAG: u32 = 1 << 30;
+
+fn write_hold_count(hold_count: u32, writer: &mut impl Write) -> io::Result<()> {
+    if hold_count > 0 { write_varint(&hold_count, writer) } else { Ok(()) }
+}
+
+fn read_hold_count(is_present: bool, reader: &mut impl Read) -> io::Result<u32> {
+    match is_present.then(|| read_varint(reader)).transpose()? {
+        Some(0) => Err(build_invalid_data("a hold_count of 0 must be omitted")),
+        hold_count => Ok(hold_count.unwrap_or(0)),
+    }
+}
 
 /// Refers to a chunk of a known shard. Height 0 with the zero hash stands for the genesis state.
 #[derive(
@@ -84,6 +99,8 @@ pub struct ChunkHeader {
     /// The earliest deadline that a transaction has met. No block with a later timestamp may include
     /// the chunk. Absent before version 5.
     pub min_deadline_ms: Option<u64>,
+    /// Number of open holds in the shard after the chunk. Absent before version 5.
+    pub hold_count: u32,
 }
 
 impl BorshSerialize for ChunkHeader {
@@ -103,17 +120,19 @@ impl BorshSerialize for ChunkHeader {
         if !version.has(Feature::CreditOverlay) {
             version.write_field(ProtocolVersion::V2, &self.same_block_credits, writer)?;
         }
-        let flag = if self.min_deadline_ms.is_some() { DEADLINE_FLAG } else { 0 };
+        let flags = u8::from(self.min_deadline_ms.is_some()) * DEADLINE_FLAG
+            + u8::from(self.hold_count > 0) * HEADER_HOLDS_FLAG;
         version.write_field(
             ProtocolVersion::V3,
-            &(self.delay_blocks | flag, self.partial_batch),
+            &(self.delay_blocks | flags, self.partial_batch),
             writer,
         )?;
         if version.has_unknown_recipients() {
             self.unknown_recipients.serialize(writer)?;
         }
         version.write_field(ProtocolVersion::V5, &self.records_root, writer)?;
-        self.min_deadline_ms.iter().try_for_each(|deadline_ms| deadline_ms.serialize(writer))
+        self.min_deadline_ms.iter().try_for_each(|deadline_ms| deadline_ms.serialize(writer))?;
+        write_hold_count(self.hold_count, writer)
     }
 }
 
@@ -168,14 +187,17 @@ impl BorshDeserialize for ChunkHeader {
             },
             records_root: version.read_field(ProtocolVersion::V5, reader)?,
             min_deadline_ms: None,
+            hold_count: 0,
         };
-        if header.delay_blocks & DEADLINE_FLAG != 0 {
-            if version < ProtocolVersion::V5 {
-                return Err(build_invalid_data("min_deadline_ms requires version 5"));
-            }
-            header.delay_blocks &= !DEADLINE_FLAG;
+        let flags = header.delay_blocks & (DEADLINE_FLAG | HEADER_HOLDS_FLAG);
+        if flags != 0 && version < ProtocolVersion::V5 {
+            return Err(build_invalid_data("min_deadline_ms and hold_count require version 5"));
+        }
+        header.delay_blocks -= flags;
+        if flags & DEADLINE_FLAG != 0 {
             header.min_deadline_ms = Some(read_value(reader)?);
         }
+        header.hold_count = read_hold_count(flags & HEADER_HOLDS_FLAG != 0, reader)?;
         Ok(header)
     }
 }
@@ -198,6 +220,7 @@ impl ChunkHeader {
             account_count: self.account_count,
             last_chunk: self.compute_pointer(),
             payments: self.payments,
+            hold_count: self.hold_count,
         }
     }
 
@@ -341,15 +364,20 @@ pub struct ShardSummary {
     pub last_chunk: ChunkPointer,
     /// The payment set. The default value is not encoded, so version-1 summaries keep their bytes.
     pub payments: PaymentSetSummary,
+    /// Number of open holds. 0 is not encoded.
+    pub hold_count: u32,
 }
 
 impl BorshSerialize for ShardSummary {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { state_root, account_count, last_chunk, payments } = *self;
+        let Self { state_root, account_count, last_chunk, payments, hold_count } = *self;
+        let flagged_count = account_count | (u32::from(hold_count > 0) * SUMMARY_HOLDS_FLAG);
         if payments == PaymentSetSummary::default() {
-            return (state_root, account_count, last_chunk).serialize(writer);
+            (state_root, flagged_count, last_chunk).serialize(writer)?;
+        } else {
+            (state_root, flagged_count | PAYMENTS_FLAG, last_chunk, payments).serialize(writer)?;
         }
-        (state_root, account_count | PAYMENTS_FLAG, last_chunk, payments).serialize(writer)
+        write_hold_count(hold_count, writer)
     }
 }
 
@@ -362,7 +390,9 @@ impl BorshDeserialize for ShardSummary {
                 .filter(|decoded| *decoded != payments)
                 .ok_or_else(|| build_invalid_data("the default payment set must be omitted"))?;
         }
-        Ok(Self { state_root, account_count: flagged_count & !PAYMENTS_FLAG, last_chunk, payments })
+        let hold_count = read_hold_count(flagged_count & SUMMARY_HOLDS_FLAG != 0, reader)?;
+        let account_count = flagged_count & !(PAYMENTS_FLAG | SUMMARY_HOLDS_FLAG);
+        Ok(Self { state_root, account_count, last_chunk, payments, hold_count })
     }
 }
 
@@ -375,6 +405,7 @@ impl ShardSummary {
             account_count: shard.account_count,
             last_chunk,
             payments,
+            hold_count: 0,
         }
     }
 

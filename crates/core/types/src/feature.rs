@@ -57,6 +57,8 @@ pub enum Feature {
     MultiLegPayments,
     /// Controllers freeze and recover accounts, and an account can be marked as closed.
     Controllers,
+    /// A hold reserves amounts until its settlement or its release.
+    Holds,
     /// The API accepts a new key only with its proof of possession.
     KeyProofs,
     /// Load and a missing certified snapshot raise the pace of a shard's snapshot cycles.
@@ -104,6 +106,7 @@ impl Feature {
             | Self::KeySets
             | Self::MultiLegPayments
             | Self::Controllers
+            | Self::Holds
             | Self::KeyProofs => ProtocolVersion::V5,
         }
     }

@@ -99,34 +99,52 @@ impl Operation {
         match self {
             Self::Transfer { reference, .. } => Some(reference),
             Self::Payment(payment) => Some(&payment.reference),
+            _ => self.find_hold_terms().map(|terms| &terms.reference),
+        }
+    }
+
+    /// Returns the legs of a payment, or those of the hold that the operation creates or ends.
+    #[inline]
+    pub fn find_legs(&self) -> Option<&Legs> {
+        match self {
+            Self::Payment(payment) => Some(&payment.legs),
+            _ => self.find_hold_terms().map(|terms| &terms.legs),
+        }
+    }
+
+    /// Returns the latest timestamp of a block that may apply the operation, if it has a limit.
+    #[inline]
+    pub fn find_deadline_ms(&self) -> Option<u64> {
+        match self {
+            Operation::Payment(payment) => payment.valid_until_ms,
+            Operation::Hold(terms) => Some(terms.get_deadline_ms()),
+            Operation::Settle(settlement) if !settlement.is_void() => {
+                Some(settlement.hold.terms.expires_at_ms)
+            }
             _ => None,
         }
     }
 }
 
 impl Transaction {
-    /// Returns the latest timestamp of a block that may apply the transaction, if it has a limit.
+    /// Like [`Operation::find_deadline_ms`], with the deadline of any sequence number.
     #[inline]
     pub fn find_deadline_ms(&self) -> Option<u64> {
-        let deadline_ms = match &self.operation {
-            Operation::Payment(payment) => payment.valid_until_ms,
-            _ => None,
-        };
-        deadline_ms
+        self.operation
+            .find_deadline_ms()
             .into_iter()
             .chain(self.replay_key.get_sequence().map(|one| one.valid_until_ms))
             .min()
     }
 
-    /// Returns the leg that a posting or a decline names. The only leg of a transfer has no `index`.
+    /// Returns the leg that a posting or a decline names. The only leg of a transfer has no `index`,
+    /// and that of a settlement has the held amount.
     pub fn find_leg(&self, index: Option<u8>) -> Option<Leg> {
         match (&self.operation, index) {
             (&Operation::Transfer { to, currency, amount, .. }, None) => {
                 Some(Leg { from: self.from, to, currency, amount })
             }
-            (Operation::Payment(payment), Some(index)) => {
-                payment.legs.get(usize::from(index)).copied()
-            }
+            (operation, Some(index)) => operation.find_legs()?.get(usize::from(index)).copied(),
             _ => None,
         }
     }

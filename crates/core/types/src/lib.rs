@@ -23,6 +23,7 @@ mod epoch_proof;
 mod feature;
 mod genesis;
 mod history;
+mod hold;
 mod ids;
 mod inbox;
 mod key_set;
@@ -80,6 +81,10 @@ pub use genesis::{
     count_stake_seats,
 };
 pub use history::{BlockHistory, ChunkHistory, compute_history_root};
+pub use hold::{
+    Hold, MAX_CONGESTED_SENDER_HOLDS, MAX_HOLD_LIFETIME_MS, MAX_SENDER_HOLD_BYTES,
+    MAX_SENDER_HOLDS, MAX_SHARD_HOLDS, OpenHold, Settlement,
+};
 pub use ids::{
     AccountId, Amount, CurrencyId, Height, Nonce, ParseError, PeerId, Round, ShardId, ValidatorId,
 };

@@ -28,7 +28,7 @@ pub enum DeclineReason {
     ShardFull,
     /// The transaction could have become final after its `valid_until_ms`.
     DeadlinePassed,
-    /// The account to change has not been opened.
+    /// The account to change, or the settler of a hold, has not been opened.
     UnknownAccount,
     /// A debited account is frozen.
     AccountFrozen,
@@ -38,6 +38,12 @@ pub enum DeclineReason {
     RecoveryNotRequested,
     /// The delay of the requested recovery has not passed.
     RecoveryNotDue,
+    /// The transaction could have become final after the hold's `expires_at_ms`.
+    HoldExpired,
+    /// No open hold has this id and these terms.
+    HoldNotFound,
+    /// The sender or its shard has the maximum number of open holds.
+    TooManyHolds,
 }
 
 /// The final result of an executed transaction.

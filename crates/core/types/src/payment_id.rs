@@ -108,6 +108,8 @@ pub enum ReplayKey {
     Payment(PaymentId),
     /// Counted in the sender's account.
     Sequence(Sequence),
+    /// Only for a release, which is valid only while its hold is open. It is encoded as nonce 0.
+    Absent,
 }
 
 impl ReplayKey {
@@ -115,7 +117,7 @@ impl ReplayKey {
     pub fn get_nonce(self) -> Option<Nonce> {
         match self {
             Self::Nonce(nonce) => Some(nonce),
-            Self::Payment(_) | Self::Sequence(_) => None,
+            Self::Payment(_) | Self::Sequence(_) | Self::Absent => None,
         }
     }
 
@@ -123,14 +125,14 @@ impl ReplayKey {
     pub fn get_sequence(self) -> Option<Sequence> {
         match self {
             Self::Sequence(sequence) => Some(sequence),
-            Self::Nonce(_) | Self::Payment(_) => None,
+            Self::Nonce(_) | Self::Payment(_) | Self::Absent => None,
         }
     }
 
     /// Returns the payment id, if this is one.
     pub fn get_payment_id(self) -> Option<PaymentId> {
         match self {
-            Self::Nonce(_) | Self::Sequence(_) => None,
+            Self::Nonce(_) | Self::Sequence(_) | Self::Absent => None,
             Self::Payment(payment_id) => Some(payment_id),
         }
     }

@@ -1,4 +1,4 @@
-//! Transactions: transfers, payments, account openings and key rotations.
+//! Transactions: transfers, payments, holds, account openings and key rotations.
 
 use std::{fmt, io, str::FromStr};
 
@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
 
 use crate::{
-    AccountChange, AccountId, Amount, CurrencyId, Feature, Hash, HashDomain, Height, Nonce,
-    ParseError, Payment, PaymentId, PublicKey, ReplayKey, SecretKey, Sequence, Signature,
-    Signatures, SigningDomain, encoding::build_invalid_data, ids::parse_hex,
+    AccountChange, AccountId, Amount, CurrencyId, Feature, Hash, HashDomain, Height, Hold, Nonce,
+    OpenHold, ParseError, Payment, PaymentId, PublicKey, ReplayKey, SecretKey, Sequence,
+    Settlement, Signature, Signatures, SigningDomain, encoding::build_invalid_data, ids::parse_hex,
 };
 
 /// Maximum length of a [`Reference`] in UTF-8 bytes.
@@ -83,6 +83,12 @@ pub enum Operation {
     RotateKey { public_key: PublicKey },
     /// Applies several legs together. The box keeps every other transaction small.
     Payment(Box<Payment>),
+    /// Moves the amounts of several legs from available to held.
+    Hold(Box<Hold>),
+    /// Ends a hold, and pays each leg up to its held amount.
+    Settle(Box<Settlement>),
+    /// Ends an expired hold. Only producers create it, and nobody signs it.
+    Release(Box<OpenHold>),
     /// Changes the keys or the status of `account`, which is on the sender's shard.
     ChangeAccount { account: AccountId, change: AccountChange } = 7,
 }
@@ -137,7 +143,7 @@ impl Transaction {
             writer.write_all(&[SIGNATURES_TAG])?;
         }
         match self.replay_key {
-            ReplayKey::Nonce(_) => {}
+            ReplayKey::Nonce(_) | ReplayKey::Absent => {}
             ReplayKey::Payment(id) => BorshSerialize::serialize(&(PAYMENT_ID_TAG, id), writer)?,
             ReplayKey::Sequence(sequence) => (SEQUENCE_TAG, sequence).serialize(writer)?,
         }
@@ -158,6 +164,9 @@ impl Transaction {
             tag = u8::deserialize_reader(reader)?;
         }
         let operation = <Operation as borsh::de::EnumExt>::deserialize_variant(reader, tag)?;
+        if matches!(operation, Operation::Release(_)) && replay_key == Nonce(0).into() {
+            replay_key = ReplayKey::Absent;
+        }
         Ok(Self { from, replay_key, expiry_height, operation })
     }
 
@@ -167,7 +176,7 @@ impl Transaction {
     pub fn compute_digest(&self, domain: &SigningDomain, hash: &Hash, signer: AccountId) -> Hash {
         let hash = &match self.replay_key {
             ReplayKey::Sequence(_) => self.compute_terms_hash(domain.chain_id()),
-            ReplayKey::Nonce(_) | ReplayKey::Payment(_) => *hash,
+            ReplayKey::Nonce(_) | ReplayKey::Payment(_) | ReplayKey::Absent => *hash,
         };
         if signer == self.from {
             return domain.compute_transaction_digest(hash);
@@ -179,6 +188,9 @@ impl Transaction {
     #[inline]
     pub fn find_feature(&self) -> Option<Feature> {
         match self.operation {
+            Operation::Hold(_) | Operation::Settle(_) | Operation::Release(_) => {
+                Some(Feature::Holds)
+            }
             _ if self.replay_key.get_sequence().is_some() => Some(Feature::KeySets),
             Operation::ChangeAccount { change: AccountChange::SetKeys(_), .. } => {
                 Some(Feature::KeySets)

@@ -119,6 +119,13 @@ impl ProofVerifier {
 
 /// Compares everything but the proofs.
 fn check_fields(stated: &AccountResponse, proved: &AccountResponse) -> Result<(), ProofError> {
-    let (keys, balances) = (stated.keys.clone(), stated.balances.clone());
-    check_field("account", AccountResponse { keys, balances, proof: None, ..*stated } == *proved)
+    let (keys, balances, holds) =
+        (stated.keys.clone(), stated.balances.clone(), stated.holds.clone());
+    // A node of release 0.4.0 omits the held amounts, which are then all zero.
+    let is_omitted = stated.held.is_empty() && proved.held.values().all(|amount| amount.0 == 0);
+    let held = if is_omitted { &proved.held } else { &stated.held }.clone();
+    check_field(
+        "account",
+        AccountResponse { keys, balances, held, holds, proof: None, ..*stated } == *proved,
+    )
 }

@@ -1,7 +1,8 @@
 //! What one transaction did to one account, and its forms in statements and event streams.
 
 use basalt_api::{
-    Cursor, Direction, EventKind, LedgerEvent, OperationJson, StatementEntry, get_currency_code,
+    Cursor, Direction, EventKind, HoldEffect, LedgerEvent, OperationJson, StatementEntry,
+    get_currency_code,
 };
 use basalt_ledger::{Effect, Posting, TransactionRules};
 use basalt_types::{
@@ -64,7 +65,7 @@ impl AccountEvent {
         self.transaction.list_postings(self.outcome).nth(self.posting_index?.into())
     }
 
-    /// Returns the signed change of a balance of `account`, if this is a debit or a credit.
+    /// Returns the signed change of a balance of `account`, if the posting has one.
     pub fn get_balance_change(&self) -> Option<(CurrencyId, i64)> {
         self.get_posting()?.effect.get_balance_change()
     }
@@ -74,8 +75,15 @@ impl AccountEvent {
         let Posting { effect, leg, .. } = self.get_posting()?;
         let (currency, change) = effect.get_balance_change()?;
         let Leg { from, to, .. } = self.transaction.find_leg(leg)?;
-        let (direction, counterparty) =
-            if self.is_credit { (Direction::Credit, from) } else { (Direction::Debit, to) };
+        let direction = if change > 0 { Direction::Credit } else { Direction::Debit };
+        let counterparty = if self.is_credit { from } else { to };
+        let ended_id = self.transaction.operation.find_ended_hold().map(|hold| hold.id);
+        let (hold_id, hold_effect) = match effect {
+            Effect::Reserve(..) => Some((self.id, HoldEffect::Reserve)),
+            Effect::Release(..) => ended_id.map(|id| (id, HoldEffect::Release)),
+            _ => ended_id.map(|id| (id, HoldEffect::Capture)),
+        }
+        .unzip();
         Some(StatementEntry {
             balance: self.balance?,
             cursor: self.cursor,
@@ -84,6 +92,8 @@ impl AccountEvent {
             id: self.id,
             payment_id: self.transaction.replay_key.get_payment_id(),
             leg,
+            hold_id,
+            hold_effect,
             direction,
             counterparty,
             currency: get_currency_code(spec, currency),
@@ -101,6 +111,16 @@ impl AccountEvent {
             (Outcome::Opened(account), _) => (EventKind::AccountOpened, Some(account)),
             (_, Some(Effect::Debit(..))) => (EventKind::Debit, None),
             (_, Some(Effect::Credit(..))) => (EventKind::Credit, None),
+            (_, Some(Effect::Reserve(..))) => (EventKind::Reserved, None),
+            (_, Some(Effect::Release(..))) => (EventKind::Released, None),
+            (_, Some(Effect::HoldCreation)) => (EventKind::HoldCreated, None),
+            (_, Some(Effect::HoldRemoval)) => match operation {
+                Operation::Settle(settlement) if settlement.is_void() => {
+                    (EventKind::HoldVoided, None)
+                }
+                Operation::Settle(_) => (EventKind::HoldSettled, None),
+                _ => (EventKind::HoldExpired, None),
+            },
             (_, Some(Effect::KeyRotation(_))) => (EventKind::KeyRotated, None),
             (_, Some(Effect::AccountChange))
                 if let Operation::ChangeAccount { change, .. } = operation =>

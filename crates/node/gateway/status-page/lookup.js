@@ -26,7 +26,7 @@ const STATE_DESCRIPTIONS = {
 };
 // These errors are answers about the id, like a result. Each maps to whether it is final.
 const ANSWER_FINALITY = { account_not_found: false, transaction_not_found: false, malformed_request: true };
-const OPERATION_NAMES = { transfer: "Transfer", payment: "Payment", open_account: "Account opening", rotate_key: "Key rotation" };
+const OPERATION_NAMES = { transfer: "Transfer", payment: "Payment", hold: "Hold", settle: "Settlement or void of a hold", release: "Release of an expired hold", open_account: "Account opening", rotate_key: "Key rotation" };
 
 const CHANGE_NAMES = {
   set_keys: "Key change",
@@ -37,6 +37,8 @@ const CHANGE_NAMES = {
   close: "Closure",
   reopen: "Reopening",
 };
+
+const HOLD_PREFIXES = { reserve: "held for ", release: "end of hold for " };
 
 let lookupCount = 0;
 
@@ -58,8 +60,9 @@ function getSender(transactionId) {
 
 const describePaymentId = ({ id, payment_id }) => payment_id && formatPaymentId(getSender(id), payment_id);
 
-function describeLeg({ from, to, amount, currency }, index) {
-  return [`Leg ${index}`, createElement("span", [formatAmount(amount, currency), " from ", createLink(from), " to ", createLink(to)])];
+function describeLeg({ from, to, amount, currency }, index, settledAmount) {
+  const text = settledAmount ? `${formatAmount(settledAmount, currency)} of the held ${formatAmount(amount, currency)}` : formatAmount(amount, currency);
+  return [`Leg ${index}`, createElement("span", [text, " from ", createLink(from), " to ", createLink(to)])];
 }
 
 function describeKeys(keys) {
@@ -75,21 +78,26 @@ function describeAccountStatus({ is_frozen, is_closed }) {
 // Each `describe` function of an id returns its `summary` element, and whether that `isFinal`.
 function describeTransaction(response) {
   const operation = response.operation ?? {};
+  // A settlement and a release repeat the terms of their hold.
+  const terms = operation.hold ?? operation;
   const summary = createFieldList({
     State: STATE_DESCRIPTIONS[response.state],
     "Decline reason": response.decline_reason?.replaceAll("_", " "),
     "Declined leg": response.declined_leg,
     Type: OPERATION_NAMES[operation.type] ?? CHANGE_NAMES[operation.change],
     Time: formatTime(response.timestamp_ms),
-    Sender: createLink(getSender(response.id)),
+    [operation.type === "release" ? "Account" : "Sender"]: createLink(getSender(response.id)),
+    Hold: createLink(operation.hold?.id),
     Recipient: createLink(operation.to),
     "Changed account": createLink(operation.account),
     "New keys": describeKeys(operation.keys),
     "Opened account": createLink(response.opened_account),
     Amount: operation.amount && formatAmount(operation.amount, operation.currency),
-    ...Object.fromEntries((operation.legs ?? []).map(describeLeg)),
+    ...Object.fromEntries((terms.legs ?? []).map((leg, index) => describeLeg(leg, index, operation.amounts?.[index]))),
+    Settler: createLink(terms.settler),
+    Expires: formatTime(terms.expires_at_ms),
     "Valid until": formatTime(operation.valid_until_ms),
-    Reference: operation.reference && createUserText(operation.reference),
+    Reference: terms.reference && createUserText(terms.reference),
     "Payment id": describePaymentId(response),
     "Transaction id": response.id,
     "Executed at height": response.debit_height,
@@ -130,7 +138,7 @@ function describeEntry(entry) {
   return {
     Time: formatTime(entry.timestamp_ms) ?? "–",
     Height: entry.height,
-    Counterparty: createElement("span", [isDebit ? "to " : "from ", createLink(entry.counterparty)]),
+    Counterparty: createElement("span", [HOLD_PREFIXES[entry.hold_effect] ?? (isDebit ? "to " : "from "), createLink(entry.counterparty)]),
     Amount: createAmount(isDebit ? "−" : "+", entry.amount),
     Balance: createAmount("", entry.balance),
     Reference: createUserText(entry.reference),
@@ -186,9 +194,13 @@ async function describeAccount(id) {
   const account = await fetchJson(`accounts/${id}`, { min_height: chain.height });
   const { keys, recovery } = account;
   const balances = Object.entries(account.balances).map(([code, amount]) => formatAmount(amount, code));
+  const held = Object.entries(account.held ?? {}).filter(([, amount]) => amount !== "0");
+  const describeHold = (hold) => createElement("div", [createLink(hold.id, `Until ${formatTime(hold.expires_at_ms)}`), ` with settler ${hold.settler}`]);
   const summary = createFieldList({
     Account: `${account.id} on shard ${account.shard}`,
     Balances: createElement("div", balances.map((balance) => createElement("div", [balance]))),
+    "Held in addition": held.length ? createElement("div", held.map(([code, amount]) => createElement("div", [formatAmount(amount, code)]))) : undefined,
+    "Open holds": account.holds && createElement("div", account.holds.map(describeHold)),
     Status: describeAccountStatus(account),
     "Recovery requested": recovery && `To ${recovery.public_key}, due at height ${recovery.due_height} and ${formatTime(recovery.due_time_ms)}`,
     "Public key": keys ? undefined : account.public_key,

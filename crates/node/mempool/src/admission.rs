@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{
-    Debit, TransactionRules, resolve_signing_keys, validate_sender, validate_sender_status,
-    validate_sequence_time,
+    Debit, HoldList, TransactionRules, resolve_signing_keys, validate_hold_lifetime,
+    validate_sender, validate_sender_status, validate_sequence_time,
 };
 use basalt_runtime::{
     MAX_NONCE_RANGES, NonceError, NonceSet, PaymentRecord, PaymentSetError, ProofEstimate,
@@ -13,7 +13,8 @@ use basalt_runtime::{
 };
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Height, PaymentId, ShardId, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, Height, Operation, PaymentId, ProtocolVersion, ShardId,
+    SignedTransaction, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -55,6 +56,7 @@ impl AdmissionError {
                     TransactionError::Nonce(
                         NonceError::TooManyGaps { .. } | NonceError::SequenceAhead { .. }
                     ) | TransactionError::ApprovalTooLong { .. }
+                        | TransactionError::HoldTooLong { .. }
                         | TransactionError::PaymentTooEarly { .. }
                         | TransactionError::Restricted { .. }
                         | TransactionError::InactiveFeature { .. }
@@ -115,6 +117,10 @@ pub fn check_transactions(
                 validate_sequence_time(sequence, timestamp_ms)?;
             }
         }
+        if let timestamp_ms @ 1.. = state.payments().summary().timestamp_ms {
+            let delay_ms = spec.parameters().get_max_inclusion_delay_ms(ProtocolVersion::LATEST);
+            validate_hold_lifetime(&signed.transaction.operation, timestamp_ms + delay_ms)?;
+        }
         if let Some(nonce) = replay_key.get_nonce() {
             let nonces = &account.authority.nonces;
             let result = nonces.validate(nonce, height, max_expiry_blocks);
@@ -137,10 +143,23 @@ pub fn check_transactions(
             });
         let hash = signed.transaction.compute_hash(spec.chain_id());
         let keys = resolve_signing_keys(&signed, |id| state.find_authority(spec, id))?;
+        let count_hold_bytes = |id| {
+            let holds = state.find_authority(spec, id).and_then(|one| one.find_holds());
+            holds.map_or(0, HoldList::count_content_bytes)
+        };
+        // Only an operation on a hold puts the list of its sender's holds in the witness.
+        let operation = &signed.transaction.operation;
+        let ended_bytes =
+            operation.find_ended_hold().map_or(0, |hold| count_hold_bytes(hold.id.from));
+        let unused_bytes = match operation {
+            Operation::Hold(_) => 0,
+            _ => account.authority.find_holds().map_or(0, HoldList::count_content_bytes),
+        };
         Ok(CheckedTransaction {
-            witness_bytes: count_encoded_bytes(&signed) + proof.count_bytes(0),
+            witness_bytes: count_encoded_bytes(&signed) + proof.count_bytes(0) + ended_bytes,
             proof,
-            leaf_bytes: *leaf_sizes.entry(from).or_insert_with(|| count_encoded_bytes(account)),
+            leaf_bytes: *leaf_sizes.entry(from).or_insert_with(|| count_encoded_bytes(account))
+                - unused_bytes,
             balances: balances.collect(),
             transaction: Arc::new(VerifiedTransaction { signed, hash, keys }),
         })

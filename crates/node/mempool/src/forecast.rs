@@ -3,7 +3,7 @@
 //! The forecast only orders and limits work, and execution decides the outcome. A sender that has
 //! any funds can as well send transfers that apply, so overestimating its funds costs nothing.
 
-use basalt_ledger::{AccountStatus, ExecutionTime, LedgerView, TransactionRules};
+use basalt_ledger::{AccountStatus, ExecutionTime, HoldList, LedgerView, TransactionRules};
 use basalt_types::{
     AccountId, Amount, ChainSpec, Credit, CreditKey, CurrencyId, Operation, Transaction,
 };
@@ -52,9 +52,11 @@ pub(crate) struct Forecast<'a> {
 
 impl Forecast<'_> {
     pub fn is_decline(&self) -> bool {
-        // The pool does not know the status on which a change depends.
-        !matches!(self.transaction.operation, Operation::ChangeAccount { .. })
-            && self.transaction.decide_outcome(self).get_decline_reason().is_some()
+        // The pool does not know the status or the hold on which these depend.
+        !matches!(
+            self.transaction.operation,
+            Operation::ChangeAccount { .. } | Operation::Settle(_)
+        ) && self.transaction.decide_outcome(self).get_decline_reason().is_some()
     }
 }
 
@@ -74,6 +76,18 @@ impl LedgerView for Forecast<'_> {
 
     fn find_status(&self, account: AccountId) -> Option<AccountStatus> {
         self.has_account(account).then(AccountStatus::default)
+    }
+
+    fn find_holds(&self, _: AccountId) -> Option<&HoldList> {
+        None
+    }
+
+    fn get_hold_count(&self) -> u32 {
+        0
+    }
+
+    fn get_spec(&self) -> &ChainSpec {
+        self.spec
     }
 
     fn get_time(&self) -> ExecutionTime {

@@ -361,7 +361,8 @@ impl Mempool {
             });
             return self.remove(&Vec::from_iter(repeats.map(|pooled| pooled.hash)));
         }
-        let nonce = executed.replay_key.get_nonce();
+        // A release has no replay key, and so conflicts with nothing.
+        let nonce @ Some(_) = executed.replay_key.get_nonce() else { return };
         let later = queue.range(queue.partition_point(|entry| entry.key.0 < nonce)..);
         let entries = later.take_while(|entry| entry.key.0 == nonce);
         self.remove(&Vec::from_iter(entries.map(|entry| entry.transaction.hash)));

@@ -28,6 +28,7 @@ fn open_store(directory: &Path) -> Store {
 fn build_summary(height: u64) -> ShardSummary {
     let last_chunk = ChunkPointer { height: Height(height), hash: Hash([1; 32]) };
     ShardSummary {
+        hold_count: 0,
         state_root: Hash([2; 32]),
         account_count: 0,
         last_chunk,

@@ -12,13 +12,13 @@ use crate::lookup::check_decided;
 use crate::outcomes::get_payment_id;
 use crate::{Client, ClientError, PaymentStatus, Receipt, Rejection, Sender, SignedAttempt};
 
-/// What a co-signer has agreed to. Persist it before signing.
+/// What a co-signer has agreed to: a [`Payment`] or a [`basalt_types::Hold`]. Persist it before signing.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
-pub struct CoSignedOrder {
+pub struct CoSignedOrder<Terms = Payment> {
     pub sender: AccountId,
     pub payment_id: PaymentId,
-    pub payment: Payment,
+    pub payment: Terms,
 }
 
 /// What is proved about a [`CoSignedOrder`].
@@ -26,7 +26,7 @@ pub struct CoSignedOrder {
 pub enum OrderStatus {
     /// It has not executed, but still may.
     Open,
-    /// All its legs are debited, so all its credits are certain.
+    /// All its legs are debited, so all its credits are certain. For a hold, they are reserved.
     Paid(Receipt),
     /// No leg has applied, and none ever will. The receipt is that of a decline, or of a transaction
     /// that has used the payment id with other terms.
@@ -35,10 +35,10 @@ pub enum OrderStatus {
 
 impl Client {
     /// Adds the signatures of `cosigner` to `signed`, which must have exactly the terms of `order`.
-    pub async fn cosign_order(
+    pub async fn cosign_order<Terms: Clone + Into<Operation>>(
         &self,
         cosigner: &Sender,
-        order: &CoSignedOrder,
+        order: &CoSignedOrder<Terms>,
         signed: SignedAttempt,
     ) -> Result<SignedAttempt, ClientError> {
         let transaction = &signed.attempt.transaction;
@@ -59,17 +59,18 @@ impl Client {
     }
 
     /// Returns the proved status of `order`. It fails if no node has the evidence.
-    pub async fn get_order_status(
+    pub async fn get_order_status<Terms: Clone + Into<Operation>>(
         &self,
-        order: &CoSignedOrder,
+        order: &CoSignedOrder<Terms>,
     ) -> Result<OrderStatus, ClientError> {
         let status = self.get_payment(order.sender, order.payment_id).await?;
         check_decided(std::slice::from_ref(&status), order.payment_id)?;
+        let operation: Operation = order.payment.clone().into();
         Ok(match status {
             // The sender can use the id for one cent, so the id's state alone proves nothing.
             PaymentStatus::Executed(receipt) => {
                 let is_paid = receipt.status.state != TransactionState::Declined
-                    && receipt.operation == Operation::from(order.payment.clone());
+                    && receipt.operation == operation;
                 if is_paid {
                     OrderStatus::Paid(receipt)
                 } else {
@@ -77,7 +78,7 @@ impl Client {
                 }
             }
             // Timestamps increase, and no block applies a payment after its deadline.
-            PaymentStatus::Pending { height } => match order.payment.valid_until_ms {
+            PaymentStatus::Pending { height } => match operation.find_deadline_ms() {
                 Some(deadline_ms)
                     if height.0 > 0
                         && self.get_block(height).await?.header.timestamp_ms >= deadline_ms =>
@@ -94,11 +95,11 @@ impl Client {
     /// Returns the order that continues `order` with a new payment id and `payment`, such as a new
     /// quote. It is rejected unless `order` is proved unpaid. The caller must replace its stored order
     /// atomically, and only if that is still `order`.
-    pub async fn renew_order(
+    pub async fn renew_order<Terms: Clone + Into<Operation>>(
         &self,
-        order: &CoSignedOrder,
-        payment: Payment,
-    ) -> Result<CoSignedOrder, ClientError> {
+        order: &CoSignedOrder<Terms>,
+        payment: Terms,
+    ) -> Result<CoSignedOrder<Terms>, ClientError> {
         let CoSignedOrder { sender, payment_id, .. } = *order;
         let cause = match self.get_order_status(order).await? {
             OrderStatus::Unpaid(_) => {

@@ -3,7 +3,7 @@
 
 use basalt_api::{AccountHistoryQuery, LockQuery, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
 use basalt_runtime::TransactionRules;
-use basalt_types::{AccountId, Height, ShardId};
+use basalt_types::{AccountId, Height, ReplayKey, ShardId};
 use basalt_verify::{AccountEvent, AccountHistory};
 use futures::{Stream, TryFutureExt, stream};
 use tokio::time::Instant;
@@ -70,7 +70,11 @@ impl Client {
             let mut page = self.fetch_event_page(&mut scanner, account, request).await?;
             request.advance(&page);
             // Others' transactions can debit or freeze the account, and one transaction can have several events.
-            page.events.retain(|event| !event.is_credit && event.transaction.from == account);
+            page.events.retain(|AccountEvent { is_credit, transaction, .. }| {
+                !is_credit
+                    && transaction.from == account
+                    && transaction.replay_key != ReplayKey::Absent
+            });
             page.events.dedup_by_key(|event| event.id);
             Ok(Some((page.events, (request, scanner))))
         })

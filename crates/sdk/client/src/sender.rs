@@ -574,7 +574,8 @@ impl Client {
         let transaction =
             self.build_attempt(from, self.generate_payment_id(), operation.clone()).transaction;
         self.check_feature(transaction.find_feature()).await?;
-        if !matches!(operation, Operation::ChangeAccount { .. }) {
+        self.check_hold_lifetime(operation)?;
+        if !matches!(operation, Operation::ChangeAccount { .. } | Operation::Settle(_)) {
             return Ok(());
         }
         let find_error = |height: Height| {

@@ -168,7 +168,12 @@ pub async fn show_balance(arguments: BalanceArguments) -> anyhow::Result<Output>
     let state = wallet.get_opened_account(account).await?;
     let mut text = format!("Account {account}, verified at height {}\n", state.height);
     for (code, &amount) in &state.balances {
-        text += &format!("{:>24}\n", wallet.format_money(amount, wallet.parse_currency(code)?));
+        let currency = wallet.parse_currency(code)?;
+        text += &format!("{:>24}", wallet.format_money(amount, currency));
+        if let Some(&held) = state.held.get(code).filter(|held| held.0 > 0) {
+            text += &format!(" available, {} held", wallet.format_money(held, currency));
+        }
+        text += "\n";
     }
     if state.is_frozen || state.is_closed || state.keys.is_some() {
         text += &format!("Status: {}\n", describe_account_status(&state));

@@ -23,7 +23,7 @@ pub enum ChangeCommand {
     /// Name new keys for a frozen account, with the controller's key; this starts the recovery delay
     RequestRecovery(KeyChangeArguments),
     /// After the recovery delay, give the account the requested keys and unfreeze it
-    CompleteRecovery(KeyChangeArguments),
+    CompleteRecovery(CompletionArguments),
     /// Mark an account as closed, so that wallets refuse to pay it; it can still send
     Close(ClosureArguments),
     /// Remove that mark
@@ -41,6 +41,8 @@ pub struct ChangeArguments {
     payment: PaymentArguments,
     #[command(flatten)]
     network: NetworkArguments,
+    #[arg(skip)]
+    refuses_holds: bool,
 }
 
 #[derive(Debug, Args)]
@@ -54,6 +56,15 @@ pub struct KeyChangeArguments {
     /// How many of the new keys must sign [required with several]
     #[arg(long, value_name = "N")]
     threshold: Option<u8>,
+}
+
+#[derive(Debug, Args)]
+pub struct CompletionArguments {
+    #[command(flatten)]
+    keys: KeyChangeArguments,
+    /// Complete although the account has held amounts, which their settlers can then take
+    #[arg(long)]
+    keep_holds: bool,
 }
 
 #[derive(Debug, Args)]
@@ -90,7 +101,7 @@ impl ChangeArguments {
     ) -> anyhow::Result<Output> {
         let (wallet, payment) = (Wallet::open(&self.network)?, &self.payment);
         let account = wallet.parse_account_argument("ACCOUNT", &self.account)?;
-        let preparation = prepare_change(&wallet, payment, account, &change, is_by_controller);
+        let preparation = prepare_change(&wallet, &self, account, &change, is_by_controller);
         let from = wallet
             .apply_timeout(preparation)
             .await
@@ -134,8 +145,9 @@ pub async fn run_change_command(command: ChangeCommand) -> anyhow::Result<Output
         ChangeCommand::RequestRecovery(arguments) => {
             arguments.send_change(AccountChange::RequestRecovery, true).await
         }
-        ChangeCommand::CompleteRecovery(arguments) => {
-            arguments.send_change(AccountChange::CompleteRecovery, true).await
+        ChangeCommand::CompleteRecovery(CompletionArguments { mut keys, keep_holds }) => {
+            keys.change.refuses_holds = !keep_holds;
+            keys.send_change(AccountChange::CompleteRecovery, true).await
         }
         ChangeCommand::Close(ClosureArguments { change, as_controller }) => {
             change.send_change(AccountChange::Close, as_controller, &[]).await
@@ -149,7 +161,7 @@ pub async fn run_change_command(command: ChangeCommand) -> anyhow::Result<Output
 /// Returns the sender of `change`. It refuses one that would be declined, which would use up the payment id.
 async fn prepare_change(
     wallet: &Wallet,
-    payment: &PaymentArguments,
+    ChangeArguments { payment, refuses_holds, .. }: &ChangeArguments,
     account: AccountId,
     change: &AccountChange,
     is_by_controller: bool,
@@ -169,6 +181,14 @@ async fn prepare_change(
     {
         return Err(error);
     }
+    // Whoever had the old keys may have reserved the funds for an accomplice.
+    ensure!(
+        !refuses_holds
+            || state.held.values().all(|held| held.0 == 0)
+            || wallet.may_be_repeat(payment, from).await?,
+        "account {account} has held amounts, which their settlers can take after the recovery; its statement \
+         names the holds. Run `basalt hold void HOLD --as-controller` for each, or pass --keep-holds"
+    );
     Ok(from)
 }
 

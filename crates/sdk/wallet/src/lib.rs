@@ -4,6 +4,7 @@ mod account;
 mod account_change;
 mod events;
 mod group;
+mod hold;
 mod key;
 mod output;
 mod pay;
@@ -35,6 +36,8 @@ pub enum WalletCommand {
     Transfer(WithFormat<transfer::TransferArguments>),
     /// Apply up to 16 legs together or not at all, such as an exchange with a fee
     Pay(WithFormat<pay::PayArguments>),
+    /// Reserve money for a later payment, and settle or void that hold
+    Hold(WithFormat<hold::HoldArguments>),
     /// Open, show or rebalance a group, which has one account on each shard
     Group(WithFormat<group::GroupArguments>),
     /// Approve and submit a transaction that a command wrote with --propose
@@ -80,6 +83,7 @@ impl WalletCommand {
             Self::Account(command) => command.run_command(account::run_account_command).await,
             Self::Transfer(command) => command.run_command(transfer::send_transfer).await,
             Self::Pay(command) => command.run_command(pay::send_payment).await,
+            Self::Hold(command) => command.run_command(hold::run_hold_command).await,
             Self::Group(command) => command.run_command(group::run_group_command).await,
             Self::Proposal(command) => command.run_command(proposal::run_proposal_command).await,
             Self::Balance(command) => command.run_command(account::show_balance).await,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use basalt_api::{
-    Direction, ErrorCode, StatementOrder, StatementQuery, StatementResponse,
+    Direction, ErrorCode, HoldEffect, StatementOrder, StatementQuery, StatementResponse,
     limits::MAX_STATEMENT_ENTRIES,
 };
 use basalt_client::{Client, ClientError, ScanProgress};
@@ -147,6 +147,8 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
             "id",
             "time",
             "payment_id",
+            "hold_effect",
+            "hold_id",
         ];
         let rows = rows.into_iter().map(|(entry, cells)| {
             let [time, height, counterparty, amount, currency, balance, reference] = cells;
@@ -163,6 +165,8 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
                 id,
                 time,
                 payment_id,
+                format_variant(entry.hold_effect),
+                entry.hold_id.map(|id| id.to_string()).unwrap_or_default(),
             ]
         });
         format_csv(header, rows)?
@@ -170,7 +174,12 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
         let header =
             ["time", "height", "counterparty", "amount", "currency", "balance", "reference"];
         let rows = rows.into_iter().map(|(entry, mut cells)| {
-            let [_, _, _, amount, ..] = &mut cells;
+            let [_, _, counterparty, amount, ..] = &mut cells;
+            match entry.hold_effect {
+                Some(HoldEffect::Reserve) => counterparty.insert_str(0, "held for "),
+                Some(HoldEffect::Release) => counterparty.insert_str(0, "end of hold for "),
+                Some(HoldEffect::Capture) | None => {}
+            }
             amount.insert(0, if entry.direction == Direction::Debit { '-' } else { '+' });
             cells
         });

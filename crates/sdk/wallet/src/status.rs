@@ -12,6 +12,7 @@ use serde_json::json;
 
 use crate::{
     account_change::describe_change,
+    hold::{describe_payments, describe_terms},
     output::{
         Output, UnknownOutcome, escape_controls, format_money, format_table, format_time,
         format_variant,
@@ -152,6 +153,23 @@ pub fn describe_operation(
                 details += &format!("\nValid until {}", format_time(payment.valid_until_ms));
             }
             format!("Payment of {from}")
+        }
+        Operation::Hold(terms) => {
+            details += &describe_terms(spec, terms);
+            format!("Hold of {from}")
+        }
+        Operation::Settle(settlement) => {
+            details += &format!(
+                "\nHold {}{}",
+                settlement.hold.id,
+                describe_terms(spec, &settlement.hold.terms)
+            );
+            details += &describe_payments(spec, settlement);
+            format!("{} by {from}", if settlement.is_void() { "Void" } else { "Settlement" })
+        }
+        Operation::Release(hold) => {
+            details += &format!("\nHold {}{}", hold.id, describe_terms(spec, &hold.terms));
+            format!("Release of an expired hold of {from}")
         }
         Operation::OpenAccount { public_key } | Operation::RotateKey { public_key } => {
             details += &format!("\nNew key {public_key}");

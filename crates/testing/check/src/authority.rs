@@ -78,6 +78,20 @@ impl<'a> AuthorityModel<'a> {
         self.authorities.get(&account).is_some_and(|authority| authority.is_frozen)
     }
 
+    pub fn is_controller(&self, account: Account, height: Height) -> bool {
+        self.get_genesis(height).controllers.iter().any(|one| one.accounts.contains(&account))
+    }
+
+    /// Returns whether a chunk of `height` can complete the recovery of `account`, or `None` without a request.
+    pub fn is_recovery_due(&self, account: Account, height: Height) -> Option<bool> {
+        let genesis = self.get_genesis(height);
+        let authority =
+            self.authorities.get(&account).filter(|_| !genesis.is_system_account(account))?;
+        let (_, due) = authority.find_request(genesis)?;
+        let timestamp_ms = self.context.chain.get_timestamp_ms(height - 1).unwrap_or(0);
+        Some(height > due.due_height && timestamp_ms >= due.due_time_ms)
+    }
+
     /// `public_key` is absent from some histories.
     pub fn check_read(
         &self,

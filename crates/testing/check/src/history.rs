@@ -8,6 +8,7 @@ use serde::Deserialize;
 use crate::{
     CheckError, Report,
     authority::AuthorityRead,
+    holds::HoldRead,
     listing::Listings,
     ordering::{Scope, TimedAnswer},
     payment_id::{PaymentAnswer, PaymentAnswers, PaymentKey},
@@ -26,6 +27,8 @@ pub struct AccountRead {
     pub public_key: Option<Hash>,
     #[serde(flatten)]
     pub authority: Box<AuthorityRead>,
+    #[serde(flatten)]
+    pub holds: Box<HoldRead>,
 }
 
 #[derive(Default)]
@@ -207,12 +210,20 @@ impl History {
                     is_frozen,
                     is_closed,
                     recovery,
+                    held,
+                    holds,
                     ..
                 } = response;
                 let authority =
                     AuthorityRead { keys, sequence, is_frozen, is_closed, recovery }.into();
-                let read =
-                    AccountRead { account, height: height?, balances, public_key, authority };
+                let read = AccountRead {
+                    account,
+                    height: height?,
+                    balances,
+                    public_key,
+                    authority,
+                    holds: HoldRead { held, holds }.into(),
+                };
                 self.shards[shard].reads.push(read);
             }
             RequestKind::Head | RequestKind::Block => {

@@ -12,7 +12,7 @@
 //! - P2: Seeds and bias levels follow from the reveals, and each chunk's seats from its seed. Its
 //!   signers hold a quorum above two-thirds, and all quorums seen at one level together meet the
 //!   capture bound. A version-1 block shows only its sizes. Signatures are left to `basalt audit`.
-//! - P3: Each credit batch equals the debits of an included chunk, and balances plus credits in
+//! - P3: Each credit batch equals the debits of an included chunk, and balances plus held amounts plus credits in
 //!   flight are constant. A transfer is declined for funds exactly if the model lacks them; credits
 //!   from the same block's other chunks apply after it. From version 5 on, its chunk has then applied
 //!   every credit that counted before.
@@ -31,6 +31,8 @@
 //! - Authorities, in a replay from height 1: Each signer has as many signatures as its threshold, and
 //!   no frozen account sends or is debited. A change has the sender's role and the model's outcome,
 //!   sequence numbers are consecutive, and reads show the model's keys and status.
+//! - Holds: A hold ends once, with its own terms: by its settler and within its amounts, with a payment only
+//!   before its expiry, and by a release only after it. In a replay from height 1, reads show the model's holds.
 //! - Listings: The concatenated pages or connections equal the model's entries, in order and with
 //!   their balances.
 
@@ -40,6 +42,7 @@ mod chain;
 mod committee;
 mod epochs;
 mod history;
+mod holds;
 mod listing;
 mod network;
 mod options;

@@ -19,10 +19,18 @@ use crate::{
 pub enum EntryKind {
     Debit,
     Credit,
+    Reserved,
+    Released,
     Declined,
     #[serde(alias = "account_opened", alias = "key_rotated", alias = "applied")]
     #[serde(alias = "frozen", alias = "unfrozen", alias = "closed", alias = "reopened")]
     #[serde(alias = "recovery_requested", alias = "recovered")]
+    #[serde(
+        alias = "hold_created",
+        alias = "hold_settled",
+        alias = "hold_voided",
+        alias = "hold_expired"
+    )]
     Administrative,
 }
 
@@ -36,6 +44,7 @@ pub struct StatementEntry {
     amount: Decimal,
     balance: Decimal,
     leg: Option<u8>,
+    hold_effect: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -58,7 +67,7 @@ pub struct Entry {
     /// The leg of a debit or a credit, or that of a declined transfer.
     pub leg: Option<Leg>,
     pub leg_index: Option<u8>,
-    /// The account that a controller has changed, if the entry is that account's.
+    /// The account that a controller has changed, or whose hold another has ended, if the entry is that account's.
     pub changed_account: Option<Account>,
 }
 
@@ -115,9 +124,14 @@ impl Listings {
         }
         listing.is_complete = response.next_cursor.is_none();
         for row in response.entries {
-            let StatementEntry { height, id, direction: kind, counterparty, currency, .. } = row;
+            let StatementEntry { height, id, direction, counterparty, currency, .. } = row;
+            let kind = match (direction, row.hold_effect.as_deref()) {
+                (EntryKind::Debit, Some("reserve")) => EntryKind::Reserved,
+                (EntryKind::Credit, Some("release")) => EntryKind::Released,
+                _ => direction,
+            };
             let account = request.account.ok_or("the request has no account")?;
-            let (from, to) = if kind == EntryKind::Debit {
+            let (from, to) = if kind != EntryKind::Credit {
                 (account, counterparty)
             } else {
                 (counterparty, account)
@@ -130,9 +144,16 @@ impl Listings {
         }
         for Event { height, kind, id, from, account, operation, leg: leg_index } in response.events
         {
-            let leg = operation.to_terms(from).and_then(|terms| terms.find_leg(leg_index));
+            let leg = match operation.hold.as_deref().zip(leg_index) {
+                Some((hold, index)) if kind == EntryKind::Released => {
+                    hold.terms.legs.get(usize::from(index)).copied()
+                }
+                _ => operation.to_terms(from).and_then(|terms| terms.find_leg(leg_index)),
+            };
             let changed_account = account.filter(|&one| {
-                kind == EntryKind::Administrative && one != from && operation.change.is_some()
+                kind == EntryKind::Administrative
+                    && one != from
+                    && (operation.change.is_some() || operation.hold.is_some())
             });
             listing.rows.push((Entry { height, kind, id, leg, leg_index, changed_account }, None));
         }
@@ -182,7 +203,10 @@ fn build_expected_rows(
     let mut add_entry = |shard, entry: Entry| {
         let (account, amount) = match (entry.kind, entry.leg) {
             (EntryKind::Credit, Some(leg)) => (leg.to, i128::from(leg.amount)),
-            (EntryKind::Debit, Some(leg)) => (leg.from, -i128::from(leg.amount)),
+            (EntryKind::Debit | EntryKind::Reserved, Some(leg)) => {
+                (leg.from, -i128::from(leg.amount))
+            }
+            (EntryKind::Released, Some(leg)) => (leg.from, i128::from(leg.amount)),
             _ => (entry.changed_account.unwrap_or(entry.id.from), 0),
         };
         let balance = entry.leg.filter(|_| *chain.heights.start() == 1).and_then(|leg| {
@@ -251,7 +275,7 @@ impl Listing {
             entry.height >= self.from_height.max(min_height)
                 && (!self.is_descending || entry.height <= through_height)
                 && (kind == RequestKind::Events
-                    || matches!(entry.kind, EntryKind::Debit | EntryKind::Credit))
+                    || !matches!(entry.kind, EntryKind::Declined | EntryKind::Administrative))
         };
         let mut expected_rows: Vec<_> = all_rows.iter().filter(is_listed).collect();
         let required_count = expected_rows

@@ -18,7 +18,7 @@ use crate::{
     listing::{Event, StatementEntry},
     payment_id::PaymentKey,
     values::{
-        Account, ChangeKind, Currency, Decimal, DeclineReason, Hash, Height, KeySet, Leg,
+        Account, ChangeKind, Currency, Decimal, DeclineReason, Hash, Height, KeySet, Leg, OpenHold,
         Operation, OperationType, PaymentId, Terms, TransactionId,
     },
 };
@@ -86,14 +86,43 @@ pub struct SubmittedTransfer {
     account: Option<Account>,
     change: Option<ChangeKind>,
     keys: Option<Box<KeySet>>,
+    settler: Option<Account>,
+    expires_at_ms: Option<u64>,
+    hold: Option<Box<OpenHold>>,
+    amounts: Option<Vec<Decimal>>,
 }
 
 impl SubmittedTransfer {
     pub fn to_terms(&self) -> Option<Terms> {
-        let Self { to, currency, amount, valid_until_ms, account, change, .. } = *self;
+        let Self {
+            to,
+            currency,
+            amount,
+            valid_until_ms,
+            account,
+            change,
+            settler,
+            expires_at_ms,
+            ..
+        } = *self;
+        let (hold, amounts) = (self.hold.clone(), self.amounts.clone());
         let (r#type, legs, keys) = (OperationType::Other, self.legs.clone(), self.keys.clone());
-        Operation { r#type, account, change, keys, to, currency, amount, legs, valid_until_ms }
-            .to_terms(self.id.from)
+        Operation {
+            r#type,
+            account,
+            change,
+            keys,
+            to,
+            currency,
+            amount,
+            legs,
+            valid_until_ms,
+            settler,
+            expires_at_ms,
+            hold,
+            amounts,
+        }
+        .to_terms(self.id.from)
     }
 }
 
@@ -113,6 +142,8 @@ pub struct Response {
     pub statuses: Vec<Status>,
     pub payments: Vec<PaymentStatus>,
     pub balances: BTreeMap<Currency, Decimal>,
+    pub held: BTreeMap<Currency, Decimal>,
+    pub holds: Vec<OpenHold>,
     pub public_key: Option<Hash>,
     // These are the fields of `AuthorityRead`. Flattening it would buffer every response.
     pub keys: Option<KeySet>,

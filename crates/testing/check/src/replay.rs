@@ -14,6 +14,7 @@ use crate::{
     chain::Chain,
     epochs::Epochs,
     history::{AccountRead, ShardHistory},
+    holds::{ChunkTimes, HoldModel},
     listing::{Entry, EntryKind, Subject},
     network::Network,
     overlay::{ReadBalance, check_declines},
@@ -21,8 +22,8 @@ use crate::{
     report::require,
     transfer::Execution,
     values::{
-        Account, Currency, Decimal, DeclineReason, Hash, Height, Leg, Operation, PaymentId, Terms,
-        TransactionId,
+        Account, Currency, Decimal, DeclineReason, Hash, Height, Leg, Operation, OperationType,
+        PaymentId, Terms, TransactionId,
     },
 };
 
@@ -155,7 +156,7 @@ pub struct ShardReplay {
     oldest_debit_heights: FxHashMap<Height, Height>,
     /// The currencies in the order of their indexes.
     currencies: Vec<Currency>,
-    /// The change of the sum of all balances.
+    /// The change of the sum of all balances and held amounts.
     pub total_change: i128,
     pub postings: Vec<Posting>,
     /// The cross-shard debits whose recipient has a listing.
@@ -216,6 +217,7 @@ struct ShardModel<'a> {
     balances: FxHashMap<(Account, Currency), Balance>,
     used_replay_keys: FxHashSet<(Account, Option<Decimal>, Option<PaymentId>)>,
     authorities: Option<AuthorityModel<'a>>,
+    holds: HoldModel<'a>,
     replay: ShardReplay,
 }
 
@@ -234,6 +236,7 @@ pub fn replay_shard(
         balances: FxHashMap::default(),
         used_replay_keys: FxHashSet::default(),
         authorities: AuthorityModel::new(context, shard),
+        holds: HoldModel::new(report, *chain.heights.start()),
         replay: ShardReplay {
             shard,
             currencies: network.genesis.currencies.iter().map(|entry| entry.code).collect(),
@@ -264,7 +267,8 @@ pub fn replay_shard(
                 balance.opening.is_none().then(|| balance.possible_openings.clone());
         }
     }
-    model.replay.total_change = model.balances.values().map(|balance| balance.change).sum();
+    model.replay.total_change = model.balances.values().map(|balance| balance.change).sum::<i128>()
+        + model.holds.sum_held_changes();
     Ok(model.replay)
 }
 
@@ -317,7 +321,8 @@ impl ShardModel<'_> {
 
     fn check_reads_below(&mut self, end_height: Height) {
         while let Some(read) = self.history.reads.pop_if(|read| read.height < end_height) {
-            let AccountRead { account, height, balances, public_key, authority } = read;
+            let AccountRead { account, height, balances, public_key, authority, holds } = read;
+            self.holds.check_read(account, height, &holds);
             if let Some(authorities) = &self.authorities {
                 authorities.check_read(account, height, public_key, &authority);
             }
@@ -411,10 +416,12 @@ impl ShardModel<'_> {
         let Transaction { from, nonce, payment_id, sequence, ref operation, .. } =
             executed.transaction;
         self.replay.transaction_count += 1;
+        let is_release = operation.r#type == OperationType::Release;
         require!(
             self.report,
             P4,
             match (nonce.is_some(), payment_id.is_some(), sequence.is_some()) {
+                keys if is_release => keys == (false, false, false),
                 (false, false, true) => true,
                 (true, false, false) | (false, true, false) =>
                     self.used_replay_keys.insert((from, nonce, payment_id)),
@@ -422,7 +429,7 @@ impl ShardModel<'_> {
             },
             "{id:?} at height {height} needs one unused replay key, and has {nonce:?}, {payment_id:?} and {sequence:?}"
         );
-        if let Some(authorities) = &mut self.authorities {
+        if let Some(authorities) = self.authorities.as_mut().filter(|_| !is_release) {
             let execution_height =
                 self.context.chain.get_execution_height(self.replay.shard, height);
             authorities.authorize_transaction(id, &executed.transaction, execution_height);
@@ -445,7 +452,7 @@ impl ShardModel<'_> {
         }
         let applied = terms.as_ref().filter(|_| decline_reason.is_none());
         let list_entries = |kind| {
-            let legs = applied.into_iter().flat_map(Terms::iter_legs);
+            let legs = applied.into_iter().flat_map(Terms::iter_paid_legs);
             legs.map(move |(leg_index, leg)| {
                 (Entry { height, kind, id, leg: Some(leg), leg_index, changed_account: None }, leg)
             })
@@ -453,7 +460,15 @@ impl ShardModel<'_> {
         let kind = decline_reason.map_or(EntryKind::Administrative, |_| EntryKind::Declined);
         let leg = terms.as_ref().and_then(|terms| terms.find_leg(None));
         let entry = Entry { height, kind, id, leg, leg_index: None, changed_account: None };
-        if self.is_listed(from) && list_entries(EntryKind::Debit).all(|(_, leg)| leg.from != from) {
+        let (held_legs, holder) = match applied {
+            Some(Terms::Hold(hold)) => (&hold.legs[..], Some(from)),
+            Some(Terms::HoldEnd(end)) => (&end.hold.terms.legs[..], Some(end.hold.id.from)),
+            _ => (&[][..], None),
+        };
+        let debtors =
+            list_entries(EntryKind::Debit).map(|(_, leg)| leg).chain(held_legs.iter().copied());
+        if self.is_listed(from) && debtors.map(|leg| leg.from).chain(holder).all(|one| one != from)
+        {
             self.replay.postings.push(Posting::Local(entry));
         }
         if let Some(Terms::Change(change)) = applied {
@@ -466,16 +481,59 @@ impl ShardModel<'_> {
         }
         let Some(terms) = &terms else { return };
         let execution = Execution { height, decline_reason, declined_leg };
-        self.match_submission(id, terms, execution);
+        if !is_release {
+            self.match_submission(id, terms, execution);
+        }
         match (terms, &mut self.authorities) {
             (Terms::Change(change), Some(authorities)) => {
                 authorities.apply_change(id, change, execution)
             }
             (Terms::Change(_), None) => {}
+            (Terms::HoldEnd(end), _) => self.holds.check_end(
+                id,
+                end,
+                (execution, self.get_times(height)),
+                self.authorities.as_ref(),
+            ),
             _ => self.check_outcome(id, terms, execution),
         }
-        list_entries(EntryKind::Debit).for_each(|(entry, leg)| self.apply_debit(entry, leg));
+        if let Some(holder) = holder.filter(|&holder| self.is_listed(holder)) {
+            let changed_account = (holder != from).then_some(holder);
+            self.replay.postings.push(Posting::Local(Entry { changed_account, ..entry }));
+        }
+        let held_kind = match applied {
+            Some(Terms::Hold(hold)) => {
+                self.holds.add_hold(id, hold);
+                EntryKind::Reserved
+            }
+            Some(Terms::HoldEnd(end)) => {
+                self.holds.remove_hold(&end.hold);
+                EntryKind::Released
+            }
+            _ => kind,
+        };
+        for (index, &leg) in (0..).zip(held_legs) {
+            self.apply_debtor_entry(
+                Entry { kind: held_kind, leg: Some(leg), leg_index: Some(index), ..entry },
+                leg,
+            );
+        }
+        list_entries(EntryKind::Debit).for_each(|(entry, leg)| self.apply_debtor_entry(entry, leg));
         list_entries(EntryKind::Credit).for_each(|(entry, leg)| self.send_credit(entry, leg));
+    }
+
+    fn get_times(&self, height: Height) -> ChunkTimes {
+        let ReplayContext { network, chain, .. } = self.context;
+        let execution_height = chain.get_execution_height(self.replay.shard, height);
+        let parent_ms = chain.get_timestamp_ms(execution_height - 1);
+        let latest_ms = parent_ms
+            .map(|parent_ms| parent_ms + network.genesis.parameters.get_inclusion_delay_ms());
+        ChunkTimes {
+            execution_height,
+            parent_ms,
+            latest_ms,
+            block_ms: chain.get_timestamp_ms(height),
+        }
     }
 
     fn use_payment_id(&mut self, key: PaymentKey, usage: FirstUse) {
@@ -517,14 +575,12 @@ impl ShardModel<'_> {
     /// Checks the deadline, the freezes, the recipients and the funds in turn, each up to the leg that a decline names.
     fn check_outcome(&mut self, id: TransactionId, terms: &Terms, execution: Execution) {
         let Execution { height, decline_reason, declined_leg } = execution;
-        let ReplayContext { network, chain, .. } = self.context;
-        let execution_height = chain.get_execution_height(self.replay.shard, height);
+        let chain = self.context.chain;
+        let times @ ChunkTimes { execution_height, latest_ms, block_ms, .. } =
+            self.get_times(height);
         let is_late = decline_reason == Some(DeclineReason::DeadlinePassed);
         let deadline_ms = terms.find_deadline_ms().unwrap_or(u64::MAX);
-        let latest_ms = chain
-            .get_timestamp_ms(execution_height - 1)
-            .map(|parent_ms| parent_ms + network.genesis.parameters.get_inclusion_delay_ms());
-        let timestamp_ms = chain.get_timestamp_ms(height).filter(|_| decline_reason.is_none());
+        let timestamp_ms = block_ms.filter(|_| decline_reason.is_none());
         require!(
             self.report,
             P6,
@@ -532,13 +588,16 @@ impl ShardModel<'_> {
                 && timestamp_ms <= Some(deadline_ms),
             "{id:?} with deadline_ms {deadline_ms} has {execution:?}, in a block with timestamp_ms {timestamp_ms:?}"
         );
-        if is_late {
+        if is_late
+            || matches!(terms, Terms::Hold(hold) if !self.holds.check_creation(id, hold, execution, times))
+        {
             return;
         }
         require!(
             self.report,
             P6,
-            decline_reason.is_none() || terms.find_leg(declined_leg).is_some(),
+            matches!(decline_reason, None | Some(DeclineReason::TooManyHolds))
+                || terms.find_leg(declined_leg).is_some(),
             "{id:?} has {execution:?}, which names none of its legs"
         );
         let names_leg = |reason, index| decline_reason == Some(reason) && declined_leg == index;
@@ -611,10 +670,12 @@ impl ShardModel<'_> {
         );
     }
 
-    fn apply_debit(&mut self, debit: Entry, Leg { from, currency, amount, .. }: Leg) {
+    /// Applies a debit, a reservation or a release.
+    fn apply_debtor_entry(&mut self, debit: Entry, Leg { from, currency, amount, .. }: Leg) {
         let is_local = from.get_shard(self.shard_count) == self.replay.shard;
         require!(self.report, P3, is_local, "{:?} debits {from} of another shard", debit.id);
-        self.get_balance(from, currency).change -= i128::from(amount);
+        let sign = if debit.kind == EntryKind::Released { 1 } else { -1 };
+        self.get_balance(from, currency).change += sign * i128::from(amount);
         if self.is_listed(from) {
             self.replay.postings.push(Posting::Local(debit));
         }

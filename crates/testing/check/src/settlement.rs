@@ -86,15 +86,16 @@ pub fn check_outcomes(history: &History, chain: &Chain, replays: &[ShardReplay],
                 && let Some(terms) = &transfer.terms
             {
                 // The outer `None` is a destination without a replay, and the inner a missing credit.
-                let credit_height = terms.iter_legs().try_fold(Some(height), |latest, (_, leg)| {
-                    let replay = find_replay(replays, leg.to.get_shard(history.shards.len()))?;
-                    let batch_id =
-                        BatchId { debit_height: height, source, destination: replay.shard };
-                    let batch_height = replay.find_credit_height(chain, &batch_id, leg);
-                    let leg_height =
-                        if source == replay.shard { Some(height) } else { batch_height };
-                    Some(latest.zip(leg_height).map(|(one, other)| one.max(other)))
-                });
+                let credit_height =
+                    terms.iter_paid_legs().try_fold(Some(height), |latest, (_, leg)| {
+                        let replay = find_replay(replays, leg.to.get_shard(history.shards.len()))?;
+                        let batch_id =
+                            BatchId { debit_height: height, source, destination: replay.shard };
+                        let batch_height = replay.find_credit_height(chain, &batch_id, leg);
+                        let leg_height =
+                            if source == replay.shard { Some(height) } else { batch_height };
+                        Some(latest.zip(leg_height).map(|(one, other)| one.max(other)))
+                    });
                 if let Some(credit_height) = credit_height {
                     transfer.check_credit(id, credit_height, report);
                     credit_count += 1;

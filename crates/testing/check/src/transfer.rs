@@ -62,9 +62,9 @@ impl Transfer {
             == matches!(state, State::Debited | State::Credited | State::Applied | State::Declined)
             && credit_height.is_some() == (state == State::Credited)
             && decline_reason.is_some() == (state == State::Declined)
-            && self.terms.as_ref().is_none_or(|terms| match terms {
-                Terms::Change(_) => !matches!(state, State::Debited | State::Credited),
-                _ => state != State::Applied,
+            && self.terms.as_ref().is_none_or(|terms| match terms.iter_paid_legs().next() {
+                None => !matches!(state, State::Debited | State::Credited),
+                Some(_) => state != State::Applied,
             })
             && (declined_leg.is_none() || state == State::Declined)
             && (height.is_none() || debit_height.max(credit_height) <= height)

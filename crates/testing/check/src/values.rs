@@ -216,6 +216,30 @@ pub struct PaymentTerms {
     valid_until_ms: Option<u64>,
 }
 
+/// The fields of a hold.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Hold {
+    pub legs: Vec<Leg>,
+    pub settler: Account,
+    pub expires_at_ms: u64,
+    pub valid_until_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct OpenHold {
+    pub id: TransactionId,
+    #[serde(flatten)]
+    pub terms: Hold,
+}
+
+/// A settlement or a release.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HoldEnd {
+    pub hold: OpenHold,
+    /// The legs with the paid amounts, which may be zero. A release has none.
+    pub paid_legs: Option<Vec<Leg>>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct KeySet {
     pub threshold: usize,
@@ -253,17 +277,28 @@ pub enum Terms {
     Transfer(Leg),
     Payment(Box<PaymentTerms>),
     Change(Box<AccountChange>),
+    Hold(Box<Hold>),
+    HoldEnd(Box<HoldEnd>),
 }
 
 impl Terms {
-    /// Iterates over the legs, each with the index by which the API names it.
+    /// Iterates over the legs, each with the index by which the API names it. A settlement has those that it pays.
     pub fn iter_legs(&self) -> impl Iterator<Item = (Option<u8>, Leg)> {
         let (legs, has_indexes) = match self {
             Self::Transfer(leg) => (std::slice::from_ref(leg), false),
             Self::Payment(payment) => (&payment.legs[..], true),
             Self::Change(_) => (&[][..], false),
+            Self::Hold(hold) => (&hold.legs[..], true),
+            Self::HoldEnd(end) => (end.paid_legs.as_deref().unwrap_or_default(), true),
         };
-        (0..).zip(legs).map(move |(index, &leg)| (has_indexes.then_some(index), leg))
+        let legs =
+            (0..).zip(legs).filter(|(_, leg)| leg.amount > 0 || !matches!(self, Self::HoldEnd(_)));
+        legs.map(move |(index, &leg)| (has_indexes.then_some(index), leg))
+    }
+
+    /// Like [`Self::iter_legs`], without those that only reserve.
+    pub fn iter_paid_legs(&self) -> impl Iterator<Item = (Option<u8>, Leg)> {
+        self.iter_legs().filter(|_| !matches!(self, Self::Hold(_)))
     }
 
     pub fn find_leg(&self, index: Option<u8>) -> Option<Leg> {
@@ -271,8 +306,11 @@ impl Terms {
     }
 
     pub fn find_deadline_ms(&self) -> Option<u64> {
-        let Self::Payment(payment) = self else { return None };
-        payment.valid_until_ms
+        match self {
+            Self::Payment(payment) => payment.valid_until_ms,
+            Self::Hold(hold) => hold.valid_until_ms,
+            _ => None,
+        }
     }
 }
 
@@ -280,12 +318,13 @@ impl Terms {
 #[serde(rename_all = "snake_case")]
 pub enum OperationType {
     RotateKey,
+    Release,
     #[default]
     #[serde(other)]
     Other,
 }
 
-/// The `operation` of a transaction: the fields of a transfer, a payment or an account change, or none.
+/// The `operation` of a transaction: the fields of a transfer, a payment, an account change or a hold, or none.
 #[derive(Clone, Deserialize)]
 pub struct Operation {
     #[serde(default)]
@@ -298,6 +337,10 @@ pub struct Operation {
     pub amount: Option<Decimal>,
     pub legs: Option<Vec<Leg>>,
     pub valid_until_ms: Option<u64>,
+    pub settler: Option<Account>,
+    pub expires_at_ms: Option<u64>,
+    pub hold: Option<Box<OpenHold>>,
+    pub amounts: Option<Vec<Decimal>>,
 }
 
 impl Operation {
@@ -307,7 +350,19 @@ impl Operation {
             let keys = self.keys.as_deref().cloned();
             return Some(Terms::Change(AccountChange { account, kind, keys }.into()));
         }
+        if let Some(hold) = self.hold.as_deref().cloned() {
+            let paid_legs = self.amounts.as_ref().map(|amounts| {
+                let legs = hold.terms.legs.iter().zip(amounts);
+                legs.map(|(&leg, &Decimal(amount))| Leg { amount, ..leg }).collect()
+            });
+            return Some(Terms::HoldEnd(HoldEnd { hold, paid_legs }.into()));
+        }
         Some(match self.legs.clone() {
+            Some(legs)
+                if let Some((settler, expires_at_ms)) = self.settler.zip(self.expires_at_ms) =>
+            {
+                Terms::Hold(Hold { legs, settler, expires_at_ms, valid_until_ms }.into())
+            }
             Some(legs) => Terms::Payment(PaymentTerms { legs, valid_until_ms }.into()),
             None => Terms::Transfer(Leg { from, to: to?, currency: currency?, amount: amount?.0 }),
         })
@@ -326,4 +381,7 @@ pub enum DeclineReason {
     AccountNotFrozen,
     RecoveryNotRequested,
     RecoveryNotDue,
+    HoldExpired,
+    HoldNotFound,
+    TooManyHolds,
 }

@@ -102,7 +102,7 @@ impl Scenario {
         let drawn_count = rng.random_range(if is_large { 33..=40 } else { 4..=13 });
         let validator_count = validator_count.map_or(drawn_count, usize::from);
         let mut scenario = Self::new(seed, validator_count, rng.random_range(2..=4));
-        scenario.leg_payment_share = 0.5;
+        (scenario.leg_payment_share, scenario.hold_share) = (0.5, 0.5);
         scenario.draw_network(rng);
         scenario.draw_settings(rng);
         scenario.draw_faults(rng, is_large);

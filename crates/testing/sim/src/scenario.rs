@@ -55,6 +55,8 @@ pub struct Scenario {
     pub uses_payment_ids: bool,
     /// The share of generated batches that also have a payment with several legs, from version 5 on.
     pub leg_payment_share: f64,
+    /// The same for a hold or a settlement.
+    pub hold_share: f64,
     /// With it, the chain has controllers, and the workload changes keys and statuses and uses sequences.
     pub recovery_delay_ms: Option<u64>,
     /// Faults of machines and links.
@@ -102,6 +104,7 @@ impl Scenario {
             time_confirmation_start: Duration::ZERO,
             uses_payment_ids: true,
             leg_payment_share: 0.0,
+            hold_share: 0.0,
             recovery_delay_ms: None,
             faults: Vec::new(),
             lasting_fault: None,

@@ -82,6 +82,8 @@ pub enum Violation {
     WrongAccount { node: PeerId, account: AccountId, height: Height },
     #[error("P6: the records of shard {shard} at height {height} differ from the model")]
     WrongRecords { shard: ShardId, height: Height },
+    #[error("P6: shard {shard} has hold_count {actual} at height {height}, expected {expected}")]
+    WrongHoldCount { shard: ShardId, height: Height, actual: u32, expected: u32 },
     #[error("P6: transaction {hash} was ruled out at height {claim_height}, and final at {height}")]
     FalseClaim { hash: Hash, claim_height: Height, height: Height },
     #[error("the snapshot cycles of shard {shard} differ from the model at height {height}")]

@@ -27,7 +27,7 @@ use crate::credits::CreditTracker;
 use crate::download::{download_snapshot, download_state_to_memory};
 use crate::history::{HeightRecord, Source, count_buffered_heights};
 use crate::memory::{estimate_state_bytes, release_freed_memory};
-use crate::supply::{CurrencySums, check_supply, sum_balances};
+use crate::supply::{ShardSums, check_supply, sum_balances};
 use crate::tasks::{run_blocking, spawn_task};
 use crate::{AuditError, AuditReport, Backup, MemoryBudget, NodePool, Result};
 
@@ -106,9 +106,9 @@ struct Auditor {
     /// The unapplied credits at `base`.
     base_credits: Vec<(InboxEntry, Credit)>,
     /// The sums of the balances at `base`, of the first `shards`.
-    base_sums: Vec<CurrencySums>,
+    base_sums: Vec<ShardSums>,
     /// The sums of the balances at the last height, of the first `shards`: those of the finished passes.
-    last_sums: Vec<CurrencySums>,
+    last_sums: Vec<ShardSums>,
     /// The chain at the last height, once the first pass has ended.
     last_head: Option<Arc<ChainHead>>,
     credits: CreditTracker,
@@ -165,7 +165,7 @@ impl Auditor {
         self.shards[first_index..][..count].to_vec()
     }
 
-    fn sum_states(&self) -> Vec<CurrencySums> {
+    fn sum_states(&self) -> Vec<ShardSums> {
         self.states.par_iter().map(|state| sum_balances(&self.head, state)).collect()
     }
 

@@ -24,6 +24,8 @@ pub struct CurrencySupply {
     pub code: String,
     /// Sum of all balances.
     pub balances: Amount,
+    /// The sum that open holds reserve.
+    pub held: Amount,
     /// Sum of the credits that are debited and not yet applied.
     pub in_flight: Amount,
 }
@@ -64,10 +66,11 @@ impl fmt::Display for AuditReport {
             "credits       {applied_count} applied once, max delay {max_delay_blocks} blocks, \
              {stalled_count} beyond {MAX_CREDIT_DELAY_BLOCKS} because of a stalled shard"
         )?;
-        for CurrencySupply { code, balances, in_flight } in &self.supply {
+        for CurrencySupply { code, balances, held, in_flight } in &self.supply {
+            let held = if held.0 > 0 { format!(" + {held} held") } else { String::new() };
             writeln!(
                 formatter,
-                "supply        {code} {balances} in balances + {in_flight} in flight (minor units)"
+                "supply        {code} {balances} in balances{held} + {in_flight} in flight (minor units)"
             )?;
         }
         if self.supply.is_empty() {

@@ -1,4 +1,4 @@
-//! The check that balances and credits in flight add up to each currency's supply.
+//! The check that available amounts, held amounts and credits in flight add up to each currency's supply.
 
 use basalt_chain::ChainHead;
 use basalt_runtime::{InboxEntry, ShardState};
@@ -7,7 +7,14 @@ use basalt_types::{AccountId, Amount, ChainSpec, Credit, CurrencyId, MAX_CURRENC
 use crate::{AuditError, CurrencySupply, Result};
 
 /// A sum for each currency id that a chain can have.
-pub(crate) type CurrencySums = [u128; MAX_CURRENCY_COUNT];
+type CurrencySums = [u128; MAX_CURRENCY_COUNT];
+
+/// The sums of the leaves of one shard.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ShardSums {
+    balances: CurrencySums,
+    held: CurrencySums,
+}
 
 fn sum_amounts(amounts: impl Iterator<Item = (CurrencyId, Amount)>) -> CurrencySums {
     let mut sums = [0; MAX_CURRENCY_COUNT];
@@ -33,15 +40,33 @@ pub(crate) fn iter_balances(
     })
 }
 
-pub(crate) fn sum_balances(head: &ChainHead, state: &ShardState) -> CurrencySums {
-    sum_amounts(iter_balances(head, state).map(|(_, balance)| balance))
+/// Iterates over the held amounts above zero of `state`.
+pub(crate) fn iter_held_amounts(
+    spec: &ChainSpec,
+    state: &ShardState,
+) -> impl Iterator<Item = (AccountId, (CurrencyId, Amount))> {
+    state.iter_accounts().zip(0..).flat_map(move |(account, index)| {
+        let values =
+            account.authority.extension().map_or(&[][..], |extension| extension.held.values());
+        values.iter().zip(0..).filter(|(value, _)| **value > 0).map(move |(&value, currency)| {
+            let id = AccountId::from_leaf_index(state.shard(), index, spec.shard_count());
+            (id, (CurrencyId(currency), Amount(value)))
+        })
+    })
+}
+
+pub(crate) fn sum_balances(head: &ChainHead, state: &ShardState) -> ShardSums {
+    ShardSums {
+        balances: sum_amounts(iter_balances(head, state).map(|(_, balance)| balance)),
+        held: sum_amounts(iter_held_amounts(head.spec(), state).map(|(_, held)| held)),
+    }
 }
 
 /// Checks the supply at `head`, given the sums of all shards' leaves and all unapplied credits. Those
 /// that a block has counted are part of the balances, and the others are in flight.
 pub(crate) fn check_supply<'a>(
     head: &ChainHead,
-    shard_sums: &[CurrencySums],
+    shard_sums: &[ShardSums],
     unapplied: impl Iterator<Item = (InboxEntry, &'a Credit)>,
 ) -> Result<Vec<CurrencySupply>> {
     let (counted, in_flight): (Vec<_>, Vec<_>) =
@@ -52,14 +77,17 @@ pub(crate) fn check_supply<'a>(
     let currency_count = head.spec().count_currencies(head.height());
     let currencies =
         head.spec().iter_currencies().take(currency_count).enumerate().map(|(index, currency)| {
-            let balances: u128 = shard_sums.iter().chain([&counted]).map(|sums| sums[index]).sum();
+            let balances =
+                counted[index] + shard_sums.iter().map(|sums| sums.balances[index]).sum::<u128>();
+            let held: u128 = shard_sums.iter().map(|sums| sums.held[index]).sum();
             let (code, actual, expected) =
-                (currency.code.clone(), balances + in_flight[index], currency.supply.0);
+                (currency.code.clone(), balances + held + in_flight[index], currency.supply.0);
             if actual != expected.into() {
                 return Err(AuditError::Supply { code, height: head.height(), actual, expected });
             }
-            let [balances, in_flight] = [balances, in_flight[index]].map(|sum| Amount(sum as u64));
-            Ok(CurrencySupply { code, balances, in_flight })
+            let [balances, held, in_flight] =
+                [balances, held, in_flight[index]].map(|sum| Amount(sum as u64));
+            Ok(CurrencySupply { code, balances, held, in_flight })
         });
     currencies.collect()
 }

@@ -1,4 +1,4 @@
-//! The trial balance: every balance and every credit in flight at one height, as CSV.
+//! The trial balance: every available balance, every held amount and every credit in flight at one height, as CSV.
 
 use std::{collections::BTreeMap, fmt, io::Write, path::Path, sync::Arc};
 
@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use crate::download::{download_base, download_final_block, download_state_to_memory};
 use crate::memory::release_freed_memory;
-use crate::supply::{CurrencySums, check_supply, iter_balances, sum_balances};
+use crate::supply::{check_supply, iter_balances, iter_held_amounts, sum_balances};
 use crate::tasks::run_blocking;
 use crate::{AuditError, CurrencySupply, MemoryBudget, NodePool, Record, Result};
 
@@ -51,10 +51,11 @@ impl TrialBalance {
                     [totals.balances, totals.in_flight, currency.supply]
                         .map(|amount| format_amount(amount, currency));
                 let code = &currency.code;
-                write!(
-                    formatter,
-                    "\n{code} {balances} in balances + {in_flight} in flight = supply {supply}"
-                )?;
+                write!(formatter, "\n{code} {balances} in balances")?;
+                if totals.held.0 > 0 {
+                    write!(formatter, " + {} held", format_amount(totals.held, currency))?;
+                }
+                write!(formatter, " + {in_flight} in flight = supply {supply}")?;
             }
             Ok(())
         })
@@ -105,14 +106,20 @@ pub async fn export_trial_balance(
         })
         .await)
     });
-    let (mut exports, mut shard_sums) = (exports.buffered(concurrency), Vec::<CurrencySums>::new());
+    let (mut exports, mut shard_sums) = (exports.buffered(concurrency), Vec::new());
     while let Some((rows, sums)) = exports.try_next().await? {
         file.write_all(rows.as_bytes()).with_path(path)?;
         shard_sums.push(sums);
     }
     let in_flight = unapplied.clone().filter(|(entry, _)| entry.credit_height.is_none());
     let rows = in_flight.map(|(entry, credit)| {
-        format_row(spec, credit.account, (credit.currency, credit.amount), Some(entry.debit_height))
+        format_row(
+            spec,
+            "in_flight",
+            credit.account,
+            (credit.currency, credit.amount),
+            Some(entry.debit_height),
+        )
     });
     file.write_all(String::from_iter(rows).as_bytes()).with_path(path)?;
     let supply = check_supply(&base.head, &shard_sums, unapplied)?;
@@ -164,11 +171,11 @@ async fn fetch_latest_height(pool: &NodePool) -> Result<Height> {
     Ok(pool.fetch_head(confirmed_height).await?.height)
 }
 
-/// Returns a row for each balance above zero.
+/// Returns a row for each balance above zero, and then for each such held amount.
 fn format_balances(head: &ChainHead, state: &ShardState, counted: CountedCredits) -> String {
     let (mut rows, mut counted) = (String::new(), counted.into_iter().peekable());
     let mut add_row = |(id, currency), amount| {
-        rows += &format_row(head.spec(), id, (currency, Amount(amount)), None)
+        rows += &format_row(head.spec(), "balance", id, (currency, Amount(amount)), None)
     };
     for (id, (currency, amount)) in iter_balances(head, state) {
         while let Some((key, sum)) = counted.next_if(|(key, _)| *key < (id, currency)) {
@@ -178,20 +185,22 @@ fn format_balances(head: &ChainHead, state: &ShardState, counted: CountedCredits
         add_row((id, currency), amount.0.saturating_add(sum));
     }
     counted.for_each(|(key, sum)| add_row(key, sum));
+    for (id, held) in iter_held_amounts(head.spec(), state) {
+        rows += &format_row(head.spec(), "held", id, held, None);
+    }
     rows
 }
 
 /// No cell needs quotes: a currency code has only letters and digits.
 fn format_row(
     spec: &ChainSpec,
+    kind: &str,
     account: AccountId,
     (currency, amount): (CurrencyId, Amount),
     debit_height: Option<Height>,
 ) -> String {
     let currency = spec.get_currency(currency).expect("a proved amount has a known currency");
     let (code, amount) = (&currency.code, format_amount(amount, currency));
-    match debit_height {
-        Some(height) => format!("in_flight,{account},{code},{amount},{height}\n"),
-        None => format!("balance,{account},{code},{amount},\n"),
-    }
+    let height = debit_height.map(|height| height.to_string()).unwrap_or_default();
+    format!("{kind},{account},{code},{amount},{height}\n")
 }

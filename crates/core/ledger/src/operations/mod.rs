@@ -4,9 +4,12 @@
 //! an arm in `with_rules`. The executor, the builder and the mempool use only [`TransactionRules`].
 
 mod change_account;
+mod hold;
 mod open_account;
 mod payment;
+mod release;
 mod rotate_key;
+mod settle;
 mod transfer;
 
 use basalt_types::{
@@ -14,11 +17,12 @@ use basalt_types::{
 };
 use smallvec::SmallVec;
 
-pub(crate) use self::change_account::ChangeAccount;
+pub(crate) use self::{change_account::ChangeAccount, settle::Settle};
 use self::{
-    open_account::OpenAccount, payment::Payment, rotate_key::RotateKey, transfer::Transfer,
+    hold::Hold, open_account::OpenAccount, payment::Payment, release::Release,
+    rotate_key::RotateKey, transfer::Transfer,
 };
-use crate::{AccountStatus, Debit, Effect, ExecutionTime, Posting, TransactionError};
+use crate::{AccountStatus, Debit, Effect, ExecutionTime, HoldList, Posting, TransactionError};
 
 /// A transfer to this leaf index, which no account can have, is a payout's lock.
 pub const LOCK_LEAF_INDEX: u32 = u32::MAX;
@@ -32,6 +36,8 @@ pub enum AccountAccess {
     CoSigner(AccountId),
     /// The same of an account that does not sign, and may be unopened.
     Target(AccountId),
+    /// The list of the open holds of an account. An earlier access names its authority.
+    Holds(AccountId),
     /// The balances of an account, which may be unopened or belong to another shard.
     Recipient(AccountId),
     /// The last account of the sender's shard, after which a new one is appended.
@@ -49,6 +55,15 @@ pub trait LedgerView {
     /// Returns the current status of `account`, whose authority must be accessed, or `None` if it did
     /// not exist in this shard before the chunk.
     fn find_status(&self, account: AccountId) -> Option<AccountStatus>;
+
+    /// Returns the open holds of `account`, which must be accessed, unless it has none.
+    fn find_holds(&self, account: AccountId) -> Option<&HoldList>;
+
+    /// Returns the shard's current number of open holds.
+    fn get_hold_count(&self) -> u32;
+
+    /// Returns the chain.
+    fn get_spec(&self) -> &ChainSpec;
 
     /// Returns when the chunk executes.
     fn get_time(&self) -> ExecutionTime;
@@ -96,6 +111,18 @@ macro_rules! with_rules {
                 let $rules = RotateKey { from, public_key };
                 $body
             }
+            Operation::Hold(ref terms) => {
+                let $rules = Hold { from, replay_key: $transaction.replay_key, terms };
+                $body
+            }
+            Operation::Settle(ref settlement) => {
+                let $rules = Settle { from, settlement };
+                $body
+            }
+            Operation::Release(ref hold) => {
+                let $rules = Release { hold };
+                $body
+            }
             Operation::Payment(ref terms) => {
                 let (legs, valid_until_ms) = (&terms.legs, terms.valid_until_ms);
                 let $rules =
@@ -116,7 +143,7 @@ pub(crate) fn validate_operation(
 
 /// The accesses, the outcome and the postings of a [`Transaction`].
 pub trait TransactionRules {
-    /// Visits the accounts that execution accesses, starting with the sender.
+    /// Visits the accounts that execution accesses, starting with the sender, if it signs.
     fn visit_accesses(&self, visit: impl FnMut(AccountAccess));
 
     /// Returns the outcome of executing the valid transaction on `view`.
@@ -169,12 +196,15 @@ pub trait TransactionRules {
         credits.into_iter()
     }
 
-    /// Lists the debits that the transaction causes if it is applied.
+    /// Lists the amounts that must be available for the transaction to apply. A settlement needs none.
     #[inline]
     fn list_debits(&self) -> smallvec::IntoIter<[Debit; 1]> {
-        let mut debits = SmallVec::new();
+        let (mut debits, mut is_reserved) = (SmallVec::new(), false);
         self.visit_postings(Outcome::Applied, |Posting { account, effect, .. }| {
-            if let Effect::Debit(currency, amount) = effect {
+            is_reserved |= effect == Effect::HoldRemoval;
+            if let Effect::Debit(currency, amount) | Effect::Reserve(currency, amount) = effect
+                && !is_reserved
+            {
                 debits.push(Debit { account, currency, amount });
             }
         });
@@ -185,7 +215,9 @@ pub trait TransactionRules {
 impl TransactionRules for Transaction {
     #[inline]
     fn visit_accesses(&self, mut visit: impl FnMut(AccountAccess)) {
-        visit(AccountAccess::Sender(self.from));
+        if !matches!(self.operation, Operation::Release(_)) {
+            visit(AccountAccess::Sender(self.from));
+        }
         with_rules!(self, rules => rules.visit_accesses(visit));
     }
 

@@ -5,8 +5,8 @@
 //! leg, so that every role names the same cause and leg: the deadline, freezes, the recipients, the funds.
 
 use basalt_types::{
-    AccountId, Amount, ChainSpec, DeclineReason, Leg, Legs, MAX_LEG_COUNT, Outcome, ReplayKey,
-    get_max_leg_credits,
+    AccountId, Amount, ChainSpec, CurrencyId, DeclineReason, Leg, Legs, MAX_LEG_COUNT, Outcome,
+    ReplayKey, get_max_leg_credits,
 };
 use smallvec::SmallVec;
 
@@ -52,6 +52,47 @@ pub(super) fn validate_legs(
     Ok(())
 }
 
+/// Checks that a transaction with `legs` has no co-signer, or else a deadline and no nonce. A co-signer
+/// has no replay key of its own, and needs a proof that its signature is spent.
+pub(super) fn validate_cosigning(
+    sender: AccountId,
+    legs: &Legs,
+    replay_key: ReplayKey,
+    deadline_ms: Option<u64>,
+) -> Result<(), TransactionError> {
+    match legs.iter().find(|leg| leg.from != sender) {
+        Some(leg) if deadline_ms.is_none() => {
+            Err(TransactionError::MissingDeadline { account: leg.from })
+        }
+        Some(leg) if replay_key.get_nonce().is_some() => {
+            Err(TransactionError::CoSignedNonce { account: leg.from })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Visits a posting with `build_effect` for the debited account of each of `legs`.
+pub(super) fn visit_debtor_postings(
+    legs: impl Iterator<Item = (u8, Leg)>,
+    build_effect: fn(CurrencyId, Amount) -> Effect,
+    visit: &mut impl FnMut(Posting),
+) {
+    for (index, Leg { from, currency, amount, .. }) in legs {
+        visit(Posting { account: from, effect: build_effect(currency, amount), leg: Some(index) });
+    }
+}
+
+/// Visits the debits of `legs`, and then their credits.
+pub(super) fn visit_payment_postings(
+    legs: impl Iterator<Item = (u8, Leg)> + Clone,
+    visit: &mut impl FnMut(Posting),
+) {
+    visit_debtor_postings(legs.clone(), Effect::Debit, visit);
+    for (index, Leg { to, currency, amount, .. }) in legs {
+        visit(Posting { account: to, effect: Effect::Credit(currency, amount), leg: Some(index) });
+    }
+}
+
 /// Returns the debited accounts other than `sender`, distinct and in ascending order.
 pub(super) fn list_cosigners(
     sender: AccountId,
@@ -65,9 +106,12 @@ pub(super) fn list_cosigners(
 }
 
 /// Returns the decline for the first leg that debits a frozen account.
-pub(super) fn find_frozen_debtor(legs: &Legs, view: &impl LedgerView) -> Option<Outcome> {
+pub(super) fn find_frozen_debtor(
+    mut legs: impl Iterator<Item = (u8, Leg)>,
+    view: &impl LedgerView,
+) -> Option<Outcome> {
     let is_frozen = |account| view.find_status(account).is_some_and(|status| status.is_frozen);
-    let (leg, _) = legs.iter_indexed().find(|(_, leg)| is_frozen(leg.from))?;
+    let (leg, _) = legs.find(|(_, leg)| is_frozen(leg.from))?;
     Some(Outcome::LegDeclined { reason: DeclineReason::AccountFrozen, leg })
 }
 
@@ -91,16 +135,7 @@ pub(super) fn find_insufficient_funds(legs: &Legs, view: &impl LedgerView) -> Op
 impl OperationRules for Payment<'_> {
     fn validate(&self, spec: &ChainSpec) -> Result<(), TransactionError> {
         validate_legs(spec, self.from, self.legs)?;
-        // A co-signer has no replay key of its own, and needs a proof that its signature is spent.
-        match self.legs.iter().find(|leg| leg.from != self.from) {
-            Some(leg) if self.valid_until_ms.is_none() => {
-                Err(TransactionError::MissingDeadline { account: leg.from })
-            }
-            Some(leg) if self.replay_key.get_nonce().is_some() => {
-                Err(TransactionError::CoSignedNonce { account: leg.from })
-            }
-            _ => Ok(()),
-        }
+        validate_cosigning(self.from, self.legs, self.replay_key, self.valid_until_ms)
     }
 
     fn visit_accesses(&self, mut visit: impl FnMut(AccountAccess)) {
@@ -115,29 +150,15 @@ impl OperationRules for Payment<'_> {
         {
             return Outcome::Declined(DeclineReason::DeadlinePassed);
         }
-        find_frozen_debtor(self.legs, view)
+        find_frozen_debtor(self.legs.iter_indexed(), view)
             .or_else(|| find_unknown_recipient(self.legs, view))
             .or_else(|| find_insufficient_funds(self.legs, view))
             .unwrap_or(Outcome::Applied)
     }
 
     fn visit_postings(&self, outcome: Outcome, mut visit: impl FnMut(Posting)) {
-        if outcome != Outcome::Applied {
-            return;
-        }
-        for (index, Leg { from, currency, amount, .. }) in self.legs.iter_indexed() {
-            visit(Posting {
-                account: from,
-                effect: Effect::Debit(currency, amount),
-                leg: Some(index),
-            });
-        }
-        for (index, Leg { to, currency, amount, .. }) in self.legs.iter_indexed() {
-            visit(Posting {
-                account: to,
-                effect: Effect::Credit(currency, amount),
-                leg: Some(index),
-            });
+        if outcome == Outcome::Applied {
+            visit_payment_postings(self.legs.iter_indexed(), &mut visit);
         }
     }
 }

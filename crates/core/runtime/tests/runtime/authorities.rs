@@ -58,7 +58,7 @@ fn get_status(fixture: &TestLedger) -> AccountStatus {
 
 /// Checks that a producer skips `candidate`, and that a chunk with it fails with `error`.
 #[track_caller]
-fn assert_invalid(fixture: &TestLedger, candidate: &Candidate, error: TransactionError) {
+pub fn assert_invalid(fixture: &TestLedger, candidate: &Candidate, error: TransactionError) {
     let mut chunk =
         fixture.build_chunk(ShardId(0), std::slice::from_ref(candidate), usize::MAX).chunk;
     assert_eq!(chunk.body.transactions, []);

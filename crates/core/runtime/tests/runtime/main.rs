@@ -4,6 +4,7 @@ mod authorities;
 mod execution;
 mod fixtures;
 mod grants;
+mod holds;
 mod inbox;
 mod late;
 mod legs;

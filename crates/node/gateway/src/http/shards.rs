@@ -165,6 +165,7 @@ pub(super) fn describe_snapshots(
         state_root: summary.state_root,
         account_count: summary.account_count,
         payments: basalt_api::Encoded(summary.payments),
+        hold_count: summary.hold_count,
         part_count: count_snapshot_parts(summary),
     });
     SnapshotListResponse { shard, snapshots: snapshots.collect(), next_to_height }

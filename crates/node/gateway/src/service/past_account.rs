@@ -1,6 +1,6 @@
 //! An account at a past height, without a replay of any other account.
 //!
-//! The next record proves its balances. Records lack the key and the nonces, so those come from the
+//! The next record proves its balances. Records lack the key, the nonces and the holds, so those come from the
 //! current leaf if no later transaction has changed them. Otherwise the account's own transactions are
 //! applied to its leaf in an earlier snapshot.
 
@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_api::{AccountHistoryProof, AccountHistoryQuery, ProvedRecord, StatementOrder};
 use basalt_ledger::{
     Account, Authority, Effect, ExecutionTime, Posting, TransactionRules, change_authority,
-    use_replay_key,
+    change_holds, use_replay_key,
 };
 use basalt_types::{AccountChange, AccountId, ChainSpec, Height, Operation};
 use basalt_verify::check_leaf;
@@ -53,6 +53,12 @@ fn apply_record(
                     }
                     _ => return None,
                 },
+                Effect::Reserve(..)
+                | Effect::Release(..)
+                | Effect::HoldCreation
+                | Effect::HoldRemoval => {
+                    change_holds(spec, authority.as_mut()?, posting.effect, transaction)?;
+                }
                 Effect::Debit(..) | Effect::Credit(..) => {}
             }
         }
@@ -66,7 +72,10 @@ fn has_later_change(id: AccountId, height: Height, proof: &AccountHistoryProof) 
     records.flat_map(|record| &record.evidence.transactions).any(|(transaction, outcome)| {
         let changes_authority = |posting: Posting| {
             posting.account == id
-                && matches!(posting.effect, Effect::KeyRotation(_) | Effect::AccountChange)
+                && !matches!(
+                    posting.effect,
+                    Effect::Debit(..) | Effect::Credit(..) | Effect::Opening(_)
+                )
         };
         (transaction.from == id && transaction.replay_key.get_payment_id().is_none())
             || transaction.list_postings(*outcome).any(changes_authority)

@@ -71,7 +71,11 @@ impl Gateway {
         let Ok(head) = self.chain.wait_for_head(Height(0), Duration::ZERO).await else {
             return false;
         };
-        let signers = first.transaction.list_signers().into_iter().collect();
+        // A release has no signer, and the stateless rules refuse it.
+        let signers = BTreeSet::from_iter(first.transaction.list_signers());
+        if signers.is_empty() {
+            return false;
+        }
         let accounts = self.read_senders(signers, &head.view).await;
         self.check_authority(first, &accounts).is_err_and(|problem| {
             problem.disposition == Disposition::NotAccepted && !problem.retryable

@@ -14,7 +14,7 @@ use basalt_api::{
 };
 use basalt_runtime::{
     MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_feature,
-    validate_payment_time, validate_transaction,
+    validate_hold_lifetime, validate_payment_time, validate_transaction,
 };
 use basalt_types::{
     Feature, Height, ProtocolVersion, ProvenKey, ShardId, Signature, SignedTransaction, Transaction,
@@ -350,6 +350,11 @@ impl Gateway {
             let block_count = signed.transaction.expiry_height.count_blocks_since(known_height);
             return Err(self.build_early_problem(created_ms, timestamp_ms, block_count));
         }
+        // The chain's time lags during a halt. Within the lead, the replica's refusal is retryable.
+        let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let max_time_ms = timestamp_ms.unwrap_or(0).max(local_ms) + MAX_PAYMENT_ID_LEAD_MS;
+        validate_hold_lifetime(&signed.transaction.operation, max_time_ms)
+            .map_err(|error| Problem::new(ErrorCode::InvalidTransaction, error))?;
         Ok(())
     }
 

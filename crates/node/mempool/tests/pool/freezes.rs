@@ -54,3 +54,19 @@ fn an_executed_sequence_removes_only_the_transactions_with_its_number() {
         [false, false, true, true]
     );
 }
+
+#[test]
+fn refuses_a_release_and_keeps_the_transactions_of_an_account_whose_hold_is_released() {
+    let (mut producer, from) = (start_producer(), get_account(0, 2));
+    let payment_id = basalt_types::PaymentId::new(0, [1; 10]);
+    let pending = producer.fixture.sign_payment(from, payment_id, build_transfer(from, 1));
+    assert_eq!(producer.admit_transaction(pending.clone(), Origin::Client), Ok(()));
+    let id = pending.signed.transaction.compute_id(producer.fixture.spec().chain_id());
+    let terms = basalt_runtime::testing::build_hold(&[(from.0, 1, 0, 1)], from, 0);
+    let release = basalt_types::OpenHold { id, terms }.into_release(Height(3)).transaction;
+    producer.pool.remove_conflicting(&release);
+    assert!(producer.pool.contains(&pending.hash));
+    let (release, expected) =
+        (producer.fixture.sign_for_all(release), TransactionError::SubmittedRelease);
+    assert_eq!(producer.admit_transaction(release, Origin::Client), Err(expected.into()));
+}

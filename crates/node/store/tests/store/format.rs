@@ -11,6 +11,7 @@ use crate::support::*;
 
 fn build_summary() -> ShardSummary {
     ShardSummary {
+        hold_count: 0,
         state_root: Hash([1; 32]),
         account_count: 1,
         last_chunk: ChunkPointer { height: Height(300), hash: Hash([2; 32]) },

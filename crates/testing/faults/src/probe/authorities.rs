@@ -7,13 +7,14 @@ use anyhow::Result;
 use basalt_api::{AccountQuery, AccountResponse, BatchRequest, ReadQuery, TransactionJson};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountChange, AccountId, Amount, CurrencyId, KeySet, KeySignature, Leg, Legs,
+    AccountChange, AccountId, Amount, ChainSpec, CurrencyId, KeySet, KeySignature, Leg, Legs,
     MAX_INCLUSION_DELAY_BLOCKS, Operation, Payment, PaymentId, ProvenKey, Reference, ReplayKey,
-    SecretKey, Sequence, SignedTransaction, Transaction, bind_digest,
+    SecretKey, Sequence, Settlement, SignedTransaction, Transaction, bind_digest,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde_json::json;
 
+use super::holds::{choose_hold, draw_hold, draw_settlement};
 use super::{ProbeClient, conflicts::MAX_TRACKED_TRANSFERS, transfers::build_transfer};
 
 const BARRIER_PROBABILITY: f64 = 0.05;
@@ -47,9 +48,10 @@ impl ControlledAccounts {
     /// Returns a sender and its operation. `state` is a recent read of `target`.
     fn draw_operation(
         &self,
+        spec: &ChainSpec,
         state: &AccountResponse,
         to: AccountId,
-        deadline_ms: u64,
+        (now_ms, deadline_ms): (u64, u64),
     ) -> (AccountId, Operation) {
         let Self { target, payer, controller, .. } = *self;
         let key_sets = self.list_key_sets();
@@ -80,6 +82,17 @@ impl ControlledAccounts {
                     }
                     .into(),
                 );
+            }
+            56..66 => {
+                let leg = Leg { from: target, to, currency: CurrencyId(0), amount: Amount(2) };
+                let legs = Legs::new([leg]).expect("1 leg is within the limit");
+                let payment =
+                    Payment { legs, valid_until_ms: None, reference: Reference::default() };
+                return (target, draw_hold(spec, &payment.into(), payer, now_ms));
+            }
+            66..70 if let Some(hold) = choose_hold(state) => return (payer, draw_settlement(hold)),
+            70..76 if let Some(hold) = choose_hold(state) => {
+                return (controller, Settlement::void(hold).into());
             }
             _ => return (target, build_transfer(to, 1)),
         };
@@ -128,8 +141,12 @@ impl ProbeClient<'_> {
             self.observe_height(state.height);
             let Some(head) = self.read_head().await? else { continue };
             let valid_until_ms = head.timestamp_ms + rand::random_range(..APPROVAL_LIFETIME_MS);
-            let (from, operation) =
-                accounts.draw_operation(&state, self.probe.choose_account(), valid_until_ms);
+            let (from, operation) = accounts.draw_operation(
+                &self.probe.spec,
+                &state,
+                self.probe.choose_account(),
+                (head.timestamp_ms, valid_until_ms),
+            );
             let replay_key = match from == account && rand::random() {
                 true => ReplayKey::Sequence(Sequence {
                     number: state

@@ -3,12 +3,12 @@
 //!
 //! They open their own accounts, so they can run beside load generators and other probes.
 //!
-//! - 8 `sdk`: Transfers, some declined, and verified reads, with the SDK's retries and failover.
+//! - 8 `sdk`: Transfers, payments, holds and their settlements, some declined, and verified reads, with the SDK's retries and failover.
 //! - 4 `conflict`: Pairs of transfers with one payment id or nonce and equal or different terms,
 //!   which expire within 5 blocks. Ids at the end of their window, repeats with new expiries,
 //!   status requests and proved look-ups.
 //! - 2 `authority`, if the registrars are controllers: Freezes, recoveries, closures, key sets and
-//!   sequence numbers, with transfers and co-signed payments that race with them.
+//!   sequence numbers, with transfers and co-signed payments, holds and settlements that race with them.
 //! - 12 `reader`: Balances with `min_height`, without it, and at past heights.
 //! - 2 `past`: Balances of the probe's and the genesis accounts at past heights.
 //! - 3 `statement`: Small pages in both orders.
@@ -24,6 +24,7 @@ mod authorities;
 mod conflicts;
 mod final_errors;
 mod history;
+mod holds;
 mod listings;
 mod reads;
 mod transfers;

@@ -9,11 +9,13 @@ use basalt_types::{
 };
 use serde_json::{Value, json};
 
+use super::holds::{choose_hold, draw_hold, draw_settlement};
 use super::{OPENING_BALANCE, Probe, ProbeClient, REQUEST_INTERVAL, SENDER_COUNT, history::Call};
 
 const UNKNOWN_RECIPIENT: AccountId = AccountId(1 << 40);
 const UNKNOWN_RECIPIENT_PROBABILITY: f64 = 0.05;
 const PAYMENT_PROBABILITY: f64 = 0.3;
+const HOLD_PROBABILITY: f64 = 0.3;
 
 pub(super) fn build_transfer(to: AccountId, amount: u64) -> Operation {
     Operation::Transfer {
@@ -125,7 +127,9 @@ impl Probe {
                     anyhow::ensure!(
                         matches!(
                             status.state,
-                            TransactionState::Credited | TransactionState::Declined
+                            TransactionState::Credited
+                                | TransactionState::Applied
+                                | TransactionState::Declined
                         ),
                         "the SDK returned {status:?} as an outcome"
                     );
@@ -154,6 +158,20 @@ impl ProbeClient<'_> {
             let has_payments = probe.spec.genesis().version.has(Feature::MultiLegPayments);
             let operation = if has_payments && rand::random_bool(PAYMENT_PROBABILITY) {
                 probe.draw_payment(&signers, sdk.get_verified_timestamp_ms())
+            } else if probe.spec.genesis().version.has(Feature::Holds)
+                && rand::random_bool(HOLD_PROBABILITY)
+            {
+                let state = sdk.get_recent_authority(account).await.ok().flatten();
+                let now_ms = sdk.get_verified_timestamp_ms();
+                match state.as_ref().and_then(choose_hold).filter(|_| rand::random_bool(0.7)) {
+                    Some(hold) => draw_settlement(hold),
+                    None => draw_hold(
+                        &probe.spec,
+                        &probe.draw_payment(&signers, now_ms),
+                        account,
+                        now_ms,
+                    ),
+                }
             } else {
                 build_transfer(draw_recipient(read_account), draw_amount())
             };

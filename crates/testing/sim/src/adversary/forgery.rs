@@ -13,8 +13,8 @@ use basalt_runtime::{
 use basalt_types::encoding::{count_encoded_bytes, decode, encode};
 use basalt_types::{
     AccountChange, AccountId, Amount, ChainSpec, Credit, CurrencyId, Feature, Height, KeySignature,
-    Nonce, Operation, PaymentId, Reference, SecretKey, ShardSummary, Signatures, SignedTransaction,
-    Transaction,
+    Nonce, Operation, PaymentId, Reference, SecretKey, Settlement, ShardSummary, Signatures,
+    SignedTransaction, Transaction,
 };
 
 use super::Behavior;
@@ -41,6 +41,11 @@ impl Forger<'_> {
         let mut batches = self.list_batches(&ledger);
         match behavior {
             Behavior::Mint => *batches.first_mut()? = self.inflate_batch(batches.first()?)?,
+            Behavior::Overdraw
+                if self.state.summary().hold_count > 0 && self.context.parent_hash.0[0] > 64 =>
+            {
+                return self.misuse_hold(&batches);
+            }
             Behavior::Overdraw => self.inflate_balance()?,
             Behavior::ForgeSignature
                 if spec.genesis().controllers.is_some() && self.context.parent_hash.0[0] > 64 =>
@@ -149,6 +154,42 @@ impl Forger<'_> {
         let (anchor, placeholder) = (anchor?, placeholder?);
         let pattern = encode(&placeholder);
         self.transactions = vec![first, anchor, placeholder];
+        self.build_edited_chunk(batches, &pattern, &encode(&forged))
+    }
+
+    /// Appends an invalid end of an open hold, with the leaves of a declined settlement.
+    fn misuse_hold(mut self, batches: &[Arc<VerifiedBatch>]) -> Option<BuiltChunk> {
+        let (spec, expiry_height) = (self.context.spec.clone(), self.get_min_expiry_height());
+        let holds =
+            self.state.iter_accounts().flat_map(|account| account.authority.get_open_holds());
+        let hold = holds
+            .filter(|hold| hold.id.from != hold.terms.settler)
+            .max_by_key(|hold| hold.terms.expires_at_ms)?
+            .clone();
+        let sign = |from, nonce_offset, settlement: Settlement| {
+            let nonces = &self.state.find_authority(&spec, from)?.nonces;
+            let (replay_key, operation) =
+                (Nonce(nonces.get_next_nonce().0 + nonce_offset).into(), settlement.into());
+            Some(self.sign_transaction(Transaction { from, replay_key, expiry_height, operation }))
+        };
+        let (settler, mut altered) = (hold.terms.settler, Settlement::full(hold.clone()));
+        altered.hold.terms.expires_at_ms = 0;
+        let forged = match self.context.parent_hash.0[1] % 4 {
+            0 if hold.terms.expires_at_ms >= self.context.parent_timestamp_ms => {
+                hold.into_release(expiry_height)
+            }
+            1 => sign(hold.id.from, 0, Settlement::full(hold))?,
+            2 => {
+                let mut settlement = Settlement::full(hold);
+                settlement.amounts[0].0 += 1;
+                sign(settler, 1, settlement)?
+            }
+            _ => altered.hold.clone().into_release(expiry_height),
+        };
+        let (anchor, placeholder) =
+            (sign(settler, 0, altered.clone())?, sign(settler, 1, altered)?);
+        let pattern = encode(&placeholder);
+        self.transactions = vec![anchor, placeholder];
         self.build_edited_chunk(batches, &pattern, &encode(&forged))
     }
 

@@ -1,12 +1,12 @@
 //! The model's keys, sequence numbers and controller rules. It shares no rule with the runtime.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_runtime::Authority;
 use basalt_types::{
-    AccountChange, AccountId, ChainSpec, Controllers, DeclineReason, Hash, HashDomain, Height,
-    KeySet, Operation, Outcome, PublicKey, ReplayKey, SignedTransaction, SigningDomain,
-    Transaction,
+    AccountChange, AccountId, ChainSpec, Controllers, CurrencyId, DeclineReason, Hash, HashDomain,
+    Height, KeySet, OpenHold, Operation, Outcome, PublicKey, ReplayKey, SignedTransaction,
+    SigningDomain, Transaction,
 };
 
 use super::model::{MAX_INCLUSION_DELAY_BLOCKS, compute_inclusion_delay_ms};
@@ -26,6 +26,9 @@ pub(crate) struct AuthorityValue {
     pub is_frozen: bool,
     is_closed: bool,
     pub request: Option<Request>,
+    /// The held amounts above zero.
+    pub held: BTreeMap<CurrencyId, u64>,
+    pub holds: Vec<OpenHold>,
 }
 
 impl AuthorityValue {
@@ -36,6 +39,8 @@ impl AuthorityValue {
             is_frozen: false,
             is_closed: false,
             request: None,
+            held: BTreeMap::new(),
+            holds: Vec::new(),
         })
     }
 
@@ -54,7 +59,10 @@ impl AuthorityValue {
         });
         let (sequence, is_frozen, is_closed) =
             (stored.sequence, stored.is_frozen, stored.is_closed);
-        Arc::new(Self { keys, sequence, is_frozen, is_closed, request })
+        let amounts = (0..).map(CurrencyId).zip(stored.held.values().iter().copied());
+        let (held, holds) =
+            (amounts.filter(|&(_, amount)| amount > 0).collect(), stored.holds.as_slice().to_vec());
+        Arc::new(Self { keys, sequence, is_frozen, is_closed, request, held, holds })
     }
 }
 
@@ -150,6 +158,35 @@ impl Roles {
         }
     }
 
+    /// Returns whether the recovery of `account` can complete at `time`, or `None` without a request.
+    pub fn is_recovery_due(
+        &self,
+        spec: &ChainSpec,
+        account: AccountId,
+        authority: &AuthorityValue,
+        time: (Height, u64),
+    ) -> Option<bool> {
+        let request = authority.request.filter(|_| !self.system_accounts.contains(&account))?;
+        self.is_request_due(spec, request, time)
+    }
+
+    /// Returns `None` if new controllers or a restart have canceled `request`.
+    fn is_request_due(
+        &self,
+        spec: &ChainSpec,
+        request: Request,
+        time: (Height, u64),
+    ) -> Option<bool> {
+        let (height, timestamp_ms) = request.time;
+        let restart_heights = spec.restarts().iter().map(|signed| signed.restart.height);
+        let restart_height = restart_heights.filter(|&height| height < time.0).max();
+        let delay_ms = self.controllers.as_ref()?.recovery_delay_ms;
+        let block_count = time.0.0.saturating_sub(height.0 + u64::from(MAX_INCLUSION_DELAY_BLOCKS));
+        let is_due = block_count * u64::from(spec.parameters().block_interval_ms) >= delay_ms
+            && time.1 >= timestamp_ms + compute_inclusion_delay_ms(spec.parameters()) + delay_ms;
+        (height >= self.term_height && Some(height) > restart_height).then_some(is_due)
+    }
+
     /// Executes the permitted `change` of `authority` at `time`.
     pub(super) fn execute_change(
         &self,
@@ -171,26 +208,11 @@ impl Roles {
                 authority.request = Some(Request { key_set_id: keys.compute_id(), time });
             }
             AccountChange::CompleteRecovery(keys) => {
-                let restart_heights = spec.restarts().iter().map(|signed| signed.restart.height);
-                let restart_height = restart_heights.filter(|&height| height < time.0).max();
-                let Some(Request { time: (height, timestamp_ms), .. }) =
-                    authority.request.filter(|request| {
-                        request.key_set_id == keys.compute_id()
-                            && request.time.0 >= self.term_height
-                            && Some(request.time.0) > restart_height
-                    })
-                else {
-                    return Outcome::Declined(DeclineReason::RecoveryNotRequested);
-                };
-                let delay_ms =
-                    self.controllers.as_ref().expect("a controller sent it").recovery_delay_ms;
-                let block_count =
-                    time.0.0.saturating_sub(height.0 + u64::from(MAX_INCLUSION_DELAY_BLOCKS));
-                if block_count * u64::from(spec.parameters().block_interval_ms) < delay_ms
-                    || time.1
-                        < timestamp_ms + compute_inclusion_delay_ms(spec.parameters()) + delay_ms
-                {
-                    return Outcome::Declined(DeclineReason::RecoveryNotDue);
+                let request = authority.request.filter(|one| one.key_set_id == keys.compute_id());
+                match request.and_then(|request| self.is_request_due(spec, request, time)) {
+                    None => return Outcome::Declined(DeclineReason::RecoveryNotRequested),
+                    Some(false) => return Outcome::Declined(DeclineReason::RecoveryNotDue),
+                    Some(true) => {}
                 }
                 (authority.keys, authority.is_frozen, authority.request) =
                     (keys.clone(), false, None);

@@ -46,6 +46,7 @@ fn iter_claims(
                     .then_some(Claim::NonceUsed)
             })
         }
+        ReplayKey::Absent => None,
         ReplayKey::Payment(id) => {
             let result = validate_payment_time(spec, id, timestamp_ms);
             matches!(result, Err(TransactionError::PaymentExpired { .. }))

@@ -1,5 +1,7 @@
 //! A sequential model of the ledger. It shares no execution code with the runtime.
 
+mod holds;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -61,20 +63,40 @@ pub(super) fn list_legs(transaction: &Transaction) -> Vec<Leg> {
             vec![Leg { from: transaction.from, to, currency, amount }]
         }
         Operation::Payment(ref payment) => payment.legs.to_vec(),
+        Operation::Hold(ref terms) => terms.legs.to_vec(),
+        Operation::Settle(ref settlement) => {
+            let legs = settlement.hold.terms.legs.iter().zip(&settlement.amounts);
+            legs.map(|(&leg, &amount)| Leg { amount, ..leg })
+                .filter(|leg| leg.amount.0 > 0)
+                .collect()
+        }
         _ => Vec::new(),
     }
 }
 
 /// Returns the sender, and then the other debited accounts in ascending order.
 fn list_signers(transaction: &Transaction) -> Vec<AccountId> {
+    match transaction.operation {
+        Operation::Settle(_) => return vec![transaction.from],
+        Operation::Release(_) => return Vec::new(),
+        _ => {}
+    }
     let mut debited = BTreeSet::from_iter(list_legs(transaction).iter().map(|leg| leg.from));
     debited.remove(&transaction.from);
     [transaction.from].into_iter().chain(debited).collect()
 }
 
 fn find_deadline_ms(transaction: &Transaction) -> Option<u64> {
-    let Operation::Payment(payment) = &transaction.operation else { return None };
-    payment.valid_until_ms
+    match &transaction.operation {
+        Operation::Payment(payment) => payment.valid_until_ms,
+        Operation::Hold(terms) => {
+            terms.valid_until_ms.into_iter().chain([terms.expires_at_ms]).min()
+        }
+        Operation::Settle(settlement) if !list_legs(transaction).is_empty() => {
+            Some(settlement.hold.terms.expires_at_ms)
+        }
+        _ => None,
+    }
 }
 
 /// Returns the index of the first of `legs` that overdraws the balances of `get_balance`.
@@ -251,11 +273,13 @@ impl Model {
                 self.find_authority(from).is_none_or(|authority| authority.sequence != number)
                     || self.timestamp_ms() + delay_ms > valid_until_ms
             }
+            ReplayKey::Absent => true,
         };
         let has_new_key =
             |account| self.rotation_heights.get(account).is_some_and(|&height| height > key_height);
-        let depends_on_roles = matches!(transaction.operation, Operation::ChangeAccount { .. })
-            || self.rotation_heights.contains_key(&from);
+        let depends_on_roles =
+            matches!(transaction.operation, Operation::ChangeAccount { .. } | Operation::Settle(_))
+                || self.rotation_heights.contains_key(&from);
         is_unusable
             || (depends_on_roles
                 && self.roles.controllers.is_some()
@@ -346,6 +370,7 @@ impl Model {
                 }
                 self.outcomes.insert(hash, (self.height(), expected));
             }
+            self.check_hold_count(&chunk.header)?;
             let parent_timestamp_ms = self.get_parent_timestamp_ms(execution_height);
             let payments = &mut self.payments[chunk.header.shard.as_index()];
             payments.check_header(self.spec.parameters(), &chunk.header, parent_timestamp_ms)?;
@@ -446,7 +471,8 @@ impl Model {
         };
         if keys.len() != signers.len()
             || !has_valid_signatures(signed, domain, &keys)
-            || self.is_frozen(from)
+            || (self.is_frozen(from) && !signers.is_empty())
+            || !self.is_valid_for_holds(signed, execution_height)
             || !replay_key.get_sequence().is_none_or(is_next)
             || !self.roles.permits(&self.spec, &signed.transaction)
             || (signers.len() > 1 && !may_have_cosigners)
@@ -474,7 +500,7 @@ impl Model {
             ReplayKey::Payment(payment_id) if !used_ids.insert((payment_id, from)) => {
                 Err(Violation::ReusedPaymentId { account: from, payment_id, height })
             }
-            ReplayKey::Nonce(_) | ReplayKey::Payment(_) => Ok(hash),
+            ReplayKey::Nonce(_) | ReplayKey::Payment(_) | ReplayKey::Absent => Ok(hash),
             ReplayKey::Sequence(_) => {
                 self.get_authority_mut(from).sequence += 1;
                 *self.change_counts.entry("authority.sequence").or_default() += 1;
@@ -499,6 +525,16 @@ impl Model {
                     execution_height,
                     lookup_height.saturating_sub(1),
                 );
+            }
+            Operation::Hold(ref terms) => {
+                return self.execute_hold(transaction, terms, execution_height);
+            }
+            Operation::Settle(ref settlement) => {
+                return self.execute_settlement(transaction, settlement, execution_height);
+            }
+            Operation::Release(ref hold) => {
+                self.end_hold(hold);
+                self.count_hold_result("hold.released");
             }
             Operation::OpenAccount { public_key } => {
                 let (leaf_index, shard_count) =
@@ -548,15 +584,27 @@ impl Model {
         execution_height: Height,
         lookup_height: Height,
     ) -> Outcome {
-        let (legs, height) = (list_legs(transaction), self.height());
         let latest_ms = self.get_parent_timestamp_ms(execution_height)
             + compute_inclusion_delay_ms(self.spec.parameters());
         if find_deadline_ms(transaction).is_some_and(|deadline_ms| deadline_ms < latest_ms) {
             return Outcome::Declined(DeclineReason::DeadlinePassed);
         }
+        self.find_leg_decline(transaction, lookup_height).unwrap_or_else(|| {
+            self.pay_legs(transaction, execution_height);
+            Outcome::Applied
+        })
+    }
+
+    /// Returns the decline of the first leg with a frozen debtor, an unknown recipient or an overdraft.
+    fn find_leg_decline(
+        &mut self,
+        transaction: &Transaction,
+        lookup_height: Height,
+    ) -> Option<Outcome> {
+        let legs = list_legs(transaction);
         let decline = |reason, index: usize| match transaction.operation {
-            Operation::Transfer { .. } => Outcome::Declined(reason),
-            _ => Outcome::LegDeclined { reason, leg: index as u8 },
+            Operation::Transfer { .. } => Some(Outcome::Declined(reason)),
+            _ => Some(Outcome::LegDeclined { reason, leg: index as u8 }),
         };
         if let Some(index) = legs.iter().position(|leg| self.is_frozen(leg.from)) {
             *self.change_counts.entry("authority.frozen_cosigner").or_default() += 1;
@@ -567,11 +615,12 @@ impl Model {
         {
             return decline(DeclineReason::UnknownRecipient, index);
         }
-        if let Some(index) =
-            find_overdraft(&legs, |id, currency| self.get_leaf_balance(id, currency))
-        {
-            return decline(DeclineReason::InsufficientFunds, index);
-        }
+        let index = find_overdraft(&legs, |id, currency| self.get_leaf_balance(id, currency))?;
+        decline(DeclineReason::InsufficientFunds, index)
+    }
+
+    fn pay_legs(&mut self, transaction: &Transaction, execution_height: Height) {
+        let (legs, height) = (list_legs(transaction), self.height());
         let (source, mut destinations) = (self.spec.get_shard(transaction.from), BTreeSet::new());
         for Leg { from, to, currency, amount } in legs {
             self.get_account_mut(from).balances[currency.as_index()] -= amount.0;
@@ -587,7 +636,6 @@ impl Model {
             pending.transfers.extend(destinations.insert(destination).then(|| transaction.clone()));
         }
         self.cosigned_count += u64::from(list_signers(transaction).len() > 1);
-        Outcome::Applied
     }
 
     fn is_frozen(&self, id: AccountId) -> bool {
@@ -599,6 +647,9 @@ impl Model {
         for account in self.history[height.0 as usize].iter().flatten() {
             for (total, balance) in totals.iter_mut().zip(account.balances) {
                 *total += u128::from(balance);
+            }
+            for leg in account.authority.holds.iter().flat_map(|hold| hold.terms.legs.iter()) {
+                totals[leg.currency.as_index()] += u128::from(leg.amount.0);
             }
         }
         for pending in self.pending_batches.values() {

@@ -101,7 +101,19 @@ impl RecordModel {
             let transaction = &signed.transaction;
             let mut accounts = BTreeSet::from([transaction.from]);
             if outcome == Outcome::Applied {
-                let parties = list_legs(transaction).into_iter().flat_map(|leg| [leg.from, leg.to]);
+                // A hold credits nobody, and its end changes each of its debtors.
+                let (holder, held_legs) = match &transaction.operation {
+                    Operation::Hold(terms) => (None, &terms.legs[..]),
+                    Operation::Settle(one) => (Some(one.hold.id.from), &one.hold.terms.legs[..]),
+                    Operation::Release(hold) => (None, &hold.terms.legs[..]),
+                    _ => (None, &[][..]),
+                };
+                accounts.extend(held_legs.iter().map(|leg| leg.from).chain(holder));
+                let is_paid = !matches!(transaction.operation, Operation::Hold(_));
+                let parties = list_legs(transaction)
+                    .into_iter()
+                    .filter(|_| is_paid)
+                    .flat_map(|leg| [leg.from, leg.to]);
                 accounts.extend(parties.filter(|&account| spec.get_shard(account) == header.shard));
             }
             if let Operation::Transfer { to, .. } = transaction.operation {

@@ -49,8 +49,10 @@ impl Checker {
                 )
             };
             if execution_height < restart.resume_height
-                && let Some(transaction) = transactions
-                    .find(|one| one.from != spec.get_registrar_account(shard) && !is_freeze(one))
+                && let Some(transaction) = transactions.find(|one| {
+                    (one.from != spec.get_registrar_account(shard) && !is_freeze(one))
+                        || matches!(one.operation, Operation::Release(_))
+                })
             {
                 let hash = transaction.compute_hash(spec.chain_id());
                 return Err(Violation::InvalidTransaction { hash, height });

@@ -10,7 +10,7 @@ use crate::checker::Model;
 use crate::genesis::{ACCOUNT_KEYS, sign_with_keys};
 
 /// Most changes concern this many accounts of a shard, so that recoveries complete within a run.
-const FREQUENT_ACCOUNT_COUNT: u32 = 2;
+pub(super) const FREQUENT_ACCOUNT_COUNT: u32 = 2;
 
 /// Returns a set of each kind: one key, 1 of 2, 2 of 3 and 3 of 3.
 pub(crate) fn list_key_sets() -> [KeySet; 4] {

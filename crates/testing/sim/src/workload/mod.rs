@@ -1,6 +1,7 @@
 //! Generates the transactions of simulated clients.
 
 pub(crate) mod account_changes;
+mod holds;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,8 +9,8 @@ use std::sync::Arc;
 use basalt_ledger::LOCK_LEAF_INDEX;
 use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Height, Leg, Legs, MAX_LEG_COUNT, Nonce, Operation,
-    Payment, PaymentId, Reference, ShardId, SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Height, Leg, Legs, MAX_LEG_COUNT, Nonce, OpenHold,
+    Operation, Payment, PaymentId, Reference, ShardId, SignedTransaction, Transaction,
 };
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -46,6 +47,9 @@ pub(crate) struct Wallets {
     rng: ChaCha8Rng,
     uses_payment_ids: bool,
     leg_payment_share: f64,
+    hold_share: f64,
+    /// The latest holds that a settlement has named.
+    ended_holds: Vec<OpenHold>,
     changes_accounts: bool,
     next_nonces: BTreeMap<AccountId, u64>,
     submitted: Vec<SignedTransaction>,
@@ -60,6 +64,8 @@ impl Wallets {
             rng,
             uses_payment_ids: scenario.uses_payment_ids,
             leg_payment_share: scenario.leg_payment_share,
+            hold_share: scenario.hold_share,
+            ended_holds: Vec::new(),
             changes_accounts: scenario.recovery_delay_ms.is_some(),
             next_nonces: BTreeMap::new(),
             submitted: Vec::new(),
@@ -105,6 +111,10 @@ impl Wallets {
             && self.rng.random_bool(self.leg_payment_share)
         {
             let transaction = self.draw_payment(model, shard);
+            self.submitted.push(self.sign_transaction(model, transaction));
+        }
+        if model.has_records && self.hold_share > 0.0 && self.rng.random_bool(self.hold_share) {
+            let transaction = self.draw_hold_operation(model, shard);
             self.submitted.push(self.sign_transaction(model, transaction));
         }
         if self.uses_payment_ids

@@ -17,6 +17,7 @@ mod forwarding;
 mod full_disks;
 mod history;
 mod history_operations;
+mod holds;
 mod isolation;
 mod last_copy;
 mod late_chunks;

@@ -212,3 +212,18 @@ fn restart_ends_a_fork_although_the_other_branch_has_valid_commits() -> TestResu
     check_replay(simulation, OBSERVER, vec![Message::Blocks(vec![first, forged])]);
     Ok(())
 }
+
+#[test]
+fn restored_network_keeps_its_holds_and_releases_none_below_the_resume_height() -> TestResult {
+    let mut scenario = Scenario { hold_share: 1.0, ..build_scenario() };
+    scenario.workload.requests_per_second = 12;
+    let mut simulation = start_chain(scenario)?;
+    let height = simulation.head().height().saturating_sub(5);
+    simulation.restart_chain(PlannedRestart { restricted_block_count: 20, ..plan_restart(5) })?;
+    wait_for_height(&mut simulation, height.saturating_add(19))?;
+    finalize_blocks(&mut simulation, 5)?;
+    let chunks = simulation.blocks()[height.0 as usize..].iter().flat_map(|block| &block.chunks);
+    let mut transactions = chunks.flat_map(|chunk| &chunk.body.transactions);
+    assert!(transactions.any(|signed| signed.signatures.as_slice().is_empty()), "no release");
+    simulation.run_until_recovered()
+}

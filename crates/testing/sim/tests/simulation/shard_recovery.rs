@@ -464,3 +464,12 @@ fn next_cycle_restores_the_copies_of_wiped_holders() -> TestResult {
     simulation.set_interceptor(None);
     recover_shard(&mut simulation)
 }
+
+#[test]
+fn shard_recovers_with_the_open_holds_of_its_snapshot() -> TestResult {
+    let mut simulation = Simulation::new(Scenario { hold_share: 1.0, ..build_scenario() });
+    simulation.run_until(300 * SECOND, |state| {
+        find_certified(state).is_some_and(|cycle| cycle.summary.hold_count > 0)
+    })?;
+    recover_shard(&mut simulation)
+}

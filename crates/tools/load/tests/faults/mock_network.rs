@@ -219,6 +219,8 @@ async fn get_account(
         shard: network.spec.get_shard(id),
         public_key: PublicKey([0; 32]),
         balances: [("USD".to_owned(), Amount(*ledger.get_balance(id)))].into(),
+        held: Default::default(),
+        holds: Vec::new(),
         next_nonce: Nonce(0),
         nonce_floor: Nonce(0),
         keys: None,

@@ -135,7 +135,9 @@ fn list_claims(chain: &Chain, transaction: &Transaction) -> [(Event, bool); 2] {
             let result = nonces.validate(nonce, height.next(), spec.parameters().max_expiry_blocks);
             (Event::GapClosed, matches!(result, Err(NonceError::Used { .. })))
         }
-        ReplayKey::Sequence(_) => unreachable!("the model signs no sequence"),
+        ReplayKey::Sequence(_) | ReplayKey::Absent => {
+            unreachable!("the model has no sequence and no hold")
+        }
         ReplayKey::Payment(id) => {
             let result = validate_payment_time(spec, id, chain.shards.context.parent_timestamp_ms);
             (Event::NeverUsed, matches!(result, Err(TransactionError::PaymentExpired { .. })))

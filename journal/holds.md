@@ -1,0 +1,33 @@
+# Holds
+
+**Problem.** A card authorization needed an escrow account and a job that returned its funds. [operations-review.md](operations-review.md) has the
+design and the numbered findings. This file has the decisions that differ from it.
+
+## Where open holds live
+
+| Option | Assessment |
+|---|---|
+| A crit-bit set for each shard, and a hash of the held totals in the leaf (as reviewed) | Each operation needs a second proof, of about 13 levels or 440 bytes with 7,800 holds on a shard. Each credit to an account with holds grows by 32 bytes, and so do the witness and message limits (finding 11). Snapshots, slices, backups, replays and reads each need a new kind of part or proof. Not built |
+| **In the authority of the hold's sender** | Chosen. The account's path is in the witness anyway, and a credit opens no authority, so finding 11 vanishes. Snapshots, restores and proofs of an account carry its holds unchanged. The cost: an operation opens all holds of that sender, once for each chunk, so a sender has at most 256 |
+
+```text
+extension = ... || held totals, never masked || (00 | 01 || H(105, open holds))
+open hold = id of the transaction that created it || legs || v(settler) || expires_at_ms || valid_until_ms || reference
+```
+
+- A witness has the list only for the sender of a hold that the chunk creates, settles or releases. The list must yield the hash, which also proves an absence (15).
+  A snapshot or an account proof always has it.
+- The header and the summary have the shard's hold count: at most 65,536, and from half of that on, 16 for each sender (17).
+- Replicas derive an index by expiry from the accounts. Nothing commits to it.
+- Records have no held totals. A past read derives them like the other fields of the authority.
+
+## Rules
+
+| Operation | Invalid | Declined, in this order | Postings |
+|---|---|---|---|
+| Hold | As a payment. A settler on another shard. An expiry over 31 days after the last inclusion time | Deadline, expiry, unknown settler, freezes, recipients, funds, limits | Open the hold. Reserve each leg |
+| Settle | A sender other than the settler, except a void by the controller. An amount above the held one | Expiry (not for a void), no open hold with this id and all these terms, a controller without a due recovery of a debited account (16), a frozen account with a positive amount | Release each leg whole. Debit and credit each positive amount. End the hold |
+| Release | Any signature or replay key. An expiry height other than the last inclusion height. No such open hold. A parent timestamp that is not above the expiry. A height below `resume_height` (22) | Never (10) | Release each leg. End the hold |
+
+A settlement releases and then debits, so a debit always means a payment, and the entries of a statement sum to the change of the available balance.
+The expiry is a deadline of a hold and of a settlement that pays (12). Admission refuses every release: only producers add them.
