@@ -10,8 +10,19 @@ use crate::{AccountId, Amount, ChainSpec, CurrencyId, MAX_CURRENCY_COUNT};
 
 /// An account's balances as its leaf stores them: indexed by currency, without trailing zeros, and
 /// XORed with [`ChainSpec::get_balance_mask`].
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Balances(SmallVec<[u64; 3]>);
+
+/// The derived implementation goes through an iterator, with several times the instructions.
+impl Clone for Balances {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(match self.0[..] {
+            [value] => SmallVec::from_buf_and_len([value, 0, 0], 1),
+            ref values => SmallVec::from_slice(values),
+        })
+    }
+}
 
 impl Balances {
     /// Returns the balance in `currency`, given that these are the balances of `account`.
@@ -68,7 +79,10 @@ impl Balances {
     ) -> Option<Amount> {
         let mask = spec.get_balance_mask(account, currency);
         let balance = update(self.get(currency).0 ^ mask)?;
-        self.set(currency, Amount(balance ^ mask));
+        match self.0.get_mut(currency.as_index()) {
+            Some(value) if balance != mask => *value = balance ^ mask,
+            _ => self.set(currency, Amount(balance ^ mask)),
+        }
         Some(Amount(balance))
     }
 

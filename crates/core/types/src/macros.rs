@@ -8,7 +8,7 @@ macro_rules! define_integer {
         pub struct $name(pub $integer);
 
         impl borsh::BorshSerialize for $name {
-            #[inline]
+            #[inline(always)]
             fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
                 $crate::encoding::write_varint(&self.0, writer)
             }

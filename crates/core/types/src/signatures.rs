@@ -34,8 +34,16 @@ impl KeySignature {
 }
 
 /// At most one signature for each key of each signer, by ascending signer and key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub struct Signatures(SmallVec<[KeySignature; 1]>);
+
+/// The derived implementation goes through an iterator, with several times the instructions.
+impl Clone for Signatures {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
 
 impl Signatures {
     /// Returns the signatures in order.
