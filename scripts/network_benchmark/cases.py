@@ -51,6 +51,7 @@ CASES = {
         Case("halt", seconds=160, rate=80_000, fault="halt", fault_seconds=30),
         Case("region-bandwidth", rate=25_000, fault="region-bandwidth"),
         Case("machine-bandwidth", rate=4000, reads_per_second=0, fault="machine-bandwidth"),
+        Case("wallet-mix", seconds=120, rate=PEAK_RATE * 3 // 5, workload="wallet-mix"),
         Case("overload", seconds=30, rate=250_000, reads_per_second=0, drain_seconds=40),
     ]
 }

@@ -55,6 +55,13 @@ def print_report(report: dict[str, Any]) -> None:
     print("  credit p99 of each second:", *report["timeline"]["credit_p99_ms"][:90])
     if (report.get("hot") or {}).get("scheduled"):
         print("  unrelated credit_ms", format_percentiles(report["unrelated"]["credit_ms"]))
+    if len(operations := report.get("operations", {})) > 1:
+        for name, group in operations.items():
+            counts = ", ".join(
+                f"{key} {group[key]}" for key in ("scheduled", "declined", "unfinished")
+            )
+            print(f"  {name}: credit_ms {format_percentiles(group['credit_ms'])}, {counts}")
+        print("  max_open_holds:", report["max_open_holds"])
 
 
 def print_metrics(machines: list[Any], transfers_per_second: float) -> None:

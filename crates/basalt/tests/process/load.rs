@@ -75,6 +75,40 @@ async fn checks_the_balances_of_contending_partitions_after_a_merge() {
 }
 
 #[tokio::test]
+async fn runs_the_wallet_mix_from_two_partitions_with_valid_histories() {
+    let init_arguments = "--block-interval-ms 300";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let partitions = [0, 1].map(|index| {
+        let arguments = format!(
+            "{LOAD} --workload wallet-mix --rate 100 --seconds 9 --reads-per-second 20
+             --partition {index}/2 --report {index}.json --history {index}.jsonl"
+        );
+        network.workspace.spawn_command(&format!("load-{index}"), &arguments)
+    });
+    for partition in partitions {
+        wait_for_success(partition).await;
+    }
+    network.workspace.run_command("report merge 0.json 1.json --output merged.json");
+    let report = read_complete_report(&network, "merged.json");
+    for name in ["transfer", "exchange", "hold", "settlement"] {
+        assert!(report["operations"][name]["credited"].as_u64() > Some(0), "{name}");
+    }
+    assert_ne!(report["max_open_holds"], 0);
+    for index in 0..2 {
+        let options = basalt_check::CheckOptions {
+            network: network.workspace.resolve_path("net/network.json"),
+            histories: vec![network.workspace.resolve_path(&format!("{index}.jsonl"))],
+            complete_for: format!("{index}/2").parse().ok(),
+            ..Default::default()
+        };
+        let check = tokio::task::spawn_blocking(move || basalt_check::run_check(&options));
+        let report = check.await.unwrap().unwrap();
+        assert!(report.has_passed(), "{report}");
+    }
+    network.workspace.run_command("audit --network net/network.json");
+}
+
+#[tokio::test]
 async fn credits_every_transfer_after_the_selected_replica_is_killed() {
     let mut network = Network::start(NetworkOptions::default()).await;
     let arguments =

@@ -22,7 +22,7 @@ pub struct LoadArguments {
     #[arg(long, value_name = "PERCENT", conflicts_with = "trace")]
     #[arg(value_parser = value_parser!(u8).range(1..100))]
     pub(crate) hot_percent: Option<u8>,
-    /// Transfers per second, in total over all partitions
+    /// Transactions per second, in total over all partitions
     #[arg(long, value_name = "R", required_unless_present = "trace")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub(crate) rate: Option<u32>,

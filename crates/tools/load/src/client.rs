@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use basalt_api::{
     AccountQuery, AccountResponse, BatchResponse, ErrorCode, HeadQuery, HeadResponse,
-    NodeStatusResponse, Problem, ReadQuery, StatusResponse,
+    NodeStatusResponse, OperationJson, Problem, ReadQuery, StatusResponse,
 };
 use basalt_client::{NodeClient, NodeError, build_http_client};
 use basalt_files::NetworkNode;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Chunk, ChunkHeader, FinalizedBlock, Height, ShardId,
+    AccountId, Amount, ChainSpec, Chunk, ChunkHeader, FinalizedBlock, Height, Operation, ShardId,
     TransactionId,
 };
 use basalt_verify::{ProofError, ProofVerifier};
@@ -20,7 +20,7 @@ use serde_json::json;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    history::{History, Reply, Request, TransferFields},
+    history::{History, OperationFields, Reply, Request, TransferFields},
     transfer::SignedTransfer,
 };
 
@@ -115,16 +115,19 @@ impl Client {
         min_height: Height,
         transfers: &[SignedTransfer],
     ) -> Result<BatchResponse, NodeError> {
-        let describe_transfer = |SignedTransfer { scheduled, id, signed }: &_| TransferFields {
+        let describe_transfer = |SignedTransfer { id, signed, .. }: &_| TransferFields {
             id: *id,
-            from: scheduled.from,
-            to: scheduled.to,
-            currency: &self
-                .spec
-                .get_currency(scheduled.currency)
-                .expect("a schedule has known currencies")
-                .code,
-            amount: scheduled.amount,
+            from: id.from,
+            operation: match signed.transaction.operation {
+                Operation::Transfer { to, currency, amount, .. } => {
+                    let currency = self.spec.get_currency(currency);
+                    let currency = &currency.expect("a schedule has known currencies").code;
+                    OperationFields::Transfer { to, currency, amount }
+                }
+                ref other => {
+                    OperationFields::Other(OperationJson::from_operation(&self.spec, other))
+                }
+            },
             payment_id: signed.transaction.replay_key.get_payment_id(),
             expiry_height: id.expiry_height,
         };
@@ -152,7 +155,7 @@ impl Client {
         Ok(response)
     }
 
-    /// Returns the height of the answer and the balances. An unopened account has none.
+    /// Returns the height of the answer and the available plus the held amounts. An unopened account has none.
     pub async fn get_balances(
         &self,
         call: Call,
@@ -163,7 +166,13 @@ impl Client {
         let response = node.get_account(account, AccountQuery { min_height, ..Default::default() });
         let result = self.record_call(call, min_height, request, response, Clone::clone).await;
         let (height, balances) = match result {
-            Ok(response) => (response.height, response.balances),
+            Ok(AccountResponse { height, mut balances, held, .. }) => {
+                for (code, amount) in held {
+                    let total = balances.entry(code).or_default();
+                    total.0 = total.0.saturating_add(amount.0);
+                }
+                (height, balances)
+            }
             Err(error) => match get_problem(&error) {
                 Some(&Problem {
                     code: ErrorCode::AccountNotFound, height: Some(height), ..

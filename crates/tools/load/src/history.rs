@@ -16,7 +16,7 @@
 //!
 //! | `operation` | Request fields | `response` |
 //! |---|---|---|
-//! | `submit` | `transfers`, each with `id`, `from`, `to`, `currency`, `amount`, `payment_id`, `expiry_height` | `results` in request order, each with `id`, a status and, if refused, `error`; `height` if present |
+//! | `submit` | `transfers`, each with `id`, `from`, `payment_id`, `expiry_height`, and `to`, `currency`, `amount` or the fields of another operation | `results` in request order, each with `id`, a status and, if refused, `error`; `height` if present |
 //! | `status` | `ids` | `height`, and `statuses` in request order |
 //! | `account` | `account` | The API's account, with `height`, `balances` and the used nonces |
 //! | `head` | | `height`, `hash` |
@@ -39,7 +39,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use basalt_api::Problem;
+use basalt_api::{OperationJson, Problem};
 use basalt_types::{AccountId, Amount, Height, PaymentId, TransactionId};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -50,16 +50,23 @@ const WRITE_BUFFER_BYTES: usize = 1 << 20;
 /// The writer sleeps for this time when the queue is empty, so that a record wakes no thread.
 const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The signed fields of a transfer.
+/// The signed fields of a transaction.
 #[derive(Serialize)]
 pub struct TransferFields<'a> {
     pub id: TransactionId,
     pub from: AccountId,
-    pub to: AccountId,
-    pub currency: &'a str,
-    pub amount: Amount,
+    #[serde(flatten)]
+    pub operation: OperationFields<'a>,
     pub payment_id: Option<PaymentId>,
     pub expiry_height: Height,
+}
+
+/// A transfer omits its type and its empty reference, which keeps large histories small.
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum OperationFields<'a> {
+    Transfer { to: AccountId, currency: &'a str, amount: Amount },
+    Other(OperationJson),
 }
 
 /// The arguments of a request, other than `min_height`.

@@ -94,6 +94,9 @@ impl RecipientReader {
     /// Must follow as soon as the client learns of `result`.
     pub fn handle_result(&mut self, context: &Arc<RunContext>, result: &TransferResult) {
         let Progress::Credited { .. } = result.progress else { return };
+        if result.transfer.iter_legs().next().is_none() {
+            return;
+        }
         // Results arrive in the order of their schedule, so each shard samples another position.
         let ScheduledTransfer { offset, from, to: account, .. } = result.transfer;
         let spec = &context.client.spec;

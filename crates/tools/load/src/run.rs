@@ -23,7 +23,7 @@ use crate::{
     nodes::NodeMonitor,
     reads::run_reads,
     report::{RunRecord, RunSettings},
-    schedule::{Schedule, Workload, read_trace},
+    schedule::{MixSettings, Schedule, Workload, WorkloadName, read_trace},
     shard::ShardTask,
     signer::{SIGNING_LEAD, check_expiry, sign_schedule},
 };
@@ -130,6 +130,9 @@ fn build_schedule(
         account_count,
         shard_count: spec.shard_count(),
         currency: CurrencyId(0),
+        mix: (arguments.workload == WorkloadName::WalletMix)
+            .then(|| MixSettings::new(spec, account_count, arguments.partition.count))
+            .transpose()?,
     }))
 }
 

@@ -1,20 +1,20 @@
 //! Assigns payment ids to the schedule and signs it ahead of time.
 
-use std::{thread, time::Duration};
+use std::{collections::HashMap, thread, time::Duration};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use basalt_files::{DerivedKeys, KeySeed};
 use basalt_types::ed25519::{Signature, build_message};
 use basalt_types::{
-    Hash, Height, MAX_INCLUSION_DELAY_BLOCKS, Operation, Parameters, PaymentId, Reference,
-    SignedTransaction, SigningDomain, Transaction,
+    Hash, Height, KeySignature, MAX_INCLUSION_DELAY_BLOCKS, Operation, Parameters, PaymentId,
+    SignedTransaction, SigningDomain, Transaction, TransactionId,
 };
 use rayon::prelude::*;
 use tokio::{sync::mpsc::UnboundedSender, time::Instant};
 
 use crate::{
     context::RunContext,
-    schedule::ScheduledTransfer,
+    schedule::{Action, ScheduledTransfer},
     transfer::{Progress, SignedTransfer, TransferResult},
 };
 
@@ -55,26 +55,32 @@ pub fn sign_schedule(
     let spec = &context.client.spec;
     let expiry_blocks = compute_expiry_blocks(spec.parameters());
     let mut transfers = (context.schedule.iter())
-        .filter(|transfer| context.partition.contains(transfer.from, spec.shard_count()))
+        .filter(|transfer| context.partition.contains(transfer.get_sender(), spec.shard_count()))
         .peekable();
+    // The holds that await their settlement, by number.
+    let mut hold_ids = HashMap::new();
     while let Some(&ScheduledTransfer { offset, .. }) = transfers.peek() {
         thread::sleep((context.start + offset).duration_since(Instant::now() + SIGNING_LEAD));
         let is_in_interval = |next: &ScheduledTransfer| next.offset < offset + SIGNING_INTERVAL;
-        let mut batch = std::iter::from_fn(|| transfers.next_if(is_in_interval)).collect();
-        admit_transfers(context, &mut batch);
+        let batch = std::iter::from_fn(|| transfers.next_if(is_in_interval)).collect();
+        let batch = admit_transfers(context, batch, &mut hold_ids);
 
         let expiry_height = context.client.get_highest_height().saturating_add(expiry_blocks);
-        let sign_row = |row: ScheduledTransfer| {
+        let sign_row = |(row, hold_id): (ScheduledTransfer, _)| {
             // Random bits keep apart identical rows, and runs with one seed.
             let created_ms = context.start_timestamp_ms + row.offset.as_millis() as u64;
             let payment_id = PaymentId::new(created_ms, rand::random());
-            sign_transfer(row, payment_id, expiry_height, spec.signing_domain(), keys)
+            let operation = row.build_operation(context.start_timestamp_ms, hold_id);
+            sign_transfer(row, operation, payment_id, expiry_height, spec.signing_domain(), keys)
         };
         let signed: Vec<_> =
             batch.into_par_iter().with_min_len(MIN_TRANSFERS_PER_THREAD).map(sign_row).collect();
 
         let mut shard_batches = vec![Vec::new(); shard_queues.len()];
         for transfer in signed {
+            if let Action::Hold { terms, is_abandoned: false } = transfer.scheduled.action {
+                hold_ids.insert(terms.number, transfer.id);
+            }
             shard_batches[spec.get_shard(transfer.id.from).as_index()].push(transfer);
         }
         for (queue, batch) in shard_queues.iter().zip(shard_batches) {
@@ -83,37 +89,56 @@ pub fn sign_schedule(
     }
 }
 
-/// Counts `batch` as pending, and records the part that cannot be sent as unfinished.
-fn admit_transfers(context: &RunContext, batch: &mut Vec<ScheduledTransfer>) {
-    let mut results = context.results.lock();
+/// Counts `batch` as pending, and records the rows that cannot be sent as unfinished. Returns the others,
+/// each settlement with the id that it removes from `hold_ids`.
+fn admit_transfers(
+    context: &RunContext,
+    batch: Vec<ScheduledTransfer>,
+    hold_ids: &mut HashMap<u64, TransactionId>,
+) -> Vec<(ScheduledTransfer, Option<TransactionId>)> {
     let limit = if Instant::now() < context.deadline { MAX_PENDING_TRANSFERS } else { 0 };
-    let admitted_count = limit.saturating_sub(results.pending_count).min(batch.len());
-    results.pending_count += batch.len();
-    results.record_results(batch.drain(admitted_count..).map(|transfer| TransferResult {
-        transfer,
-        progress: Progress::NeverExecuted,
-        refusal_count: 0,
-    }));
+    let max_count = limit.saturating_sub(context.results.lock().pending_count);
+    let (mut admitted, mut unsent) = (Vec::with_capacity(batch.len()), Vec::new());
+    for transfer in batch {
+        let hold_id = match transfer.action {
+            Action::Settlement { terms, .. } => Some(hold_ids.remove(&terms.number)),
+            _ => None,
+        };
+        if admitted.len() < max_count && hold_id != Some(None) {
+            admitted.push((transfer, hold_id.flatten()));
+        } else {
+            unsent.push(TransferResult {
+                transfer,
+                progress: Progress::NeverExecuted,
+                refusal_count: 0,
+            });
+        }
+    }
+    let mut results = context.results.lock();
+    results.pending_count += admitted.len() + unsent.len();
+    results.record_results(unsent);
+    admitted
 }
 
 pub fn sign_transfer(
     scheduled: ScheduledTransfer,
+    operation: Operation,
     payment_id: PaymentId,
     expiry_height: Height,
     domain: &SigningDomain,
     keys: DerivedKeys,
 ) -> SignedTransfer {
-    let ScheduledTransfer { from, to, currency, amount, .. } = scheduled;
-    let operation = Operation::Transfer { to, currency, amount, reference: Reference::default() };
+    let from = scheduled.get_sender();
     let transaction = Transaction { from, replay_key: payment_id.into(), expiry_height, operation };
     let id = transaction.compute_id(domain.chain_id());
-    let digest = domain.compute_transaction_digest(&id.hash);
-    let signature = sign_digest(keys.derive_account_seed(from), &digest);
-    SignedTransfer {
-        scheduled,
-        id,
-        signed: SignedTransaction { transaction, signatures: signature.into() },
-    }
+    let signers = (0..).zip([from].into_iter().chain(scheduled.find_cosigner()));
+    let signatures = signers.map(|(signer_index, account)| {
+        let digest = transaction.compute_digest(domain, &id.hash, account);
+        let signature = sign_digest(keys.derive_account_seed(account), &digest);
+        KeySignature { signer_index, key_index: 0, signature }
+    });
+    let signatures = signatures.collect();
+    SignedTransfer { scheduled, id, signed: SignedTransaction { transaction, signatures } }
 }
 
 /// Equals `seed.to_secret_key().sign(digest)` in less than half the time.

@@ -33,6 +33,7 @@ pub enum Progress {
     Debited {
         debit: Finality,
     },
+    /// A hold or a void has no credit, and repeats its execution as one.
     Credited {
         debit: Finality,
         credit: Finality,

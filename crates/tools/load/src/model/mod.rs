@@ -4,6 +4,8 @@
 //! knows neither the order inside a chunk nor the outcome of an unfinished transfer, so the model
 //! reports a mismatch only if no order and no outcome explains the answers.
 //!
+//! A balance includes its held amount, so only a settlement changes it, and no hold or release.
+//!
 //! Each of these is a mismatch:
 //!
 //! - A closing balance differs from the opening balance plus the reported outcomes. Unfinished
@@ -28,11 +30,11 @@ mod tests;
 use std::collections::{BTreeMap, HashMap};
 
 use basalt_types::{
-    AccountId, CurrencyId, DeclineReason, Height, MAX_INCLUSION_DELAY_BLOCKS, ShardId,
+    AccountId, CurrencyId, DeclineReason, Height, Leg, MAX_INCLUSION_DELAY_BLOCKS, ShardId,
 };
 
 use crate::{
-    schedule::ScheduledTransfer,
+    schedule::Action,
     transfer::{Progress, TransferResult},
 };
 pub use check::{Balance, BalanceChange, CheckResult, merge_changes};
@@ -125,9 +127,17 @@ impl Model {
 
     /// Records the last known state of a transfer.
     pub fn record_result(&mut self, result: &TransferResult) {
-        let ScheduledTransfer { from, to, currency, amount, .. } = result.transfer;
-        let is_local = from.get_shard(self.shard_count) == to.get_shard(self.shard_count);
-        self.check_outcome(result, is_local);
+        self.check_outcome(result);
+        result.transfer.iter_legs().for_each(|leg| self.record_leg(result, leg));
+    }
+
+    fn is_local(&self, leg: Leg) -> bool {
+        leg.from.get_shard(self.shard_count) == leg.to.get_shard(self.shard_count)
+    }
+
+    /// At most one leg of a result leaves its shard, so the credit height is that leg's.
+    fn record_leg(&mut self, result: &TransferResult, leg: Leg) {
+        let (Leg { from, to, currency, amount }, is_local) = (leg, self.is_local(leg));
         let add_amount = |total: &mut u64| *total = total.saturating_add(amount.0);
         if let Some(sender) = self.balances.get_mut(&(from, currency)) {
             match result.progress {
@@ -135,7 +145,9 @@ impl Model {
                     self.check.replayed_outcomes += 1;
                     add_amount(&mut sender.movements.entry(debit.height).or_default().debits);
                 }
-                Progress::Declined { decline, reason: DeclineReason::InsufficientFunds } => {
+                Progress::Declined { decline, reason: DeclineReason::InsufficientFunds }
+                    if result.transfer.action == Action::Transfer =>
+                {
                     self.check.replayed_outcomes += 1;
                     let movements = sender.movements.entry(decline.height).or_default();
                     let minimum = movements.min_declined_amount.get_or_insert(amount.0);
@@ -148,7 +160,8 @@ impl Model {
         if let Some(recipient) = self.balances.get_mut(&(to, currency)) {
             match result.progress {
                 Progress::Credited { debit, credit } => {
-                    let movements = recipient.movements.entry(credit.height).or_default();
+                    let height = if is_local { debit.height } else { credit.height };
+                    let movements = recipient.movements.entry(height).or_default();
                     let age = credit.height.count_blocks_since(debit.height) as usize;
                     add_amount(if is_local {
                         &mut movements.local_credits
@@ -187,14 +200,29 @@ impl Model {
     }
 
     /// Checks the rules that do not depend on a balance.
-    fn check_outcome(&mut self, result: &TransferResult, is_local: bool) {
+    fn check_outcome(&mut self, result: &TransferResult) {
+        let is_local = result.transfer.iter_legs().all(|leg| self.is_local(leg));
         let is_possible = match result.progress {
             Progress::Credited { debit, credit } if is_local => credit.height == debit.height,
             Progress::Credited { debit, credit } => credit.height >= debit.height,
             Progress::Declined { reason: DeclineReason::UnknownRecipient, .. } => {
                 result.transfer.to.0 >= self.account_count
             }
-            Progress::Declined { reason, .. } => reason == DeclineReason::InsufficientFunds,
+            Progress::Declined { reason, .. } => matches!(
+                (result.transfer.action, reason),
+                (
+                    Action::Transfer | Action::Exchange { .. } | Action::Hold { .. },
+                    DeclineReason::InsufficientFunds
+                ) | (Action::Exchange { .. }, DeclineReason::DeadlinePassed)
+                    | (
+                        Action::Hold { .. },
+                        DeclineReason::HoldExpired | DeclineReason::TooManyHolds
+                    )
+                    | (
+                        Action::Settlement { .. },
+                        DeclineReason::HoldExpired | DeclineReason::HoldNotFound
+                    )
+            ),
             Progress::Unknown | Progress::NeverExecuted | Progress::Debited { .. } => true,
         };
         if !is_possible {

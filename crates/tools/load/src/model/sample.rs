@@ -7,13 +7,16 @@ use crate::schedule::Schedule;
 
 /// Returns at most `max_count` balances, and whether the schedule touches further ones.
 ///
-/// A sample holds both parties of evenly spaced transfers, so it includes the hottest accounts.
+/// A sample holds all parties of evenly spaced transfers, so it includes the hottest accounts.
 /// Every partition selects the same balances.
 pub fn select_balances(schedule: &Schedule, max_count: usize) -> (BTreeSet<BalanceKey>, bool) {
     let collect_keys = |stride: usize| {
         let mut keys = BTreeSet::new();
         for transfer in schedule.iter().step_by(stride) {
-            keys.extend([transfer.from, transfer.to].map(|account| (account, transfer.currency)));
+            let legs = transfer.iter_legs();
+            keys.extend(
+                legs.flat_map(|leg| [leg.from, leg.to].map(|account| (account, leg.currency))),
+            );
             if keys.len() > max_count {
                 return None;
             }

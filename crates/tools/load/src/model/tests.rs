@@ -3,6 +3,7 @@ use std::time::Duration;
 use basalt_types::Amount;
 
 use super::*;
+use crate::schedule::ScheduledTransfer;
 use crate::{schedule::Schedule, transfer::Finality};
 
 /// The tracked account. With two shards, odd accounts are local to it and even ones are remote.

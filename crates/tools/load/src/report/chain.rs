@@ -19,6 +19,9 @@ pub struct BlockRecord {
     #[serde(default)]
     pub late_chunk_count: u64,
     pub transactions: u64,
+    /// In the shards with a chunk. Absent in reports before version 0.5.0.
+    #[serde(default)]
+    pub open_holds: u64,
     pub witness_bytes: u64,
     pub max_witness_bytes: u64,
     pub certified_after_ms: Histogram<5>,
@@ -35,6 +38,7 @@ impl BlockRecord {
             omitted: shards.filter(|&shard| block.body.find_chunk(shard).is_none()).collect(),
             late_chunk_count: chunks().filter(|chunk| chunk.header.delay_blocks > 0).count() as u64,
             transactions: chunks().map(|chunk| u64::from(chunk.header.transaction_count)).sum(),
+            open_holds: chunks().map(|chunk| u64::from(chunk.header.hold_count)).sum(),
             witness_bytes: witness_sizes().sum(),
             max_witness_bytes: witness_sizes().max().unwrap_or(0),
             certified_after_ms: chunks().map(|chunk| u64::from(chunk.certified_after_ms)).collect(),
@@ -62,6 +66,7 @@ impl<const WIDTH: u64> From<Histogram<WIDTH>> for Distribution {
 pub struct ChainSummary {
     pub block_count: usize,
     pub chain_transactions: u64,
+    pub max_open_holds: u64,
     pub chunk_inclusion_rate: Option<f64>,
     pub late_chunk_rate: Option<f64>,
     pub incomplete_block_rate: Option<f64>,
@@ -90,6 +95,7 @@ impl ChainSummary {
         Self {
             block_count: blocks.len(),
             chain_transactions,
+            max_open_holds: records().map(|block| block.open_holds).max().unwrap_or(0),
             chunk_inclusion_rate: compute_ratio(included_count, included_count + omitted_count),
             late_chunk_rate: compute_ratio(late_count, included_count),
             incomplete_block_rate: compute_ratio(incomplete_count as u64, blocks.len() as u64),
@@ -136,6 +142,7 @@ mod tests {
         let blocks = (1..).zip(omissions).map(|(height, omitted)| {
             let included = omitted.len() as u64..4;
             let record = BlockRecord {
+                open_holds: 0,
                 timestamp_ms: 1_010 * height,
                 omitted: omitted.iter().copied().map(ShardId).collect(),
                 late_chunk_count: if height > 3 { 2 } else { 1 },

@@ -76,6 +76,9 @@ impl<const WIDTH: u64> Latencies<WIDTH> {
 pub struct Measurements {
     pub hot: Group<1>,
     pub unrelated: Group<1>,
+    /// Indexed like `Action::NAMES`. Reports before 0.5.0 lack it.
+    #[serde(default)]
+    pub operations: Vec<Group<1>>,
     /// Indexed by source shard.
     pub shards: Vec<Group<10>>,
     /// Number of credited transfers, indexed by destination shard.
@@ -106,6 +109,7 @@ pub struct Measurements {
 impl_merge!(Measurements {
     hot,
     unrelated,
+    operations,
     shards,
     received,
     windows,
@@ -124,8 +128,9 @@ impl_merge!(Measurements {
 impl Measurements {
     /// Records the last known state of a transfer. Call it exactly once per scheduled transfer.
     pub fn record_result(&mut self, result: &TransferResult, shard_count: u16) {
-        let ScheduledTransfer { offset, from, to, is_hot, .. } = result.transfer;
+        let ScheduledTransfer { offset, from, to, is_hot, action, .. } = result.transfer;
         if is_hot { &mut self.hot } else { &mut self.unrelated }.record_result(result);
+        get_or_extend(&mut self.operations, action.get_index() as u64).record_result(result);
         get_or_extend(&mut self.shards, from.get_shard(shard_count).0.into()).record_result(result);
 
         let finished = result.progress.get_completion().map(|finality| finality.offset);
@@ -135,6 +140,9 @@ impl Measurements {
             .record_operation(offset, finished);
         if let Some(finished) = finished {
             *get_or_extend(&mut self.finalized, finished.as_secs()) += 1;
+        }
+        if result.transfer.iter_legs().next().is_none() {
+            return;
         }
         if let Progress::Debited { .. } | Progress::Credited { .. } = result.progress {
             self.debits += 1;

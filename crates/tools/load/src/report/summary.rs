@@ -2,12 +2,14 @@
 //!
 //! | Field | Meaning |
 //! |---|---|
-//! | `scheduled`, `credited`, `declined`, `unfinished` | Numbers of transfers |
+//! | `scheduled`, `credited`, `declined`, `unfinished` | Numbers of transactions. An applied hold or void counts as credited |
 //! | `retryable_refusals` | Refused attempts. One transfer can have several |
 //! | `finalized_per_second`, `credited_per_second` | Credited and declined, or only credited, transfers, divided by the longer of the schedule and the time from the first to the last such result |
 //! | `debit_ms`, `credit_ms` | `p50`, `p99`, `p999` and `max`, by nearest rank |
 //! | `readable_ms` | The same until the proved balance has arrived, for 1% of the credited recipients |
 //! | `hot`, `unrelated`, `shards` | The fields above for each class and each source shard. A shard also has `received_per_second` |
+//! | `operations` | The same for each of `transfer`, `exchange`, `hold` and `settlement` that the run has |
+//! | `max_open_holds` | The highest sum of the hold counts in one block's chunks |
 //! | `worst_shard_credit_p99_ms` | Highest p99 of a source shard |
 //! | `worst_10s_credit_p99_ms` | Highest p99 of the consecutive 10 s windows of the schedule |
 //! | `same_block_credit_rate` | Share of debits whose credit is in the same block. |
@@ -27,7 +29,7 @@
 //! Percentiles are rounded up to 1 ms, or to 10 ms for shards and windows and 50 ms in the
 //! timeline. Above 5.12 s that step quadruples with each doubling of the latency. `max` is exact.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
@@ -37,7 +39,7 @@ use super::{
     histogram::Percentiles,
     measurements::{Group, Latencies},
 };
-use crate::model::CheckResult;
+use crate::{model::CheckResult, schedule::Action};
 
 /// The figures of a set of transfers.
 #[derive(Debug, Serialize)]
@@ -122,6 +124,7 @@ pub struct Report<'a> {
     pub chain: ChainSummary,
     hot: GroupSummary,
     unrelated: GroupSummary,
+    operations: BTreeMap<&'static str, GroupSummary>,
     reads_with_min_height: LatencySummary,
     reads_without_min_height: LatencySummary,
     submit_delay_ms: Percentiles,
@@ -162,6 +165,10 @@ impl<'a> Report<'a> {
             chain: ChainSummary::from_blocks(&run.blocks),
             hot: GroupSummary::new(&measurements.hot, seconds),
             unrelated: GroupSummary::new(&measurements.unrelated, seconds),
+            operations: (Action::NAMES.into_iter().zip(&measurements.operations))
+                .filter(|(_, group)| group.scheduled > 0)
+                .map(|(name, group)| (name, GroupSummary::new(group, seconds)))
+                .collect(),
             reads_with_min_height: (&measurements.reads_with_min_height).into(),
             reads_without_min_height: (&measurements.reads_without_min_height).into(),
             submit_delay_ms: measurements.submit_delay_ms.compute_percentiles(0),
@@ -227,6 +234,13 @@ impl fmt::Display for Report<'_> {
                 write_row("  credited_per_second", &group.credited_per_second.round())?;
                 write_row("  credit_ms", &group.credit_ms)?;
             }
+        }
+        if self.operations.len() > 1 {
+            for (name, group) in &self.operations {
+                write_row(name, group)?;
+                write_row("  credit_ms", &group.credit_ms)?;
+            }
+            write_row("max_open_holds", &chain.max_open_holds)?;
         }
         for (name, reads) in [
             ("reads_with_min_height", &self.reads_with_min_height),

@@ -38,6 +38,7 @@ fn record_partition(partition: Partition, seconds: u64) -> RunRecord {
         account_count: 100_000,
         shard_count: SHARD_COUNT,
         currency: CurrencyId(0),
+        mix: None,
     };
     let mut record = create_record(partition, seconds);
     for transfer in workload.generate_transfers() {

@@ -1,5 +1,7 @@
 //! The transfers of a run and their scheduled times, from a named workload or a trace.
 
+mod action;
+mod mix;
 mod permutation;
 mod trace;
 mod workload;
@@ -8,13 +10,15 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use basalt_types::{AccountId, Amount, CurrencyId};
 
+pub use action::{Action, HoldTerms};
+pub use mix::MixSettings;
 pub use trace::read_trace;
 pub use workload::{Workload, WorkloadName};
 
 /// Maximum duration of a schedule: one week. It bounds the timeline of a report.
 pub const MAX_RUN_SECONDS: u64 = 7 * 24 * 3600;
 
-/// A transfer before it gets a payment id and a signature.
+/// A transfer or another operation, before it gets a payment id and a signature.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScheduledTransfer {
     /// Time since the start of the run. Latency is measured from it.
@@ -25,6 +29,7 @@ pub struct ScheduledTransfer {
     pub amount: Amount,
     /// Whether the transfer uses the account or shard that the workload overloads.
     pub is_hot: bool,
+    pub action: Action,
 }
 
 /// The transfers of all partitions.
@@ -45,9 +50,7 @@ impl Schedule {
     /// Returns the expected number of transfers.
     pub fn estimate_transfer_count(&self) -> usize {
         match self {
-            Self::Workload(workload) => {
-                (workload.transfers_per_second * workload.duration.as_secs_f64()).ceil() as usize
-            }
+            Self::Workload(workload) => workload.estimate_transfer_count().ceil() as usize,
             Self::Trace(transfers) => transfers.len(),
         }
     }

@@ -44,7 +44,7 @@ pub fn read_trace(
                     .ok_or("expected a currency code of the genesis or of genesis.epochs.json")
             })?,
             amount,
-            is_hot: false,
+            ..ScheduledTransfer::default()
         });
     }
     Ok(transfers)
@@ -74,7 +74,7 @@ mod tests {
             to: AccountId(1),
             currency: CurrencyId(1),
             amount: Amount(70),
-            is_hot: false,
+            ..ScheduledTransfer::default()
         };
         assert_eq!(
             read_rows("5,9,1,EUR,70\n5,9,1,EUR,70\n5,9,BP95-1,EUR,70"),

@@ -7,11 +7,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 
-use super::{ScheduledTransfer, permutation::Permutation};
+use super::{Action, MixSettings, ScheduledTransfer, mix::Mix, permutation::Permutation};
 
 const SENDER_EXPONENT: f64 = 0.8;
 const RECEIVER_EXPONENT: f64 = 1.0;
-const MAX_AMOUNT: u64 = 5_000;
+pub(super) const MAX_AMOUNT: u64 = 5_000;
 /// Not a divisor of the block interval, so that bursts meet every phase of a block.
 const BURST_PERIOD_SECONDS: f64 = 0.7;
 const BURST_SECONDS: f64 = 0.14;
@@ -39,6 +39,8 @@ pub enum WorkloadName {
     ReceiptFlood,
     /// 32 accounts exchange amounts so large that many transfers are declined
     Contention,
+    /// A third skewed transfers, a quarter co-signed exchanges, and the rest holds and settlements
+    WalletMix,
 }
 
 impl WorkloadName {
@@ -49,7 +51,7 @@ impl WorkloadName {
             Self::HotSender => 0.25,
             Self::HotShard => 0.3,
             Self::ReceiptFlood => 0.24,
-            Self::Skewed | Self::Uniform | Self::Bursts | Self::Contention => 0.0,
+            Self::Skewed | Self::Uniform | Self::Bursts | Self::Contention | Self::WalletMix => 0.0,
         }
     }
 }
@@ -68,14 +70,22 @@ pub struct Workload {
     pub account_count: u64,
     pub shard_count: u16,
     pub currency: CurrencyId,
+    /// Present for [`WorkloadName::WalletMix`].
+    pub mix: Option<MixSettings>,
 }
 
 impl Workload {
     /// Generates the transfers of all partitions, in order of `offset`.
     pub fn generate_transfers(self) -> impl Iterator<Item = ScheduledTransfer> {
         let mut generator = Generator::new(self);
-        std::iter::repeat_with(move || generator.draw_transfer())
+        let funding = self.mix.into_iter().flat_map(move |settings| settings.iter_funding(self));
+        (funding.chain(std::iter::repeat_with(move || generator.draw_transfer())))
             .take_while(move |transfer| transfer.offset < self.duration)
+    }
+
+    /// Returns the expected number of transfers.
+    pub fn estimate_transfer_count(self) -> f64 {
+        self.transfers_per_second * self.duration.as_secs_f64()
     }
 }
 
@@ -110,6 +120,7 @@ struct Generator {
     next_arrival_seconds: f64,
     /// Number of transfers drawn so far from bursts or from `hot_shard_leaves`.
     hot_transfer_count: u64,
+    mix: Option<Mix>,
 }
 
 impl Generator {
@@ -127,6 +138,7 @@ impl Generator {
             random,
             next_arrival_seconds: 0.0,
             hot_transfer_count: 0,
+            mix: workload.mix.map(|settings| Mix::new(workload, settings)),
         };
         generator.take_arrival();
         generator
@@ -171,7 +183,7 @@ impl Generator {
         let mut to = self.receivers.draw_account(&mut self.random);
         let (mut is_hot, mut max_amount, mut burst_seconds) = (false, MAX_AMOUNT, None);
         match name {
-            WorkloadName::Skewed => {}
+            WorkloadName::Skewed | WorkloadName::WalletMix => {}
             WorkloadName::Bursts => {
                 let seconds = self.take_arrival();
                 let phase = seconds % BURST_PERIOD_SECONDS;
@@ -218,7 +230,16 @@ impl Generator {
         }
         let offset = Duration::from_secs_f64(burst_seconds.unwrap_or_else(|| self.take_arrival()));
         let amount = Amount(self.random.random_range(1..=max_amount));
-        ScheduledTransfer { offset, from, to, currency, amount, is_hot }
+        let transfer = ScheduledTransfer {
+            offset,
+            from,
+            to,
+            currency,
+            amount,
+            is_hot,
+            action: Action::Transfer,
+        };
+        self.mix.as_mut().map_or(transfer, |mix| mix.draw_operation(transfer, &mut self.random))
     }
 }
 
@@ -243,6 +264,7 @@ mod tests {
             account_count: ACCOUNT_COUNT,
             shard_count: SHARD_COUNT,
             currency: CurrencyId(0),
+            mix: None,
         };
         workload.generate_transfers().collect()
     }

@@ -165,7 +165,9 @@ impl PendingTransfers {
 
     /// Handles a status from a status request or from a submission.
     pub fn handle_status(&mut self, now: Duration, sequence: Sequence, status: TransactionStatus) {
-        use TransactionState::{Accepted, Credited, Debited, Declined, Expired, Pending, Unknown};
+        use TransactionState::{
+            Accepted, Applied, Credited, Debited, Declined, Expired, Pending, Unknown,
+        };
 
         let Some(entry) = self.entries.get_mut(&sequence) else { return };
         let build_finality = |height| Finality { height, offset: now };
@@ -184,6 +186,9 @@ impl PendingTransfers {
             }
             (Credited, Some(debit), Some(credit), _) => {
                 self.finish_transfer(sequence, Some(Progress::Credited { debit, credit }));
+            }
+            (Applied, Some(debit), ..) if entry.transfer.scheduled.iter_legs().next().is_none() => {
+                self.finish_transfer(sequence, Some(Progress::Credited { debit, credit: debit }));
             }
             (Declined, Some(decline), _, Some(reason)) if entry.debit.is_none() => {
                 self.finish_transfer(sequence, Some(Progress::Declined { decline, reason }));

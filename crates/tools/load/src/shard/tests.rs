@@ -19,6 +19,7 @@ fn submit_transfer() -> (PendingTransfers, SignedTransfer) {
     let mut pending = PendingTransfers::default();
     pending.insert_transfer(sign_transfer(
         scheduled,
+        scheduled.build_operation(0, None),
         PaymentId([0; 16]),
         EXPIRY_HEIGHT,
         &basalt_types::SigningDomain::from_chain_id(Hash([1; 32])),
