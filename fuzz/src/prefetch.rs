@@ -21,7 +21,6 @@ pub fn build_segment_seeds() -> Seeds {
             height: LEDGER.ledger().height().next(),
             state: &LEDGER.states[0],
             update: None,
-            byte_budget: usize::MAX,
             deliveries: &deliveries,
             candidates: &sign_transactions(&LEDGER),
             has_hints,

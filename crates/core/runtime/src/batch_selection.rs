@@ -10,7 +10,7 @@ use crate::segments::{BatchPart, SEGMENT_CREDITS, count_max_part_bytes};
 use crate::witness::BatchProof;
 use crate::witness_size::WitnessSizeCounter;
 use crate::{
-    BuildError, ChunkContext, Debit, InboxEntry, ShardState, TransactionRules, VerifiedBatch,
+    BuildError, ChunkContext, Debit, InboxEntry, ParentState, TransactionRules, VerifiedBatch,
     VerifiedTransaction,
 };
 
@@ -84,7 +84,7 @@ fn select_credits<'a>(
 /// Returns the debits of `candidates`, by account and currency, whose sum exceeds the leaf's balance.
 fn find_shortfalls(
     spec: &ChainSpec,
-    state: &ShardState,
+    state: &ParentState,
     candidates: &[Arc<VerifiedTransaction>],
 ) -> HashMap<CreditKey, u64> {
     let mut sums = HashMap::<CreditKey, u64>::with_capacity(candidates.len());
@@ -104,7 +104,7 @@ fn find_shortfalls(
 /// gets them if it, or a later one of its source, is counted and funds one of `candidates`.
 fn reserve_funding_bytes(
     ChunkContext { spec, ledger, .. }: &ChunkContext,
-    (state, candidates): (&ShardState, &[Arc<VerifiedTransaction>]),
+    (state, candidates): (&ParentState, &[Arc<VerifiedTransaction>]),
     inbox: &[(InboxEntry, Option<&VerifiedBatch>)],
     max_bytes: usize,
 ) -> Vec<usize> {
@@ -149,12 +149,12 @@ fn reserve_funding_bytes(
 /// one segment or indivisible batch, can take the witness above `max_bytes`.
 pub(crate) fn select_batches<'a>(
     context: &ChunkContext,
-    (state, candidates): (&ShardState, &[Arc<VerifiedTransaction>]),
+    (state, candidates): (&ParentState, &[Arc<VerifiedTransaction>]),
     size: &mut WitnessSizeCounter,
     batches: &'a [Arc<VerifiedBatch>],
     max_bytes: usize,
 ) -> Result<Vec<SelectedBatch<'a>>, BuildError> {
-    let (ChunkContext { spec, ledger, .. }, shard) = (context, state.shard);
+    let (ChunkContext { spec, ledger, .. }, shard) = (context, state.shard());
     // The root is part of the key because a chunk that conflicts with the included one has the same batch ids.
     let available: BTreeMap<_, &VerifiedBatch> = batches
         .iter()

@@ -19,18 +19,19 @@ use crate::batch_selection::{SelectedBatch, select_batches};
 use crate::draft_state::DraftState;
 use crate::execution::ChunkInput;
 use crate::header_rules::validate_previous;
+use crate::partial_state::list_leaf_accesses;
 use crate::payments::{ChunkPayments, PathCounter, PaymentView, RecordKey, is_pruning_due};
 use crate::signatures::compute_signature_hints;
 use crate::witness::{apply_proved_chunk, prepend_hints, validate_witness_bytes, write_witness};
 use crate::witness_size::{HASH_BYTES, WitnessSizeCounter, estimate_credit_bytes};
 use crate::{
-    ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError, ShardState,
-    TransactionError, TransactionRules, VerifiedBatch, VerifiedTransaction,
+    ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError, ParentState,
+    ShardState, TransactionError, TransactionRules, VerifiedBatch, VerifiedTransaction,
 };
 
 /// Batches leave up to `byte_budget / TRANSACTION_RESERVE_DIVISOR` to transactions, so that a flood
 /// of credits cannot starve the shard's own senders.
-const TRANSACTION_RESERVE_DIVISOR: usize = 4;
+pub const TRANSACTION_RESERVE_DIVISOR: usize = 4;
 /// The bytes reserved for each candidate: a transaction with a leaf and an unshared path.
 const RESERVED_BYTES_PER_CANDIDATE: usize = 1024;
 /// Releases take at most `byte_budget / RELEASE_SHARE_DIVISOR`, so that many expiries do not stall a shard.
@@ -81,8 +82,21 @@ pub fn build_chunk(
     byte_budget: usize,
     has_hints: bool,
 ) -> Result<BuiltChunk, BuildError> {
-    let (spec, shard) = (context.spec.as_ref(), state.shard);
-    validate_previous(state.last_chunk, context.ledger.find_summary(shard)?)?;
+    validate_previous(state.last_chunk, context.ledger.find_summary(state.shard)?)?;
+    let state = ParentState::new(state, None);
+    build_next_chunk(context, &state, batches, candidates, byte_budget, has_hints)
+}
+
+/// Like [`build_chunk`]. The caller must have checked [`ParentState::has_summary`] for `context`.
+pub fn build_next_chunk(
+    context: &ChunkContext,
+    state: &ParentState,
+    batches: &[Arc<VerifiedBatch>],
+    candidates: &[Arc<VerifiedTransaction>],
+    byte_budget: usize,
+    has_hints: bool,
+) -> Result<BuiltChunk, BuildError> {
+    let (spec, shard) = (context.spec.as_ref(), state.shard());
     let max_witness_bytes = spec.parameters().max_witness_bytes as usize;
     let byte_budget = byte_budget.min(max_witness_bytes);
     let reserved_bytes = (byte_budget / TRANSACTION_RESERVE_DIVISOR)
@@ -124,13 +138,11 @@ pub fn build_chunk(
     let payment_proof = payments.build_proof().map_err(ExecutionError::from)?;
     let mut payments =
         payments.read_proof(&input, &mut &payment_proof[..]).map_err(ExecutionError::from)?;
-    let partial_state = state.extract_partial_state(&input);
+    let partial_state = state.extract_leaves(list_leaf_accesses(&input));
     let mut witness = Vec::with_capacity(selector.size.byte_count());
     write_witness(&mut witness, &input, &inbox, &proofs, &payment_proof, &partial_state)?;
     let proof_start = witness.len();
-    state
-        .trie
-        .visit_proof(&partial_state.list_indexes(), |hash| witness.extend_from_slice(&hash.0));
+    state.visit_proof(&partial_state.list_indexes(), |hash| witness.extend_from_slice(&hash.0));
     let proof = witness[proof_start..].as_chunks().0;
     let execution = apply_proved_chunk(&input, partial_state, &mut payments, proof)?;
     witness.extend(execution.header.compute_hash().0);
@@ -152,7 +164,7 @@ pub fn build_chunk(
 /// The hash maps are never iterated, so selection is deterministic.
 struct Selector<'a> {
     context: &'a ChunkContext,
-    state: &'a ShardState,
+    state: &'a ParentState<'a>,
     /// The input of an empty chunk.
     input: ChunkInput<'a>,
     size: WitnessSizeCounter<'a>,
@@ -175,18 +187,18 @@ struct Selector<'a> {
 impl<'a> Selector<'a> {
     fn new(
         context: &'a ChunkContext,
-        state: &'a ShardState,
+        state: &'a ParentState<'a>,
         candidate_count: usize,
         has_hints: bool,
     ) -> Self {
-        let input = ChunkInput::new(context, state.shard, &[], &[], &[]);
+        let input = ChunkInput::new(context, state.shard(), &[], &[], &[]);
         let record_height = input.find_record_height();
         Self {
             context,
             state,
             input,
             size: WitnessSizeCounter::new(&context.spec, state, has_hints, record_height),
-            payments: state.payments.create_view(),
+            payments: state.payments().create_view(),
             payment_paths: PathCounter::new(crate::get_max_chunk_pages(
                 context.ledger.rules().version,
             )),
@@ -195,14 +207,14 @@ impl<'a> Selector<'a> {
             may_decline_for_funds: false,
             credits: HashMap::with_capacity(candidate_count),
             credit_limits: context.ledger.get_credit_limits(&context.spec),
-            remaining_grants: context.ledger.get_grants(&context.spec, state.shard),
+            remaining_grants: context.ledger.get_grants(&context.spec, state.shard()),
             demands: vec![0; context.spec.shard_count().into()],
         }
     }
 
     /// Returns whether pruning is due and fits within `max_bytes`. Otherwise a later chunk prunes.
     fn select_pruning(&mut self, max_bytes: usize) -> Result<bool, ExecutionError> {
-        let summary = self.state.payments.summary();
+        let summary = self.state.payments().summary();
         if !is_pruning_due(&self.context.spec, &summary) {
             return Ok(false);
         }
@@ -224,14 +236,14 @@ impl<'a> Selector<'a> {
         selected: &[SelectedBatch],
         max_bytes: usize,
     ) {
-        let (ChunkContext { spec, ledger, .. }, shard) = (self.context, self.state.shard);
+        let (ChunkContext { spec, ledger, .. }, shard) = (self.context, self.state.shard());
         let max_window = usize::from(self.credit_limits.get_max_declared_window());
         let [default_window, previous_window] = [0, ledger.get_demand(shard, shard)]
             .map(|window| self.credit_limits.clamp_window(window) as usize);
         let inbox_count: usize = inbox.iter().map(|entry| usize::from(entry.credit_count)).sum();
         let selected_count: usize = selected.iter().map(|batch| batch.get_credits().len()).sum();
         let fitting_count = match selected_count {
-            0 => max_bytes / estimate_credit_bytes(self.state.trie.leaf_count(), previous_window),
+            0 => max_bytes / estimate_credit_bytes(self.state.leaf_count(), previous_window),
             _ => selected_count * max_bytes / self.size.byte_count(),
         };
         // A chunk that fills its budget is usually late, and so carries the credits of two blocks.
@@ -247,7 +259,7 @@ impl<'a> Selector<'a> {
             credits_per_block
         } else {
             default_window
-                .max(max_bytes / estimate_credit_bytes(self.state.trie.leaf_count(), max_window))
+                .max(max_bytes / estimate_credit_bytes(self.state.leaf_count(), max_window))
         };
         self.demands[shard.as_index()] = max_window.min(window.max(1)) as u16;
     }
@@ -266,7 +278,7 @@ impl<'a> Selector<'a> {
         let (state, input) = (self.state, self.input);
         let max_witness_bytes = input.spec.parameters().max_witness_bytes as usize;
         let max_bytes = max_witness_bytes.min(self.size.byte_count() + byte_budget);
-        let leaves = state.holds.iter_expired_leaves(input.parent_timestamp_ms);
+        let leaves = state.iter_expired_leaves(input.parent_timestamp_ms);
         let holds = leaves.flat_map(|index| state.get_leaf(index).authority.get_open_holds());
         let mut releases = Vec::new();
         for hold in holds.filter(|hold| hold.terms.expires_at_ms < input.parent_timestamp_ms) {

@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashMapExt};
 
 use crate::execution::ChunkInput;
 use crate::partial_state::AccessDepth;
-use crate::{Authority, ChunkContext, ShardState};
+use crate::{Authority, ChunkContext, ParentState};
 
 struct DraftAccount {
     /// Present if a selected transaction accesses it.
@@ -23,7 +23,7 @@ struct DraftAccount {
 pub(crate) struct DraftState<'a> {
     context: &'a ChunkContext,
     input: ChunkInput<'a>,
-    state: &'a ShardState,
+    state: &'a ParentState<'a>,
     /// By leaf index. It is never iterated, so selection is deterministic.
     accounts: HashMap<u32, DraftAccount>,
     /// Includes the opened accounts, which no transaction of the same chunk can access.
@@ -35,7 +35,7 @@ impl<'a> DraftState<'a> {
     pub fn new(
         context: &'a ChunkContext,
         input: ChunkInput<'a>,
-        state: &'a ShardState,
+        state: &'a ParentState<'a>,
         capacity: usize,
     ) -> Self {
         let (accounts, account_count) =

@@ -14,7 +14,7 @@
 use std::{collections::BTreeMap, convert::identity, io, sync::Arc};
 
 use basalt_ledger::{SigningKey, visit_signature_claims};
-use basalt_types::ed25519::SignatureClaim;
+use basalt_types::ed25519::{SignatureClaim, SignatureHint};
 use basalt_types::encoding::{build_invalid_data, count_encoded_bytes};
 use basalt_types::{
     BatchId, ChainSpec, Hash, Height, PublicKey, ReceiptBatch, ReceiptDelivery, SignedTransaction,
@@ -29,8 +29,8 @@ use crate::witness::{Varint, write_batch, write_leaf};
 use crate::witness_reader::WitnessReader;
 use crate::witness_size::estimate_credit_bytes;
 use crate::{
-    ExecutionError, ShardState, StateUpdate, TransactionRules, VerifiedTransaction, WitnessError,
-    append_encoded,
+    ExecutionError, ParentState, ShardState, StateUpdate, TransactionRules, VerifiedTransaction,
+    WitnessError, append_encoded,
 };
 
 /// What the next chunk will probably apply.
@@ -47,16 +47,13 @@ pub struct SegmentInput<'a> {
     pub deliveries: &'a [ReceiptDelivery],
     /// In order of priority. They may include the transactions of `update`.
     pub candidates: &'a [Arc<VerifiedTransaction>],
-    /// What remains of the witness's budget after the earlier segments.
-    pub byte_budget: usize,
     /// Whether the witness will have signature hints.
     pub has_hints: bool,
 }
 
 /// Builds the segments of one chunk. None repeats what an earlier one has.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SegmentBuilder {
-    /// Those of the segments and of the previous chunk.
     transaction_hashes: HashSet<Hash>,
     batch_ids: HashSet<BatchId>,
     /// The leaves whose paths the segments have.
@@ -73,33 +70,44 @@ struct Selection<'a> {
 }
 
 impl SegmentBuilder {
-    /// Returns a segment of about `max_bytes` at most, or `None` if it would have under `min_bytes`
-    /// or the chunk cannot apply all of `input`.
+    /// Returns whether a segment has the transaction with `hash`.
+    pub fn has_transaction(&self, hash: &Hash) -> bool {
+        self.transaction_hashes.contains(hash)
+    }
+
+    /// Returns whether a segment has the batch with `id`.
+    pub fn has_batch(&self, id: BatchId) -> bool {
+        self.batch_ids.contains(&id)
+    }
+
+    /// Returns a segment of about `max_bytes` at most, or `None` if it would have under `min_bytes`.
     pub fn build_segment(
         &mut self,
         input: &SegmentInput,
         min_bytes: usize,
         max_bytes: usize,
     ) -> Option<Vec<u8>> {
-        self.transaction_hashes
-            .extend(input.update.iter().flat_map(|one| one.transaction_hashes()));
-        // The selection of a full chunk is unpredictable, and unused bytes would lower its rate.
-        if self.select_elements(input, usize::MAX).estimated_bytes > input.byte_budget {
-            return None;
-        }
-        let selection = self.select_elements(input, max_bytes);
+        let state = ParentState::new(input.state, input.update);
+        let selection = self.select_elements(input, &state, max_bytes);
         (selection.estimated_bytes >= min_bytes.max(1))
-            .then(|| self.write_segment(input, selection))
+            .then(|| self.write_segment(input, &state, selection))
     }
 
-    fn select_elements<'a>(&self, input: &SegmentInput<'a>, max_bytes: usize) -> Selection<'a> {
-        let SegmentInput { spec, state, .. } = *input;
+    fn select_elements<'a>(
+        &self,
+        input: &SegmentInput<'a>,
+        state: &ParentState,
+        max_bytes: usize,
+    ) -> Selection<'a> {
+        let spec = input.spec;
         let batches = input.deliveries.iter().filter(|one| !self.batch_ids.contains(&one.id));
-        let candidates =
-            input.candidates.iter().filter(|one| !self.transaction_hashes.contains(&one.hash));
+        let executed =
+            HashSet::from_iter(input.update.iter().flat_map(|one| one.transaction_hashes()));
+        let candidates = (input.candidates.iter())
+            .filter(|one| !self.has_transaction(&one.hash) && !executed.contains(&one.hash));
         let credit_count: usize = batches.clone().map(|one| one.transfers.len()).sum();
         let leaf_bytes = estimate_credit_bytes(
-            state.trie.leaf_count(),
+            state.leaf_count(),
             self.leaf_indexes.len() + credit_count + candidates.clone().count(),
         );
         let add_leaf = |selection: &mut Selection, account, depth: AccessDepth| {
@@ -129,7 +137,10 @@ impl SegmentBuilder {
                     add_leaf(&mut selection, account, depth);
                 }
             });
-            selection.estimated_bytes += count_encoded_bytes(&candidate.signed);
+            let hint_count =
+                usize::from(input.has_hints) * candidate.signed.signatures.as_slice().len();
+            selection.estimated_bytes +=
+                count_encoded_bytes(&candidate.signed) + hint_count * size_of::<SignatureHint>();
             selection.transactions.push(candidate);
         }
         for delivery in batches {
@@ -144,7 +155,12 @@ impl SegmentBuilder {
         selection
     }
 
-    fn write_segment(&mut self, input: &SegmentInput, selection: Selection) -> Vec<u8> {
+    fn write_segment(
+        &mut self,
+        input: &SegmentInput,
+        parent: &ParentState,
+        selection: Selection,
+    ) -> Vec<u8> {
         let Selection { batches, transactions, leaves, estimated_bytes } = selection;
         let mut rest = Vec::with_capacity(estimated_bytes);
         for (batch, proof) in batches {
@@ -152,8 +168,7 @@ impl SegmentBuilder {
             write_batch(&mut rest, input.spec, &batch, proof);
         }
         let accesses = leaves.iter().map(|(&index, &depth)| LeafAccess { index, depth });
-        let mut state = input.state.extract_leaves(accesses.collect());
-        input.update.iter().for_each(|update| update.apply_to_leaves(&mut state));
+        let state = parent.extract_leaves(accesses.collect());
         let mut key_offsets = HashMap::default();
         for leaf in &state.leaves {
             let offset = rest.len();
@@ -164,8 +179,7 @@ impl SegmentBuilder {
         let added = leaves.into_keys().filter(|&index| self.leaf_indexes.insert(index));
         paths.extend(added.map(|index| (index, true)));
         paths.sort_unstable();
-        let trie_update = input.update.and_then(StateUpdate::trie_update);
-        input.state.trie.visit_added_proof(trie_update, paths, |hash| rest.extend(hash.0));
+        parent.visit_added_proof(paths, |hash| rest.extend(hash.0));
 
         let mut segment = Vec::with_capacity(estimated_bytes);
         let (domain, mut claims) = (input.spec.get_signing_domain(input.height), Vec::new());

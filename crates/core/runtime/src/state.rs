@@ -1,26 +1,22 @@
 //! The full state of one shard, and chunk execution on it.
 
-use std::hint::black_box;
-
-use basalt_ledger::hash_authorities;
 use basalt_trie::{Trie, TrieUpdate, compute_update};
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
-    AccountId, ChainSpec, Chunk, ChunkHeader, ChunkPointer, CurrencyId, Hash, ShardId, ShardSummary,
+    AccountId, ChainSpec, Chunk, ChunkHeader, ChunkPointer, Hash, ShardId, ShardSummary,
 };
 
 use crate::account_page::{AccountPage, PAGE_ACCOUNTS};
 use crate::execution::{ChunkInput, Execution, ParentSource, apply_chunk};
 use crate::header_rules::validate_previous;
 use crate::hold_index::HoldIndex;
-use crate::partial_state::{
-    AccessDepth, Leaf, LeafAccess, PartialState, find_leaf_index, list_leaf_accesses,
-};
+use crate::partial_state::{PartialState, find_leaf_index, list_leaf_accesses};
 use crate::payments::{ChunkPayments, is_pruning_due};
 use crate::signatures::verify_signatures;
 use crate::witness::{count_witness_bytes, validate_witness_bytes};
 use crate::{
-    Account, AccountProof, Authority, ChunkContext, ExecutionError, HeaderError, PaymentSet,
+    Account, AccountProof, Authority, ChunkContext, ExecutionError, HeaderError, ParentState,
+    PaymentSet,
 };
 
 /// Every account of one shard, the trie over them, and the payment set.
@@ -43,12 +39,12 @@ impl std::fmt::Debug for ShardState {
 /// The changes of one executed chunk, ready for [`ShardState::commit`].
 #[derive(Clone, Debug)]
 pub struct StateUpdate {
-    before: ShardSummary,
-    after: ShardSummary,
-    state: PartialState,
+    pub(crate) before: ShardSummary,
+    pub(crate) after: ShardSummary,
+    pub(crate) state: PartialState,
     /// `None` if the chunk touches no leaf.
-    trie_update: Option<TrieUpdate>,
-    payments: PaymentSet,
+    pub(crate) trie_update: Option<TrieUpdate>,
+    pub(crate) payments: PaymentSet,
     transaction_hashes: Vec<Hash>,
 }
 
@@ -65,26 +61,6 @@ impl StateUpdate {
         endorsed.remove_delay();
         (endorsed.compute_pointer() == self.after.last_chunk)
             .then(|| Self { after: header.compute_summary(), ..self })
-    }
-
-    pub(crate) fn trie_update(&self) -> Option<&TrieUpdate> {
-        self.trie_update.as_ref()
-    }
-
-    /// Changes `state`, which has leaves from before the chunk.
-    pub(crate) fn apply_to_leaves(&self, state: &mut PartialState) {
-        for leaf in &mut state.leaves {
-            let position = self.state.leaves.binary_search_by_key(&leaf.index, |leaf| leaf.index);
-            let Ok(position) = position else { continue };
-            let (changed, authority_position) =
-                (&self.state.leaves[position], leaf.authority_position);
-            if let Some((position, authority)) =
-                authority_position.zip(self.state.get_authority(changed))
-            {
-                state.authorities[position as usize].1.clone_from(authority);
-            }
-            *leaf = Leaf { authority_position, has_holds: leaf.has_holds, ..changed.clone() };
-        }
     }
 }
 
@@ -167,47 +143,9 @@ impl ShardState {
         self.pages[index as usize / PAGE_ACCOUNTS].get(index as usize % PAGE_ACCOUNTS)
     }
 
-    /// Loads the existing ones of `ids` into the CPU cache. These short loops overlap many cache
-    /// misses, which selection would otherwise incur one at a time.
-    pub(crate) fn prefetch_accounts(&self, spec: &ChainSpec, ids: impl Iterator<Item = AccountId>) {
-        self.prefetch_leaves(ids.filter_map(|id| self.find_leaf_index(spec, id)));
-    }
-
-    fn prefetch_leaves(&self, indexes: impl Iterator<Item = u32>) {
-        let accounts: Vec<&Account> = indexes.map(|index| self.get_leaf(index)).collect();
-        for Account { authority, balances, last_record_height } in accounts {
-            black_box((
-                authority.public_key,
-                authority.nonces.floor(),
-                balances.get(CurrencyId(0)),
-                *last_record_height,
-            ));
-        }
-    }
-
     /// Copies the leaves that `input` touches.
     pub(crate) fn extract_partial_state(&self, input: &ChunkInput) -> PartialState {
-        self.extract_leaves(list_leaf_accesses(input))
-    }
-
-    pub(crate) fn extract_leaves(&self, accesses: Vec<LeafAccess>) -> PartialState {
-        let recipients = accesses.iter().filter(|access| !access.has_authority());
-        let authorities = recipients.map(|access| &self.get_leaf(access.index).authority);
-        let mut recipient_hashes = hash_authorities(authorities).into_iter();
-        let mut state = PartialState::with_capacity(&accesses);
-        for access in accesses {
-            let account = self.get_leaf(access.index);
-            let leaf = if access.has_authority() {
-                state.push_account(access.index, account.authority.convert_storage())
-            } else {
-                let hash = recipient_hashes.next().expect("each recipient has a hash");
-                state.push_recipient(access.index, hash)
-            };
-            leaf.has_holds = access.depth == AccessDepth::Holds;
-            leaf.balances.clone_from(&account.balances);
-            leaf.last_record_height = account.last_record_height;
-        }
-        state
+        ParentState::new(self, None).extract_leaves(list_leaf_accesses(input))
     }
 
     /// Re-executes `chunk`, which a committee has certified, and compares every derived field.
@@ -355,7 +293,8 @@ impl ShardState {
     pub fn commit(&mut self, update: StateUpdate) {
         assert_eq!(update.before, self.summary(), "the update was computed from another state");
         let indexes = update.state.leaves.iter().map(|leaf| leaf.index);
-        self.prefetch_leaves(indexes.filter(|&index| index < update.before.account_count));
+        let indexes = indexes.filter(|&index| index < update.before.account_count);
+        ParentState::new(self, None).prefetch_leaves(indexes);
         for leaf in &update.state.leaves {
             let (balances, last_record_height) = (leaf.balances.clone(), leaf.last_record_height);
             let authority = update.state.get_authority(leaf).map(Authority::convert_storage);

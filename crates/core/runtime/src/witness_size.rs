@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::partial_state::AccessDepth;
 use crate::segments::{SEGMENT_CREDITS, count_max_part_bytes};
 use crate::witness::{count_receipt_proof_hashes, pack_credit, pack_pointer};
-use crate::{CreditLimits, ShardState};
+use crate::{CreditLimits, ParentState};
 
 pub(crate) const HASH_BYTES: usize = 32;
 /// Maximum size of the varint of a demand or of an inbox index.
@@ -57,7 +57,7 @@ fn count_batch_overhead_bytes(proof_hash_count: usize) -> usize {
 /// An upper bound on the size of the witness of the batches and transactions added so far.
 pub(crate) struct WitnessSizeCounter<'a> {
     spec: &'a ChainSpec,
-    state: &'a ShardState,
+    state: &'a ParentState<'a>,
     /// The size of everything except the state proof.
     item_bytes: usize,
     /// The size of the hint of one signature, or 0 without hints.
@@ -72,7 +72,7 @@ pub(crate) struct WitnessSizeCounter<'a> {
 impl<'a> WitnessSizeCounter<'a> {
     pub fn new(
         spec: &'a ChainSpec,
-        state: &'a ShardState,
+        state: &'a ParentState<'a>,
         has_hints: bool,
         record_height: Option<Height>,
     ) -> Self {
@@ -83,7 +83,7 @@ impl<'a> WitnessSizeCounter<'a> {
                 + usize::from(has_hints) * MAX_HINTS_PREAMBLE_BYTES,
             hint_bytes: usize::from(has_hints) * size_of::<SignatureHint>(),
             record_height,
-            proof: ProofSizeCounter::new(state.trie.leaf_count()),
+            proof: ProofSizeCounter::new(state.leaf_count()),
             added_indexes: Vec::new(),
         }
     }
@@ -100,7 +100,7 @@ impl<'a> WitnessSizeCounter<'a> {
         part_bytes: usize,
         max_bytes: usize,
     ) -> bool {
-        let path_hash_count = count_receipt_proof_hashes(self.spec, self.state.shard);
+        let path_hash_count = count_receipt_proof_hashes(self.spec, self.state.shard());
         self.try_add_credits(
             credits,
             count_batch_overhead_bytes(path_hash_count) + part_bytes,
@@ -166,7 +166,7 @@ impl<'a> WitnessSizeCounter<'a> {
             AccountAccess::Recipient(account) => {
                 indexes.extend(state.find_leaf_index(spec, account))
             }
-            AccountAccess::LastAccount => indexes.push(state.trie.leaf_count() - 1),
+            AccountAccess::LastAccount => indexes.push(state.leaf_count() - 1),
         });
         self.try_add_item(item_bytes, indexes.into_iter(), max_bytes)
     }

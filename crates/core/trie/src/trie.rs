@@ -113,7 +113,9 @@ impl Trie {
         mut visit_hash: impl FnMut(&Hash),
     ) {
         let mut nodes = sorted_leaves;
-        for (level, hashes) in self.levels.iter().enumerate() {
+        // Appended leaves can add levels.
+        for level in 0..update.map_or(self.levels.len(), |update| update.levels.len()) {
+            let hashes = self.levels.get(level).map_or(&[][..], Vec::as_slice);
             let pairs = || nodes.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
             let siblings = Vec::from_iter(pairs().filter_map(|pair| {
                 let &[(index, true)] = pair else { return None };

@@ -32,3 +32,4 @@ pub use copies::{CopyBatch, MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES};
 pub use entry::Origin;
 pub use limits::{MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
 pub use pool::Mempool;
+pub use selection::{Candidates, Query};

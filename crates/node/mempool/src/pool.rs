@@ -19,9 +19,9 @@ use crate::entry::{
     Arrival, CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms,
 };
 use crate::forecast::{CountedCredits, Forecast};
-use crate::limits::{Limits, RECIPIENT_LEAF_BYTES, clamp_byte_budget};
+use crate::limits::{Limits, RECIPIENT_LEAF_BYTES};
 use crate::policy::{Policy, Stage};
-use crate::selection::select_candidates;
+use crate::selection::{Candidates, Query, select_candidates};
 use crate::{AdmissionError, CheckedBatch, CheckedTransaction, Origin};
 
 mod copies;
@@ -447,7 +447,22 @@ impl Mempool {
     /// ascending. They somewhat exceed `byte_budget`, and include transfers without a grant, from
     /// which the producer derives its demands.
     pub fn select_candidates(&self, byte_budget: usize) -> Vec<Arc<VerifiedTransaction>> {
-        let byte_budget = clamp_byte_budget(&self.spec, byte_budget);
-        select_candidates(&self.spec, &self.policy, self.queues.values(), byte_budget)
+        let query = Query {
+            byte_budget,
+            is_prefetched: &|_| false,
+            is_executed: &|_| false,
+            is_segment: false,
+        };
+        self.query_candidates(&query).transactions
+    }
+
+    /// Like [`Self::select_candidates`], for a prefetched chunk or one of its segments.
+    pub fn query_candidates(&self, query: &Query) -> Candidates {
+        select_candidates(&self.spec, &self.policy, self.queues.values(), query)
+    }
+
+    /// Returns the estimated witness bytes of one applied credit.
+    pub fn estimate_credit_bytes(&self) -> usize {
+        RECIPIENT_LEAF_BYTES + self.policy.limits.path_bytes
     }
 }

@@ -35,7 +35,6 @@ fn measure_chunk(
             height,
             state,
             update: None,
-            byte_budget: usize::MAX,
             deliveries: &deliveries,
             candidates: &sample.candidates[..transfer_count * 5 / 6 * index / segment_count],
             has_hints: false,

@@ -42,7 +42,6 @@ fn build_input<'a>(ledger: &'a TestLedger, candidates: &'a Candidates) -> Segmen
         height: ledger.ledger().height().next(),
         state: &ledger.states[0],
         update: None,
-        byte_budget: usize::MAX,
         deliveries: &[],
         candidates,
         has_hints: false,
@@ -95,17 +94,6 @@ fn segments_before_the_parent_block_leave_a_tenth_of_the_witness_to_the_delta() 
         let verified = Vec::from_iter(verified.map(Arc::new));
         let result = validate_prefetched_witness(&ledger.context, &built.witness, &verified);
         assert_eq!(result, Ok(built.chunk));
-    }
-}
-
-#[test]
-fn backlog_above_the_budget_gets_no_segment() {
-    let ledger = create_ledger();
-    let candidates = sign_transfers(&ledger, 0, 0);
-    let witness_bytes = ledger.build_chunk(SHARD, &candidates, usize::MAX).witness.len();
-    for (byte_budget, expected) in [(witness_bytes * 3 / 4, false), (witness_bytes * 3 / 2, true)] {
-        let input = SegmentInput { byte_budget, ..build_input(&ledger, &candidates) };
-        assert_eq!(SegmentBuilder::default().build_segment(&input, 0, 1000).is_some(), expected);
     }
 }
 

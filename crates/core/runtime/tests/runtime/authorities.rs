@@ -234,7 +234,6 @@ fn a_segment_has_the_key_set_that_its_signatures_cover() {
             update: None,
             deliveries: &[],
             candidates: &candidates,
-            byte_budget: usize::MAX,
             has_hints: true,
         };
         let segment = SegmentBuilder::default().build_segment(&input, 0, usize::MAX).unwrap();

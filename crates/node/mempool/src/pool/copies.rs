@@ -40,11 +40,6 @@ impl Mempool {
         self.policy.copies.count_transactions()
     }
 
-    /// Returns the highest number of copies of one origin.
-    pub fn count_max_origin_copies(&self) -> usize {
-        self.policy.copies.find_longest_queues()[0]
-    }
-
     /// Returns whether the copies alone fill more than the next chunk. They may be forged, so no origin
     /// counts with more than another one has.
     pub fn has_copy_backlog(&self) -> bool {

@@ -28,7 +28,7 @@ pub(crate) use endorsement_history::EndorsementHistory;
 pub(crate) use endorser::DurableEndorsements;
 pub(crate) use environment::compute_max_layout;
 pub(crate) use pipeline::ChunkJobResult;
-pub(crate) use pipelines::{ChunkPipelines, ProposalState};
+pub(crate) use pipelines::{ChunkPipelines, Proposal, ProposalState};
 pub(crate) use planner::Planner;
 pub(crate) use sent_chunk::MAX_PUSHED_BATCH_BYTES;
 pub(crate) use source::{BuildInput, ChunkSource, PrefetchInput};

@@ -1,38 +1,56 @@
 //! The pipelines of all heights whose chunks the next block may include, and what connects them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use basalt_types::{Block, Height, ShardId, ValidatorId};
+use basalt_chain::ChainHead;
+use basalt_types::{Block, ChunkHeader, Height, ShardId, ValidatorId};
 
 use super::ChunkSource;
 use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
 use super::planner::Observation;
-use super::progress::Decision;
 use super::recipients::list_suspects;
 use super::turn_probes::{TurnProbes, should_take_over};
+use super::{producer::Producer, progress::Decision};
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
-
-/// The time after which most members have the payloads that closed their chunks.
-const DELTA_TRANSFER_MS: u32 = 240;
 
 /// What the senders of certificates need to know of the block that is being decided.
 pub(crate) struct ProposalState {
     /// The rounds whose proposers get certificates.
     pub likely_rounds: RangeInclusive<u32>,
     pub is_received: bool,
+    /// The latest one that extends the head.
+    pub latest: Option<Proposal>,
+}
+
+/// A block that may become final. Its signatures need not be verified, because a false one wastes no
+/// more than a valid one that fails.
+#[derive(Clone)]
+pub(crate) struct Proposal {
+    pub block: Arc<Block>,
+    /// The state after it.
+    pub head: Arc<ChainHead>,
+    pub received_at: Duration,
+}
+
+impl Proposal {
+    /// Returns whether most shards have a timely chunk. Otherwise the network is overloaded, and early
+    /// chunks would only slow the votes.
+    pub(super) fn permits_early_chunks(&self) -> bool {
+        2 * self.block.body.count_timely_chunks() >= self.head.spec().shard_count().into()
+    }
 }
 
 pub(crate) struct ChunkPipelines {
     current: ChunkPipeline,
-    /// It has only segments.
+    /// It has only segments and early chunks.
     next: Option<ChunkPipeline>,
     /// Those of earlier heights, oldest first.
     late: Vec<ChunkPipeline>,
-    /// The latest verified proposal of the current height, and when it arrived.
-    proposed_block: Option<(Arc<Block>, Duration)>,
+    /// The latest one of the current height.
+    proposal: Option<Proposal>,
     writer: EndorsementWriter,
     probes: TurnProbes,
 }
@@ -44,7 +62,7 @@ impl ChunkPipelines {
             next: current.predict_next(context),
             current,
             late: Vec::new(),
-            proposed_block: None,
+            proposal: None,
             writer: EndorsementWriter::default(),
             probes: TurnProbes::default(),
         }
@@ -59,7 +77,7 @@ impl ChunkPipelines {
     }
 
     /// Handles a message for which [`HeightMessage::is_about_chunk`] holds. Above the current
-    /// height it must be about a segment.
+    /// height [`HeightMessage::may_precede_parent`] must hold too.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
@@ -113,6 +131,7 @@ impl ChunkPipelines {
         proposal: &ProposalState,
     ) {
         self.probes.poll(context, sources);
+        proposal.latest.iter().for_each(|latest| self.observe_proposal(context, sources, latest));
         let Self { current, late, .. } = self;
         for (&shard, source) in sources.iter_mut() {
             if !current.producers.contains_key(&shard)
@@ -128,56 +147,81 @@ impl ChunkPipelines {
             }
         }
         for (&shard, source) in sources.iter_mut() {
-            self.poll_prefetchers(context, shard, source, proposal);
+            self.poll_prefetchers(context, shard, source);
         }
         self.iter_pipelines()
             .for_each(|pipeline| pipeline.poll_producers(context, sources, proposal));
     }
 
-    /// Sends the segments of this node's next chunk of `shard`, if it will probably be built.
+    /// Sends the segments of this node's next chunk of `shard`, if it will probably be built, and closes
+    /// it early.
     fn poll_prefetchers(
         &mut self,
         context: &mut Context,
         shard: ShardId,
         source: &mut impl ChunkSource,
-        proposal: &ProposalState,
     ) {
-        let Self { current, next, late, proposed_block, .. } = self;
+        let is_predictable = self.is_previous_chunk_known(shard, source.find_prepared_header());
+        let Self { current, next, late, proposal, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
         {
-            prefetcher.poll(context, &current.height, source, Duration::ZERO);
+            prefetcher.poll(context, &current.height, source);
         }
-        if let Some(ChunkPipeline { height, prefetchers, .. }) = next
-            && let Some(prefetcher) = prefetchers.get_mut(&shard)
-            && let Some(prepared) = source.find_prepared_header()
-            && match proposed_block {
-                Some((block, _)) => (block.body.find_chunk(shard))
-                    .is_some_and(|proposed| proposed.header.state_root == prepared.state_root),
-                None => {
-                    prepared.height == current.height.height()
-                        && current.expects_chunk(context, shard)
-                }
-            }
+        if let Some(next) = next.as_mut().filter(|_| is_predictable)
+            && let Some(prefetcher) = next.prefetchers.get_mut(&shard)
         {
-            let start_time = if proposed_block.is_some() {
-                Duration::ZERO
-            } else if current.is_parent_late {
-                let send_time =
-                    current.height.start.saturating_sub(source.planner().plan().lead_time);
-                send_time + context.timers.scale_ms(DELTA_TRANSFER_MS)
-            } else if proposal.is_received {
-                return;
-            } else {
-                current.height.get_midpoint()
-            };
-            prefetcher.poll(context, height, source, start_time);
+            if let Some(proposal) =
+                proposal.as_ref().filter(|one| one.block.body.find_chunk(shard).is_some())
+                && let Entry::Vacant(entry) = next.producers.entry(shard)
+                && let Some(producer) = Producer::start_early(
+                    context,
+                    (&next.height, proposal),
+                    source,
+                    shard,
+                    prefetcher,
+                )
+            {
+                entry.insert(producer);
+            }
+            prefetcher.poll(context, &next.height, source);
         }
     }
 
-    /// Takes note of `block`, a proposal whose certificates are verified.
-    pub fn observe_proposal(&mut self, block: Arc<Block>, received_at: Duration) {
-        self.proposed_block = Some((block, received_at));
+    /// Returns whether the current block will probably include the `prepared` chunk of `shard`, or
+    /// leave the shard without any chunk that the next producer would wait for.
+    fn is_previous_chunk_known(&self, shard: ShardId, prepared: Option<&ChunkHeader>) -> bool {
+        let mut announced = (self.late.iter().chain([&self.current])).filter_map(|pipeline| {
+            Some((pipeline.height.height(), pipeline.progress.get(&shard)?))
+        });
+        let proposed = self.proposal.as_ref().map(|one| one.block.body.find_chunk(shard));
+        match (proposed, prepared) {
+            (Some(Some(chunk)), Some(header)) => chunk.header.state_root == header.state_root,
+            (Some(None), None) => announced.next().is_none(),
+            (None, Some(header)) => announced.any(|(height, progress)| {
+                let is_timely = |time| time < self.current.height.get_deadline();
+                height == header.height && progress.get_certificate_time().is_some_and(is_timely)
+            }),
+            _ => false,
+        }
+    }
+
+    /// Passes a new proposal to the shards whose next chunk this node produces.
+    fn observe_proposal(
+        &mut self,
+        context: &Context,
+        sources: &mut BTreeMap<ShardId, impl ChunkSource>,
+        proposal: &Proposal,
+    ) {
+        if self.proposal.as_ref().is_none_or(|known| !Arc::ptr_eq(&known.block, &proposal.block)) {
+            self.proposal = Some(proposal.clone());
+            for shard in self.next.iter().flat_map(|next| next.prefetchers.keys()) {
+                sources
+                    .get_mut(shard)
+                    .into_iter()
+                    .for_each(|source| source.observe_proposal(&context.chain, proposal));
+            }
+        }
     }
 
     /// Reports the omissions of `block`, which is of the current height.
@@ -197,9 +241,16 @@ impl ChunkPipelines {
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
         block: &Block,
     ) {
+        let proposal = self.proposal.take().filter(|one| {
+            one.head.hash() == context.chain.head.hash() && one.permits_early_chunks()
+        });
+        let voting_time =
+            proposal.map_or(Duration::ZERO, |one| context.timers.now() - one.received_at);
         for (&shard, source) in sources.iter_mut() {
             let heads = [&*self.current.height.parent, &context.chain.head];
             let mut observation = Observation::new(heads, shard, block);
+            observation.voting_time = voting_time;
+            observation.is_prefetched = self.next.is_some() && context.chain.config.prefetch;
             observation.reported_latency = block.body.find_chunk(shard).and_then(|chunk| {
                 let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
                 pipeline.progress.get(&shard)?.find_latency(chunk.compute_endorsed_hash())
@@ -224,10 +275,8 @@ impl ChunkPipelines {
                 .any(|received_at| received_at < deadline);
             source.planner().observe_block(context, observation);
         }
-        let midpoint = self.current.height.get_midpoint();
         let mut current = ChunkPipeline::new(context, self.next.take());
-        current.is_parent_late =
-            self.proposed_block.take().is_some_and(|(_, time)| time > midpoint);
+        current.start_early_validations(context);
         self.next = current.predict_next(context);
         self.late.push(std::mem::replace(&mut self.current, current));
         self.late.iter_mut().for_each(|pipeline| pipeline.observe_head(context));

@@ -4,12 +4,12 @@
 //! block is being decided. They need the body of the shard's previous chunk, and are wasted if that
 //! misses the parent block.
 //!
-//! - Start: Once the producer has verified the parent's proposal. Earlier segments would delay it.
-//! - No proposal by the middle of its window: Then, because the block waits for other shards.
-//! - The last proposal was that late: As soon as the previous deltas have probably arrived.
+//! - Start: Once the previous chunk has its certificate, and the next block will probably include it.
+//!   A shard thus has one chunk in transit at nearly all times, also in a backlog and after a late chunk.
 //! - Further ones: Every [`INTERVAL_MS`], until [`FINAL_MARGIN_MS`] before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
-//! - The pending work exceeds the chunk's budget: No segments, because only the rate matters then.
+//! - The pending work exceeds the chunk's budget: What the chunk would select with a slightly smaller
+//!   one. The chunk then selects these transactions first, also if its budget has fallen.
 //! - Recipients: Those of the first segment. Any that replace failed ones get the whole witness.
 
 use std::{sync::Arc, time::Duration};
@@ -24,18 +24,19 @@ use basalt_witness::{
 use bytes::Bytes;
 
 use super::payloads::PayloadEncoder;
-use super::recipients::choose_recipients;
 use super::{ChunkJobResult, ChunkSource, source::PrefetchInput};
+use super::{planner::Plan, recipients::choose_recipients};
 use crate::context::Context;
 use crate::{Lane, PayloadFormat, WitnessPart};
 
 const INTERVAL_MS: u32 = 200;
 /// The last segment is built this long before the chunk closes. A later one would delay the delta.
 const FINAL_MARGIN_MS: u32 = 170;
-/// The usual witness bytes of a transaction with its sender's leaf and path.
-const TRANSACTION_BYTES: usize = 400;
+/// A full chunk exceeds its segments by their size divided by this, for the transactions that arrive
+/// meanwhile and have priority.
+pub(super) const CLOSING_DIVISOR: usize = 8;
 /// In units of `part_bytes`. Every payload costs each member at least four messages.
-const MIN_SEGMENT_PARTS: usize = 3;
+pub(super) const MIN_SEGMENT_PARTS: usize = 3;
 
 /// The segments that a producer has sent.
 #[derive(Clone, Default)]
@@ -45,6 +46,8 @@ pub(super) struct SentSegments {
     pub next_relay_index: u16,
     /// When the first one was sent.
     pub started_at: Option<Duration>,
+    /// It knows their elements.
+    pub builder: Arc<SegmentBuilder>,
     /// Each with its `parts_root`.
     segments: Vec<(Hash, Bytes)>,
 }
@@ -65,11 +68,16 @@ impl SentSegments {
     }
 
     /// Returns the format and the bytes of the delta of `witness`. There must be a segment.
-    pub fn encode_delta(&self, witness: &[u8]) -> (PayloadFormat, Bytes) {
+    pub fn encode_delta(
+        &self,
+        witness: &[u8],
+        proposed_parent: Option<Hash>,
+    ) -> (PayloadFormat, Bytes) {
         let header = DeltaHeader {
             segment_count: self.segments.len() as u8,
             segments_hash: hash_segment_roots(self.segments.iter().map(|&(root, _)| root)),
             witness_bytes: witness.len() as u32,
+            proposed_parent,
         };
         let sources = Vec::from_iter(self.segments.iter().map(|(_, bytes)| &bytes[..]));
         (PayloadFormat::Delta(header), encode_delta(witness, &sources).into())
@@ -86,8 +94,8 @@ pub(crate) struct BuiltSegment {
 
 pub(super) struct Prefetcher {
     shard: ShardId,
-    /// `None` while a job has it, and after a backlog or a limit has ended the segments.
-    builder: Option<SegmentBuilder>,
+    /// Whether a job is running, or a limit has ended the segments.
+    is_blocked: bool,
     /// When the latest job started.
     started_at: Option<Duration>,
     is_closed: bool,
@@ -96,8 +104,17 @@ pub(super) struct Prefetcher {
 
 impl Prefetcher {
     pub fn new(shard: ShardId) -> Self {
-        let (builder, sent) = (Some(SegmentBuilder::default()), SentSegments::default());
-        Self { shard, builder, started_at: None, is_closed: false, sent }
+        let sent = SentSegments::default();
+        Self { shard, is_blocked: false, started_at: None, is_closed: false, sent }
+    }
+
+    pub fn has_segments(&self) -> bool {
+        !self.sent.segments.is_empty()
+    }
+
+    /// Leaves the relays before `relay_index` to an early delta.
+    pub fn skip_relays(&mut self, relay_index: u16) {
+        self.sent.next_relay_index = relay_index;
     }
 
     /// Sends no further segment, and returns the earlier ones.
@@ -106,60 +123,63 @@ impl Prefetcher {
         self.sent.clone()
     }
 
-    /// Builds a segment if one is due. The first one is due at `start_time`.
+    /// Builds a segment if one is due. The first one is due at once.
     pub fn poll(
         &mut self,
         context: &mut Context,
         height: &ChunkHeight,
         source: &mut impl ChunkSource,
-        start_time: Duration,
     ) {
         let (plan, timers) = (source.planner().plan(), &mut context.timers);
-        // The plan follows a rise of the load two heights late.
-        let expected_bytes =
-            plan.expected_bytes.max(source.count_pending_transactions() * TRANSACTION_BYTES);
-        let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
         let interval = timers.scale_ms(INTERVAL_MS);
         let lead = plan.lead_time + plan.build_time + timers.scale_ms(FINAL_MARGIN_MS);
         let last_time = height.start.saturating_sub(lead);
         let count_later_segments =
             |time| last_time.saturating_sub(time).div_duration_f64(interval).round() as u32;
-        let due_time = match self.started_at {
-            None => Some(start_time),
-            Some(time) => {
-                count_later_segments(time).checked_sub(1).map(|count| last_time - interval * count)
+        let due_time = self.started_at.map_or(Duration::ZERO, |time| {
+            match count_later_segments(time).checked_sub(1) {
+                Some(count) => last_time - interval * count,
+                // A chunk cannot close before its parent is final, whatever the plan.
+                None => time + 2 * interval,
             }
-        };
-        // A chunk cannot close before its parent is final, whatever the plan.
+        });
         let is_closing = height.height() == context.chain.height()
             && timers.has_passed(last_time + interval / 4);
         if self.is_closed
             || is_closing
-            || self.builder.is_none()
+            || self.is_blocked
             || self.sent.segments.len() == MAX_SEGMENT_COUNT
-            || expected_bytes < min_bytes
             || !source.is_current(&context.chain)
-            || due_time.is_none_or(|time| timers.poll_deadline(time).is_pending())
+            || timers.poll_deadline(due_time).is_pending()
+            || source.poll_early_candidates(timers).is_pending()
         {
             return;
         }
         self.started_at = Some(timers.now());
-        let expected_bytes = expected_bytes.saturating_sub(self.sent.count_bytes());
+        let byte_budget = plan.byte_budget - plan.byte_budget / (CLOSING_DIVISOR + 1);
+        let input = source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
+        let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
+        let expected_bytes =
+            plan.expected_bytes.saturating_sub(self.sent.count_bytes()).max(input.unsent_bytes);
         let max_bytes = match count_later_segments(timers.now()) {
             0 => usize::MAX,
             count => (expected_bytes / (count as usize + 1)).max(2 * min_bytes),
         };
-        self.start_job(context, height, source, (min_bytes, max_bytes));
+        // The builder has the better estimate.
+        if 2 * input.unsent_bytes >= min_bytes {
+            self.start_job(context, height, (plan, input), (min_bytes, max_bytes));
+        }
     }
 
     fn start_job(
         &mut self,
         context: &mut Context,
         height: &ChunkHeight,
-        source: &mut impl ChunkSource,
+        (plan, input): (Plan, PrefetchInput),
         (min_bytes, max_bytes): (usize, usize),
     ) {
-        let (shard, plan) = (self.shard, source.planner().plan());
+        self.is_blocked = true;
+        let shard = self.shard;
         let recipients = (self.sent.recipients.clone())
             .unwrap_or_else(|| choose_recipients(context, height.duties(), shard));
         let mut encoder = PayloadEncoder::new(context, height, shard, plan);
@@ -174,19 +194,17 @@ impl Prefetcher {
             allowance.get_max_witness_bytes().min(get_max_segment_bytes(&encoder.spec));
         // The builder only estimates the size.
         let max_bytes = max_bytes.min(limit_bytes - limit_bytes / 4);
-        let Some(mut builder) = self.builder.take().filter(|_| max_bytes >= min_bytes) else {
+        if max_bytes < min_bytes {
             return;
-        };
-        // The candidates may include the transactions of the previous chunk.
-        let input =
-            source.select_prefetch_input(&context.chain, plan.byte_budget + plan.expected_bytes);
-        let Some(PrefetchInput { view, update, deliveries, candidates }) = input else { return };
+        }
+        let PrefetchInput { view, update, deliveries, candidates, .. } = input;
         let (execution_height, has_hints) = (height.height(), context.chain.config.signature_hints);
         let format = PayloadFormat::Segment(self.sent.segments.len() as u8);
-        let byte_budget = plan.byte_budget.saturating_sub(self.sent.count_bytes());
+        let builder = self.sent.builder.clone();
         let job =
             HeightJob { lane: Lane::ShardExecution, ..HeightJob::new_urgent("build_segment") };
         context.spawn_chunk_job(height, shard, job, move || {
+            let mut builder = Arc::unwrap_or_clone(builder);
             let segment = {
                 let (guard, update) = (view.read(), update.lock());
                 let input = SegmentInput {
@@ -194,7 +212,6 @@ impl Prefetcher {
                     height: execution_height,
                     state: &guard.as_ref()?.state,
                     update: update.as_ref(),
-                    byte_budget,
                     deliveries: &deliveries,
                     candidates: &candidates,
                     has_hints,
@@ -221,8 +238,9 @@ impl Prefetcher {
         dissemination: &mut Dissemination,
         BuiltSegment { builder, recipients, payload }: BuiltSegment,
     ) {
-        self.builder = Some(builder);
+        self.is_blocked = false;
         let Some((bytes, parts)) = payload.filter(|_| !self.is_closed) else { return };
+        self.sent.builder = builder.into();
         self.sent.started_at.get_or_insert(context.timers.now());
         self.sent.next_relay_index += parts.len() as u16;
         self.sent.segments.push((parts[0].parts_root, bytes));

@@ -25,6 +25,9 @@ const BODY_DELAY_MS: u32 = 450;
 /// producer would otherwise have the block first, and build.
 const NOTICE_MARGIN_MS: u32 = 80;
 
+/// An early delta is in transit for about this long. Any further time is a wait for its parent.
+const EARLY_TRANSFER_MS: u32 = 200;
+
 /// The most that the shard's replicas have been sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reported {
@@ -45,7 +48,6 @@ pub(super) struct SentChunk {
     /// The chunk and the receipts that it applies, for the replicas. They wait so that they do not
     /// compete with witness parts.
     body: Option<(Arc<Chunk>, Vec<ReceiptDelivery>)>,
-    is_body_pushed: bool,
 }
 
 /// Sends each of `deliveries` to its destination's next producer, which passes it on to all replicas.
@@ -85,21 +87,30 @@ impl SentChunk {
         let aggregators = height.duties().list_aggregators(shard, setup.encoder.is_backup);
         context.send_chunk_message(height, aggregators, announcement);
         send_batches(context, height, built.deliveries);
+        let chunk = Arc::new(built.chunk);
+        if setup.prefetched_at.is_some() && height.parent.topology().region_count() > 1 {
+            // The next producer's segments would otherwise wait for the multicast.
+            let next_producer = height.parent.following_duties().get_chunk_producer(shard);
+            context.send([next_producer], Message::Chunks(vec![chunk.clone()]));
+        }
         context.report_step_at(height.height(), HeightStep::ChunkBuilt);
         context.outbox.report_event(Event::ChunkProduced {
             shard,
             witness_bytes,
             transaction_count,
         });
+        let now = context.timers.now();
+        let sent_at = setup.early_sent_at.map_or(now, |time| {
+            time.max(now.saturating_sub(context.timers.scale_ms(EARLY_TRANSFER_MS)))
+        });
         Self {
             shard,
-            growth: Growth::new(&setup.recipients, setup.prefetched_at, context.timers.now()),
+            growth: Growth::new(&setup.recipients, setup.prefetched_at, sent_at),
             first_committee: setup.recipients.committee.clone(),
             setup,
             witness,
             reported: Reported::Nothing,
-            body: Some((Arc::new(built.chunk), receipts)),
-            is_body_pushed: false,
+            body: Some((chunk, receipts)),
         }
     }
 
@@ -152,17 +163,6 @@ impl SentChunk {
             context.run_dissemination(height, |environment| {
                 dissemination.send_payload(environment, height, parts, &self.setup.recipients)
             });
-        }
-    }
-
-    /// Sends the body of a prefetched chunk to the next producer, once, for its early segments.
-    pub fn push_body(&mut self, context: &mut Context, height: &ChunkHeight) {
-        if let Some((chunk, _)) = &self.body
-            && self.setup.prefetched_at.is_some()
-            && !std::mem::replace(&mut self.is_body_pushed, true)
-        {
-            let next_producer = height.parent.following_duties().get_chunk_producer(self.shard);
-            context.send([next_producer], Message::Chunks(vec![chunk.clone()]));
         }
     }
 

@@ -2,20 +2,26 @@
 
 use std::{sync::Arc, task::Poll};
 
-use basalt_runtime::{StateUpdate, VerifiedBatch, VerifiedTransaction};
+use basalt_kernel::Timers;
+use basalt_runtime::{SegmentBuilder, StateUpdate, VerifiedBatch, VerifiedTransaction};
 use basalt_types::{ChunkHeader, Hash, ReceiptDelivery};
 use parking_lot::Mutex;
 
-use super::Planner;
+use super::{Planner, Proposal};
 use crate::SharedShardView;
 use crate::context::{Context, height_context::HeightContext};
 
 /// The material of one chunk.
 pub(crate) struct BuildInput {
     pub view: SharedShardView,
+    /// For an early chunk, the same as [`PrefetchInput::update`].
+    pub update: Arc<Mutex<Option<StateUpdate>>>,
     /// The available batches of the inbox.
     pub batches: Vec<Arc<VerifiedBatch>>,
+    /// The prefetched ones first.
     pub candidates: Vec<Arc<VerifiedTransaction>>,
+    /// The estimated byte budget with which the chunk has all prefetched transactions.
+    pub min_budget: usize,
 }
 
 /// The material of a segment.
@@ -23,9 +29,11 @@ pub(crate) struct PrefetchInput {
     pub view: SharedShardView,
     /// The changes of an includable chunk, for jobs on [`crate::Lane::ShardExecution`].
     pub update: Arc<Mutex<Option<StateUpdate>>>,
-    /// The batches of the inbox after that chunk, and those that the next block will probably add.
+    /// The unsent batches of the inbox after that chunk, and those that the next block will probably add.
     pub deliveries: Vec<ReceiptDelivery>,
     pub candidates: Vec<Arc<VerifiedTransaction>>,
+    /// The estimated size of those batches and candidates that no segment has.
+    pub unsent_bytes: usize,
 }
 
 /// A stored shard.
@@ -42,21 +50,34 @@ pub(crate) trait ChunkSource {
     /// Awaits the verification of the forwarded transactions that a chunk on the current state needs.
     fn poll_candidates(&mut self, context: &mut Context) -> Poll<()>;
 
-    /// Returns the material for a witness of about `byte_budget`.
-    fn select_input(&self, byte_budget: usize) -> BuildInput;
+    /// Starts to collect the batches of `proposal`.
+    fn observe_proposal(&mut self, chain: &HeightContext, proposal: &Proposal);
 
-    /// Returns the number of verified transactions that wait for a chunk.
-    fn count_pending_transactions(&self) -> usize;
+    /// Returns whether the whole inbox after that proposal is available.
+    fn has_all_batches(&self) -> bool;
+
+    /// Returns the material for a witness of about `byte_budget`, which follows `segments`. With
+    /// `is_early`, it also follows that proposal and the chunk of [`Self::find_prepared_header`].
+    fn select_input(
+        &self,
+        byte_budget: usize,
+        segments: &SegmentBuilder,
+        is_early: bool,
+    ) -> BuildInput;
+
+    /// Awaits the verification of the forwarded transactions that the previous chunk has left.
+    fn poll_early_candidates(&mut self, timers: &mut Timers) -> Poll<()>;
 
     /// Returns the header of the includable chunk that [`PrefetchInput::update`] is for.
     fn find_prepared_header(&self) -> Option<&ChunkHeader>;
 
-    /// Like [`Self::select_input`], before the parent block is final. Returns `None` during a backlog.
+    /// Like [`Self::select_input`], before the parent block is final.
     fn select_prefetch_input(
         &self,
         chain: &HeightContext,
         byte_budget: usize,
-    ) -> Option<PrefetchInput>;
+        segments: &SegmentBuilder,
+    ) -> PrefetchInput;
 
     /// Forgets transactions that a build has found invalid.
     fn remove_transactions(&mut self, hashes: &[Hash]);

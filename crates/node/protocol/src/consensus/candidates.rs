@@ -6,6 +6,7 @@ use basalt_chain::ChainHead;
 use basalt_kernel::{HeightJob, Retry};
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
+use crate::chunk::Proposal;
 use crate::context::Context;
 use crate::context::job::HeightJobResult;
 use crate::{HeightMessage, HeightStep, Lane};
@@ -40,6 +41,15 @@ pub(crate) struct Candidates {
 impl Candidates {
     pub fn get(&self, block_hash: &Hash) -> Option<&Candidate> {
         self.blocks.get(block_hash)?.as_ref()
+    }
+
+    /// Returns the block that has arrived last, of those that are not known to be invalid.
+    pub fn find_latest_proposal(&self) -> Option<Proposal> {
+        let candidates = self.blocks.values().flatten();
+        let Candidate { block, head, received_at, .. } = candidates
+            .filter(|candidate| candidate.has_valid_signatures != Some(false))
+            .max_by_key(|candidate| candidate.received_at)?;
+        Some(Proposal { block: block.clone(), head: head.clone(), received_at: *received_at })
     }
 
     /// Returns `None` while the block is missing or being verified.

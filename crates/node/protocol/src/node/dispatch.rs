@@ -269,7 +269,7 @@ impl Node {
             self.recovery.record_vote(from, signed);
         }
         // The lowest height that the sender may be deciding.
-        let sender_height = height.saturating_sub(message.is_about_segment().into());
+        let sender_height = height.saturating_sub(message.may_precede_parent().into());
         self.block_sync.record_claim(&context.chain, from, sender_height.saturating_sub(1));
         if sender_height <= context.chain.height() && message.is_about_chunk() {
             self.chunks.handle_message(context, from, height, message);

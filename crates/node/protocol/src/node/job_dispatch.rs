@@ -61,7 +61,6 @@ impl Node {
                 current.consensus.candidates.finish_verification(context, block_hash, is_valid);
                 if is_valid && let Some(candidate) = current.consensus.candidates.get(&block_hash) {
                     let (block, received_at) = (&candidate.block, candidate.received_at);
-                    self.chunks.observe_proposal(block.clone(), received_at);
                     for replica in self.replicas.values_mut() {
                         replica.receipts.observe_proposal(&context.chain, block, received_at);
                     }

@@ -2,10 +2,13 @@
 
 use std::task::Poll;
 
+use basalt_kernel::Timers;
+use basalt_mempool::{Candidates, Query};
+use basalt_runtime::{SegmentBuilder, TRANSACTION_RESERVE_DIVISOR};
 use basalt_types::{ChunkHeader, Hash};
 
-use super::Replica;
-use crate::chunk::{BuildInput, ChunkSource, Planner, PrefetchInput};
+use super::{Replica, ingress::Ingress};
+use crate::chunk::{BuildInput, ChunkSource, Planner, PrefetchInput, Proposal};
 use crate::context::{Context, height_context::HeightContext};
 
 impl ChunkSource for Replica {
@@ -25,16 +28,45 @@ impl ChunkSource for Replica {
         self.ingress.poll_candidates(context, &self.follower)
     }
 
-    fn select_input(&self, byte_budget: usize) -> BuildInput {
+    fn observe_proposal(&mut self, chain: &HeightContext, proposal: &Proposal) {
+        self.receipts.observe_proposal(chain, &proposal.block, proposal.received_at);
+    }
+
+    fn has_all_batches(&self) -> bool {
+        self.receipts.has_all_batches()
+    }
+
+    fn select_input(
+        &self,
+        byte_budget: usize,
+        segments: &SegmentBuilder,
+        is_early: bool,
+    ) -> BuildInput {
+        let (Ingress { mempool, turn, .. }, parent) =
+            (&self.ingress, self.find_prepared_header().filter(|_| is_early));
+        let Candidates { transactions, prefetched_bytes, .. } = mempool.query_candidates(&Query {
+            byte_budget,
+            is_prefetched: &|hash| segments.has_transaction(hash),
+            is_executed: &|transaction| is_early && turn.is_in_parent(transaction),
+            is_segment: false,
+        });
+        let batches = self.receipts.list_batches(parent);
+        let credit_count: usize = batches.iter().map(|one| one.batch().credits.len()).sum();
+        // Credits go first, and the transactions need that much more than their reserve.
+        let min_budget = (prefetched_bytes + credit_count * mempool.estimate_credit_bytes())
+            .min(prefetched_bytes * TRANSACTION_RESERVE_DIVISOR);
+        let update = parent.map(|_| self.follower.prepared_update.clone()).unwrap_or_default();
         BuildInput {
             view: self.follower.view.clone(),
-            batches: self.receipts.list_inbox_batches(),
-            candidates: self.ingress.mempool.select_candidates(byte_budget),
+            update,
+            batches,
+            candidates: transactions,
+            min_budget,
         }
     }
 
-    fn count_pending_transactions(&self) -> usize {
-        self.ingress.mempool.len()
+    fn poll_early_candidates(&mut self, timers: &mut Timers) -> Poll<()> {
+        self.ingress.turn.poll_jobs(timers)
     }
 
     fn find_prepared_header(&self) -> Option<&ChunkHeader> {
@@ -45,13 +77,43 @@ impl ChunkSource for Replica {
         &self,
         chain: &HeightContext,
         byte_budget: usize,
-    ) -> Option<PrefetchInput> {
-        (!self.ingress.mempool.has_copy_backlog()).then(|| PrefetchInput {
+        segments: &SegmentBuilder,
+    ) -> PrefetchInput {
+        let (Ingress { mempool, turn, .. }, parent) = (&self.ingress, self.find_prepared_header());
+        let max_credit_bytes = byte_budget - byte_budget / TRANSACTION_RESERVE_DIVISOR;
+        let (mut deliveries, mut credit_bytes, mut unsent_bytes) = (Vec::new(), 0, 0);
+        let batches = self.receipts.list_batches(parent);
+        let mut expected =
+            Vec::from_iter(batches.iter().map(|one| (one.delivery(), one.batch().credits.len())));
+        if parent.is_some_and(|header| header.height == chain.height()) {
+            let announced = self.receipts.list_announced_deliveries(chain).into_iter();
+            expected.extend(announced.map(|one| (one, one.transfers.len())));
+        }
+        for (delivery, credit_count) in expected {
+            let byte_count = credit_count * mempool.estimate_credit_bytes();
+            credit_bytes += byte_count;
+            if credit_bytes <= max_credit_bytes && !segments.has_batch(delivery.id) {
+                unsent_bytes += byte_count;
+                deliveries.push(delivery.clone());
+            }
+        }
+        if parent.is_some() && !self.receipts.has_proposed_batches() {
+            // The parent block will probably add about as many credits as the chunk has transactions.
+            credit_bytes = credit_bytes.max(byte_budget / 2);
+        }
+        let candidates = mempool.query_candidates(&Query {
+            byte_budget: byte_budget - credit_bytes.min(max_credit_bytes),
+            is_prefetched: &|hash| segments.has_transaction(hash),
+            is_executed: &|transaction| turn.is_in_parent(transaction),
+            is_segment: true,
+        });
+        PrefetchInput {
             view: self.follower.view.clone(),
-            update: self.follower.prepared_update.clone(),
-            deliveries: self.receipts.list_expected_deliveries(chain, self.find_prepared_header()),
-            candidates: self.ingress.mempool.select_candidates(byte_budget),
-        })
+            update: parent.map(|_| self.follower.prepared_update.clone()).unwrap_or_default(),
+            deliveries,
+            unsent_bytes: unsent_bytes + candidates.byte_count - candidates.prefetched_bytes,
+            candidates: candidates.transactions,
+        }
     }
 
     fn remove_transactions(&mut self, hashes: &[Hash]) {

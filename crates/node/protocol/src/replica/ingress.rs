@@ -17,7 +17,7 @@ use basalt_runtime::VerifiedTransaction;
 use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
-use super::turn::{MAX_URGENT_COPIES, Parent, Turn};
+use super::turn::{Parent, Turn};
 use super::verification::{ClientRequest, Sender, Verification, Verifier, has_recent_state};
 use crate::{Message, MulticastContent, RequestId, context::Context};
 
@@ -36,8 +36,7 @@ pub(crate) struct Ingress {
     shard: ShardId,
     pub mempool: Mempool,
     verifier: Verifier,
-    turn: Turn,
-    was_last_chunk_late: bool,
+    pub(super) turn: Turn,
     /// That of the last applied chunk.
     last_body_hash: Hash,
     /// The latest height at which this node has decided to build, and so not to follow a pending chunk.
@@ -90,7 +89,6 @@ impl Ingress {
             mempool: Mempool::new(context.chain.spec.clone(), shard),
             verifier: Verifier::new(shard),
             turn: Turn::default(),
-            was_last_chunk_late: false,
             last_body_hash: Hash::default(),
             build_height: Height(0),
             recent_hashes: VecDeque::new(),
@@ -188,15 +186,6 @@ impl Ingress {
             return;
         }
         let parent = match follower.find_pending_chunk(self.build_height..open_height) {
-            // That chunk will probably be late too, and take this turn. If not, short queues are
-            // verified while the build waits.
-            Some(chunk)
-                if self.was_last_chunk_late
-                    && chunk.header.height.next() == open_height
-                    && self.mempool.count_max_origin_copies() <= MAX_URGENT_COPIES =>
-            {
-                Parent::Unknown
-            }
             Some(chunk) => Parent::Pending(chunk),
             None if open_height == context.chain.height() => Parent::Applied(self.last_body_hash),
             None => Parent::Unknown,
@@ -237,7 +226,6 @@ impl Ingress {
         self.recent_hashes.truncate(RECENT_CHUNK_COUNT - 1);
         self.recent_hashes.push_front(transaction_hashes);
         self.applied_chunk_count += 1;
-        self.was_last_chunk_late = chunk.header.delay_blocks > 0;
         self.last_body_hash = chunk.header.body_hash;
         let timeout_chunks = MIN_RESEND_TIMEOUT_CHUNKS + self.mempool.estimate_max_wait_chunks();
         self.due_resend_key = self.applied_chunk_count.checked_sub(timeout_chunks);

@@ -68,32 +68,33 @@ impl ReceiptPool {
         }
     }
 
-    /// Returns the available batches of the inbox, oldest first.
-    pub fn list_inbox_batches(&self) -> Vec<Arc<VerifiedBatch>> {
-        self.inbox.keys().filter_map(|id| self.verified.get(id).cloned()).collect()
-    }
-
-    /// Returns the available batches of the inbox after `chunk`, and those that the next block will
-    /// probably add.
-    pub(super) fn list_expected_deliveries(
-        &self,
-        chain: &HeightContext,
-        chunk: Option<&ChunkHeader>,
-    ) -> Vec<ReceiptDelivery> {
+    /// Returns the available batches of the inbox, oldest first. With the pending `chunk`, it is the
+    /// inbox after that chunk and the latest proposal.
+    pub(super) fn list_batches(&self, chunk: Option<&ChunkHeader>) -> Vec<Arc<VerifiedBatch>> {
         let inbox =
             self.inbox.keys().filter(|&&id| chunk.is_none_or(|one| !one.covers_inbox_batch(id)));
-        let inbox = inbox.filter_map(|id| self.verified.get(id));
-        let proposed = self.proposed.values().filter_map(|(_, batch)| batch.as_ref());
-        let mut deliveries = Vec::from_iter(inbox.chain(proposed).map(|batch| batch.delivery()));
-        if self.proposed.is_empty() && chunk.is_some() {
-            deliveries.extend(self.list_announced_deliveries(chain));
-        }
-        deliveries.into_iter().cloned().collect()
+        let proposed = self.proposed.values().filter_map(|(_, batch)| chunk.and(batch.as_ref()));
+        inbox.filter_map(|id| self.verified.get(id)).chain(proposed).cloned().collect()
+    }
+
+    /// Returns whether a proposal adds to the inbox.
+    pub(super) fn has_proposed_batches(&self) -> bool {
+        !self.proposed.is_empty()
+    }
+
+    /// Returns whether every batch of the inbox and of the latest proposal is available.
+    pub(super) fn has_all_batches(&self) -> bool {
+        self.inbox.keys().all(|id| self.verified.contains_key(id))
+            && self.proposed.values().all(|(_, batch)| batch.is_some())
     }
 
     /// Returns the unverified batches that their producers have sent for the current height, without
-    /// those above twice the median size. A forged one then costs about as much as a real one.
-    fn list_announced_deliveries(&self, chain: &HeightContext) -> Vec<&ReceiptDelivery> {
+    /// those above twice the median size. A forged one then costs about as much as a real one. A proposal
+    /// replaces them.
+    pub(super) fn list_announced_deliveries(&self, chain: &HeightContext) -> Vec<&ReceiptDelivery> {
+        if self.has_proposed_batches() {
+            return Vec::new();
+        }
         let mut deliveries = Vec::from_iter(chain.spec.iter_shards().filter_map(|source| {
             let id = BatchId { height: chain.height(), source, destination: self.shard };
             let producer = chain.head.duties().get_chunk_producer(source);
@@ -189,7 +190,7 @@ impl ReceiptPool {
         (!is_second_copy).then_some(copy)
     }
 
-    /// Starts to collect the batches of `block`, a proposal whose certificates are verified.
+    /// Starts to collect the batches of `block`, a proposal.
     pub fn observe_proposal(
         &mut self,
         chain: &HeightContext,

@@ -9,7 +9,7 @@ use std::{task::Poll, time::Duration};
 
 use basalt_kernel::Timers;
 use basalt_mempool::{CopyBatch, MAX_ORIGIN_COPIES, Mempool};
-use basalt_types::{AccountId, Chunk, Hash, Height, ReplayKey, ValidatorId};
+use basalt_types::{AccountId, Chunk, Hash, Height, ReplayKey, Transaction, ValidatorId};
 
 use crate::Lane;
 
@@ -17,7 +17,7 @@ use crate::Lane;
 const MAX_WAIT_MS: u32 = 80;
 /// After this many new copies in one turn, the further ones of an origin get a lower priority, and
 /// after [`MAX_ORIGIN_COPIES`] the lowest.
-pub(super) const MAX_URGENT_COPIES: usize = 4096;
+const MAX_URGENT_COPIES: usize = 4096;
 
 /// The chunk that the replica's own is expected to follow.
 #[derive(Clone, Copy)]
@@ -76,18 +76,13 @@ impl Turn {
         if first_number == self.next_sequence_number {
             return Vec::new();
         }
-        let batches = mempool.list_copy_batches(first_number, |transaction| {
-            !self.parent_keys.contains(&(transaction.from, transaction.replay_key))
-        });
-        let has_backlog = mempool.has_copy_backlog();
+        let batches = mempool.list_copy_batches(first_number, |one| !self.is_in_parent(one));
         let build_job = |batch: CopyBatch| {
             let new_count = self.new_copy_counts.entry(batch.origin).or_default();
             *new_count += batch.count_copies();
             let lane = match parent {
                 Parent::Applied(_) if is_awaited => Lane::Urgent,
-                _ if *new_count <= MAX_URGENT_COPIES && !has_backlog => Lane::Expedited,
-                // In a backlog the witnesses limit the rate, and a short job still ends in time.
-                _ if *new_count <= MAX_URGENT_COPIES => Lane::Background,
+                _ if *new_count <= MAX_URGENT_COPIES => Lane::Expedited,
                 _ if *new_count <= MAX_ORIGIN_COPIES || is_awaited => Lane::Validation,
                 _ => Lane::Background,
             };
@@ -95,6 +90,11 @@ impl Turn {
             CopyJob { batch, lane, is_awaited }
         };
         batches.into_iter().map(build_job).collect()
+    }
+
+    /// Returns whether a pending parent has the sender and replay key of `transaction`.
+    pub fn is_in_parent(&self, transaction: &Transaction) -> bool {
+        self.parent_keys.contains(&(transaction.from, transaction.replay_key))
     }
 
     pub fn finish_awaited_job(&mut self) {

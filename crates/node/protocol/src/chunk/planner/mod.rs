@@ -11,7 +11,7 @@
 //! is many turns old, so all shards would overshoot whenever operations become cheaper. Nobody verifies
 //! the reports, but one false report moves the median no further than to one of the true values.
 //!
-//! The budget aims at a certificate 1,250 ms into the height. A chunk's queueing time is scaled up if
+//! The budget aims at a certificate 1,250 ms into the height, or 700 ms with segments. A chunk's queueing time is scaled up if
 //! more shards build the next chunks than built beside it. If the network has one region and only this
 //! shard is late, the target is 420 ms from sending until another shard is late. Without wide-area
 //! delays the second cycle carries no more.
@@ -27,7 +27,7 @@
 //! - The shard's chunk was late or is missing: `protocol.max_lead_ms`.
 //! - The shard is hot: What its own certificate needs to arrive 250 ms into the height.
 //!
-//! A chunk is never sent before its parent is final and applied.
+//! A chunk is never sent before its parent is proposed, nor without segments before that is final and applied.
 
 mod budget;
 #[cfg(test)]
@@ -40,11 +40,14 @@ use basalt_kernel::Timers;
 use basalt_types::{Block, BlockBody, IncludedChunk, MAX_INCLUSION_DELAY_BLOCKS, ShardId};
 
 use self::budget::Budget;
+use super::prefetcher::MIN_SEGMENT_PARTS;
 use crate::ProtocolConfig;
 use crate::context::Context;
 
 /// A full chunk should be certified this long after the start of its height.
 const CERTIFICATE_TARGET_MS: u32 = 1250;
+/// The same with segments, which fill the time in which the queues of other chunks would drain.
+const PREFETCHED_TARGET_MS: u32 = 700;
 /// The time from sending to the certificate that a shard aims at while it stays in the one-block cycle.
 const SHORT_CYCLE_LATENCY_MS: u32 = 420;
 /// The ratio of a timely chunk whose producer has reported no latency. That of a late one is 1.
@@ -123,6 +126,10 @@ pub(super) struct Observation {
     pub builder_ratio: f64,
     /// When most certificates had reached the proposer, according to the block.
     certificate_delay: Option<Duration>,
+    /// Whether the shard's next chunk will probably have segments.
+    pub is_prefetched: bool,
+    /// How long before the block's finality an early chunk could have been built on it.
+    pub voting_time: Duration,
     /// The load latency of the shard's chunk, according to its producer.
     pub reported_latency: Option<Duration>,
     /// Whether an includable chunk of the shard was certified before this block's deadline.
@@ -248,13 +255,16 @@ impl Planner {
     }
 
     /// Plans the chunk that follows the head's block.
-    pub(super) fn observe_block(&mut self, context: &Context, observation: Observation) {
+    pub(super) fn observe_block(&mut self, context: &Context, mut observation: Observation) {
         let (timers, chain) = (&context.timers, &context.chain);
-        let idle_time = chain.height_start.saturating_sub(timers.now());
+        observation.is_prefetched &=
+            self.plan.expected_bytes >= MIN_SEGMENT_PARTS * chain.config.part_bytes;
+        let early_time = observation.voting_time * observation.is_prefetched.into();
+        let idle_time = (chain.height_start + early_time).saturating_sub(timers.now());
         self.update_plan(timers, &chain.config, observation, idle_time);
     }
 
-    /// The next height starts after `idle_time`.
+    /// A chunk can be built at most `idle_time` before the next height.
     fn update_plan(
         &mut self,
         timers: &Timers,
@@ -301,6 +311,7 @@ impl Planner {
             observation.is_network_fast && (self.keeps_short_cycle || age_blocks > 0);
         let window = match self.keeps_short_cycle {
             true => timers.scale_ms(SHORT_CYCLE_LATENCY_MS),
+            false if observation.is_prefetched => lead_time + timers.scale_ms(PREFETCHED_TARGET_MS),
             false => lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS),
         };
         let ratio = match observation.reported_latency {
