@@ -177,3 +177,8 @@ even this network collapsed in three of six runs. Latencies therefore say nothin
 
 A profile-guided build saves about 5% of a machine, but needs two builds, a training run and `llvm-profdata`, so it is not the default. The benchmark now samples once a second, and only machines that must lose power use the emulated disk.
 Page faults took 160 to 210 ms a second in the first 16 s of load, while the heaps grew, so short runs overstate the cost.
+
+## Questions for the fifth full run
+
+Smaller networks have hidden the tail before. With 64 shards on real machines, does passing over the slowest fifth keep chunks timely, and what do regional committees carry without a region?
+The simulator is ambiguous near saturation about chunks that are built on the parent's proposal, and about two parts instead of four, so both are compared on one set of machines.
