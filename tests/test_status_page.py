@@ -461,6 +461,22 @@ def test_lookup_shows_a_freeze_and_its_recovery(page, localnet, basalt_binary, t
     check_layout(page, tmp_path / "frozen")
 
 
+def test_lookup_shows_a_hold_and_its_partial_settlement(page, localnet, basalt_binary, tmp_path):
+    account = format_account_id(880)
+    options = ["--leg=880,881,USD,25", "--settler=882", "--expires-in=3600"]
+    hold = run_wallet(basalt_binary, localnet, "hold", "create", *options)
+    result = submit_lookup(page, account)
+    expect(result).to_contain_text("Held in addition25.00 USDOpen holdsUntil ")
+    expect(result).to_contain_text(f"held for {format_account_id(881)}")
+    check_layout(page, tmp_path / "held")
+    receipt = run_wallet(basalt_binary, localnet, "hold", "settle", hold["id"], "--amount=10")
+    result = submit_lookup(page, receipt["id"])
+    expect(result).to_contain_text(f"Leg 010.00 USD of the held 25.00 USD from {account}")
+    check_layout(page, tmp_path / "settlement")
+    result.get_by_role("link", name=hold["id"]).click()
+    expect(result).to_contain_text("TypeHold")
+
+
 def test_statement_has_older_pages_and_names_a_gap(page, localnet, basalt_binary, tmp_path):
     rows = "".join(f"4,{100_000 + index}.00,USD,invoice {index}\n" for index in range(23))
     (tmp_path / "rows.csv").write_text("to,amount,currency,reference\n" + rows)

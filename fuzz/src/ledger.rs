@@ -6,7 +6,7 @@ use basalt_ledger::{
     ChunkRecords, LOCK_LEAF_INDEX, RecordProof, compute_records_root, derive_records,
 };
 use basalt_runtime::testing::{
-    TestConfig, TestLedger, build_payment, build_transfer, derive_account_key,
+    TestConfig, TestLedger, build_hold, build_payment, build_transfer, derive_account_key,
 };
 use basalt_runtime::{
     BatchProof, BuiltChunk, ExecutionError, InboxProof, ShardState, VerifiedBatch,
@@ -16,7 +16,7 @@ use basalt_types::encoding::encode;
 use basalt_types::{
     AccountChange, AccountId, Amount, Chunk, CurrencyId, Feature, GENESIS_VERSION, Hash, KeySet,
     Operation, PaymentId, ProtocolVersion, ReceiptDelivery, ReplayKey, SecretKey, Sequence,
-    ShardId, Transaction,
+    Settlement, ShardId, Transaction,
 };
 
 use crate::round_trip::decode_canonical;
@@ -88,6 +88,18 @@ pub fn sign_transactions(ledger: &TestLedger) -> Vec<Arc<VerifiedTransaction>> {
                 build_payment_id(nonce + index),
                 build_payment(&legs, Some(1 << 40)),
             )
+        }));
+    }
+    if ledger.ledger().rules().has(Feature::Holds) {
+        // Each height leaves one more hold open.
+        let (owner, terms) =
+            (AccountId(24), build_hold(&[(24, 1, 0, 9), (28, 8, 1, 5)], PAYER, 1 << 30));
+        let oldest = ledger.get_account(owner).authority.get_open_holds().first().cloned();
+        let settlement = oldest.map(|hold| (PAYER, Settlement::full(hold).into()));
+        let operations =
+            [(owner, terms.clone().into()), (owner, terms.into())].into_iter().chain(settlement);
+        transactions.extend((6..).zip(operations).map(|(index, (from, operation))| {
+            ledger.sign_payment(from, build_payment_id(nonce + index), operation)
         }));
     }
     if ledger.spec().genesis().controllers.is_some() {

@@ -5,14 +5,16 @@ import json
 import pytest
 
 from basalt_ledger import (
+    Genesis,
     ProofError,
     ProofVerifier,
+    Transaction,
     Transfer,
     create_payment_id,
     format_payment_id,
     parse_payment_id,
 )
-from basalt_ledger.transactions import format_operation
+from basalt_ledger.transactions import format_operation, parse_operation
 
 STATUS_FIELDS = ["id", "state", "debit_height", "credit_height", "decline_reason", "opened_account"]
 
@@ -155,3 +157,18 @@ def test_rejects_an_id_with_any_digit_changed(vectors, start_mock_node, create_c
         for index in (index for index, digit in enumerate(text) if digit.isalnum()):
             with pytest.raises(ValueError, match="check the id"):
                 parse_id(f"{text[:index]}{int(text[index], 16) ^ 1:x}{text[index + 1 :]}")
+
+
+def test_decodes_and_verifies_every_operation_of_version_5(vectors):
+    cases = vectors["version_5"]["operations"]
+    verifier = ProofVerifier(Genesis(cases["genesis"]))
+    for vector in cases["transactions"]:
+        expected = parse_operation(vector["signed"]["operation"])
+        assert parse_operation(format_operation(expected)) == expected
+        if "sequence" not in vector["signed"]:
+            encoded = bytes.fromhex(vector["transaction"])
+            transaction = Transaction.decode(encoded, ["USD", "EUR"])
+            assert transaction.operation == expected
+            assert transaction.encode(["USD", "EUR"]) == encoded
+        if "response" in vector:
+            assert verifier.verify_receipt(json.dumps(vector["response"])).operation == expected

@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use basalt_api::{StatementQuery, TransactionResponse};
+use basalt_api::{HoldJson, StatementQuery, TransactionResponse, get_currency_code};
 use basalt_client::{
     ClientError, ClientOptions, Endpoint, FeedQuery, PaymentStatus, Proposal, Rejection,
     SubmissionError, TransportOptions,
@@ -227,6 +227,14 @@ impl Client {
         let payment_id = parse_payment_id(payment_id, from)?;
         create_call(&self.connection, async move |client, _| {
             Ok(client.resolve_payment_id(from, payment_id).await?)
+        })
+    }
+
+    fn find_hold(&self, hold_id: &str) -> Result<Call> {
+        let id = parse_text("hold_id", hold_id)?;
+        create_call(&self.connection, async move |client, _| {
+            let get_code = |currency| get_currency_code(client.spec(), currency);
+            Ok(client.find_hold(id).await?.map(|hold| HoldJson::from_hold(&hold, get_code)))
         })
     }
 

@@ -2,7 +2,7 @@
 
 use basalt_api::OperationJson;
 use basalt_client::{AccountGroup, Client, CoSignedOrder, OrderStatus, Quote};
-use basalt_types::{AccountId, Amount, ChainSpec, Operation, Payment, PaymentId};
+use basalt_types::{AccountId, Amount, ChainSpec, Operation, PaymentId};
 use pyo3::prelude::*;
 use serde_json::{Value, json};
 
@@ -72,10 +72,10 @@ pub fn sort_group(genesis: &Genesis, members: Vec<String>) -> Result<Vec<String>
     Ok(group.members().iter().map(AccountId::to_string).collect())
 }
 
-pub async fn resolve_payment(client: &Client, terms: &OperationJson) -> Result<Payment> {
+pub async fn resolve_payment(client: &Client, terms: &OperationJson) -> Result<Operation> {
     match parse_with_currencies(client, |codes| resolve_operation(terms, codes)).await? {
-        Operation::Payment(payment) => Ok(*payment),
-        _ => Err(Failure::from_value("the operation of an order must be a Payment")),
+        operation @ (Operation::Payment(_) | Operation::Hold(_)) => Ok(operation),
+        _ => Err(Failure::from_value("the operation of an order must be a Payment or a Hold")),
     }
 }
 
@@ -94,7 +94,7 @@ impl OrderArgument {
 }
 
 impl ParsedOrder {
-    pub async fn resolve_order(self, client: &Client) -> Result<CoSignedOrder> {
+    pub async fn resolve_order(self, client: &Client) -> Result<CoSignedOrder<Operation>> {
         let Self(sender, payment_id, terms) = self;
         Ok(CoSignedOrder { sender, payment_id, payment: resolve_payment(client, &terms).await? })
     }

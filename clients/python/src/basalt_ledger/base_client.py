@@ -26,12 +26,15 @@ from .receipts import (
 )
 from .transactions import (
     Attempt,
+    Hold,
     Json,
     OpenAccount,
+    OpenHold,
     Operation,
     Payment,
     get_operation_argument,
     parse_attempt,
+    parse_open_hold,
 )
 
 FilePath = str | PathLike[str]
@@ -133,6 +136,11 @@ def get_account(
 ) -> Call[Account | None]:
     """Return the proved account, now or at a retained `height`; None if it is not opened."""
     return Call(self._native.get_account(account_id, height), parse_account)
+
+
+def find_hold(self: BaseClient, hold_id: str) -> Call[OpenHold | None]:
+    """Return the hold that transaction `hold_id` created; None if it is proved not to be open."""
+    return Call(self._native.find_hold(hold_id), lambda fields: fields and parse_open_hold(fields))
 
 
 def get_payment(self: BaseClient, sender: str, payment_id: UUID | str) -> Call[PaymentStatus]:
@@ -304,7 +312,9 @@ def get_order_status(self: BaseClient, order: CoSignedOrder) -> Call[OrderStatus
     return Call(self._native.get_order_status(get_order_argument(order)), parse_status)
 
 
-def renew_order(self: BaseClient, order: CoSignedOrder, payment: Payment) -> Call[CoSignedOrder]:
+def renew_order(
+    self: BaseClient, order: CoSignedOrder, payment: Payment | Hold
+) -> Call[CoSignedOrder]:
     """Return the order that continues `order` with a new id and `payment`, such as a new quote.
 
     Raises `RejectedError` unless `order` is proved unpaid. Replace the stored order atomically, and

@@ -10,7 +10,7 @@ from uuid import UUID
 from . import _native
 from ._native import Genesis, parse_account_id
 from .receipts import Receipt
-from .transactions import Payment, format_operation, get_operation_argument, parse_operation
+from .transactions import Hold, Payment, format_operation, get_operation_argument, parse_operation
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -61,7 +61,7 @@ class CoSignedOrder:
 
     sender: str
     payment_id: UUID
-    payment: Payment
+    payment: Payment | Hold
 
     def to_json(self) -> str:
         payment = format_operation(self.payment)
@@ -72,7 +72,7 @@ class CoSignedOrder:
     @classmethod
     def from_json(cls, text: str) -> Self:
         fields = json.loads(text)
-        payment = cast(Payment, parse_operation(fields["payment"]))
+        payment = cast(Payment | Hold, parse_operation(fields["payment"]))
         return cls(fields["sender"], UUID(fields["payment_id"]), payment)
 
 
@@ -84,7 +84,7 @@ def get_order_argument(order: CoSignedOrder) -> tuple[str, str, tuple[str, bytes
 class OrderStatus:
     """What is proved about a `CoSignedOrder`.
 
-    `open`: it may still execute. `paid`: all legs are debited, so all credits are certain.
+    `open`: it may still execute. `paid`: all legs are debited, or reserved for a hold.
     `unpaid`: no leg has applied, and none ever will.
     """
 

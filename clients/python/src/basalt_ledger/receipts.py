@@ -5,7 +5,7 @@ from typing import Literal
 from uuid import UUID
 
 from .keys import KeySet, parse_key_set
-from .transactions import Json, Operation, parse_operation
+from .transactions import Hold, Json, OpenHold, Operation, parse_open_hold, parse_operation
 
 ExecutedState = Literal["debited", "credited", "applied", "declined"]
 
@@ -30,6 +30,13 @@ class Receipt:
     """Whether another attempt with the payment id executed, and not the submitted one."""
     declined_leg: int | None = None
     """The index of the leg that caused `decline_reason`."""
+
+    @property
+    def hold(self) -> OpenHold | None:
+        """The hold that the transaction created, which may have ended since."""
+        if isinstance(self.operation, Hold) and self.state == "applied":
+            return OpenHold(self.id, self.operation)
+        return None
 
 
 @dataclass(frozen=True)
@@ -62,7 +69,7 @@ class Account:
 
     height: int
     balances: dict[str, int]
-    """Minor units by currency code."""
+    """The available minor units by currency code."""
     public_key: bytes | None = None
     """The only key, or the hash of `keys`."""
     next_nonce: int | None = None
@@ -77,6 +84,10 @@ class Account:
     is_closed: bool | None = None
     """Whether payers should not pay the account."""
     recovery: Recovery | None = None
+    held: dict[str, int] | None = None
+    """The minor units that open holds reserve, in addition to `balances`."""
+    holds: tuple[OpenHold, ...] | None = None
+    """The open holds that the account has sent."""
 
 
 @dataclass(frozen=True)
@@ -134,6 +145,8 @@ def parse_account(fields: Json | None) -> Account | None:
         is_frozen=fields.get("is_frozen", False),
         is_closed=fields.get("is_closed", False),
         recovery=recovery,
+        held=dict.fromkeys(balances, 0) | _parse_balances(fields["held"]),
+        holds=tuple(map(parse_open_hold, fields.get("holds", ()))),
     )
 
 

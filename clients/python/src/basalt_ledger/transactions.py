@@ -21,12 +21,16 @@ from .keys import (
 __all__ = [
     "Attempt",
     "ChangeAccount",
+    "Hold",
     "Json",
     "Leg",
     "OpenAccount",
+    "OpenHold",
     "Operation",
     "Payment",
+    "Release",
     "RotateKey",
+    "Settlement",
     "SigningKey",
     "Transaction",
     "Transfer",
@@ -111,6 +115,80 @@ class Payment:
 
 
 @dataclass(frozen=True)
+class Hold:
+    """Reserves the amounts of `legs`, which follow the rules of a `Payment`."""
+
+    legs: Sequence[Leg]
+    settler: str
+    """The account, on the sender's shard, that may settle or void the hold."""
+    expires_at_ms: int
+    """In the chain's time, at most 31 days ahead. No later block pays a leg."""
+    valid_until_ms: int | None = None
+    """No later block creates the hold."""
+    reference: str = ""
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "legs", tuple(self.legs))
+        _native.check_operation(get_operation_argument(self))
+
+
+@dataclass(frozen=True)
+class OpenHold:
+    """A hold with the `id` of the transaction that created it."""
+
+    id: str
+    terms: Hold
+
+
+@dataclass(frozen=True)
+class Settlement:
+    """Ends `hold`, pays each leg its element of `amounts`, and releases the rest."""
+
+    hold: OpenHold
+    amounts: Sequence[int]
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "amounts", tuple(self.amounts))
+        held = [leg.amount for leg in self.hold.terms.legs]
+        if len(self.amounts) != len(held) or not all(
+            type(amount) is int and 0 <= amount <= limit
+            for amount, limit in zip(self.amounts, held, strict=True)
+        ):
+            raise ValueError(f"amounts is {self.amounts!r}, expected ints from 0 to each of {held}")
+
+    @classmethod
+    def full(cls, hold: OpenHold) -> Self:
+        """Return the settlement that pays every leg in full."""
+        return cls(hold, [leg.amount for leg in hold.terms.legs])
+
+    @classmethod
+    def void(cls, hold: OpenHold) -> Self:
+        """Return the settlement that pays nothing."""
+        return cls(hold, [0] * len(hold.terms.legs))
+
+
+@dataclass(frozen=True)
+class Release:
+    """Only in receipts: a producer ended the expired `hold`."""
+
+    hold: OpenHold
+
+
+def _format_terms(terms: Hold) -> Json:
+    fields = {**vars(terms), "legs": format_legs(terms.legs)}
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _parse_terms(fields: Json) -> Hold:
+    times = fields["expires_at_ms"], fields.get("valid_until_ms")
+    return Hold(parse_legs(fields["legs"]), fields["settler"], *times, fields["reference"])
+
+
+def parse_open_hold(fields: Json) -> OpenHold:
+    return OpenHold(fields["id"], _parse_terms(fields))
+
+
+@dataclass(frozen=True)
 class _KeyOperation:
     public_key: bytes
 
@@ -145,7 +223,9 @@ class ChangeAccount:
         _native.check_operation(get_operation_argument(self))
 
 
-Operation = Transfer | Payment | OpenAccount | RotateKey | ChangeAccount
+Operation = (
+    Transfer | Payment | Hold | Settlement | Release | OpenAccount | RotateKey | ChangeAccount
+)
 
 
 def format_operation(operation: Operation) -> Json:
@@ -154,6 +234,13 @@ def format_operation(operation: Operation) -> Json:
         return {"type": "transfer", **vars(operation), "amount": str(operation.amount)}
     if isinstance(operation, Payment):
         return {"type": "payment", **vars(operation), "legs": format_legs(operation.legs)}
+    if isinstance(operation, Hold):
+        return {"type": "hold", **_format_terms(operation)}
+    if isinstance(operation, Settlement | Release):
+        hold = {"id": operation.hold.id, **_format_terms(operation.hold.terms)}
+        if isinstance(operation, Release):
+            return {"type": "release", "hold": hold}
+        return {"type": "settle", "hold": hold, "amounts": list(map(str, operation.amounts))}
     if isinstance(operation, ChangeAccount):
         keys = {"keys": format_key_set(operation.keys)} if operation.keys else {}
         return {
@@ -186,6 +273,12 @@ def parse_operation(fields: Json) -> Operation:
         return Payment(
             parse_legs(fields["legs"]), fields.get("valid_until_ms"), fields["reference"]
         )
+    if fields["type"] == "hold":
+        return _parse_terms(fields)
+    if fields["type"] == "settle":
+        return Settlement(parse_open_hold(fields["hold"]), list(map(int, fields["amounts"])))
+    if fields["type"] == "release":
+        return Release(parse_open_hold(fields["hold"]))
     if fields["type"] == "change_account":
         return ChangeAccount(fields["account"], fields["change"], parse_key_set(fields.get("keys")))
     public_key = bytes.fromhex(fields["public_key"])

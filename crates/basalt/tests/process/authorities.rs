@@ -17,13 +17,13 @@ use crate::wallet::{NETWORK, assert_failure, run_json};
 
 const OWNER: AccountId = AccountId(4);
 
-async fn start_network() -> Network {
+pub async fn start_network() -> Network {
     let init_arguments = "--block-interval-ms 200 --recovery-delay-ms 6000";
     Network::start(NetworkOptions { init_arguments, ..NetworkOptions::default() }).await
 }
 
 /// Checks that every node, with or without the sender's shard, refuses `signed` with `expected`.
-async fn assert_refused(ledger: &Ledger, signed: &SignedTransaction, expected: ErrorCode) {
+pub async fn assert_refused(ledger: &Ledger, signed: &SignedTransaction, expected: ErrorCode) {
     let client = ledger.create_client();
     let transaction = TransactionJson::from_signed(client.spec(), signed);
     let request = SubmitRequest { chain_id: *client.spec().chain_id(), transaction };
@@ -47,7 +47,7 @@ async fn assert_refused(ledger: &Ledger, signed: &SignedTransaction, expected: E
 }
 
 /// Returns the kind and the height of each event of [`OWNER`].
-fn list_events(workspace: &Workspace) -> Vec<(String, Height)> {
+pub fn list_events(workspace: &Workspace) -> Vec<(String, Height)> {
     let height = &run_json(workspace, "status")["height"];
     let lines =
         workspace.run_command(&format!("events --from-height 1 --to-height {height} {NETWORK}"));

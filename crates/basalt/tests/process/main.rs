@@ -14,6 +14,7 @@ mod epochs;
 mod faults;
 mod forgery;
 mod harness;
+mod holds;
 mod legs;
 mod load;
 mod localnet;

@@ -255,7 +255,7 @@ impl MockChain {
             };
         };
         let (spec, operation) = (self.ledger.spec(), &proof.transaction.0.operation);
-        let destination = self.find_destination(operation);
+        let destination = self.find_destination(&proof.transaction.0);
         let is_local = destination == Some(spec.get_shard(id.from));
         let credit = if is_local { Some(&proof.debit) } else { proof.credit.as_ref() };
         let get_height = |proof: &ChunkProof| proof.chunk_header.0.height;
@@ -313,9 +313,9 @@ impl MockChain {
         PaymentStatusResponse { height: self.height(), payments, proof: Some(proof) }
     }
 
-    fn find_destination(&self, operation: &Operation) -> Option<ShardId> {
-        let Operation::Transfer { to, .. } = operation else { return None };
-        Some(self.ledger.spec().get_shard(*to))
+    /// Only the first credit of a transaction may be for another shard.
+    fn find_destination(&self, transaction: &Transaction) -> Option<ShardId> {
+        Some(self.ledger.spec().get_shard(transaction.list_credits().next()?.account))
     }
 
     fn prove_transaction(
@@ -333,7 +333,7 @@ impl MockChain {
             hashes.zip(&body.outcomes).map(|(hash, outcome)| outcome.compute_leaf_hash(&hash));
         let (transaction, outcome) =
             (body.transactions[index].transaction.clone(), body.outcomes[index]);
-        let destination = self.find_destination(&transaction.operation);
+        let destination = self.find_destination(&transaction);
         let credit = destination.filter(|_| outcome == Outcome::Applied).and_then(|destination| {
             let (batch, key) =
                 (header.get_batch_id(destination), transaction.list_credits().next()?.get_key());

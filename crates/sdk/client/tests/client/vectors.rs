@@ -8,7 +8,9 @@ use basalt_api::{
 };
 use basalt_client::verify_receipt;
 use basalt_ledger::{LOCK_LEAF_INDEX, derive_records};
-use basalt_runtime::testing::{TestConfig, TestLedger};
+use basalt_runtime::testing::{
+    TestConfig, TestLedger, build_hold, build_payment, derive_account_key,
+};
 use basalt_types::*;
 use basalt_verify::{AccountEvent, ProofVerifier, testing::TestChain};
 use serde_json::{Value, json};
@@ -180,6 +182,84 @@ fn build_history_vectors() -> Value {
     })
 }
 
+/// Returns the encodings of each operation of version 5, with the proofs of those that executed.
+fn build_operation_vectors() -> Value {
+    let mut chain = MockChain::with_version(11, ProtocolVersion::V5);
+    let (spec, [owner, settler]) = (chain.ledger.spec().clone(), [2, 6].map(AccountId));
+    let sign = |chain: &MockChain, from, number, operation| {
+        chain.ledger.sign_payment(from, PaymentId::new(0, [number; 10]), operation)
+    };
+    let legs = [(2, 3, 0, 100), (4, 8, 1, 30)];
+    let terms = Hold { reference: "hotel".parse().unwrap(), ..build_hold(&legs, settler, 20_000) };
+    let secret_keys = [2, 4, 6].map(|number| derive_account_key(AccountId(number)));
+    let keys = KeySet::new(2, secret_keys.iter().map(SecretKey::get_public_key)).unwrap();
+    let build_change = |change| Operation::ChangeAccount { account: AccountId(10), change };
+    let first = [
+        sign(&chain, owner, 1, build_payment(&legs, Some(20_000))),
+        sign(&chain, owner, 2, terms.clone().into()),
+        sign(&chain, owner, 3, Hold { valid_until_ms: Some(9000), ..terms.clone() }.into()),
+        sign(&chain, owner, 4, terms.into()),
+        sign(&chain, AccountId(10), 5, build_change(AccountChange::SetKeys(keys.clone()))),
+    ];
+    chain.mempool.extend(first.clone());
+    chain.finalize_blocks(1);
+
+    let (account, holds) = (
+        chain.get_account(owner),
+        chain.ledger.get_account(owner).authority.get_open_holds().to_vec(),
+    );
+    let closure = Transaction {
+        replay_key: ReplayKey::Sequence(Sequence { number: 0, valid_until_ms: 20_000 }),
+        ..chain.ledger.build_transaction(AccountId(10), 0, build_change(AccountChange::Close))
+    };
+    let second = [
+        sign(
+            &chain,
+            settler,
+            6,
+            Settlement { hold: holds[0].clone(), amounts: vec![Amount(60), Amount(0)] }.into(),
+        ),
+        sign(&chain, settler, 7, Settlement::void(holds[1].clone()).into()),
+        chain.ledger.sign_with_key_set(closure, &keys, &secret_keys[..2]),
+    ];
+    chain.mempool.extend(second.clone());
+    chain.finalize_blocks(22);
+    let bodies = chain.heights.iter().map(|at| &at.chunks[0].body);
+    let release = bodies.flat_map(|body| &body.transactions).next_back().unwrap();
+    assert!(matches!(release.transaction.operation, Operation::Release(_)));
+
+    // The chain has no controller, so these have no proof.
+    let changes = [
+        AccountChange::Freeze,
+        AccountChange::Unfreeze,
+        AccountChange::RequestRecovery(keys.clone()),
+        AccountChange::CompleteRecovery(keys),
+        AccountChange::Reopen,
+    ];
+    let unsent = changes.map(|change| sign(&chain, AccountId(0), 8, build_change(change)));
+    let signed =
+        first.iter().chain(&second).chain(&unsent).map(|entry| &entry.signed).chain([release]);
+    let describe = |signed: &SignedTransaction| {
+        let id = signed.transaction.compute_id(spec.chain_id());
+        let mut vector = json!({
+            "id": id,
+            "transaction": Encoded(&signed.transaction),
+            "signed_transaction": Encoded(signed),
+            "signed": TransactionJson::from_signed(&spec, signed),
+        });
+        if id.from != AccountId(0) {
+            vector["response"] = json!(chain.get_transaction(id));
+            let receipt = verify_receipt(spec.clone(), &vector["response"].to_string()).unwrap();
+            assert_eq!(
+                (receipt.operation, receipt.status.decline_reason),
+                (signed.transaction.operation.clone(), None)
+            );
+        }
+        vector
+    };
+    json!({ "genesis": spec.genesis(), "account_with_holds": account, "transactions": Vec::from_iter(signed.map(describe)) })
+}
+
 /// The top level has version 4, whose receipts and stored history stay valid.
 fn build_vectors() -> Value {
     let (divided_chain, divided_answers) = build_divided_vectors();
@@ -193,6 +273,7 @@ fn build_vectors() -> Value {
     vectors["version_5"] = build_chain_vectors(ProtocolVersion::V5);
     vectors["version_5"]["counted_credits"] = json!(build_counted_vectors());
     vectors["version_5"]["history"] = build_history_vectors();
+    vectors["version_5"]["operations"] = build_operation_vectors();
     vectors
 }
 
