@@ -68,3 +68,21 @@ Making the change invalid instead would need account proofs in blocks, and would
 
 **Review.** A model that wrote none of these three rules, nor the grants' stride, attacked them on paper and found no theft or mint. It required the key set's id in the
 keys that the builder and the forwarded fingerprint compare, also for 1 of n, or a change to a set with the same signing keys would make an honest chunk invalid.
+
+## What the operations cost plain transfers
+
+Millions of callgrind instructions for 3 chunks with 1,500 transfers under payment ids and 1,500 credits each, in a shard of 30,000 accounts. Rows are cumulative.
+
+| | `build_chunk` | A replica's execution | `validate_witness` |
+|---|---|---|---|
+| Before the operations (the parent of d9d22834) | 89.0 | 65.5 | 652.4 |
+| With signers, payments and controllers | 96.7 | 68.6 | 656.4 |
+| A shortcut in `resolve_signing_keys` for a transfer with one key | 95.8 | 68.4 | 656.1 |
+| `Clone` of balances and signatures without an iterator, an update in place, inlined varints | 92.9 | 66.6 | 654.9 |
+| With holds | 94.3 | 67.6 | 656.7 |
+| One look-up of the sender, a shortcut for one claim, and one stall check for each source of grants | 92.0 | 67.3 | 656.3 |
+| Remaining cost | +3.3% | +2.7% | +0.6% |
+
+One of each role costs 1.1% more, and a committee has dozens of members. The guess above was wrong: resolving keys was an eighth of the builder's increase. The rest is spread over
+some twenty functions that match on more operations and are no longer inlined. Part of the gain is from code that the operations had not slowed: the grants gave 1.5 of the last row's 2.3.
+Two attempts gained at most 0.2 and were dropped: forcing the posting and access closures inline, and a byte counter that cannot fail.

@@ -65,3 +65,29 @@ ledger shows that one repeated credit fails an unpartitioned run.
 Deriving each sender's key and signing took 9% of all CPU time with 16 validators on one machine, and half of the
 generator's. With aws-lc, which the binary already links for TLS, that takes 26, 25 and 26 µs per transfer in place of
 68, 59 and 62 µs with ed25519-zebra (alternating, on a busy Zen 5). crrl took 37 and 48 µs.
+
+## The wallet mix
+
+| Decision | Alternative, and why not |
+|---|---|
+| The treasury funds the providers at offset 0, and exchanges start after 5 s | A set-up phase needs coordination between load machines, and its transfers would be missing from the histories |
+| A settlement is scheduled at least 5 s after its hold, whatever became of that | Waiting for the hold would close the loop, and an overloaded network would get less load. Overload shows as declined settlements instead |
+| The oldest hold is settled whenever the target count is open | With a fixed lifetime, the count depends on the rate, and 500,000 need exactly 60,000/s |
+| A hold's settler is in its sender's partition | Only that partition knows the hold's id, and the checker expects each history to have all transactions of its senders |
+| The model adds held to available amounts | It would otherwise need the releases, which no client sends and which continue into later runs |
+| Cardholders are uniform | The first Zipf rank of 200 million would have over 2,000 open holds, and the limit is 256 |
+
+64 validators, 16 shards and 1 million accounts on an idle machine with 32 cores, over QUIC, for 20 s with seed 1. One run each, alternating. Because of the ramp,
+these short runs have 40% transfers, 19% exchanges, 27% holds and 14% settlements. Nothing was declined or unfinished.
+
+| Workload | Offered | Chunks included | Credit p99 in ms: transfer, exchange, hold, settlement | Witness bytes each | Open holds |
+|---|---|---|---|---|---|
+| `skewed` | 30,000/s | All | 1,370 | 370 | |
+| `skewed` | 60,000/s | All | 1,602 | 322 | |
+| `skewed` | 75,000/s | 87% | 4,323 | 299 | |
+| `wallet-mix` | 30,000/s | All | 1,409, 1,419, 1,407, 1,424 | 427 | 85,044 |
+| `wallet-mix` | 40,000/s | All | 1,508, 1,519, 1,506, 1,521 | 409 | 113,437 |
+| `wallet-mix` | 50,000/s | All | 1,689, 1,721, 1,682, 1,722 | 396 | 129,181 |
+
+At 4,000/s on 8 validators, the nodes took 31% more CPU samples with the mix. A quarter of that increase was the allocator, because a boxed operation with its legs
+takes two or three allocations. No other function had over 6% of it.

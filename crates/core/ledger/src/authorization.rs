@@ -4,7 +4,7 @@
 
 use basalt_types::ed25519::SignatureClaim;
 use basalt_types::{
-    AccountId, Hash, HashDomain, KeySignature, Operation, PublicKey, Signatures, SignedTransaction,
+    AccountId, Hash, HashDomain, Operation, PublicKey, Signatures, SignedTransaction,
     SigningDomain, Transaction, bind_digest,
 };
 use borsh::BorshSerialize;
@@ -127,19 +127,18 @@ pub fn visit_signature_claims(
     domain: &SigningDomain,
     mut visit: impl FnMut(SignatureClaim),
 ) {
-    let get_signer = |transaction: &Transaction, signer_index| match signer_index {
-        0 => transaction.from,
-        _ => transaction.list_signers()[usize::from(signer_index)],
-    };
-    let mut visit_entry = |entry: &KeySignature, public_key, key_set_id| {
-        let signer = get_signer(transaction, entry.signer_index);
-        let digest = bind_digest(transaction.compute_digest(domain, hash, signer), key_set_id);
+    if let (&SigningKeys::Single(public_key), Some(signature)) = (keys, signatures.find_single()) {
+        let digest = transaction.compute_digest(domain, hash, transaction.from);
+        return visit(SignatureClaim { public_key, digest, signature });
+    }
+    let signers = transaction.list_signers();
+    for (entry, SigningKey { public_key, key_set_id }) in
+        signatures.as_slice().iter().zip(keys.iter())
+    {
+        let digest =
+            transaction.compute_digest(domain, hash, signers[usize::from(entry.signer_index)]);
+        let digest = bind_digest(digest, key_set_id);
         visit(SignatureClaim { public_key, digest, signature: entry.signature });
-    };
-    match (keys, signatures.as_slice()) {
-        (&SigningKeys::Single(public_key), [entry]) => visit_entry(entry, public_key, None),
-        (_, entries) => (entries.iter().zip(keys.iter()))
-            .for_each(|(entry, key)| visit_entry(entry, key.public_key, key.key_set_id)),
     }
 }
 

@@ -416,11 +416,14 @@ impl<'a> Selector<'a> {
         let height = self.input.get_last_inclusion_height();
         let (transaction, parameters) = (&candidate.signed.transaction, spec.parameters());
         self.input.validate_transaction(transaction).ok()?;
-        let find_authority = |account| self.draft.find_authority(account);
+        let authority = self.draft.find_authority(transaction.from)?;
+        let find_authority = |account| match account == transaction.from {
+            true => Some(authority),
+            false => self.draft.find_authority(account),
+        };
         if !candidate.is_authorized(find_authority) {
             return None;
         }
-        let authority = find_authority(transaction.from)?;
         validate_sender_status(spec, transaction.from, authority, self.input.height).ok()?;
         authority
             .validate_replay_key(transaction.replay_key, height, parameters.max_expiry_blocks)

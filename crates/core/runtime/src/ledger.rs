@@ -302,16 +302,16 @@ impl LedgerState {
             !self.is_stalled(shard) && self.iter_inbox(shard).count() <= max_batch_count
         };
         let mut grants = vec![vec![0; self.shards.len()]; self.shards.len()];
+        // A source that holds its grants still counts in the division, without a demand.
+        // Otherwise the few others would get all headroom, and could hold it in turn.
+        let demand_rows = Vec::from_iter(spec.iter_shards().map(|source| {
+            let has_demand = !self.is_stalled(source) && !self.held_grants.contains_key(&source);
+            has_demand.then(|| &self.demands[source.as_index()])
+        }));
         for destination in spec.iter_shards().filter(is_granting) {
             let sources = spec.iter_shards().filter(|&source| source != destination);
-            // A source that holds its grants still counts in the division, without a demand.
-            // Otherwise the few others would get all headroom, and could hold it in turn.
-            let get_demand = |source| {
-                if self.held_grants.contains_key(&source) {
-                    0
-                } else {
-                    self.get_demand(source, destination)
-                }
+            let get_demand = |source: ShardId| {
+                demand_rows[source.as_index()].map_or(0, |row| row.0[destination.as_index()])
             };
             let demands: Vec<u16> = sources.clone().map(get_demand).collect();
             let held_counts = self.held_grants.values().map(|held| held.0[destination.as_index()]);

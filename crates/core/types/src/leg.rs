@@ -71,8 +71,13 @@ impl BorshSerialize for Legs {
 
 impl BorshDeserialize for Legs {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let legs = (0..u8::deserialize_reader(reader)?).map(|_| Leg::deserialize_reader(reader));
-        Self::new(legs.collect::<io::Result<Vec<_>>>()?).map_err(build_invalid_data)
+        // Collecting would grow the list and then shrink it, with two further allocations.
+        let leg_count = u8::deserialize_reader(reader)?;
+        let mut legs = Vec::with_capacity(leg_count.into());
+        for _ in 0..leg_count {
+            legs.push(Leg::deserialize_reader(reader)?);
+        }
+        Self::new(legs).map_err(build_invalid_data)
     }
 }
 
