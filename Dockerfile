@@ -17,6 +17,7 @@ COPY --from=build /source/target/release/basalt /usr/local/bin/basalt
 USER 10001:10001
 WORKDIR /var/lib/basalt
 VOLUME /var/lib/basalt
+# The API listens on loopback until api.listen_address and api.access_file are set. See docs/access.md.
 EXPOSE 7100/tcp 7101/tcp 7101/udp
 ENTRYPOINT ["basalt"]
 CMD ["node", "--home", "/var/lib/basalt/home"]

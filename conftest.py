@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -57,8 +56,7 @@ def basalt_binary() -> Path:
 
 def require_program(name: str) -> str:
     """Return the path of program `name`. If it is missing, skip the test, or fail if CI is set."""
-    # Debian installs nginx outside the PATH of ordinary users.
-    if path := shutil.which(name) or shutil.which(name, path="/usr/sbin"):
+    if path := shutil.which(name):
         return path
     if "CI" in os.environ:
         pytest.fail(f"{name} must be installed when CI is set")
@@ -123,46 +121,14 @@ def run_localnet(basalt_binary: Path, parent_directory: Path, *options: str) -> 
         process.wait(SHUTDOWN_TIMEOUT_SECONDS)
 
 
-@dataclass(frozen=True)
-class Nginx:
-    """A reverse proxy that runs deploy/nginx.conf, with TLS and basic authentication."""
-
-    url: str
-    ca_certificate_path: Path
-    username: str = "wallet"
-    password: str = "proxy-password"
-
-    @property
-    def authenticated_url(self) -> str:
-        """`url` with the valid username and password."""
-        return self.url.replace("://", f"://{self.username}:{self.password}@")
-
-
-@pytest.fixture
-def start_nginx(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[[str], Nginx]]:
-    """Return a function that runs nginx in front of `upstream_url` until the test ends."""
-    require_program("nginx")
+@pytest.fixture(scope="session")
+def certificate_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Return a directory with ca.crt, and its certificate tls.crt with tls.key."""
     require_program("openssl")
-    processes: list[subprocess.Popen[bytes]] = []
-
-    def start_proxy(upstream_url: str) -> Nginx:
-        directory = tmp_path_factory.mktemp("nginx")
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        nginx = Nginx(f"https://127.0.0.1:{port}", directory / "ca.crt")
-        upstream_address = upstream_url.removeprefix("http://").rstrip("/")
-        script = REPOSITORY_ROOT / "scripts" / "run-test-nginx"
-        command = [script, directory, str(port), upstream_address, nginx.username, nginx.password]
-        log_file = directory / "nginx.log"
-        with log_file.open("wb") as log:
-            processes.append(subprocess.Popen(command, stdout=log, stderr=log))
-        wait_for_file(directory / "nginx.pid", processes[-1], log_file)
-        return nginx
-
-    yield start_proxy
-    for process in processes:
-        process.terminate()
-        process.wait(SHUTDOWN_TIMEOUT_SECONDS)
+    directory = tmp_path_factory.mktemp("tls")
+    script = REPOSITORY_ROOT / "scripts/create-test-certificate"
+    subprocess.run([script, directory], check=True, capture_output=True)
+    return directory
 
 
 def wait_for_file(path: Path, process: subprocess.Popen[bytes], log_file: Path) -> None:

@@ -72,6 +72,7 @@ class Pod:
         self.placeholders = {"HOST": self.ip_address}
         self.objects = {}
         self.process = None
+        self.token = None
         directory.mkdir()
         directory.chmod(0o755)
 
@@ -175,7 +176,10 @@ class Pod:
         return None
 
     def send_request(self, method, path, port=7100, **options):
-        url = f"http://{self.ip_address}:{LOCAL_PORTS[port]}{path}"
+        scheme = self.spec["containers"][0]["readinessProbe"]["httpGet"].get("scheme", "HTTP")
+        url = f"{scheme.lower()}://{self.ip_address}:{LOCAL_PORTS[port]}{path}"
+        if self.token:
+            options["headers"] = {"Authorization": f"Bearer {self.token}"}
         # Without verification, the client does not load the root certificates for each request.
         options |= {"timeout": TIMEOUT_SECONDS, "trust_env": False, "verify": False}
         return httpx.request(method, url, **options)
@@ -264,7 +268,21 @@ def wait_for_dashboard_metrics(pods, chain_id):
         time.sleep(0.2)
 
 
-def test_pods_start_a_chain_and_export_the_dashboard_metrics(basalt_binary, create_pod, tmp_path):
+def create_token(basalt_binary, gateway):
+    """Write the gateway's access file, and return a token for its metrics."""
+    (gateway.directory / "access").mkdir()
+    for command in (
+        "key generate issuer.key",
+        "token trust --key issuer.key --access-file access/access.json",
+        "token create --key issuer.key --network bundle/network.json --subject test --role monitor",
+    ):
+        output = subprocess.check_output([basalt_binary, *command.split()], cwd=gateway.directory)
+    return output.decode().strip()
+
+
+def test_pods_start_a_chain_and_export_the_dashboard_metrics(
+    basalt_binary, create_pod, certificate_directory, promtool_path, tmp_path
+):
     # The 4 replicas of a shard must hold under a third of stake, because the test stops them.
     validators = [create_pod("basalt-validator", index) for index in range(16)]
     gateway = create_pod("basalt-gateway", 0)
@@ -278,6 +296,8 @@ def test_pods_start_a_chain_and_export_the_dashboard_metrics(basalt_binary, crea
     for pod in pods:
         (pod.directory / "bundle").symlink_to(tmp_path / "bundle")
         pod.placeholders["HASH"] = chain_id
+    (gateway.directory / "tls").symlink_to(certificate_directory)
+    token = create_token(basalt_binary, gateway)
     for command in list_setup_commands("gateway.yaml"):
         gateway.run_kubectl(command)
     gateway_key = gateway.run_init_container().split()[-1]
@@ -294,11 +314,25 @@ def test_pods_start_a_chain_and_export_the_dashboard_metrics(basalt_binary, crea
         pod.start_node()
     for pod in pods:
         pod.wait_for_probes()
+    assert gateway.send_request("GET", "/metrics").status_code == 401
+    gateway.token = token
+    command = [basalt_binary, "node", f"--home={gateway.directory}/volume-storage/home"]
+    assert gateway.stop_node() == 0
+    command.append(f"--set=api.listen_address=0.0.0.0:{LOCAL_PORTS[7100]}")
+    refusal = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert refusal.returncode == 1
+    assert "set api.access_file" in refusal.stderr
+    gateway.start_node()
+    gateway.wait_for_probes()
 
     # A chunk is certain to be omitted only if no replica of its shard runs.
     *restarted_pods, replaced_pod = last_shard_replicas
     assert [pod.stop_node() for pod in last_shard_replicas] == [0] * 4
     wait_for_dashboard_metrics([pod for pod in pods if pod not in last_shard_replicas], chain_id)
+    for pod in pods:
+        if pod not in last_shard_replicas:
+            metrics = pod.send_request("GET", "/metrics").content
+            subprocess.run([promtool_path, "check", "metrics"], input=metrics, check=True)
 
     # A restart reuses the home.
     assert gateway.stop_node() == 0

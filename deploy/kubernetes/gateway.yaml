@@ -3,8 +3,13 @@
 #
 #      kubectl create configmap basalt-bundle --from-file=bundle
 #      kubectl create configmap basalt-chain --from-literal=id=HASH
+#      kubectl create configmap basalt-access --from-file=access
+#      kubectl create secret generic basalt-gateway-tls --from-file=tls
 #      kubectl apply -f gateway.yaml
 #      kubectl logs basalt-gateway-0 --container init
+#
+# access/ has access.json, and tls/ has tls.crt and tls.key. Running pods apply a replacement of either
+# once the kubelet has synced it, which can take two minutes. See docs/access.md.
 #
 # The log ends with the pod's key. The pod becomes ready once the validators have it in
 # network.allowed_observers. The ConfigMap omits snapshots/, and holds at most 1 MiB. Replace it with a
@@ -68,30 +73,41 @@ spec:
             - node
             - --home=/var/lib/basalt/home
             - --set=api.listen_address=0.0.0.0:7100
+            - --set=api.access_file=/etc/basalt/access/access.json
+            - --set=api.tls_certificate_file=/etc/basalt/tls/tls.crt
+            - --set=api.tls_key_file=/etc/basalt/tls/tls.key
+            # Raise the memory by 50 KB for each further connection.
+            - --set=api.max_connections=16384
             - --set=log.format=json
           ports:
             - {name: api, containerPort: 7100, protocol: TCP}
           # The API listens only once the store is open. Allow an hour for that.
           startupProbe:
-            httpGet: {path: /healthz, port: api}
+            httpGet: {path: /healthz, port: api, scheme: HTTPS}
             periodSeconds: 5
             timeoutSeconds: 5
             failureThreshold: 720
           # Not /readyz, which fails on every node while the chain is halted.
           livenessProbe:
-            httpGet: {path: /healthz, port: api}
+            httpGet: {path: /healthz, port: api, scheme: HTTPS}
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: {path: /readyz, port: api}
+            httpGet: {path: /readyz, port: api, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
           resources: *resources
           securityContext: *security-context
           volumeMounts:
             - {name: storage, mountPath: /var/lib/basalt}
+            - {name: access, mountPath: /etc/basalt/access, readOnly: true}
+            - {name: tls, mountPath: /etc/basalt/tls, readOnly: true}
       volumes:
+        - name: access
+          configMap: {name: basalt-access, defaultMode: 0440}
+        - name: tls
+          secret: {secretName: basalt-gateway-tls, defaultMode: 0440}
         - name: bundle
           configMap: {name: basalt-bundle, defaultMode: 0440}
   volumeClaimTemplates:
@@ -126,7 +142,7 @@ spec:
   ports:
     - {name: api, port: 7100, targetPort: api, protocol: TCP}
 ---
-# The API reveals every balance. Without a network plugin that enforces this policy, every pod reaches it.
+# Add your ingress or load balancer to serve clients outside the cluster.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:

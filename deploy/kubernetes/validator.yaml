@@ -65,6 +65,8 @@ spec:
             - node
             - --home=/var/lib/basalt/home
             - --set=api.listen_address=0.0.0.0:7100
+            # For probes and Prometheus. The network policy below admits nobody else.
+            - --set=api.allow_unauthenticated=true
             - --set=network.listen_address=0.0.0.0:7101
             - --set=log.format=json
             # The quoted keys of the gateways. This overrides config.toml, so a change restarts the pod.

@@ -1,11 +1,11 @@
 //! The inputs of a gateway: API requests, routed queries, their replies and index files.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use basalt_api::{AccountResponse, ChunkResponse, ErrorCode, Problem};
-use basalt_gateway::MAX_PEER_MESSAGE_BYTES;
+use basalt_gateway::{AccessFile, Claims, MAX_PEER_MESSAGE_BYTES, TokenIssuer, TokenPolicy};
 use basalt_history::fuzzing;
-use basalt_types::{Chunk, PeerId};
+use basalt_types::{AccountId, Chunk, Hash, PeerId};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -29,6 +29,31 @@ pub fn check_api_request(input: &[u8]) -> Option<()> {
         }
     }
     is_accepted.then_some(())
+}
+
+fn create_claims() -> Claims {
+    Claims {
+        subject: "phone".into(),
+        id: Some("first".into()),
+        expiry_unix_seconds: 1,
+        accounts: [AccountId(2)].into(),
+        roles: Vec::new(),
+        transfers_per_second: 1,
+    }
+}
+
+pub fn build_token_seeds() -> Seeds {
+    vec![TokenIssuer::new(&[1; 32]).sign_token(&Hash::default(), &create_claims()).into()]
+}
+
+/// Checks that no input has other claims than the only signed ones.
+pub fn check_token(input: &[u8]) -> Option<()> {
+    static POLICY: LazyLock<TokenPolicy> = LazyLock::new(|| {
+        let keys = vec![TokenIssuer::new(&[1; 32]).to_jwk()];
+        TokenPolicy::new(&Hash::default(), AccessFile { keys, ..Default::default() }).unwrap()
+    });
+    assert_eq!(POLICY.verify_claims(input, 0).ok()?, create_claims());
+    Some(())
 }
 
 pub fn build_query_seeds() -> Seeds {

@@ -67,6 +67,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("record-table", gateway::build_table_seeds, gateway::check_record_table),
     Target::new("peer-query", gateway::build_query_seeds, gateway::check_peer_query),
     Target::new("peer-reply", gateway::build_reply_seeds, gateway::check_peer_reply),
+    Target::new("access-token", gateway::build_token_seeds, gateway::check_token),
     Target::new("api-request", gateway::build_request_seeds, gateway::check_api_request),
     Target::new("api-response", proofs::build_response_seeds, proofs::check_api_response),
     Target::new("history-proof", history_proofs::build_proof_seeds, history_proofs::check_proof),

@@ -1,4 +1,4 @@
-"""Deadlines, failover, response limits, and the errors behind a reverse proxy."""
+"""Deadlines, failover, response limits, TLS and access tokens."""
 
 import gzip
 import logging
@@ -9,7 +9,7 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import pytest
 
@@ -84,44 +84,71 @@ def test_malformed_url_is_not_quoted(genesis, url):
         Client(genesis, [url])
 
 
-def test_pays_and_streams_events_behind_nginx(
-    localnet, client, derive_sender, start_nginx, monkeypatch, caplog
+@contextmanager
+def run_gateway(basalt_binary, localnet, directory, settings):
+    """Yield the URL of a new observer of `localnet`, with `settings` in its api table."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    home = f"--home={directory / 'gateway'}"
+    init = ["observer", "init", home, f"--bundle={localnet.directory}", f"--api-listen={address}"]
+    key = subprocess.check_output([basalt_binary, *init], text=True).split()[-1]
+    for path in localnet.directory.glob("nodes/*/config.toml"):
+        text = path.read_text().replace("allowed_observers = [", f'allowed_observers = ["{key}",')
+        path.with_suffix(".new").write_text(text)
+        path.with_suffix(".new").replace(path)
+    overrides = [f"--set=api.{name}={value}" for name, value in settings.items()]
+    with subprocess.Popen([basalt_binary, "node", home, *overrides]) as process:
+        try:
+            yield f"https://{address}"
+        finally:
+            process.terminate()
+
+
+def test_token_verifies_its_account_over_tls_and_errors_name_the_cause(
+    basalt_binary, localnet, client, derive_sender, certificate_directory, tmp_path, caplog
 ):
-    nginx, recipient = start_nginx(localnet.api_urls[0]), format_account_id(801)
-    monkeypatch.setenv("SSL_CERT_FILE", str(nginx.ca_certificate_path))
+    def run_basalt(command):
+        return subprocess.check_output([basalt_binary, *command.split()], cwd=tmp_path, text=True)
+
+    def check_errors(client, expected):
+        with pytest.raises(UnavailableError) as read:
+            client.get_account(account)
+        with pytest.raises(OutcomeUnknownError) as submission:
+            client.submit_attempt(attempt)
+        for error in [read.value, submission.value, *client.submit_attempts([attempt])]:
+            assert f"{url}: {expected}" in str(error)
+            assert token not in "".join(traceback.format_exception(error))
+
+    (account, key), recipient = derive_sender(800), format_account_id(801)
+    run_basalt("key generate issuer.key")
+    run_basalt("token trust --key issuer.key --access-file access.json")
+    create = f"token create --key issuer.key --network {localnet.network_file} --subject phone"
+    token = run_basalt(f"{create} --account {account} --transfers-per-second 5").strip()
+    other_token = run_basalt(f"{create} --account {recipient}")
     caplog.set_level(logging.DEBUG)
-    with Client(client.genesis, [nginx.authenticated_url]) as proxied:
-        attempt = proxied.prepare_attempt(*derive_sender(800), Transfer(recipient, "USD", 1))
-        receipt = proxied.submit_attempt(attempt)
-        block = next(proxied.iter_events(receipt.credit_height, recipient))
-    assert [event["id"] for event in block.events] == [attempt.id]
-    assert nginx.password not in caplog.text
-
-
-def test_errors_behind_nginx_name_the_cause_and_no_password(
-    vectors, genesis, sign_vector, start_nginx, monkeypatch
-):
-    def check_errors(api_url, expected, timeout_seconds=3600):
-        options = dict.fromkeys(
-            ["read_timeout_seconds", "transaction_timeout_seconds"], timeout_seconds
-        )
-        attempt = sign_vector(vectors["payments"][0])
-        with Client(genesis, [api_url], **options) as client:
-            with pytest.raises(UnavailableError) as read:
-                client.get_account(ACCOUNT)
-            with pytest.raises(OutcomeUnknownError) as submission:
-                client.submit_attempt(attempt)
-            for error in [read.value, submission.value, *client.submit_attempts([attempt])]:
-                assert f"{nginx.url}: {expected}" in str(error)
-                assert nginx.password not in "".join(traceback.format_exception(error))
-
-    with socket.socket() as refusing_socket:
-        refusing_socket.bind(("127.0.0.1", 0))
-        nginx = start_nginx(f"http://127.0.0.1:{refusing_socket.getsockname()[1]}")
-        check_errors(nginx.authenticated_url, "invalid peer certificate")
-        monkeypatch.setenv("SSL_CERT_FILE", str(nginx.ca_certificate_path))
-        check_errors(nginx.authenticated_url.replace("@", "2@"), "HTTP 401 Unauthorized: check")
-        check_errors(nginx.authenticated_url, "HTTP 502 Bad Gateway: the proxy", timeout_seconds=2)
+    settings = {
+        "access_file": tmp_path / "access.json",
+        "tls_certificate_file": certificate_directory / "tls.crt",
+        "tls_key_file": certificate_directory / "tls.key",
+    }
+    options = {"ca_file": certificate_directory / "ca.crt", "read_timeout_seconds": 180}
+    with run_gateway(basalt_binary, localnet, tmp_path, settings) as url:
+        with Client(client.genesis, [url], token=token, **options) as scoped:
+            attempt = scoped.prepare_attempt(account, key, Transfer(recipient, "USD", 1))
+            receipt = scoped.submit_attempt(attempt)
+            block = next(scoped.iter_events(receipt.debit_height, account))
+            assert [event["id"] for event in block.events] == [attempt.id]
+            assert scoped.get_account(account).balances["USD"] == 999999999
+            scoped.set_token(other_token)
+            assert scoped.get_account(recipient).balances["USD"] == 1000000001
+            check_errors(scoped, "forbidden: the access token")
+            scoped.set_token(token[:-4] + "AAAA")
+            check_errors(scoped, "unauthenticated: the access token has no valid signature")
+        with Client(client.genesis, [url.replace("//", f"//any:{token}@")], **options) as scoped:
+            assert scoped.get_account(account).balances["USD"] == 999999999
+        with Client(client.genesis, [url], token=token) as distrustful:
+            check_errors(distrustful, "invalid peer certificate")
+    assert token not in caplog.text
 
 
 def test_loads_a_long_statement_over_a_slow_link(client, localnet, derive_sender, start_proxy):

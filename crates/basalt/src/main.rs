@@ -11,6 +11,7 @@ mod production;
 mod recovery;
 mod signals;
 mod test_network;
+mod token;
 
 use std::{ffi::OsString, io::Write, process::ExitCode};
 
@@ -65,6 +66,9 @@ enum Command {
     /// Set up a gateway or an archive
     #[command(subcommand)]
     Observer(production::ObserverCommand),
+    /// Issue and revoke the API's access tokens
+    #[command(subcommand)]
+    Token(token::TokenCommand),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -95,6 +99,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Change(command) => block_on(command.run())??,
         Command::Recovery(command) => block_on(command.run())??,
         Command::Observer(command) => command.run()?,
+        Command::Token(command) => command.run()?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -4,8 +4,8 @@ use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use basalt_api::{HoldJson, StatementQuery, TransactionResponse, get_currency_code};
 use basalt_client::{
-    ClientError, ClientOptions, Endpoint, FeedQuery, PaymentStatus, Proposal, Rejection,
-    SubmissionError, TransportOptions,
+    AccessToken, ClientError, ClientOptions, Endpoint, FeedQuery, PaymentStatus, Proposal,
+    Rejection, SubmissionError, TransportOptions,
 };
 use basalt_files::{WithPath, format_epochs};
 use basalt_payout::PayoutOptions;
@@ -105,6 +105,7 @@ fn build_unknown_outcome(id: TransactionId, cause: impl std::fmt::Display) -> Fa
 pub struct Client {
     trusted: Arc<ChainSpec>,
     connection: Arc<Connection>,
+    token: AccessToken,
 }
 
 #[pymethods]
@@ -117,7 +118,9 @@ impl Client {
         transaction_timeout_seconds: f64,
         ca_file: Option<PathBuf>,
         client_certificate_file: Option<PathBuf>,
+        token: Option<&str>,
     ) -> Result<Self> {
+        let token = token.map_or_else(AccessToken::from_environment, AccessToken::new);
         let endpoints = endpoints.into_iter().map(|(api_url, shards)| Endpoint {
             api_url,
             shards: shards.into_iter().map(ShardId).collect(),
@@ -132,12 +135,17 @@ impl Client {
             transport: TransportOptions {
                 ca_certificates_pem: read_optional_file(ca_file)?,
                 client_identity_pem: read_optional_file(client_certificate_file)?,
+                token: token.clone(),
                 ..TransportOptions::default()
             },
             ..ClientOptions::default()
         };
         let connection = Connection::new(&genesis.trusted, endpoints.collect(), options)?.into();
-        Ok(Self { trusted: genesis.trusted.clone(), connection })
+        Ok(Self { trusted: genesis.trusted.clone(), connection, token })
+    }
+
+    fn set_token(&self, token: &str) {
+        self.token.replace(token);
     }
 
     fn get_genesis(&self) -> Genesis {

@@ -56,13 +56,15 @@ class BaseClient:
         *,
         read_timeout_seconds: float = 15,
         transaction_timeout_seconds: float = 120,
+        token: str | None = None,
         ca_file: FilePath | None = None,
         client_certificate_file: FilePath | None = None,
     ) -> None:
         """Create a client that prefers earlier `api_urls`, without sending a request.
 
-        `ca_file` replaces the trusted CA certificates. `client_certificate_file` has a certificate
-        chain and its private key. Both are PEM files.
+        `token` is the access token, by default BASALT_TOKEN. `ca_file` replaces the trusted CA
+        certificates. `client_certificate_file` has a certificate chain and its private key. Both
+        are PEM files.
         """
         if isinstance(api_urls, str) or not api_urls:
             raise ValueError("api_urls must be a non-empty list")
@@ -74,7 +76,12 @@ class BaseClient:
             transaction_timeout_seconds,
             ca_file,
             client_certificate_file,
+            token,
         )
+
+    def set_token(self, token: str) -> None:
+        """Use `token` for all further requests, including the retries of running calls."""
+        self._native.set_token(token)
 
     @classmethod
     def from_network_file(cls, path: FilePath, **options: Any) -> Self:

@@ -4,6 +4,7 @@
 
 #[cfg(target_os = "linux")]
 mod abuse;
+mod access;
 mod archive;
 mod audit;
 mod authorities;
@@ -27,7 +28,6 @@ mod payouts;
 mod permissions;
 mod production;
 mod promises;
-mod proxy;
 mod repair;
 mod rotation_faults;
 mod shard_recovery;

@@ -338,43 +338,6 @@ async fn payment_id_executes_once_and_a_mistyped_id_is_never_reported_as_unpaid(
     }
 }
 
-#[cfg(target_os = "linux")]
-#[tokio::test(flavor = "multi_thread")]
-async fn pays_through_nginx_and_names_each_proxy_failure() {
-    use crate::harness::{Nginx, has_programs};
-
-    if !has_programs(Nginx::PROGRAMS) {
-        return;
-    }
-    let mut network = Network::start(NetworkOptions::default()).await;
-    let direct_url = network.ledger.nodes[0].api_url().to_owned();
-    let nginx = Nginx::start(&direct_url).await;
-    let (proxy_url, ca_path) = (nginx.format_authenticated_url(), &nginx.ca_certificate_path);
-    network.workspace.write_file("empty.pem", "");
-    let empty_path = &network.workspace.resolve_path("empty.pem");
-    let wrong_url = proxy_url.replace(Nginx::USERNAME, "stranger");
-    for (url, certificate_path, expected_status, expected) in [
-        (&proxy_url, ca_path, 0, "credited"),
-        (&direct_url, empty_path, 0, "credited"),
-        (&proxy_url, empty_path, 1, "invalid peer certificate"),
-        (&wrong_url, ca_path, 1, "HTTP 401 Unauthorized"),
-        (&proxy_url, ca_path, 1, "HTTP 502 Bad Gateway"),
-    ] {
-        let is_node_down = expected.contains("502");
-        network.kill_nodes(is_node_down.then_some(0));
-        let timeout = if is_node_down { 3 } else { 120 };
-        let mut command = network.workspace.create_command(&format!(
-            "transfer --from 1 --to 2 --amount 1 --json --timeout {timeout} --node {url} {NETWORK}"
-        ));
-        command.env("SSL_CERT_FILE", certificate_path).env_remove("SSL_CERT_DIR");
-        let output = command.output().unwrap();
-        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert!(text.contains(expected) && !text.contains(Nginx::PASSWORD), "{text}");
-        assert_eq!(output.status.code(), Some(expected_status), "{text}");
-    }
-    assert_eq!(network.ledger.get_balance_changes([2]).await, [200]);
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn reports_the_past_for_a_repeated_rotation() {
     let network = Network::start(NetworkOptions::default()).await;

@@ -139,6 +139,12 @@ define_error_codes! {
     SequenceUsed = "sequence_used", 409, Unknown, false;
     /// The sequence number or the deadline is too far ahead.
     SequenceAhead = "sequence_ahead", 409, NotAccepted, true;
+    /// The request has no valid access token.
+    Unauthenticated = "unauthenticated", 401, NotAccepted, false;
+    /// The request is outside the scope of its access token.
+    Forbidden = "forbidden", 403, NotAccepted, false;
+    /// The holder of the access token has exceeded its rate of transfers.
+    RateLimited = "rate_limited", 429, NotAccepted, true;
 }
 
 impl fmt::Display for ErrorCode {

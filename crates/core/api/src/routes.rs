@@ -87,7 +87,7 @@ pub const NODE_STATUS: &str = "/v1/status";
 pub const HEALTH: &str = "/healthz";
 /// `GET` -> 200 if the node has caught up, otherwise `node_behind`.
 pub const READINESS: &str = "/readyz";
-/// `GET` -> metrics in the OpenMetrics text format.
+/// `GET` -> metrics in the Prometheus or, by `Accept`, the OpenMetrics text format.
 pub const METRICS: &str = "/metrics";
 /// `GET` -> the OpenAPI description.
 pub const OPENAPI: &str = "/openapi.json";

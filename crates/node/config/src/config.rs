@@ -3,6 +3,7 @@
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
     num::NonZeroUsize,
+    path::PathBuf,
     str::FromStr,
 };
 
@@ -39,12 +40,22 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
-    /// Defaults to loopback, because any client of the API can read every balance.
+    /// Defaults to loopback, because without tokens any client can read every balance.
     pub listen_address: SocketAddr,
     /// The reverse proxies whose `X-Forwarded-For` header identifies the client.
     pub trusted_proxies: Vec<IpAddr>,
     /// The limit on connections. The default is 131,072 on an observer and 16,384 on a validator.
     pub max_connections: Option<NonZeroUsize>,
+    /// The issuers and revocations of tokens. With it, requests need a token.
+    pub access_file: Option<PathBuf>,
+    /// Permits a `listen_address` beyond loopback without an `access_file`.
+    pub allow_unauthenticated: Option<bool>,
+    /// A certificate chain in PEM. With it, the API accepts only TLS.
+    pub tls_certificate_file: Option<PathBuf>,
+    /// The private key of that certificate.
+    pub tls_key_file: Option<PathBuf>,
+    /// The origins whose pages may call the API. The default is all with an `access_file`, or else none.
+    pub allowed_origins: Option<Vec<String>>,
 }
 
 impl Default for ApiConfig {
@@ -53,6 +64,11 @@ impl Default for ApiConfig {
             listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into(),
             trusted_proxies: Vec::new(),
             max_connections: None,
+            access_file: None,
+            allow_unauthenticated: None,
+            tls_certificate_file: None,
+            tls_key_file: None,
+            allowed_origins: None,
         }
     }
 }

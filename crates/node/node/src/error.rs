@@ -30,6 +30,8 @@ pub enum NodeError {
     Store(#[from] StoreError),
     #[error(transparent)]
     Network(#[from] NetworkError),
+    #[error(transparent)]
+    ApiAccess(#[from] crate::api_access::ApiAccessError),
     #[error("cannot listen for API clients on {address}")]
     ApiListener { address: SocketAddr, source: io::Error },
     #[error("cannot open the history index in {path}")]

@@ -9,6 +9,7 @@
 //! order only within one control group and session.
 
 mod allocator;
+mod api_access;
 mod backend;
 mod clock;
 mod disk_monitor;

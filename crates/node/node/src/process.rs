@@ -20,6 +20,7 @@ use tokio::{
     task::JoinHandle,
 };
 
+use crate::api_access::start_api_access;
 use crate::membership::find_retirement;
 use crate::{
     MessageFilter, NodeError,
@@ -117,6 +118,16 @@ impl RunningNode {
         prepare_store: PrepareStore,
         api_runtime: &Runtime,
     ) -> Result<Self, NodeError> {
+        // An unusable setting must stop the node before it upgrades its data directory.
+        let server_options = ServerOptions {
+            max_connections: compute_max_connections(home),
+            ..start_api_access(
+                &home.config.api,
+                home.home.path(),
+                &home.spec,
+                api_runtime.handle(),
+            )?
+        };
         let setup = build_node_setup(home)?;
         let (spec, clock) = (setup.spec.clone(), Clock::start());
         let file_system = Arc::new(DiskFileSystem::new(home.home.data_directory()));
@@ -197,8 +208,7 @@ impl RunningNode {
         let reserve_mib = protocol_config.disk_reserve_mib;
         api_runtime.spawn(monitor_disk(home.home.data_directory(), reserve_mib, disk_sender));
         api_runtime.spawn(answer_peer_queries(network.clone(), gateway.clone()));
-        let api_server =
-            api_runtime.spawn(gateway.clone().serve(listener, build_server_options(home)));
+        let api_server = api_runtime.spawn(gateway.clone().serve(listener, server_options));
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),
             chain_id = %spec.chain_id(),
@@ -378,7 +388,7 @@ fn resolve_thread_count(configured: Option<NonZeroUsize>, max_default: usize) ->
 
 /// Gives API connections half of the file descriptors that peers cannot use. The other half is for
 /// storage, where a failure to open a file stops the node. An observer without shards needs few.
-fn build_server_options(home: &LoadedHome) -> ServerOptions {
+fn compute_max_connections(home: &LoadedHome) -> usize {
     let network = &home.config.network;
     let peer_count =
         home.spec.get_latest_validators().validator_count() + network.allowed_observers.len();
@@ -403,5 +413,5 @@ fn build_server_options(home: &LoadedHome) -> ServerOptions {
             "the limit on open files limits API connections"
         );
     }
-    ServerOptions { max_connections, trusted_proxies: home.config.api.trusted_proxies[..].into() }
+    max_connections
 }

@@ -82,7 +82,7 @@ impl Client {
     }
 
     /// Returns those of `accounts` that are proved to be closed. The flag is advisory, so one node
-    /// selects the accounts to prove, and could omit some.
+    /// selects the accounts to prove, and could omit some. Outside a token's scope, its word suffices.
     pub async fn list_closed_accounts(
         &self,
         accounts: &[AccountId],
@@ -96,27 +96,31 @@ impl Client {
                 .call_any(None, |node| node.get_account_flags(accounts, ReadQuery { min_height }))
                 .await?;
             let stated = HashSet::<AccountId>::from_iter(flags.closed);
-            let reads = Vec::from_iter(
-                accounts
-                    .iter()
-                    .filter(|id| stated.contains(id))
-                    .map(|&id| self.get_recent_authority(id)),
-            );
-            let states: Vec<_> =
-                stream::iter(reads).buffered(MAX_CONCURRENT_READS).try_collect().await?;
-            closed.extend(
-                states.into_iter().flatten().filter(|state| state.is_closed).map(|state| state.id),
-            );
+            let confirm_closure = |&id| async move {
+                match self.get_recent_authority(id).await {
+                    Err(error) if error.is_forbidden() => Ok(Some(id)),
+                    result => result.map(|state| state.filter(|one| one.is_closed).map(|_| id)),
+                }
+            };
+            let reads = accounts.iter().filter(|id| stated.contains(id)).map(confirm_closure);
+            let reads = stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READS);
+            closed.extend(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
         }
         Ok(closed)
     }
 
     /// Returns the proved number of accounts in `shard`. An account exists exactly if its leaf
-    /// index is below this number.
+    /// index is below this number. With a token for some accounts, it is one node's word.
     pub async fn get_account_count(&self, shard: ShardId) -> Result<u32, ClientError> {
         // Every shard has a first account, and its proof includes the shard's summary.
         let first_account = AccountId::from_leaf_index(shard, 0, self.spec.shard_count());
-        let proof = self.get_authority(first_account).await?.and_then(|account| account.proof);
+        let proof = match self.get_authority(first_account).await {
+            Err(error) if error.is_forbidden() => {
+                let shards = self.list_shards().await?.shards;
+                return shards.get(shard.as_index()).map(|one| one.account_count).ok_or(error);
+            }
+            result => result?.and_then(|account| account.proof),
+        };
         Ok(proof.map_or(0, |proof| proof.shard.summary.0.account_count))
     }
 

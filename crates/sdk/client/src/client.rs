@@ -42,7 +42,7 @@ pub struct ClientOptions {
     pub expiry_blocks: u32,
     /// Whether to spread clients over the nodes. Otherwise earlier endpoints are preferred.
     pub shuffle_endpoints: bool,
-    /// Certificates and the proxy.
+    /// The access token, certificates and the proxy.
     pub transport: TransportOptions,
     /// Keeps what scans of the chunks before protocol version 5 have proved. Its files are trusted.
     pub scan_cache_directory: Option<PathBuf>,

@@ -138,6 +138,11 @@ impl ClientError {
         last_error.get_code()
     }
 
+    /// Returns whether the request is outside the scope of the access token.
+    pub fn is_forbidden(&self) -> bool {
+        self.get_code() == Some(ErrorCode::Forbidden)
+    }
+
     /// Returns the heights whose history a failed read needed, and no node had.
     pub fn get_missing_heights(&self) -> Option<HeightRange> {
         let Self::Unavailable { last_error, .. } = self else { return None };

@@ -26,6 +26,7 @@
 //! # }
 //! ```
 
+mod access_token;
 mod accounts;
 mod batch;
 mod changes;
@@ -69,6 +70,7 @@ mod transfer_race;
 mod transport;
 mod verification;
 
+pub use access_token::AccessToken;
 pub use basalt_verify::{AccountEvent, ReceiptError, SavedReceipt};
 pub use batch::{BatchEntry, BatchJournal};
 pub use client::{Client, ClientOptions};

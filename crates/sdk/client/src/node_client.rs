@@ -27,7 +27,7 @@ use futures::{
 use reqwest::{Method, RequestBuilder, header};
 
 use crate::{
-    NodeError, StreamEvent,
+    AccessToken, NodeError, StreamEvent,
     events::EventDecoder,
     liveness::Liveness,
     restarts::RestartMonitor,
@@ -44,6 +44,7 @@ pub struct NodeClient {
     request_url: Arc<str>,
     api_url: Arc<str>,
     timeout: Duration,
+    token: AccessToken,
     pub(crate) restarts: Option<Arc<RestartMonitor>>,
     pub(crate) liveness: Arc<Liveness>,
 }
@@ -64,6 +65,7 @@ impl NodeClient {
             request_url,
             api_url,
             timeout: DEFAULT_REQUEST_TIMEOUT,
+            token: AccessToken::from_environment(),
             restarts: None,
             liveness: Arc::default(),
         }
@@ -78,6 +80,11 @@ impl NodeClient {
     /// Sets the maximum silence within a request, 10 s by default. A query's server-side wait is added.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Replaces the default token, which is `BASALT_TOKEN`. Credentials in the URL take precedence.
+    pub fn with_token(self, token: AccessToken) -> Self {
+        Self { token, ..self }
     }
 
     /// The node's base URL, without credentials.
@@ -387,7 +394,7 @@ impl NodeClient {
         fetch_bytes(self.build_get(routes::READINESS)).await.map(drop)
     }
 
-    /// Reads the node's metrics in the OpenMetrics text format.
+    /// Reads the node's metrics in the Prometheus text format.
     pub async fn get_metrics(&self) -> Result<String, NodeError> {
         let body = fetch_bytes(self.build_get(routes::METRICS)).await?;
         String::from_utf8(body).map_err(NodeError::from_invalid_response)
@@ -399,7 +406,10 @@ impl NodeClient {
     }
 
     fn start_request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http_client.request(method, format!("{}{path}", self.request_url));
+        let mut request = self.http_client.request(method, format!("{}{path}", self.request_url));
+        if !self.request_url.contains('@') {
+            request = self.token.add_header(request);
+        }
         let Some(restarts) = &self.restarts else { return request };
         request.header(routes::INCARNATION_HEADER, restarts.spec.incarnation_id().to_string())
     }

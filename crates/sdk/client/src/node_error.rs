@@ -73,6 +73,11 @@ impl NodeError {
         }
     }
 
+    /// Returns whether a node has examined the request. It has not if it refused the access token.
+    pub(crate) fn is_examined(&self) -> bool {
+        !matches!(self.get_code(), None | Some(ErrorCode::Unauthenticated | ErrorCode::Forbidden))
+    }
+
     /// Returns what the error implies for a submitted transaction, if the node is honest.
     pub fn get_disposition(&self) -> Disposition {
         match self {
@@ -168,9 +173,9 @@ impl NodeFailures {
         self.causes.remove(0)
     }
 
-    /// Returns whether a node has answered with an error code.
-    pub(crate) fn has_code(&self) -> bool {
-        self.causes.iter().any(|(_, error)| error.get_code().is_some())
+    /// Returns whether a node has examined the request.
+    pub(crate) fn is_examined(&self) -> bool {
+        self.causes.iter().any(|(_, error)| error.is_examined())
     }
 
     /// Returns whether any of the errors may end by itself.

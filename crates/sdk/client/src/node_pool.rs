@@ -76,7 +76,7 @@ impl NodePool {
         Self::with_transport(endpoints, request_timeout, &TransportOptions::default())
     }
 
-    /// Like [`Self::new`], with other certificates or another proxy.
+    /// Like [`Self::new`], with another token, certificates or proxy.
     pub fn with_transport(
         endpoints: Vec<Endpoint>,
         request_timeout: Duration,
@@ -99,7 +99,7 @@ impl NodePool {
                 return Err(NodeError::Configuration(cause));
             }
             let client = NodeClient::new(http_client.clone(), &api_url);
-            nodes.push(client.with_timeout(request_timeout));
+            nodes.push(client.with_timeout(request_timeout).with_token(transport.token.clone()));
             locations.push(NodeLocation { shards, round_trip: Duration::ZERO });
         }
         Ok(Self {

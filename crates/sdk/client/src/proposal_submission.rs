@@ -154,7 +154,11 @@ impl Client {
         }
         let mut current_keys = vec![state.get_key_set()];
         for cosigner in &proposal.approvers[1..] {
-            current_keys.push(self.get_signer_account(cosigner.account).await?.get_key_set());
+            current_keys.push(match self.get_signer_account(cosigner.account).await {
+                // The node then finds a replaced key.
+                Err(error) if error.is_forbidden() => cosigner.keys.clone(),
+                result => result?.get_key_set(),
+            });
         }
         let signatures = proposal.select_signatures(&current_keys)?;
         if state.sequence < sequence {

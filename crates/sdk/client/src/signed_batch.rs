@@ -92,7 +92,7 @@ impl<'a> ShardBatch<'a> {
                 }
                 Err(error) => (None, NodeError::Configuration(error.to_string())),
             };
-            let is_permanent = cause.get_code().is_none() && !cause.is_temporary();
+            let is_permanent = !cause.is_examined() && !cause.is_temporary();
             if is_permanent || compute_deadline(client.get_block_interval()) <= Instant::now() {
                 for &index in &indexes {
                     let (api_url, cause) = self
@@ -113,7 +113,7 @@ impl<'a> ShardBatch<'a> {
     async fn advance_one_block(&mut self) -> Result<(), ClientError> {
         let result = self.submit_and_poll().await;
         if matches!(&result, Err(ClientError::Unavailable { last_error, .. })
-            if last_error.get_code().is_some() || last_error.is_temporary())
+            if last_error.is_examined() || last_error.is_temporary())
         {
             sleep(compute_deadline(self.client.get_block_interval()) - Instant::now()).await;
         }
@@ -129,7 +129,7 @@ impl<'a> ShardBatch<'a> {
             self.outbox.add_transaction(index, self.attempts[index].clone());
         }
         let mut may_be_final = match self.outbox.submit_due_transactions().await {
-            Err(failures) if !failures.is_temporary() && !failures.has_code() => {
+            Err(failures) if !failures.is_temporary() && !failures.is_examined() => {
                 return Err(failures.into());
             }
             result => result.unwrap_or(false),

@@ -349,7 +349,7 @@ impl Submission<'_> {
             };
             // A refusal is no proof, so the outcome remains open until the expiry.
             let retry_time = Instant::now() + interval;
-            if retry_time >= options.deadline || error.get_code().is_none() {
+            if retry_time >= options.deadline || !error.is_examined() {
                 return Err(client
                     .build_unknown(&self.signed.attempt, Some(&api_url), error)
                     .into());

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, HashMap};
 use basalt_api::{TransactionState, TransactionStatus};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, BatchId, BlockBody, ChainSpec, Chunk, CreditKey, Height, Outcome, ReplayKey,
-    TransactionId,
+    AccountId, BatchId, BlockBody, ChainSpec, ChunkHeader, CreditKey, Height, Outcome, ReplayKey,
+    Transaction, TransactionId,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -31,6 +31,29 @@ fn remove_deadline(mut replay_key: ReplayKey) -> ReplayKey {
         sequence.valid_until_ms = 0;
     }
     replay_key
+}
+
+type Executed = (Transaction, Outcome);
+
+/// Returns the transactions of `sender` in the chunk of `header`. A token for some accounts reaches
+/// no chunk, but the account's records prove the same.
+async fn fetch_sent_transactions(
+    client: &Client,
+    sender: AccountId,
+    header: &ChunkHeader,
+) -> Result<Vec<Executed>, ClientError> {
+    match client.get_chunk(header).await {
+        Ok(chunk) => {
+            let transactions = chunk.body.transactions.into_iter().map(|signed| signed.transaction);
+            Ok(transactions.zip(chunk.body.outcomes).filter(|one| one.0.from == sender).collect())
+        }
+        Err(error) if error.is_forbidden() => {
+            let pages = client.stream_sent_transactions(sender, header.height, header.height);
+            let events = Box::pin(pages.try_concat()).await?;
+            Ok(events.into_iter().map(|event| (event.transaction, event.outcome)).collect())
+        }
+        Err(error) => Err(error),
+    }
 }
 
 #[derive(Default)]
@@ -73,24 +96,24 @@ impl Tracker {
 
     /// Applies the blocks through the finalized height `target`. An error keeps the progress made.
     pub async fn advance_to(&mut self, client: &Client, target: Height) -> Result<(), ClientError> {
-        let shard = client.spec.get_shard(self.sender);
+        let (sender, shard) = (self.sender, client.spec.get_shard(self.sender));
         let mut blocks = stream::iter(self.height.next().0..=target.0)
             .map(|height| async move {
                 let block = client.get_block(Height(height)).await?;
-                let chunk = match block.body.find_chunk(shard) {
+                let sent = match block.body.find_chunk(shard) {
                     Some(included) if included.header.transaction_count > 0 => {
-                        Some(client.get_chunk(&included.header).await?)
+                        fetch_sent_transactions(client, sender, &included.header).await?
                     }
-                    _ => None,
+                    _ => Vec::new(),
                 };
-                Ok::<_, ClientError>((block, chunk))
+                Ok::<_, ClientError>((block, sent))
             })
             .buffered(PREFETCH_BLOCK_COUNT);
         while !self.is_idle()
-            && let Some((block, chunk)) = blocks.try_next().await?
+            && let Some((block, sent)) = blocks.try_next().await?
         {
-            if let Some(chunk) = chunk {
-                self.apply_chunk(&client.spec, &chunk);
+            if let Some(included) = block.body.find_chunk(shard) {
+                self.apply_chunk(&client.spec, &included.header, &sent);
             }
             self.apply_block(block.header.height, &block.body);
         }
@@ -98,13 +121,10 @@ impl Tracker {
         Ok(())
     }
 
-    fn apply_chunk(&mut self, spec: &ChainSpec, chunk: &Chunk) {
-        let (height, source) = (chunk.header.height, chunk.header.shard);
-        for (signed, &outcome) in chunk.body.transactions.iter().zip(&chunk.body.outcomes) {
-            let transaction = &signed.transaction;
-            if transaction.from != self.sender {
-                continue;
-            }
+    /// `sent` has the sender's transactions in the chunk of `header`.
+    fn apply_chunk(&mut self, spec: &ChainSpec, header: &ChunkHeader, sent: &[Executed]) {
+        let (height, source) = (header.height, header.shard);
+        for &(ref transaction, outcome) in sent {
             let id = transaction.compute_id(spec.chain_id());
             if !self.remove_pending(&id) {
                 if let Some(&conflicting_id) =
@@ -125,7 +145,7 @@ impl Tracker {
             );
             if status.state == TransactionState::Debited {
                 for key in credits.into_iter().filter(|key| !is_local(key)) {
-                    let batch = chunk.header.get_batch_id(spec.get_shard(key.0));
+                    let batch = header.get_batch_id(spec.get_shard(key.0));
                     let create_entry =
                         || DebitedTransfers { debit_height: height, transfers: Vec::new() };
                     let debited = self.uncredited.entry(batch).or_insert_with(create_entry);
@@ -197,7 +217,10 @@ mod tests {
         let omissions = [&[ShardId(2)][..], &[ShardId(2)], &[]];
         let statuses = omissions.map(|omitted_shards| {
             let chunks = ledger.advance_without(omitted_shards, &candidates);
-            tracker.apply_chunk(ledger.spec(), &chunks[0].chunk);
+            let basalt_types::Chunk { header, body } = &chunks[0].chunk;
+            let transactions = body.transactions.iter().map(|signed| signed.transaction.clone());
+            let sent = Vec::from_iter(transactions.zip(body.outcomes.iter().copied()));
+            tracker.apply_chunk(ledger.spec(), header, &sent);
             tracker.apply_block(ledger.ledger().height(), &build_block_body(&chunks));
             tracker.take_statuses().pop().map(|(_, status)| (status.state, status.credit_height))
         });

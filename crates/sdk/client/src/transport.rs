@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
-    NodeError,
+    AccessToken, NodeError,
     deadline::{compute_transfer_time, record_transfer},
 };
 
@@ -33,13 +33,16 @@ pub struct TransportOptions {
     /// The URL of the proxy for `https` nodes that `NO_PROXY` does not exclude. By default it is
     /// `HTTPS_PROXY` or `https_proxy`. Connections to `http` nodes are always direct.
     pub https_proxy: Option<String>,
+    /// Is sent to every node whose URL has no password. By default it is `BASALT_TOKEN`.
+    pub token: AccessToken,
 }
 
 impl Default for TransportOptions {
     fn default() -> Self {
         let mut urls = ["HTTPS_PROXY", "https_proxy"].into_iter().flat_map(env::var);
         let https_proxy = urls.find(|url| !url.is_empty());
-        Self { ca_certificates_pem: None, client_identity_pem: None, https_proxy }
+        let token = AccessToken::from_environment();
+        Self { ca_certificates_pem: None, client_identity_pem: None, https_proxy, token }
     }
 }
 

@@ -18,6 +18,9 @@ pub struct EventsArguments {
     /// Only these shards, separated by commas [default: all]
     #[arg(long, value_name = "LIST", value_delimiter = ',')]
     shards: Option<Vec<u16>>,
+    /// Only this account, which is all that a token for some accounts may read
+    #[arg(long, value_name = "ACCOUNT", conflicts_with = "shards")]
+    account: Option<String>,
     /// The first height; to resume, the last completely processed one plus 1
     #[arg(long, value_name = "HEIGHT")]
     from_height: Height,
@@ -36,7 +39,7 @@ pub async fn run_events(arguments: EventsArguments) -> ExitCode {
 }
 
 async fn print_events(arguments: EventsArguments) -> anyhow::Result<()> {
-    let EventsArguments { shards, from_height, to_height, network } = arguments;
+    let EventsArguments { shards, account, from_height, to_height, network } = arguments;
     if let Some(to_height) = to_height {
         ensure!(
             from_height <= to_height,
@@ -45,7 +48,8 @@ async fn print_events(arguments: EventsArguments) -> anyhow::Result<()> {
     }
     let (wallet, shards) =
         (Wallet::open(&network)?, shards.map(|ids| ids.into_iter().map(ShardId).collect()));
-    let query = FeedQuery { from_height, to_height, shards, ..FeedQuery::default() };
+    let account = account.map(|text| wallet.parse_account(&text)).transpose()?;
+    let query = FeedQuery { from_height, to_height, shards, account, include_empty: false };
     let (mut blocks, mut next_height) = (pin!(wallet.client.stream_events(query)), from_height);
     while let Some(BlockEvents { height, events }) = (blocks.try_next().await)
         .with_context(|| format!("cannot list the events from height {next_height} on"))?

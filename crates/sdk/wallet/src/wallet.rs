@@ -256,10 +256,20 @@ impl Wallet {
         from: AccountId,
         account: AccountId,
     ) -> anyhow::Result<()> {
-        if self.client.get_recent_authority(account).await?.is_none_or(|state| state.is_closed)
-            && self.get_opened_account(account).await?.is_closed
-            && !self.may_be_repeat(payment, from).await?
-        {
+        let is_closed = match self.client.get_recent_authority(account).await {
+            Ok(Some(state)) if !state.is_closed => false,
+            Ok(_) => self.get_opened_account(account).await?.is_closed,
+            Err(error) if error.is_forbidden() => {
+                let (shard, shard_count) =
+                    (self.spec().get_shard(account), self.spec().shard_count());
+                let account_count = self.client.get_account_count(shard).await?;
+                let is_opened = account.get_leaf_index(shard_count) < account_count.into();
+                ensure!(is_opened, "account {account} has not been opened");
+                !self.client.list_closed_accounts(&[account]).await?.is_empty()
+            }
+            Err(error) => return Err(error.into()),
+        };
+        if is_closed && !self.may_be_repeat(payment, from).await? {
             bail!("account {account} is closed");
         }
         Ok(())

@@ -3,7 +3,6 @@
 mod chain;
 mod ledger;
 mod network;
-mod nginx;
 mod process;
 mod programs;
 mod relay;
@@ -19,7 +18,6 @@ use std::{
 pub use chain::ChainFollower;
 pub use ledger::{Ledger, create_transfer};
 pub use network::{Network, NetworkOptions};
-pub use nginx::Nginx;
 pub use process::{Process, Workspace};
 pub use programs::{has_programs, report_skipped_test};
 pub use relay::Relay;

@@ -8,7 +8,7 @@ use std::{env, io::Write};
 pub fn has_programs(names: &[&str]) -> bool {
     let mut directories: Vec<_> =
         env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect();
-    // Debian installs nginx outside the PATH of ordinary users.
+    // Debian installs tc outside the PATH of ordinary users.
     directories.push("/usr/sbin".into());
     let is_installed = |name| directories.iter().any(|directory| directory.join(name).is_file());
     let Some(missing_name) = names.iter().find(|&name| !is_installed(name)) else {

@@ -14,6 +14,11 @@ pub(crate) struct RateLimit {
 }
 
 impl RateLimit {
+    /// Returns whether the state equals that of a new limit.
+    pub fn is_idle(&self) -> bool {
+        self.covered_at.is_none_or(|time| time <= Instant::now())
+    }
+
     /// Admits `unit_count` units, or returns the time until a retry can succeed. A request above the
     /// burst is admitted too, and delays the following ones, so the long-term rate holds.
     pub fn admit_units(

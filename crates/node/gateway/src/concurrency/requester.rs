@@ -15,6 +15,8 @@ tokio::task_local! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum ClientId {
     Address(IpAddr),
+    /// The hash of a token's subject.
+    Subject(u64),
     Peer(PeerId),
     /// The node's own tasks.
     Internal,

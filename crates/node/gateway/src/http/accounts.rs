@@ -1,6 +1,6 @@
 //! Routes that read accounts.
 
-use axum::{Json, extract::State, response::Response};
+use axum::{Extension, Json, extract::State, response::Response};
 use basalt_api::{
     AccountFlagsRequest, AccountFlagsResponse, AccountQuery, AccountResponse, ReadQuery,
     StatementQuery, StatementResponse, routes, schema,
@@ -9,6 +9,7 @@ use basalt_types::AccountId;
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Path, Query};
+use crate::access::Caller;
 
 /// Get an account's balances, keys, status and nonces
 #[utoipa::path(get, path = routes::ACCOUNT, tag = "accounts",
@@ -31,12 +32,15 @@ pub(super) async fn get_account(
 )]
 pub(super) async fn get_account_flags(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<ReadQuery>,
     format: Format,
     body: Body<AccountFlagsRequest, AccountFlagsRequest>,
 ) -> ApiResult<Response> {
     let (Body::Json(request) | Body::Binary(request)) = body;
-    let response = gateway.read_account_flags(&request.accounts, query.min_height).await?;
+    let mut response = gateway.read_account_flags(&request.accounts, query.min_height).await?;
+    // Every payer must be able to learn that a recipient is closed.
+    response.frozen.retain(|&account| caller.has_account(account));
     Ok(format.build_response(response, |response| response))
 }
 

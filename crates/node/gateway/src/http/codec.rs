@@ -81,6 +81,16 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     }
 }
 
+/// Removes the parameter `name` from the query of `request`, and returns its value undecoded.
+pub(super) fn take_query_parameter(request: &mut Request, name: &str) -> Option<String> {
+    let find_value = |pair: &str| Some(pair.strip_prefix(name)?.strip_prefix('=')?.to_owned());
+    let pairs = request.uri().query()?.split('&');
+    let value = pairs.clone().find_map(find_value)?;
+    let others = Vec::from_iter(pairs.filter(|pair| find_value(pair).is_none()));
+    *request.uri_mut() = format!("{}?{}", request.uri().path(), others.join("&")).parse().ok()?;
+    Some(value)
+}
+
 fn is_media_type(header_value: &str, media_type: &str) -> bool {
     header_value
         .split(';')

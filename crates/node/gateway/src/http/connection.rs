@@ -8,6 +8,8 @@ use axum::{http::HeaderMap, response::Response};
 use basalt_api::{ErrorCode, Problem, routes};
 use http_body_util::BodyExt;
 
+use super::authorization::Authenticator;
+use crate::access::Caller;
 use crate::concurrency::{ClientId, ConnectionLease, Requester, compute_class_id};
 
 /// The class of an established connection.
@@ -22,6 +24,8 @@ pub(super) struct Connection {
     pub remote_address: IpAddr,
     pub trusted_proxies: Arc<[IpAddr]>,
     pub lease: ConnectionLease,
+    /// Present if the listener requires tokens.
+    pub authenticator: Option<Authenticator>,
 }
 
 /// Marks the connection as idle when it is dropped.
@@ -34,17 +38,25 @@ impl Drop for ActivityGuard {
 }
 
 impl ActivityGuard {
-    /// Attributes the connection of `request`, if it arrived on one, to its client and route.
-    /// Fails if the connection is new and the node has no capacity for it.
+    /// Gives `request` its [`Caller`], and attributes its connection, if it arrived on one, to its client
+    /// and route. Fails if it is unauthorized, or if the connection is new and the node has no capacity.
     pub fn start(request: &mut Request) -> Result<Option<Self>, Problem> {
-        let Some(connection) = request.extensions_mut().remove::<Arc<Connection>>() else {
-            return Ok(None);
+        let connection = request.extensions_mut().remove::<Arc<Connection>>();
+        let caller = match connection.as_ref().and_then(|one| one.authenticator.as_ref()) {
+            Some(authenticator) => authenticator.authorize_request(request)?,
+            None => Some(Caller::Unrestricted),
         };
-        let client = identify_client(
-            connection.remote_address,
-            request.headers(),
-            &connection.trusted_proxies,
-        );
+        let claims = caller.as_ref().and_then(Caller::get_claims);
+        let subject = claims.map(|claims| ClientId::Subject(compute_class_id(&claims.subject)));
+        let has_caller = caller.is_some();
+        if let Some(caller) = caller {
+            request.extensions_mut().insert(caller);
+        }
+        let Some(connection) = connection else { return Ok(None) };
+        let client = subject.unwrap_or_else(|| {
+            let Connection { remote_address, trusted_proxies, .. } = &*connection;
+            identify_client(*remote_address, request.headers(), trusted_proxies)
+        });
         let route = request.extensions().get().map(MatchedPath::as_str);
         let route_id = compute_class_id(route);
         Requester::update_current(|current| {
@@ -53,7 +65,8 @@ impl ActivityGuard {
         // An orchestrator would restart a full node whose probes fail.
         let is_probe = matches!(route, Some(routes::HEALTH | routes::READINESS | routes::METRICS));
         let class_id = compute_class_id(Activity::Serving { route });
-        if !connection.lease.establish(client, class_id, !is_probe) && !is_probe {
+        // A client without a token evicts no connection.
+        if !connection.lease.establish(client, class_id, has_caller && !is_probe) && !is_probe {
             let detail = "the node is at its limit of connections";
             return Err(Problem::new(ErrorCode::Overloaded, detail));
         }

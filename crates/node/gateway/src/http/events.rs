@@ -2,10 +2,10 @@
 
 use std::convert::Infallible;
 
-use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, extract::State};
 use basalt_api::{Cursor, ErrorCode, EventsQuery, HeightEvent, routes, schema};
 use basalt_types::Height;
 use futures::{StreamExt, stream};
@@ -14,6 +14,7 @@ use serde::Serialize;
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Query};
 use super::shards::check_shard;
+use crate::access::{Caller, Role};
 use crate::concurrency::{Lease, get_size_class, wait_for_eviction};
 use crate::service::EventSource;
 
@@ -25,17 +26,22 @@ const MAX_UNLEASED_PAGE_BYTES: usize = 4 << 10;
 /// Events named `transaction` carry a `LedgerEvent`, and those named `height` a `HeightEvent`. A
 /// stream that cannot continue without a gap ends with an event named `problem`.
 #[utoipa::path(get, path = routes::EVENTS, tag = "accounts",
-    params(EventsQuery, ("Last-Event-ID" = Option<schema::Cursor>, Header)),
+    params(EventsQuery, ("Last-Event-ID" = Option<schema::Cursor>, Header),
+        ("access_token" = Option<String>, Query, description = "For a client that cannot set Authorization")),
     responses((status = 200, description = "The stream", content_type = "text/event-stream")),
 )]
 pub(super) async fn stream_events(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<EventsQuery>,
     headers: HeaderMap,
 ) -> ApiResult<Response> {
     let shard = match (query.shard, query.account) {
-        (Some(shard), None) => shard,
-        (None, Some(account)) => gateway.spec.get_shard(account),
+        (Some(shard), None) => caller.check_role(Role::Ledger).map(|()| shard)?,
+        (None, Some(account)) => {
+            caller.check_accounts([account])?;
+            gateway.spec.get_shard(account)
+        }
         _ => {
             return Err(ApiError::from_parse_error("exactly one of shard and account is required"));
         }
@@ -59,15 +65,17 @@ pub(super) async fn stream_events(
     // The first event has only an id, so that a client can resume before it has received any data.
     let start = stream::iter([Event::default().id(cursor.to_string())]);
     let source = EventSource { gateway, shard, account: query.account, cursor };
-    let pages = stream::unfold(Some((source, lease, token)), async |state| {
-        let (mut source, lease, token) = state?;
+    let pages = stream::unfold(Some((source, lease, token, caller)), async |state| {
+        let (mut source, lease, token, caller) = state?;
         // An unread stream stops requesting pages, and so is evicted first.
         lease.iter().for_each(Lease::renew);
         let page = tokio::select! {
             page = source.fetch_next_page() => page,
             problem = wait_for_eviction() => Err(problem),
         };
-        let events = match source.gateway.check_branch(ErrorCode::NodeBehind).and(page) {
+        let checks =
+            caller.check_validity().and(source.gateway.check_branch(ErrorCode::NodeBehind));
+        let events = match checks.and(page) {
             Ok(events) => events,
             Err(problem) => {
                 return Some((stream::iter([build_event("problem", &problem)]).boxed(), None));
@@ -91,7 +99,7 @@ pub(super) async fn stream_events(
             completed_height.map(build_height_event).into_iter().chain([event])
         });
         let progress = source.get_completed_height().map(build_height_event);
-        Some((stream::iter(events.chain(progress)).boxed(), Some((source, lease, token))))
+        Some((stream::iter(events.chain(progress)).boxed(), Some((source, lease, token, caller))))
     });
     let events = start.chain(pages.flatten()).take_until(shutdown).map(Ok::<_, Infallible>);
     // nginx otherwise withholds events until they fill a buffer.

@@ -10,11 +10,11 @@ use basalt_api::routes::{EVENTS, INCARNATION_HEADER};
 use basalt_api::{Encoded, ErrorCode, Problem};
 use basalt_types::Hash;
 
-use super::codec::{ApiError, ApiResult};
+use super::codec::{ApiError, ApiResult, take_query_parameter};
 use crate::Gateway;
 
 /// Replaces the header for a client that cannot set one, such as a browser's `EventSource`.
-const INCARNATION_PARAMETER: &str = "incarnation=";
+const INCARNATION_PARAMETER: &str = "incarnation";
 
 pub(super) fn mark_response(gateway: &Gateway, response: &mut Response) {
     let value = HeaderValue::try_from(gateway.spec.incarnation_id().to_string());
@@ -35,16 +35,11 @@ fn take_incarnation_id(request: &mut Request) -> ApiResult<Option<Hash>> {
     let parse_id = |text: &str| {
         text.parse().map_err(|_| ApiError::from_parse_error("incarnation must have 64 digits"))
     };
-    let pairs = request.uri().query().unwrap_or_default().split('&');
-    let Some(text) = pairs.clone().find_map(|pair| pair.strip_prefix(INCARNATION_PARAMETER)) else {
-        let header = request.headers().get(INCARNATION_HEADER);
-        return header.map(|value| parse_id(value.to_str().unwrap_or_default())).transpose();
-    };
-    let incarnation_id = parse_id(text)?;
-    let others = Vec::from_iter(pairs.filter(|pair| !pair.starts_with(INCARNATION_PARAMETER)));
-    let uri = format!("{}?{}", request.uri().path(), others.join("&"));
-    *request.uri_mut() = uri.parse().map_err(ApiError::from_parse_error)?;
-    Ok(Some(incarnation_id))
+    if let Some(text) = take_query_parameter(request, INCARNATION_PARAMETER) {
+        return parse_id(&text).map(Some);
+    }
+    let header = request.headers().get(INCARNATION_HEADER);
+    header.map(|value| parse_id(value.to_str().unwrap_or_default())).transpose()
 }
 
 /// Returns whether `request` has a height or a cursor up to which its client has seen the chain.

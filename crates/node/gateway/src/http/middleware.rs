@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::codec::{ApiError, ApiResult};
 use super::isolation::wait_for_isolation;
-use super::{GatewayState, body, connection::ActivityGuard, incarnation};
+use super::{GatewayState, authorization, body, connection::ActivityGuard, incarnation};
 use crate::{Gateway, concurrency::wait_for_eviction};
 
 /// Limit on the time to a response. It exceeds the longest wait that a client can request.
@@ -31,7 +31,7 @@ pub(super) enum RouteKind {
     Waiting,
 }
 
-/// The outer layer, of every route: metrics, leases of the connection and the response, and headers.
+/// The outer layer, of every route: authorization, metrics, leases of the connection and the response, and headers.
 pub(super) async fn track_request(
     State(gateway): GatewayState,
     mut request: Request,
@@ -41,9 +41,13 @@ pub(super) async fn track_request(
     let route = request.extensions().get().map_or("unmatched", MatchedPath::as_str).to_owned();
     let (response, activity) = match activity {
         Ok(activity) => (next.run(request).await, activity),
+        Err(problem) if problem.code == ErrorCode::Forbidden => {
+            (ApiError::from(problem).into_response(), None)
+        }
         Err(problem) => (build_closing_response(problem), None),
     };
     let mut response = body::lease_response(&gateway, response).await;
+    authorization::add_challenge(&mut response, &route);
     incarnation::mark_response(&gateway, &mut response);
     let (metrics, seconds) = (&gateway.metrics, started_at.elapsed().as_secs_f64());
     metrics.request_seconds.get_or_create(&[("route", route)]).observe(seconds);

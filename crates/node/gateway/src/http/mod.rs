@@ -1,6 +1,7 @@
 //! Routes and their OpenAPI description.
 
 mod accounts;
+mod authorization;
 mod body;
 mod chain;
 mod codec;
@@ -16,6 +17,7 @@ mod node;
 mod payments;
 mod server;
 mod shards;
+mod tls;
 mod transactions;
 
 use std::sync::Arc;
@@ -32,6 +34,7 @@ use crate::Gateway;
 use codec::ApiError;
 use middleware::{RouteKind, guard_request, track_request};
 pub use server::ServerOptions;
+pub use tls::{TlsError, TlsIdentity};
 
 type GatewayState = State<Arc<Gateway>>;
 
@@ -103,6 +106,7 @@ fn build_router(gateway: Arc<Gateway>) -> Router {
         .routes(describe!(node::get_metrics))
         .split_for_parts();
     add_problem_responses(&mut description);
+    authorization::describe_security(&mut description);
     let description = Bytes::from(description.to_json().expect("the description is serializable"));
 
     router

@@ -1,8 +1,9 @@
 //! Routes that describe this node. They are not ledger reads, and use no read barrier.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
-use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::{Json, Router, extract::State, response::IntoResponse, routing::get};
 use basalt_api::{
     ErrorCode, NodeRole, NodeStatusResponse, StoredHistory, StoredShardStatus, routes,
@@ -126,10 +127,38 @@ pub(super) async fn check_readiness(State(gateway): GatewayState) -> ApiResult<&
 
 /// Get this node's metrics
 #[utoipa::path(get, path = routes::METRICS, tag = "node",
-    responses((status = 200, description = "Metrics", content_type = "application/openmetrics-text")),
+    responses((status = 200, description = "Metrics", content((str = "text/plain"), (str = "application/openmetrics-text")))),
 )]
-pub(super) async fn get_metrics(State(gateway): GatewayState) -> impl IntoResponse {
-    let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(super) async fn get_metrics(
+    State(gateway): GatewayState,
+    headers: HeaderMap,
+) -> impl IntoResponse {
     gateway.metrics.unreachable_validators.set(gateway.list_unreachable_validators().len() as i64);
-    ([(CONTENT_TYPE, media_type)], gateway.backend.encode_metrics())
+    let accept = headers.get(ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    let text = gateway.backend.encode_metrics();
+    let (media_type, text) = match accept.contains("application/openmetrics-text") {
+        true => ("application/openmetrics-text; version=1.0.0; charset=utf-8", text),
+        false => ("text/plain; version=0.0.4; charset=utf-8", convert_to_prometheus_text(&text)),
+    };
+    ([(CONTENT_TYPE, media_type)], text)
+}
+
+/// In Prometheus's older format, the metadata of a counter has the name of its samples.
+fn convert_to_prometheus_text(open_metrics: &str) -> String {
+    let counters = open_metrics
+        .lines()
+        .filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    let (counters, mut text) = (HashSet::<&str>::from_iter(counters), String::new());
+    for line in open_metrics.lines() {
+        let words = line.strip_prefix("# ").map(|rest| Vec::from_iter(rest.splitn(3, ' ')));
+        match words.as_deref() {
+            Some(["EOF" | "UNIT", ..]) => continue,
+            Some([keyword, name, rest]) if counters.contains(name) => {
+                text += &format!("# {keyword} {name}_total {rest}");
+            }
+            _ => text += line,
+        }
+        text.push('\n');
+    }
+    text
 }

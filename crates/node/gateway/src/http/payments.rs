@@ -1,6 +1,6 @@
 //! Routes that look up payments by sender and id.
 
-use axum::{extract::State, response::Response};
+use axum::{Extension, extract::State, response::Response};
 use basalt_api::limits::MAX_STATUS_PAYMENTS;
 use basalt_api::{
     PaymentIdText, PaymentResponse, PaymentStatusQuery, PaymentStatusRequest,
@@ -11,7 +11,7 @@ use futures::future::OptionFuture;
 
 use super::codec::{ApiError, ApiResult, Body, Format, Path, Query};
 use super::{GatewayState, transactions::resolve_wait};
-use crate::concurrency::check_item_count;
+use crate::{access::Caller, concurrency::check_item_count};
 
 /// Look up a payment by its sender and id
 #[utoipa::path(get, path = routes::PAYMENT, tag = "payments",
@@ -44,12 +44,14 @@ pub(super) async fn get_payment(
 )]
 pub(super) async fn get_payment_statuses(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<PaymentStatusQuery>,
     format: Format,
     body: Body<PaymentStatusRequest, PaymentStatusRequest>,
 ) -> ApiResult<Response> {
     let (Body::Json(request) | Body::Binary(request)) = body;
     check_item_count("payments", request.payments.len(), MAX_STATUS_PAYMENTS)?;
+    caller.check_accounts(request.payments.iter().map(|key| key.from))?;
     let view = gateway.select_head(query.min_height).await?.view;
     let (view, mut findings) = gateway.find_recent_payments(&request.payments, view).await;
     let proof = (query.proof == Some(true)).then(|| gateway.prove_payments(&mut findings));

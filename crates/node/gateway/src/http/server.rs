@@ -1,17 +1,22 @@
 //! Accepting and closing HTTP/1.1 connections.
 
-use std::{io, net::IpAddr, sync::Arc, time::Duration};
+use std::{io, net::IpAddr, pin::Pin, sync::Arc, time::Duration};
 
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::{HeaderName, Method};
+use basalt_api::routes::INCARNATION_HEADER;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::{server::graceful::GracefulShutdown, service::TowerToHyperService};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_io_timeout::TimeoutWriter;
+use tower_http::cors::{AllowOrigin, CorsLayer};
 
-use super::connection::Connection;
-use crate::Gateway;
+use super::{TlsIdentity, authorization::Authenticator, connection::Connection};
 use crate::concurrency::{ConnectionPool, Requester};
+use crate::{AccessControl, Gateway};
 
 /// Closes a connection without a complete request header. It exceeds the idle timeouts of common
 /// client pools, so that a client does not send a request on a connection that is being closed.
@@ -24,19 +29,48 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the request header, and the buffer memory of each connection.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
 
+/// The time for which a browser may reuse the answer to a preflight request.
+const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
+
 /// The arguments of [`Gateway::serve`].
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct ServerOptions {
     /// The limit on open connections. Must be positive.
     pub max_connections: usize,
     /// The reverse proxies whose `X-Forwarded-For` header identifies the client.
     pub trusted_proxies: Arc<[IpAddr]>,
+    /// If present, the listener accepts only TLS.
+    pub tls: Option<Arc<TlsIdentity>>,
+    /// If present, requests need tokens.
+    pub access: Option<Arc<AccessControl>>,
+    /// The origins whose pages may read responses, or `*` for all.
+    pub allowed_origins: Vec<String>,
 }
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { max_connections: 8192, trusted_proxies: Arc::default() }
+        let (trusted_proxies, tls, access, allowed_origins) = Default::default();
+        Self { max_connections: 8192, trusted_proxies, tls, access, allowed_origins }
     }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Send {}
+impl<S: AsyncRead + AsyncWrite + Send> Stream for S {}
+
+/// A page sends its token explicitly, so no origin may use the browser's stored credentials.
+fn build_cors_layer(origins: Vec<String>) -> CorsLayer {
+    let incarnation = HeaderName::from_static(INCARNATION_HEADER);
+    let last_event_id = HeaderName::from_static("last-event-id");
+    let origins = match origins.iter().any(|origin| origin == "*") {
+        true => AllowOrigin::any(),
+        false => AllowOrigin::list(origins.iter().filter_map(|origin| origin.parse().ok())),
+    };
+    CorsLayer::new()
+        .allow_origin(origins)
+        .allow_methods([Method::GET, Method::POST])
+        .allow_headers([AUTHORIZATION, CONTENT_TYPE, last_event_id, incarnation.clone()])
+        .expose_headers([RETRY_AFTER, incarnation])
+        .max_age(PREFLIGHT_MAX_AGE)
 }
 
 impl Gateway {
@@ -48,12 +82,17 @@ impl Gateway {
     /// Serves the API on `listener` until [`Self::stop`], then lets running requests finish for at
     /// most 2 seconds.
     pub async fn serve(self: Arc<Self>, listener: TcpListener, options: ServerOptions) {
-        let router = TowerToHyperService::new(self.build_router());
+        let mut router = self.build_router();
+        if !options.allowed_origins.is_empty() {
+            router = router.layer(build_cors_layer(options.allowed_origins));
+        }
+        let router = TowerToHyperService::new(router);
         let mut builder = http1::Builder::new();
         builder
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(MAX_BUFFER_BYTES);
+        let builder = Arc::new(builder);
         let evictions = self.metrics.get_eviction_counter("connections");
         let pool = ConnectionPool::new(options.max_connections, evictions);
         let (graceful_shutdown, mut tasks) = (GracefulShutdown::new(), tokio::task::JoinSet::new());
@@ -71,13 +110,24 @@ impl Gateway {
             let requester = Requester::new(remote_address.into());
             let lease = pool.acquire(&requester).await;
             let (router, trusted_proxies) = (router.clone(), options.trusted_proxies.clone());
-            let connection = Arc::new(Connection { remote_address, trusted_proxies, lease });
+            let authenticator = options.access.clone().map(Authenticator::new);
+            let connection =
+                Arc::new(Connection { remote_address, trusted_proxies, lease, authenticator });
             let service = service_fn(move |mut request| {
                 request.extensions_mut().insert(connection.clone());
                 router.call(request)
             });
-            let protocol = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
-            let protocol = Box::pin(graceful_shutdown.watch(protocol));
+            let (builder, tls) = (builder.clone(), options.tls.clone());
+            let watcher = graceful_shutdown.watcher();
+            let protocol = Box::pin(async move {
+                let stream = Box::pin(stream);
+                let stream: Pin<Box<dyn Stream>> = match tls {
+                    Some(tls) => Box::pin(Box::pin(tls.accept_stream(stream)).await?),
+                    None => stream,
+                };
+                let protocol = builder.serve_connection(TokioIo::new(stream), service);
+                watcher.watch(protocol).await.map_err(io::Error::other)
+            });
             tasks.spawn(requester.run_future(self.clone().run_connection(protocol)));
         }
         drop(listener);
@@ -87,7 +137,7 @@ impl Gateway {
         tasks.shutdown().await;
     }
 
-    async fn run_connection(self: Arc<Self>, protocol: impl Future<Output = hyper::Result<()>>) {
+    async fn run_connection(self: Arc<Self>, protocol: impl Future<Output = io::Result<()>>) {
         let eviction = Requester::get_current().eviction;
         tokio::select! {
             // After an eviction, one more poll lets a waiting request send its error response.

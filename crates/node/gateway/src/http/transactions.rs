@@ -1,7 +1,7 @@
 //! Routes that submit transactions and report their status.
 
 use axum::response::{IntoResponse, Response};
-use axum::{Json, extract::State, http::StatusCode};
+use axum::{Extension, Json, extract::State, http::StatusCode};
 use basalt_api::limits::MAX_STATUS_IDS;
 use basalt_api::{
     BatchItem, BatchRequest, BatchResponse, BinaryBatch, Disposition, ErrorCode, Problem,
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Path, Query, resolve_wait_timeout};
+use crate::access::Caller;
 use crate::routing::build_unavailable_problem;
 use crate::{Gateway, concurrency::check_item_count, service::Confirmation};
 
@@ -49,10 +50,15 @@ pub(super) fn resolve_wait(query: &TransactionQuery) -> Option<(WaitStage, Insta
 )]
 pub(super) async fn submit_transaction(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<TransactionQuery>,
     body: Body<SubmitRequest, (Hash, SignedTransaction)>,
 ) -> ApiResult<(StatusCode, Json<TransactionResponse>)> {
     let wait = resolve_wait(&query);
+    caller.check_senders([match &body {
+        Body::Json(request) => request.transaction.from,
+        Body::Binary((_, signed)) => signed.transaction.from,
+    }])?;
     let (chain_id, signed) = match body {
         Body::Json(SubmitRequest { chain_id, transaction }) => (
             chain_id,
@@ -67,7 +73,7 @@ pub(super) async fn submit_transaction(
     let accepted_height = gateway.chain.get_head_height();
     // Boxing frees the state of the submission before the wait.
     let BatchResponse { height, mut results } =
-        Box::pin(gateway.submit_batch(batch, query.min_height)).await?;
+        Box::pin(gateway.submit_batch(batch, query.min_height, &caller)).await?;
     let BatchItem { id, status, error } = results.remove(0);
     let needs_read =
         error.as_ref().map_or(wait.is_some() || status.state.is_executed(), |problem| {
@@ -135,23 +141,26 @@ pub(super) async fn submit_transaction(
 )]
 pub(super) async fn submit_batch(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<ReadQuery>,
     format: Format,
     body: Body<BatchRequest, BinaryBatch>,
 ) -> ApiResult<Response> {
     let batch = match body {
         Body::Json(BatchRequest { chain_id, transactions }) => {
+            caller.check_senders(transactions.iter().map(|transaction| transaction.from))?;
             let transactions =
                 gateway.convert_transactions(&transactions, query.min_height).await?;
             BinaryBatch { chain_id, transactions }
         }
         Body::Binary(batch) => {
             let mut transactions = batch.transactions.iter().map(|signed| &signed.transaction);
+            caller.check_senders(transactions.clone().map(|transaction| transaction.from))?;
             transactions.try_for_each(|transaction| gateway.check_key_proofs(transaction, &[]))?;
             batch
         }
     };
-    let response = gateway.submit_batch(batch, query.min_height).await?;
+    let response = gateway.submit_batch(batch, query.min_height, &caller).await?;
     Ok(format.build_response(response, |response| response))
 }
 
@@ -165,6 +174,7 @@ pub(super) async fn submit_batch(
 )]
 pub(super) async fn get_statuses(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Query(query): Query<ReadQuery>,
     format: Format,
     body: Body<TextStatusRequest, StatusRequest>,
@@ -174,6 +184,7 @@ pub(super) async fn get_statuses(
         Body::Binary(request) => request.ids.into_iter().map(TransactionIdText::from).collect(),
     };
     check_item_count("ids", texts.len(), MAX_STATUS_IDS)?;
+    caller.check_accounts(texts.iter().map(|text| text.id.from))?;
     let view = gateway.select_head(query.min_height).await?.view;
     let ids = Vec::from_iter(texts.iter().map(|text| text.id));
     let statuses = gateway.read_statuses(&ids, &view, Confirmation::ExpiredOnly).await;

@@ -22,10 +22,10 @@ use basalt_types::{
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use crate::Gateway;
 use crate::concurrency::{Batch, Batcher, Member, check_item_count};
 use crate::replica::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};
 use crate::routing::{Route, truncate_detail};
+use crate::{Gateway, access::Caller};
 
 /// Time for which a response waits for the second replica: about the longest round trip.
 const SECOND_COPY_TIMEOUT: Duration = Duration::from_millis(250);
@@ -228,6 +228,7 @@ impl Gateway {
         self: &Arc<Self>,
         batch: BinaryBatch,
         min_height: Option<Height>,
+        caller: &Caller,
     ) -> Result<BatchResponse, Problem> {
         let BinaryBatch { chain_id, transactions } = batch;
         check_item_count("transactions", transactions.len(), MAX_BATCH_TRANSACTIONS)?;
@@ -257,12 +258,19 @@ impl Gateway {
         let header = head.as_ref().ok().map(|head| &head.view.finalized.block.header);
         let timestamp_ms = header.map(|header| header.timestamp_ms);
         let version = header.map_or(self.spec.genesis().version, |header| header.version);
-        let is_suspect = Box::pin(self.is_sender_suspect(&transactions)).await;
+        // In the order of the request, so that a sender's earlier transactions are admitted first.
+        let charges =
+            transactions.iter().map(|signed| caller.charge_transfers(&signed.transaction));
+        let mut charges = Vec::from_iter(charges.map(|result| result.map_err(Box::new)));
+        let is_suspect = charges.first().is_some_and(Result::is_ok)
+            && Box::pin(self.is_sender_suspect(&transactions)).await;
         let groups = self
             .group_by_shard(transactions.iter().map(|signed| signed.transaction.from).enumerate());
-        let prepare_submission = |index: usize| {
+        let mut prepare_submission = |index: usize| {
             let signed = transactions[index].clone();
-            let verdict = match check_version(&signed, version)
+            let verdict = match std::mem::replace(&mut charges[index], Ok(()))
+                .map_err(|problem| *problem)
+                .and_then(|()| check_version(&signed, version))
                 .and_then(|()| self.check_stateless_rules(&signed, known_height, timestamp_ms))
             {
                 Err(problem) => Verdict::Refused(problem),
@@ -283,7 +291,7 @@ impl Gateway {
         let mut shards =
             Vec::from_iter(groups.into_iter().map(|(shard, indexes)| ShardSubmission {
                 route: Route::new(self, shard),
-                submissions: indexes.into_iter().map(prepare_submission).collect(),
+                submissions: indexes.into_iter().map(&mut prepare_submission).collect(),
             }));
 
         if let [ShardSubmission { route, submissions }] = &mut shards[..]

@@ -30,7 +30,11 @@ impl Server {
         let mut cluster = start_gateways();
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let address = listener.local_addr().unwrap();
-        let options = ServerOptions { max_connections, trusted_proxies: [address.ip()].into() };
+        let options = ServerOptions {
+            max_connections,
+            trusted_proxies: [address.ip()].into(),
+            ..Default::default()
+        };
         tokio::spawn(cluster.nodes[0].gateway.clone().serve(listener, options));
         cluster.nodes[0].url = format!("http://{address}");
         Self { cluster, address }

@@ -1,5 +1,6 @@
 //! Tests of the HTTP API over sockets, with routing between nodes.
 
+mod access;
 mod cluster;
 mod coalitions;
 mod divided_batches;

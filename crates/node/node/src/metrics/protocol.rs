@@ -76,7 +76,7 @@ define_protocol_metrics! {
     inbox_credits: Labeled<Gauge, u16>, "Unapplied credits of each stored shard";
     mempool_transactions: Labeled<Gauge, u16>, "Pending transactions of each stored shard";
     chunk_budget_bytes: Labeled<Gauge, u16>, "Witness size allowed for the next chunk";
-    chunk_lead_milliseconds: Labeled<Gauge, u16>, "Time by which the next chunk precedes its height";
+    chunk_lead_seconds: Labeled<Gauge<f64, std::sync::atomic::AtomicU64>, u16>, "Time by which the next chunk precedes its height";
     shard_lag_blocks: Labeled<Gauge, u16>, "Heights by which each stored shard trails the head";
     accepted_transactions: Counter, "Submitted transactions that the mempool accepted";
     refused_transactions: Labeled<Counter>, "Submitted transactions that the mempool refused";
@@ -211,11 +211,11 @@ impl ProtocolMetrics {
             &self.inbox_credits,
             &self.mempool_transactions,
             &self.chunk_budget_bytes,
-            &self.chunk_lead_milliseconds,
             &self.shard_lag_blocks,
         ] {
             gauges.remove(&[("shard", shard.0)]);
         }
+        self.chunk_lead_seconds.remove(&[("shard", shard.0)]);
         for kind in [HistoryKind::Chunks, HistoryKind::CreditDetails, HistoryKind::Snapshots] {
             let labels = &[("kind", <&str>::from(kind).into()), ("shard", shard.to_string())];
             self.history_first_height.remove(labels);
@@ -250,9 +250,7 @@ impl ProtocolMetrics {
             self.shard_lag_blocks.get_or_create(labels).set(lag_blocks as i64);
             self.mempool_transactions.get_or_create(labels).set(shard.pending_count as i64);
             self.chunk_budget_bytes.get_or_create(labels).set(shard.byte_budget as i64);
-            self.chunk_lead_milliseconds
-                .get_or_create(labels)
-                .set(shard.lead_time.as_millis() as i64);
+            self.chunk_lead_seconds.get_or_create(labels).set(shard.lead_time.as_secs_f64());
             self.inbox_credits.get_or_create_owned(labels);
         }
     }

@@ -1,0 +1,342 @@
+//! Tokens, their scopes and their rate limits.
+
+use std::{net::Ipv4Addr, sync::Arc};
+
+use basalt_api::ErrorCode::{Forbidden, NodeBehind, RateLimited, Unauthenticated};
+use basalt_api::{
+    BatchRequest, BatchResponse, BinaryBatch, ErrorCode, PaymentStatusRequest, Problem,
+    StatusRequest, SubmitRequest, TransactionJson, routes,
+};
+use basalt_gateway::{
+    AccessControl, AccessFile, AccessFileError, Claims, Role, ServerOptions, TokenIssuer,
+    TokenPolicy,
+};
+use basalt_types::{AccountId, Hash, encoding::encode};
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use crate::Cluster;
+use crate::payments::{create_key, sign_payment, start_gateways};
+
+const OWN: AccountId = AccountId(2);
+const OTHER: AccountId = AccountId(4);
+const ORIGIN: &str = "https://app.example";
+
+/// Each exception to "a token for one account reaches only that account".
+const PUBLIC_ROUTES: [&str; 2] = [routes::HEALTH, routes::READINESS];
+const VERIFIER_ROUTES: [&str; 11] = [
+    routes::HEAD,
+    routes::BLOCKS,
+    routes::BLOCK,
+    routes::HEADERS,
+    routes::HEIGHTS,
+    routes::SHARDS,
+    routes::GENESIS,
+    routes::EPOCHS,
+    routes::VALIDATORS,
+    routes::CURRENCIES,
+    routes::ACCOUNT_FLAGS,
+];
+
+/// Node 0 with a listener that requires tokens. Both accounts have executed a payment.
+struct Server {
+    cluster: Cluster,
+    url: String,
+    issuer: TokenIssuer,
+    access: Arc<AccessControl>,
+}
+
+fn create_claims() -> Claims {
+    Claims {
+        subject: "phone".into(),
+        id: Some("first".into()),
+        expiry_unix_seconds: u64::MAX,
+        accounts: [OWN].into(),
+        roles: Vec::new(),
+        transfers_per_second: 1000,
+    }
+}
+
+async fn find_error_code(request: RequestBuilder) -> Option<ErrorCode> {
+    let response = request.send().await.unwrap();
+    if response.status().is_success() {
+        return None;
+    }
+    Some(response.json::<Problem>().await.unwrap().code)
+}
+
+impl Server {
+    async fn start() -> Self {
+        let mut cluster = start_gateways();
+        let payments = [OWN, OTHER].map(|id| sign_payment(&cluster, create_key(id.0, 0), 1));
+        cluster.finalize_block(&payments, &[]);
+        cluster.finalize_blocks(1);
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let server =
+            Self { cluster, url, issuer: TokenIssuer::new(&[1; 32]), access: Arc::default() };
+        server.set_file(|_| {});
+        let (access, allowed_origins) = (Some(server.access.clone()), vec![ORIGIN.to_owned()]);
+        let options = ServerOptions { access, allowed_origins, ..Default::default() };
+        tokio::spawn(server.cluster.nodes[0].gateway.clone().serve(listener, options));
+        server
+    }
+
+    fn set_file(&self, edit: impl FnOnce(&mut AccessFile)) {
+        let keys = vec![TokenIssuer::new(&[2; 32]).to_jwk(), self.issuer.to_jwk()];
+        let mut file = AccessFile { keys, ..Default::default() };
+        edit(&mut file);
+        self.access.set_policy(TokenPolicy::new(self.cluster.spec().chain_id(), file).ok());
+    }
+
+    fn sign_token(&self, claims: &Claims) -> String {
+        self.issuer.sign_token(self.cluster.spec().chain_id(), claims)
+    }
+
+    fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.cluster.client.request(method, format!("{}{path}", self.url))
+    }
+
+    async fn get_path(&self, path: &str, token: &str) -> Option<ErrorCode> {
+        find_error_code(self.build_request(Method::GET, path).bearer_auth(token)).await
+    }
+
+    fn fill_path(&self, template: &str, account: AccountId) -> String {
+        let key = create_key(account.0, 0);
+        let id = match template.starts_with(routes::TRANSACTIONS) {
+            true => self.cluster.compute_id(&sign_payment(&self.cluster, key, 1)).to_string(),
+            false => account.to_string(),
+        };
+        let segments = template.split('/').map(|segment| match segment {
+            "{id}" => id.clone(),
+            "{payment_id}" => key.payment_id.to_string(),
+            "{shard}" | "{index}" => "0".into(),
+            _ if segment.starts_with('{') => "2".into(),
+            _ => segment.into(),
+        });
+        Vec::from_iter(segments).join("/")
+    }
+
+    /// Returns a request of each form in which the route can name `account`. Lists also have [`OWN`].
+    fn list_requests(
+        &self,
+        method: &Method,
+        route: &str,
+        account: AccountId,
+    ) -> Vec<RequestBuilder> {
+        let (spec, path) = (self.cluster.spec(), self.fill_path(route, account));
+        let (chain_id, keys) = (*spec.chain_id(), [OWN, account].map(|id| create_key(id.0, 0)));
+        let payments = keys.map(|key| sign_payment(&self.cluster, key, 1));
+        let ids = Vec::from_iter(payments.iter().map(|payment| self.cluster.compute_id(payment)));
+        let signed = Vec::from_iter(payments.iter().map(|payment| payment.signed.clone()));
+        let texts =
+            Vec::from_iter(signed.iter().map(|one| TransactionJson::from_signed(spec, one)));
+        let create_request = || self.build_request(method.clone(), &path);
+        let (json, binary) = match route {
+            routes::EVENTS => return vec![create_request().query(&[("account", account)])],
+            routes::TRANSACTIONS => (
+                json!(SubmitRequest { chain_id, transaction: texts[1].clone() }),
+                encode(&(chain_id, &signed[1])),
+            ),
+            routes::TRANSACTION_BATCH => (
+                json!(BatchRequest { chain_id, transactions: texts }),
+                encode(&BinaryBatch { chain_id, transactions: signed }),
+            ),
+            routes::TRANSACTION_STATUS => (json!({ "ids": ids }), encode(&StatusRequest { ids })),
+            routes::PAYMENT_STATUS => {
+                let request = PaymentStatusRequest { payments: keys.into() };
+                (json!(request), encode(&request))
+            }
+            _ => return vec![create_request()],
+        };
+        let binary =
+            create_request().header("content-type", routes::BINARY_MEDIA_TYPE).body(binary);
+        vec![create_request().json(&json), binary]
+    }
+
+    async fn list_operations(&self) -> Vec<(Method, String)> {
+        let response = self.build_request(Method::GET, routes::OPENAPI).send().await.unwrap();
+        let description: Value = response.json().await.unwrap();
+        let mut operations = Vec::new();
+        for (route, item) in description["paths"].as_object().unwrap() {
+            for (method, operation) in item.as_object().unwrap() {
+                assert_eq!(operation["security"].is_null(), PUBLIC_ROUTES.contains(&&route[..]));
+                operations.push((method.to_uppercase().parse().unwrap(), route.clone()));
+            }
+        }
+        assert!(operations.len() >= 35);
+        operations
+    }
+}
+
+/// A new route fails this test unless it refuses the token, or is added to the exceptions above.
+#[tokio::test]
+async fn token_reaches_nothing_outside_its_scope_on_any_route() {
+    let server = Server::start().await;
+    let token = server.sign_token(&create_claims());
+    for (method, route) in server.list_operations().await {
+        let is_public = PUBLIC_ROUTES.contains(&&route[..]);
+        for request in server.list_requests(&method, &route, OWN) {
+            let expected = (!is_public).then_some(Unauthenticated);
+            assert_eq!(find_error_code(request).await, expected, "{method} {route}");
+        }
+        let is_exception = is_public || VERIFIER_ROUTES.contains(&&route[..]);
+        for request in server.list_requests(&method, &route, OTHER) {
+            let code = find_error_code(request.bearer_auth(&token)).await;
+            assert_eq!(code == Some(Forbidden), !is_exception, "{method} {route}: {code:?}");
+        }
+        // The same requests are permitted for the token's account.
+        let is_scoped = ["/v1/accounts/{", routes::TRANSACTIONS, "/v1/payments", routes::EVENTS];
+        if is_scoped.iter().any(|prefix| route.starts_with(prefix)) {
+            for request in server.list_requests(&method, &route, OWN) {
+                let code = find_error_code(request.bearer_auth(&token)).await;
+                assert_ne!(code, Some(Forbidden), "{method} {route}");
+            }
+        }
+        let local_path = format!("{}{}", routes::LOCAL_PREFIX, server.fill_path(&route, OWN));
+        let code = server.get_path(&local_path, &token).await;
+        assert!(matches!(code, Some(Forbidden | ErrorCode::RouteNotFound)), "{local_path}");
+    }
+    let escaped = routes::format_account_path(OTHER).replace("BP", "%42P");
+    for path in [&escaped, "/v1/events?shard=0"] {
+        assert_eq!(server.get_path(path, &token).await, Some(Forbidden), "{path}");
+    }
+    let head = server.build_request(Method::HEAD, &escaped).bearer_auth(&token).send().await;
+    assert_eq!(head.unwrap().status(), 403);
+}
+
+#[tokio::test]
+async fn each_role_reaches_only_its_routes() {
+    let server = Server::start().await;
+    let monitor_routes = [routes::METRICS, routes::NODE_STATUS];
+    let operator_routes = [routes::ADDRESSES, routes::CHANGES, routes::NODE_STATUS];
+    for role in [Role::Ledger, Role::Monitor, Role::Operator] {
+        let claims = Claims { accounts: [].into(), roles: vec![role], ..create_claims() };
+        for (method, route) in server.list_operations().await {
+            let contains = |routes: &[&str]| routes.contains(&&route[..]);
+            let is_allowed = match role {
+                _ if contains(&PUBLIC_ROUTES) || contains(&VERIFIER_ROUTES) => true,
+                Role::Ledger => !contains(&monitor_routes) && !contains(&operator_routes),
+                Role::Monitor => contains(&monitor_routes),
+                Role::Operator => contains(&operator_routes),
+            };
+            for request in server.list_requests(&method, &route, OTHER) {
+                let code = find_error_code(request.bearer_auth(server.sign_token(&claims))).await;
+                assert_eq!(code != Some(Forbidden), is_allowed, "{role} {method} {route}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuses_expired_foreign_and_altered_tokens() {
+    let server = Server::start().await;
+    let (claims, chain_id) = (create_claims(), server.cluster.spec().chain_id());
+    let valid = server.sign_token(&claims);
+    let wider = server.sign_token(&Claims { roles: vec![Role::Ledger], ..create_claims() });
+    let [valid_parts, wider_parts] = [&valid, &wider].map(|token| Vec::from_iter(token.split('.')));
+    // The header `{"alg":"none"}`.
+    let unsigned = format!("eyJhbGciOiJub25lIn0.{}.", valid_parts[1]);
+    for token in [
+        server.sign_token(&Claims { expiry_unix_seconds: 1, ..create_claims() }),
+        server.issuer.sign_token(&Hash::default(), &claims),
+        TokenIssuer::new(&[3; 32]).sign_token(chain_id, &claims),
+        [valid_parts[0], wider_parts[1], valid_parts[2]].join("."),
+        unsigned,
+        "x".to_owned(),
+    ] {
+        // The connection has then verified another token.
+        assert_eq!(server.get_path(routes::HEAD, &valid).await, None);
+        assert_eq!(server.get_path(routes::HEAD, &token).await, Some(Unauthenticated), "{token}");
+    }
+    let request = server.build_request(Method::GET, routes::HEAD).basic_auth("any", Some(&valid));
+    assert_eq!(find_error_code(request).await, None);
+
+    let file = AccessFile { keys: vec![server.issuer.to_jwk()], ..Default::default() };
+    let policy = TokenPolicy::new(chain_id, file).unwrap();
+    let token = server.sign_token(&Claims { expiry_unix_seconds: 10, ..create_claims() });
+    assert_eq!(
+        [9, 10].map(|now| policy.verify_claims(token.as_bytes(), now).is_ok()),
+        [true, false]
+    );
+    let symmetric = json!({"keys": [{"kty": "oct", "k": "A".repeat(43)}]});
+    let result = TokenPolicy::new(chain_id, serde_json::from_value(symmetric).unwrap());
+    assert_eq!(result.err(), Some(AccessFileError::UnusableKey(0)));
+}
+
+#[tokio::test]
+async fn revocation_ends_requests_and_streams_before_the_next_event() {
+    let mut server = Server::start().await;
+    let token = server.sign_token(&create_claims());
+    let edits: [fn(&mut AccessFile); 3] = [
+        |file| _ = file.revoked_ids.insert("first".into()),
+        |file| _ = file.revoked_subjects.insert("phone".into()),
+        |file| _ = file.keys.pop(),
+    ];
+    for (number, edit) in (1..).zip(edits) {
+        server.set_file(|file| _ = file.revoked_ids.insert("second".into()));
+        assert_eq!(server.get_path(routes::HEAD, &token).await, None);
+        let path = format!("{}?access_token={token}&account={OWN}", routes::EVENTS);
+        let stream = server.build_request(Method::GET, &path).send().await.unwrap();
+        server.set_file(edit);
+        let payment = sign_payment(&server.cluster, create_key(OWN.0, number), 1);
+        server.cluster.finalize_block(&[payment], &[]);
+        let text = stream.text().await.unwrap();
+        assert!(text.contains("is revoked") && !text.contains("event: transaction"), "{text}");
+        assert_eq!(server.get_path(routes::HEAD, &token).await, Some(Unauthenticated));
+    }
+    server.access.set_policy(None);
+    assert_eq!(server.get_path(routes::HEAD, &token).await, Some(NodeBehind));
+}
+
+#[tokio::test]
+async fn limits_the_transfers_of_each_subject() {
+    let server = Server::start().await;
+    let payments =
+        (1..=10).map(|number| sign_payment(&server.cluster, create_key(OWN.0, number), 1));
+    let transactions = Vec::from_iter(payments.map(|payment| payment.signed.clone()));
+    let batch = encode(&BinaryBatch { chain_id: *server.cluster.spec().chain_id(), transactions });
+    let submit_batch = |subject: &str, transfers_per_second| {
+        let claims = Claims { subject: subject.into(), transfers_per_second, ..create_claims() };
+        let request = server.build_request(Method::POST, routes::TRANSACTION_BATCH);
+        let request = request.header("content-type", routes::BINARY_MEDIA_TYPE).body(batch.clone());
+        request.bearer_auth(server.sign_token(&claims))
+    };
+    for subject in ["phone", "partner"] {
+        let response: BatchResponse = crate::send_request(submit_batch(subject, 2)).await.unwrap();
+        let codes = response.results.iter().map(|item| item.error.as_ref().map(|error| error.code));
+        let codes = Vec::from_iter(codes);
+        // The burst is 2 transfers, and a third is admitted as soon as any time has passed.
+        let accepted_count = codes.iter().filter(|code| code.is_none()).count();
+        assert!(codes[..2] == [None; 2] && codes[9] == Some(RateLimited), "{codes:?}");
+        assert_eq!(
+            std::mem::take(&mut server.cluster.network.lock().mempool).len(),
+            accepted_count
+        );
+    }
+    assert_eq!(find_error_code(submit_batch("reader", 0)).await, Some(Forbidden));
+}
+
+#[tokio::test]
+async fn answers_preflights_and_lets_only_listed_origins_read() {
+    let server = Server::start().await;
+    for (origin, expected) in [(ORIGIN, Some(ORIGIN)), ("https://other.example", None)] {
+        for (method, expected_status) in [(Method::OPTIONS, 200), (Method::POST, 401)] {
+            let request =
+                server.build_request(method, routes::TRANSACTIONS).header("origin", origin);
+            let response = request.header("access-control-request-method", "POST").send().await;
+            let response = response.unwrap();
+            let get_header =
+                |name| response.headers().get(name).map(|value| value.to_str().unwrap());
+            assert_eq!(response.status(), expected_status);
+            assert_eq!(get_header("access-control-allow-origin"), expected);
+            assert_eq!(get_header("access-control-allow-credentials"), None);
+            let headers = get_header("access-control-allow-headers");
+            assert_eq!(
+                headers.is_some_and(|list| list.contains("authorization")),
+                expected_status == 200
+            );
+        }
+    }
+}
