@@ -11,10 +11,11 @@
 //! is many turns old, so all shards would overshoot whenever operations become cheaper. Nobody verifies
 //! the reports, but one false report moves the median no further than to one of the true values.
 //!
-//! The budget aims at a certificate 1,250 ms into the height, or 700 ms with segments. A chunk's queueing time is scaled up if
-//! more shards build the next chunks than built beside it. If the network has one region and only this
-//! shard is late, the target is 420 ms from sending until another shard is late. Without wide-area
-//! delays the second cycle carries no more.
+//! The budget aims at a certificate 1,250 ms into the height. While many shards miss blocks, that is 700 ms
+//! for one that prefetches and is not hot. A chunk's queueing time is scaled up if more shards build the
+//! next chunks than built beside it. If the network has one region and only this shard is late, the
+//! target is 420 ms from sending until another shard is late. Without wide-area delays the second cycle
+//! carries no more.
 //!
 //! The lead costs no latency while all shards have the same one and no certificate precedes its height,
 //! because it also brings the block forward. It leaves more time to slow chunks, but a block then waits
@@ -46,8 +47,11 @@ use crate::context::Context;
 
 /// A full chunk should be certified this long after the start of its height.
 const CERTIFICATE_TARGET_MS: u32 = 1250;
-/// The same with segments, which fill the time in which the queues of other chunks would drain.
-const PREFETCHED_TARGET_MS: u32 = 700;
+/// The same for a chunk with segments in a congested network. Segments fill the time in which the
+/// queues of slow members would drain, so larger chunks would leave those ever further behind.
+const CONGESTED_TARGET_MS: u32 = 700;
+/// The network counts as congested for this many blocks after one that shows load.
+const CONGESTION_MEMORY_BLOCKS: u8 = 8;
 /// The time from sending to the certificate that a shard aims at while it stays in the one-block cycle.
 const SHORT_CYCLE_LATENCY_MS: u32 = 420;
 /// The ratio of a timely chunk whose producer has reported no latency. That of a late one is 1.
@@ -203,6 +207,8 @@ pub(crate) struct Planner {
     /// Whether only this shard has been late, in a network without wide-area latency. The two-block
     /// cycle exists to amortize that latency, so it would only delay this shard and every block.
     keeps_short_cycle: bool,
+    /// What remains of [`CONGESTION_MEMORY_BLOCKS`].
+    congested_blocks: u8,
     own_operation_bytes: f64,
     /// The reported bytes of an operation in the shard's latest two chunks, newest first.
     reported_operation_bytes: [Option<f64>; 2],
@@ -219,6 +225,7 @@ impl Planner {
         Self {
             budget: Budget::default(),
             keeps_short_cycle: false,
+            congested_blocks: 0,
             own_operation_bytes: INITIAL_OPERATION_BYTES,
             reported_operation_bytes: [None; 2],
             common_lead_time: None,
@@ -309,9 +316,16 @@ impl Planner {
         let Observation { age_blocks, is_loaded, .. } = observation;
         self.keeps_short_cycle =
             observation.is_network_fast && (self.keeps_short_cycle || age_blocks > 0);
+        self.congested_blocks = if is_loaded {
+            CONGESTION_MEMORY_BLOCKS
+        } else {
+            self.congested_blocks.saturating_sub(1)
+        };
+        let is_congested =
+            self.congested_blocks > 0 && observation.is_prefetched && !observation.is_hot();
         let window = match self.keeps_short_cycle {
             true => timers.scale_ms(SHORT_CYCLE_LATENCY_MS),
-            false if observation.is_prefetched => lead_time + timers.scale_ms(PREFETCHED_TARGET_MS),
+            false if is_congested => lead_time + timers.scale_ms(CONGESTED_TARGET_MS),
             false => lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS),
         };
         let ratio = match observation.reported_latency {
