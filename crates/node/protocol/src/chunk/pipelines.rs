@@ -12,7 +12,10 @@ use super::pipeline::{ChunkJobResult, ChunkPipeline};
 use super::planner::Observation;
 use super::recipients::list_suspects;
 use super::turn_probes::{TurnProbes, should_take_over};
-use super::{producer::Producer, progress::Decision};
+use super::{
+    producer::Producer,
+    progress::{Decision, Progress},
+};
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
 
@@ -161,7 +164,8 @@ impl ChunkPipelines {
         shard: ShardId,
         source: &mut impl ChunkSource,
     ) {
-        let is_predictable = self.is_previous_chunk_known(shard, source.find_prepared_header());
+        let is_predictable =
+            source.find_prepared_header().is_some_and(|one| self.expects_chunk(one));
         let Self { current, next, late, proposal, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
@@ -171,8 +175,7 @@ impl ChunkPipelines {
         if let Some(next) = next.as_mut().filter(|_| is_predictable)
             && let Some(prefetcher) = next.prefetchers.get_mut(&shard)
         {
-            if let Some(proposal) =
-                proposal.as_ref().filter(|one| one.block.body.find_chunk(shard).is_some())
+            if let Some(proposal) = proposal
                 && let Entry::Vacant(entry) = next.producers.entry(shard)
                 && let Some(producer) = Producer::start_early(
                     context,
@@ -188,22 +191,17 @@ impl ChunkPipelines {
         }
     }
 
-    /// Returns whether the current block will probably include the `prepared` chunk of `shard`, or
-    /// leave the shard without any chunk that the next producer would wait for.
-    fn is_previous_chunk_known(&self, shard: ShardId, prepared: Option<&ChunkHeader>) -> bool {
-        let mut announced = (self.late.iter().chain([&self.current])).filter_map(|pipeline| {
-            Some((pipeline.height.height(), pipeline.progress.get(&shard)?))
-        });
-        let proposed = self.proposal.as_ref().map(|one| one.block.body.find_chunk(shard));
-        match (proposed, prepared) {
-            (Some(Some(chunk)), Some(header)) => chunk.header.state_root == header.state_root,
-            (Some(None), None) => announced.next().is_none(),
-            (None, Some(header)) => announced.any(|(height, progress)| {
-                let is_timely = |time| time < self.current.height.get_deadline();
-                height == header.height && progress.get_certificate_time().is_some_and(is_timely)
-            }),
-            _ => false,
+    /// Returns whether the current block will probably include the `prepared` chunk.
+    fn expects_chunk(&self, prepared: &ChunkHeader) -> bool {
+        if let Some(proposal) = &self.proposal {
+            let proposed = proposal.block.body.find_chunk(prepared.shard);
+            return proposed.is_some_and(|chunk| chunk.header.state_root == prepared.state_root);
         }
+        let mut pipelines = self.late.iter().chain([&self.current]);
+        let pipeline = pipelines.find(|pipeline| pipeline.height.height() == prepared.height);
+        let progress = pipeline.and_then(|pipeline| pipeline.progress.get(&prepared.shard));
+        let certified_at = progress.and_then(Progress::get_certificate_time);
+        certified_at.is_some_and(|time| time < self.current.height.get_deadline())
     }
 
     /// Passes a new proposal to the shards whose next chunk this node produces.

@@ -96,6 +96,8 @@ pub(super) struct Prefetcher {
     shard: ShardId,
     /// Whether a job is running, or a limit has ended the segments.
     is_blocked: bool,
+    /// Whether the budget or the relay allowance has left out any pending work.
+    is_limited: bool,
     /// When the latest job started.
     started_at: Option<Duration>,
     is_closed: bool,
@@ -105,11 +107,20 @@ pub(super) struct Prefetcher {
 impl Prefetcher {
     pub fn new(shard: ShardId) -> Self {
         let sent = SentSegments::default();
-        Self { shard, is_blocked: false, started_at: None, is_closed: false, sent }
+        Self {
+            shard,
+            is_blocked: false,
+            is_limited: false,
+            started_at: None,
+            is_closed: false,
+            sent,
+        }
     }
 
-    pub fn has_segments(&self) -> bool {
-        !self.sent.segments.is_empty()
+    /// Returns whether the chunk may close before its parent is final. One that needs more space waits
+    /// for that block's budget and allowance, unless a congested network will not raise them.
+    pub fn permits_early_chunk(&self, plan: Plan) -> bool {
+        !self.sent.segments.is_empty() && (!self.is_limited || plan.is_congested)
     }
 
     /// Leaves the relays before `relay_index` to an early delta.
@@ -158,6 +169,7 @@ impl Prefetcher {
         self.started_at = Some(timers.now());
         let byte_budget = plan.byte_budget - plan.byte_budget / (CLOSING_DIVISOR + 1);
         let input = source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
+        self.is_limited = input.is_full;
         let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
         let expected_bytes =
             plan.expected_bytes.saturating_sub(self.sent.count_bytes()).max(input.unsent_bytes);
@@ -186,6 +198,7 @@ impl Prefetcher {
         encoder.next_relay_index = self.sent.next_relay_index;
         let mut audience = encoder.build_audience(height, recipients);
         let Some(allowance) = audience.allowance.limit_to_segment(encoder.next_relay_index) else {
+            self.is_limited = true;
             return;
         };
         audience.allowance = allowance;

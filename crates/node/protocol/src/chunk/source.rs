@@ -34,6 +34,8 @@ pub(crate) struct PrefetchInput {
     pub candidates: Vec<Arc<VerifiedTransaction>>,
     /// The estimated size of those batches and candidates that no segment has.
     pub unsent_bytes: usize,
+    /// Whether they fill the budget.
+    pub is_full: bool,
 }
 
 /// A stored shard.

@@ -101,8 +101,9 @@ impl ChunkSource for Replica {
             // The parent block will probably add about as many credits as the chunk has transactions.
             credit_bytes = credit_bytes.max(byte_budget / 2);
         }
+        let byte_budget = byte_budget - credit_bytes.min(max_credit_bytes);
         let candidates = mempool.query_candidates(&Query {
-            byte_budget: byte_budget - credit_bytes.min(max_credit_bytes),
+            byte_budget,
             is_prefetched: &|hash| segments.has_transaction(hash),
             is_executed: &|transaction| turn.is_in_parent(transaction),
             is_segment: true,
@@ -112,6 +113,7 @@ impl ChunkSource for Replica {
             update: parent.map(|_| self.follower.prepared_update.clone()).unwrap_or_default(),
             deliveries,
             unsent_bytes: unsent_bytes + candidates.byte_count - candidates.prefetched_bytes,
+            is_full: candidates.byte_count >= byte_budget,
             candidates: candidates.transactions,
         }
     }

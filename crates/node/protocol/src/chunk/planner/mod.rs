@@ -94,6 +94,8 @@ pub(crate) struct Plan {
     pub lead_time: Duration,
     /// The factor by which the latest chunk's latency could grow in the one-block cycle.
     pub timely_ratio: f64,
+    /// Whether the budget follows [`CONGESTED_TARGET_MS`].
+    pub(super) is_congested: bool,
     pub(super) expected_bytes: usize,
     pub(super) build_time: Duration,
     /// How long members wait for the next part before they pull.
@@ -298,11 +300,16 @@ impl Planner {
             byte_budget,
             lead_time,
             timely_ratio: timers.scale_ms(SHORT_CYCLE_LATENCY_MS).div_duration_f64(self.latency),
+            is_congested: self.is_congested(observation),
             expected_bytes,
             build_time,
             repair_delay: timers.scale_ms(MIN_REPAIR_DELAY_MS)
                 + queueing_time.min(timers.scale_ms(CERTIFICATE_TARGET_MS)) / 3,
         };
+    }
+
+    fn is_congested(&self, observation: Observation) -> bool {
+        self.congested_blocks > 0 && observation.is_prefetched && !observation.is_hot()
     }
 
     /// The next chunk is sent `lead_time` before its height.
@@ -321,11 +328,11 @@ impl Planner {
         } else {
             self.congested_blocks.saturating_sub(1)
         };
-        let is_congested =
-            self.congested_blocks > 0 && observation.is_prefetched && !observation.is_hot();
         let window = match self.keeps_short_cycle {
             true => timers.scale_ms(SHORT_CYCLE_LATENCY_MS),
-            false if is_congested => lead_time + timers.scale_ms(CONGESTED_TARGET_MS),
+            false if self.is_congested(observation) => {
+                lead_time + timers.scale_ms(CONGESTED_TARGET_MS)
+            }
             false => lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS),
         };
         let ratio = match observation.reported_latency {
