@@ -242,13 +242,13 @@ impl ChunkPipelines {
         let proposal = self.proposal.take().filter(|one| {
             one.head.hash() == context.chain.head.hash() && one.permits_early_chunks()
         });
-        let voting_time =
-            proposal.map_or(Duration::ZERO, |one| context.timers.now() - one.received_at);
+        let voting_time = (proposal
+            .filter(|_| self.next.is_some() && context.chain.config.prefetch))
+        .map_or(Duration::ZERO, |one| context.timers.now() - one.received_at);
         for (&shard, source) in sources.iter_mut() {
             let heads = [&*self.current.height.parent, &context.chain.head];
             let mut observation = Observation::new(heads, shard, block);
             observation.voting_time = voting_time;
-            observation.is_prefetched = self.next.is_some() && context.chain.config.prefetch;
             observation.reported_latency = block.body.find_chunk(shard).and_then(|chunk| {
                 let pipeline = self.find_pipeline(chunk.header.get_execution_height())?;
                 pipeline.progress.get(&shard)?.find_latency(chunk.compute_endorsed_hash())

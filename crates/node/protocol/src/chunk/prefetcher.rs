@@ -5,11 +5,13 @@
 //! misses the parent block.
 //!
 //! - Start: Once the previous chunk has its certificate, and the next block will probably include it.
-//!   A shard thus has one chunk in transit at nearly all times, also in a backlog and after a late chunk.
+//!   After a late chunk, they thus fill the height in which the shard builds none.
 //! - Further ones: Every [`INTERVAL_MS`], until [`FINAL_MARGIN_MS`] before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
 //! - The pending work exceeds the chunk's budget: What the chunk would select with a slightly smaller
 //!   one. The chunk then selects these transactions first, also if its budget has fallen.
+//! - The network is congested too: No segments. Without idle times, slow members would fall ever further
+//!   behind, which costs more than the segments gain (`journal/prefetch.md`).
 //! - Recipients: Those of the first segment. Any that replace failed ones get the whole witness.
 
 use std::{sync::Arc, time::Duration};
@@ -118,9 +120,9 @@ impl Prefetcher {
     }
 
     /// Returns whether the chunk may close before its parent is final. One that needs more space waits
-    /// for that block's budget and allowance, unless a congested network will not raise them.
-    pub fn permits_early_chunk(&self, plan: Plan) -> bool {
-        !self.sent.segments.is_empty() && (!self.is_limited || plan.is_congested)
+    /// for that block's budget and allowance.
+    pub fn permits_early_chunk(&self) -> bool {
+        !self.sent.segments.is_empty() && !self.is_limited
     }
 
     /// Leaves the relays before `relay_index` to an early delta.
@@ -170,6 +172,9 @@ impl Prefetcher {
         let byte_budget = plan.byte_budget - plan.byte_budget / (CLOSING_DIVISOR + 1);
         let input = source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
         self.is_limited = input.is_full;
+        if plan.is_congested && (input.is_full || source.has_copy_backlog()) {
+            return;
+        }
         let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
         let expected_bytes =
             plan.expected_bytes.saturating_sub(self.sent.count_bytes()).max(input.unsent_bytes);

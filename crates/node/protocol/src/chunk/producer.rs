@@ -68,7 +68,7 @@ impl Producer {
     ) -> Option<Self> {
         let (plan, parent) = (source.planner().plan(), &proposal.head);
         let earliest_start = height.start.saturating_sub(plan.lead_time + plan.build_time);
-        let is_due = prefetcher.permits_early_chunk(plan)
+        let is_due = prefetcher.permits_early_chunk()
             && proposal.permits_early_chunks()
             && context.timers.poll_deadline(earliest_start).is_ready()
             && Arc::ptr_eq(parent.duties(), height.duties())

@@ -70,6 +70,9 @@ pub(crate) trait ChunkSource {
     /// Awaits the verification of the forwarded transactions that the previous chunk has left.
     fn poll_early_candidates(&mut self, timers: &mut Timers) -> Poll<()>;
 
+    /// Returns whether the forwarded transactions exceed a chunk. Faulty replicas can feign that.
+    fn has_copy_backlog(&self) -> bool;
+
     /// Returns the header of the includable chunk that [`PrefetchInput::update`] is for.
     fn find_prepared_header(&self) -> Option<&ChunkHeader>;
 

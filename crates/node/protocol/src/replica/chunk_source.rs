@@ -69,6 +69,10 @@ impl ChunkSource for Replica {
         self.ingress.turn.poll_jobs(timers)
     }
 
+    fn has_copy_backlog(&self) -> bool {
+        self.ingress.mempool.has_copy_backlog()
+    }
+
     fn find_prepared_header(&self) -> Option<&ChunkHeader> {
         self.follower.find_prepared_header()
     }

@@ -11,11 +11,10 @@
 //! is many turns old, so all shards would overshoot whenever operations become cheaper. Nobody verifies
 //! the reports, but one false report moves the median no further than to one of the true values.
 //!
-//! The budget aims at a certificate 1,250 ms into the height. While many shards miss blocks, that is 700 ms
-//! for one that prefetches and is not hot. A chunk's queueing time is scaled up if more shards build the
-//! next chunks than built beside it. If the network has one region and only this shard is late, the
-//! target is 420 ms from sending until another shard is late. Without wide-area delays the second cycle
-//! carries no more.
+//! The budget aims at a certificate 1,250 ms into the height. A chunk's queueing time is scaled up if
+//! more shards build the next chunks than built beside it. If the network has one region and only this
+//! shard is late, the target is 420 ms from sending until another shard is late. Without wide-area
+//! delays the second cycle carries no more.
 //!
 //! The lead costs no latency while all shards have the same one and no certificate precedes its height,
 //! because it also brings the block forward. It leaves more time to slow chunks, but a block then waits
@@ -47,9 +46,6 @@ use crate::context::Context;
 
 /// A full chunk should be certified this long after the start of its height.
 const CERTIFICATE_TARGET_MS: u32 = 1250;
-/// The same for a chunk with segments in a congested network. Segments fill the time in which the
-/// queues of slow members would drain, so larger chunks would leave those ever further behind.
-const CONGESTED_TARGET_MS: u32 = 700;
 /// The network counts as congested for this many blocks after one that shows load.
 const CONGESTION_MEMORY_BLOCKS: u8 = 8;
 /// The time from sending to the certificate that a shard aims at while it stays in the one-block cycle.
@@ -94,7 +90,7 @@ pub(crate) struct Plan {
     pub lead_time: Duration,
     /// The factor by which the latest chunk's latency could grow in the one-block cycle.
     pub timely_ratio: f64,
-    /// Whether the budget follows [`CONGESTED_TARGET_MS`].
+    /// Whether many shards have recently missed blocks, and this one is not hot.
     pub(super) is_congested: bool,
     pub(super) expected_bytes: usize,
     pub(super) build_time: Duration,
@@ -132,8 +128,6 @@ pub(super) struct Observation {
     pub builder_ratio: f64,
     /// When most certificates had reached the proposer, according to the block.
     certificate_delay: Option<Duration>,
-    /// Whether the shard's next chunk will probably have segments.
-    pub is_prefetched: bool,
     /// How long before the block's finality an early chunk could have been built on it.
     pub voting_time: Duration,
     /// The load latency of the shard's chunk, according to its producer.
@@ -264,11 +258,10 @@ impl Planner {
     }
 
     /// Plans the chunk that follows the head's block.
-    pub(super) fn observe_block(&mut self, context: &Context, mut observation: Observation) {
+    pub(super) fn observe_block(&mut self, context: &Context, observation: Observation) {
         let (timers, chain) = (&context.timers, &context.chain);
-        observation.is_prefetched &=
-            self.plan.expected_bytes >= MIN_SEGMENT_PARTS * chain.config.part_bytes;
-        let early_time = observation.voting_time * observation.is_prefetched.into();
+        let is_prefetched = self.plan.expected_bytes >= MIN_SEGMENT_PARTS * chain.config.part_bytes;
+        let early_time = if is_prefetched { observation.voting_time } else { Duration::ZERO };
         let idle_time = (chain.height_start + early_time).saturating_sub(timers.now());
         self.update_plan(timers, &chain.config, observation, idle_time);
     }
@@ -288,6 +281,10 @@ impl Planner {
         let max_size =
             config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES) as f64 / operation_bytes;
         self.update_budget(timers, observation, lead_time, max_size);
+        self.congested_blocks = match observation.is_loaded {
+            true => CONGESTION_MEMORY_BLOCKS,
+            false => self.congested_blocks.saturating_sub(1),
+        };
         let byte_budget = (self.budget.get_limit(max_size) * operation_bytes).round() as usize;
         let latest_size = self.budget.get_latest_size();
         let expected_bytes =
@@ -300,16 +297,12 @@ impl Planner {
             byte_budget,
             lead_time,
             timely_ratio: timers.scale_ms(SHORT_CYCLE_LATENCY_MS).div_duration_f64(self.latency),
-            is_congested: self.is_congested(observation),
+            is_congested: self.congested_blocks > 0 && !observation.is_hot(),
             expected_bytes,
             build_time,
             repair_delay: timers.scale_ms(MIN_REPAIR_DELAY_MS)
                 + queueing_time.min(timers.scale_ms(CERTIFICATE_TARGET_MS)) / 3,
         };
-    }
-
-    fn is_congested(&self, observation: Observation) -> bool {
-        self.congested_blocks > 0 && observation.is_prefetched && !observation.is_hot()
     }
 
     /// The next chunk is sent `lead_time` before its height.
@@ -323,16 +316,8 @@ impl Planner {
         let Observation { age_blocks, is_loaded, .. } = observation;
         self.keeps_short_cycle =
             observation.is_network_fast && (self.keeps_short_cycle || age_blocks > 0);
-        self.congested_blocks = if is_loaded {
-            CONGESTION_MEMORY_BLOCKS
-        } else {
-            self.congested_blocks.saturating_sub(1)
-        };
         let window = match self.keeps_short_cycle {
             true => timers.scale_ms(SHORT_CYCLE_LATENCY_MS),
-            false if self.is_congested(observation) => {
-                lead_time + timers.scale_ms(CONGESTED_TARGET_MS)
-            }
             false => lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS),
         };
         let ratio = match observation.reported_latency {
