@@ -267,6 +267,13 @@ impl VolumeFile {
 
     /// Reads `byte_count` bytes at `offset`. Returns `None` if the file ends earlier.
     pub fn read_bytes(&self, offset: u64, byte_count: usize) -> Result<Option<Vec<u8>>> {
+        /// A larger `byte_count`, which may come from a corrupt file, is checked before its allocation.
+        const MAX_UNCHECKED_BYTES: usize = 1 << 20;
+        if byte_count > MAX_UNCHECKED_BYTES
+            && offset.saturating_add(byte_count as u64) > self.get_size()?
+        {
+            return Ok(None);
+        }
         let mut bytes = vec![0; byte_count];
         let result = self.file.read_bytes(offset, &mut bytes).map(|()| bytes);
         self.volume.map_error("read", &self.path, allow_error(result, ErrorKind::UnexpectedEof))

@@ -3,6 +3,7 @@
 mod authorities;
 mod divided_batches;
 mod fixture;
+mod holds;
 mod late;
 mod legs;
 mod overlay;
