@@ -8,7 +8,7 @@ design and the numbered findings. This file has the decisions that differ from i
 | Option | Assessment |
 |---|---|
 | A crit-bit set for each shard, and a hash of the held totals in the leaf (as reviewed) | Each operation needs a second proof, of about 13 levels or 440 bytes with 7,800 holds on a shard. Each credit to an account with holds grows by 32 bytes, and so do the witness and message limits (finding 11). Snapshots, slices, backups, replays and reads each need a new kind of part or proof. Not built |
-| **In the authority of the hold's sender** | Chosen. The account's path is in the witness anyway, and a credit opens no authority, so finding 11 vanishes. Snapshots, restores and proofs of an account carry its holds unchanged. The cost: an operation opens all holds of that sender, once for each chunk, so a sender has at most 256 |
+| **In the authority of the hold's sender** | Chosen. The account's path is in the witness anyway, and a credit opens no authority, so finding 11 vanishes. Snapshots, restores and proofs of an account carry its holds unchanged. The cost: an operation opens all holds of that sender, once for each chunk, so a sender has at most 256, of 32 KiB together |
 
 ```text
 extension = ... || held totals, never masked || (00 | 01 || H(105, open holds))
@@ -31,3 +31,39 @@ open hold = id of the transaction that created it || legs || v(settler) || expir
 
 A settlement releases and then debits, so a debit always means a payment, and the entries of a statement sum to the change of the available balance.
 The expiry is a deadline of a hold and of a settlement that pays (12). Admission refuses every release: only producers add them.
+
+## Attack on paper
+
+A model that wrote none of it attacked the placement, and found no way to mint or to end a hold twice.
+
+| Finding | Result |
+|---|---|
+| Anyone opens a list of 140 KB with a settlement of an invented id | The list has at most 32 KiB, and the mempool charges it to the settlement |
+| One snapshot part can have all holds of its shard | `MAX_PART_BYTES` rose from 80 to 112 MiB |
+| A completed recovery unfreezes the account, and the thief's accomplice then settles | The wallet refuses to complete while anything is held. The ledger does not, because a lost phone's card authorizations are honest. A co-signer's holds are only in its statement |
+| A release has a nominal sender | It has `ReplayKey::Absent`, and lists of sent transactions skip it |
+
+## Cost
+
+Witness bytes for 1,000 operations with nonces and one leg, by scattered senders, on a shard of 65,536 accounts with 7,800 open holds:
+
+| | Bytes each |
+|---|---|
+| Transfer | 206 |
+| Hold | 215 |
+| Settlement, all by one settler | 346 |
+| Release, by adjacent senders | 190, so 1,379 fit a quarter of 1 MiB |
+
+An account with one hold takes 92 more bytes in a snapshot, so 500,000 holds take 46 MB over all shards. A transfer from it takes 40 more bytes of witness,
+however many holds it has, and a credit none. The encodings and hashes of chunks without holds did not change in the test vectors.
+
+## Faults found while building
+
+- The simulator found that a release removed all pending transactions with payment ids of its account from the mempool, which took "no nonce" for a nonce.
+- Reading showed that a submitted release, which has no signer, would have indexed a missing account in the API's check of its sender.
+- With new seeds, the fuzzer made the store allocate 2 GiB for a page's extent in a corrupt snapshot. That fault was older.
+
+## Not built
+
+- A statement has no opening and closing held amounts, because records lack them. Its entries have every change, and a read at a past height has `held`.
+- A release is optional, so the checkers verify no deadline for it. A scripted test does.
