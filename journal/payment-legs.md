@@ -53,3 +53,20 @@ If `min_applied_credits` is below that window, the stride shrinks to fit it, dow
 | A longer expiry in the SDK | The payment still waits a minute, and its quote expires |
 | A window of at least 16 for each source | No rotation, but 1,008 mandatory credits a block at 64 shards, for a shard that has declared its links too slow |
 | A stride from each destination's window | A payment to two congested destinations might never have both units at once |
+
+## An example back end
+
+[The example](../clients/python/examples/wallet_back_end.py) stores one payment id for each step, and derives all terms from the order and that id. A restarted order runs from its
+beginning. It needed three additions to the SDK, and two rules of its own.
+
+| Awkward or wrong | Change |
+|---|---|
+| An exchange with both keys at hand took three calls, and its own loop for expired attempts and ids | `execute_order` takes `cosigners` |
+| The documented deadline used `verified_timestamp_ms`, which is as old as the last read | `get_chain_time_ms` |
+| An early completion of a recovery is declined and uses its id, and the due time has two parts | `wait_for_due_recovery` |
+| A frozen sender's refusal has no receipt, and an unfreeze can still let an earlier attempt execute | The example fails such an order only after its deadline |
+| A check before signing, such as for a closed recipient, can fail an order that has already paid | The example checks only before it stores the id |
+
+Its test kills it at least 12 times and all replicas of a shard twice, in about 27 s. On five seeds, the kills left 5 to 69 sightings of an executed order without its record.
+It fails if the example draws a new id after a restart, and if it leaves a thief's hold open. The first version killed the example while the chain was still halted, so most
+orders executed only afterward. It also restarted a replica before the last thread of the killed one had released its lock.
