@@ -57,6 +57,10 @@ The bound has little slack, because a seat is worth 1.55 bits. Spare seats cost 
 A model that had not written the rule attacked it on paper, and found no break. It lowered the holders' allowance from 10%, because an adversary can concentrate on a cycle's predictable start, where the mean of 9.03
 does not apply. It also asked for the limit of rule 5: at `p` = 0.455, a table that reaches two-thirds is 2.5 times as long, and at the largest `p`, 0.62, it would exceed the independent seats.
 
+## Measured
+
+`basalt-sim --load region-loss --rate 50000 --hosts 48 --cores 3 --log-normal-stakes`, one run each: certificates had about 80 instead of 170 seats, and the network finalized 42,800 instead of 30,000/s during the cut. Healthy ones had up to 48 instead of 50 seats.
+
 ## Rejected
 
 | Option | Why |

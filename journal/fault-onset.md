@@ -84,3 +84,38 @@ directly, for growth beyond the allowance. That is limited to 15 MB, and a commi
 
 Its p99 was 4.0 to 4.6 s on three seeds of `--load region-loss --rate 25000 --hosts 16`. The nodes were not the cause. A returning replica has the head 0.3 s after the heal, and refuses transfers as `Unavailable` for 0.6 s more,
 while it applies its shard's chunks. A gateway then asks another replica at once, but the simulated client ignored refusals until its 3 s timeout. Measurements now reroute them, and that second has 1.7 to 1.9 s. The tests keep the stricter client.
+
+## Whom to count, and when to grow
+
+All runs are `basalt-sim --cloud --hosts 42 --seconds 14 --seed 1`, one each, so differences under 5% may be noise. *Members* are the first recipients of a chunk plus those that growth added.
+
+**Fewer members won wherever we varied them,** and the first recipients are already within a tenth of the minimum. At a healthy 75,000/s:
+
+| Policy | Members | Chunks | Credit p99 |
+|---|---|---|---|
+| Unchanged | 42.5 + 0.7 | 99.7% | 2.20 s |
+| Spare seats at 70% instead of 30% | 51.5 + 0.4 | 97.6% | 3.19 s |
+| Do not count validators that miss 60% of certificates, absent ones included | 58.7 + 1.0 | 74.9% | 6.19 s |
+| The same, and send them only one witness in four | 50.2 + 0.6 | 99.7% | 2.51 s |
+| That at 40% | 107.7 + 1.1 | 45.7% | 13.6 s |
+
+Miss rates feed back: a longer committee certifies with more seats missing, so more validators look slow. Skipping all that blocks record as late also lost, with 25,400 instead of 37,000/s after a power loss.
+So did no growth at all, with 29,700/s. Two spare seats instead of three gave 5% less to 12% more, and stayed out. Stopping relays at the certificate was not built: only the three spare members can still lack parts then.
+
+**Growth came in waves.** With a region lost, 26 of 27 chunks of one height grew by 32 members each, and then almost none for three heights. Many missing members share a queue, such as a late commit in their region. Under load the wait
+now rises with the missing share, and the first growth has almost no margin. An unloaded network grows as before.
+
+| Offered | Before: members, finalized | After |
+|---|---|---|
+| 50,000/s without a region | 58.0 + 4.6, 40,500/s | 57.5 + 3.3, 42,200/s |
+| 65,000/s after a power loss | 51.3 + 5.8, 51,300/s | 52.6 + 4.1, 52,900/s |
+| 55,000/s with stragglers | 58.2 + 9.2, 37,900/s | 53.1 + 5.9, 39,800/s |
+| 115,000/s, healthy | 43.8 + 1.2, 91,400/s | 44.3 + 0.8, 90,500/s |
+
+That version waited until one growth just fitted, and lost chunks on three of five seeds when a region's endorsements were dropped. The wait now leaves room for both.
+
+## Rounds during and after a cut
+
+On the reference network 15 of 38 heights of a cut were not decided in round 0. Proposers ignore absences, so a quarter of them are in the lost region. Their rounds are skipped before the proposal is due, which came at 600 to 650 ms
+as in other heights. Only the first height after the cut, and one more, waited for a timeout: a skip needs 91% of the remaining stake, and so the verdict of the most loaded machines. The same 91% make the votes take
+450 to 600 ms instead of 300. After the heal, rounds pass over returning validators, which decline for 4 s.

@@ -7,6 +7,9 @@
 //! - No quorum after 1.5 times the time in which half of the seats endorsed, or 2.5 times while
 //!   endorsements keep arriving: The committee grows by as many seats as probably make up the quorum
 //!   if up to a fifth of them fail, or the second time a third.
+//! - Half of the seats took over 250 ms: The network is loaded, so many missing members are probably behind
+//!   the same queue, and every other shard would grow too. The wait rises with the missing share, as
+//!   long as both growths still fit, and the first has almost no margin.
 //! - Added members would endorse only after the last block that may include the chunk: No growth.
 
 use std::collections::BTreeSet;
@@ -41,6 +44,13 @@ const MIN_FAILURE_SHARE: f64 = 0.1;
 /// does, and a third would make the first growth send the witness to the longest prefix.
 const MAX_FAILURE_SHARES: [f64; MAX_GROWTH_COUNT as usize] = [0.2, 1.0 / 3.0];
 
+/// The part of the time in which half of the seats endorse that exceeds this is spent in queues.
+const UNLOADED_LATENCY_MS: u32 = 250;
+/// Recipients also get that part times their missing share times this. See `journal/fault-onset.md`.
+const QUEUEING_WAIT_FACTOR: f64 = 10.0;
+/// Replaces the failure share of the first growth under load, because most missing members still endorse.
+const LOADED_FAILURE_SHARE: f64 = 0.05;
+
 /// Load alone delays a certificate to at most this multiple of the time in which half of the seats endorse.
 const MAX_LOAD_SPREAD: f64 = 1.4;
 
@@ -57,6 +67,8 @@ pub(super) struct Growth {
     majority_latency: Option<Duration>,
     /// The number of endorsed seats, and when it last changed.
     endorsed: (u16, Duration),
+    /// The share of the counted seats that had not endorsed then.
+    missing_share: f64,
     /// At the latest check.
     silent_region_count: usize,
     pub step_count: u8,
@@ -76,6 +88,7 @@ impl Growth {
             sent_at,
             majority_latency: None,
             endorsed: (0, sent_at),
+            missing_share: 1.0,
             silent_region_count: 0,
             step_count: 0,
         }
@@ -92,16 +105,29 @@ impl Growth {
         latency.map_or(Duration::ZERO, |latency| latency.max(Duration::from_millis(1)))
     }
 
-    /// Returns when the latest recipients count as failed.
-    fn get_deadline(&self, timers: &Timers) -> Option<Duration> {
+    fn get_queueing_time(&self, timers: &Timers) -> Duration {
+        let latency = self.majority_latency.unwrap_or_default();
+        latency.saturating_sub(timers.scale_ms(UNLOADED_LATENCY_MS))
+    }
+
+    /// Returns the latest time that leaves room for all remaining growths before `expiry`.
+    fn get_last_chance(&self, expiry: Duration) -> Duration {
+        let factor = TIMEOUT_FACTOR * f64::from(MAX_GROWTH_COUNT - self.step_count);
+        expiry.saturating_sub(self.majority_latency.unwrap_or_default().mul_f64(factor))
+    }
+
+    /// Returns when the latest recipients count as failed. No block may include the chunk after `expiry`.
+    fn get_deadline(&self, timers: &Timers, expiry: Duration) -> Option<Duration> {
         let latency = self.majority_latency?;
         let compute_deadline = |factor| {
             self.sent_at + latency.mul_f64(factor).max(latency + timers.scale_ms(MIN_EXTRA_TIME_MS))
         };
         let gap_end = self.endorsed.1 + timers.scale_ms(MAX_GAP_MS).max(latency / MAX_GAP_DIVISOR);
-        Some(
-            gap_end.min(compute_deadline(MAX_TIMEOUT_FACTOR)).max(compute_deadline(TIMEOUT_FACTOR)),
-        )
+        let deadline =
+            gap_end.min(compute_deadline(MAX_TIMEOUT_FACTOR)).max(compute_deadline(TIMEOUT_FACTOR));
+        let wait =
+            self.get_queueing_time(timers).mul_f64(self.missing_share * QUEUEING_WAIT_FACTOR);
+        Some(deadline.max((deadline + wait).min(self.get_last_chance(expiry))))
     }
 
     /// Replaces `recipients` by further ones and returns true, once those are needed.
@@ -133,7 +159,8 @@ impl Growth {
             }
         }
         let timers = &mut context.timers;
-        let compute_missing_share = || {
+        let endorsed_seats = aggregator.count_endorsed_seats(&recipients.committee);
+        if endorsed_seats != self.endorsed.0 {
             let members = recipients.committee.members.iter();
             let counted =
                 members.filter(|member| !recipients.uncounted.contains(&member.validator));
@@ -141,17 +168,14 @@ impl Growth {
                 let is_missing = !aggregator.has_endorsed(member.validator);
                 (missing + u16::from(is_missing) * member.seat_count, total + member.seat_count)
             });
-            f64::from(missing) / f64::from(total.max(1))
-        };
-        let endorsed_seats = aggregator.count_endorsed_seats(&recipients.committee);
-        if endorsed_seats != self.endorsed.0 {
+            self.missing_share = f64::from(missing) / f64::from(total.max(1));
             self.endorsed = (endorsed_seats, timers.now());
-            if compute_missing_share() <= 0.5 {
+            if self.missing_share <= 0.5 {
                 self.majority_latency.get_or_insert(timers.now() - self.started_at);
             }
         }
         if self
-            .get_deadline(timers)
+            .get_deadline(timers, height.get_expiry())
             .is_none_or(|deadline| timers.poll_deadline(deadline).is_pending())
         {
             return false;
@@ -174,8 +198,12 @@ impl Growth {
             )
         };
         let max_share = MAX_FAILURE_SHARES[usize::from(self.step_count)];
+        let failure_share = match is_last || self.get_queueing_time(timers).is_zero() {
+            true => self.missing_share.clamp(MIN_FAILURE_SHARE, max_share),
+            false => LOADED_FAILURE_SHARE,
+        };
         // Without a region no prefix has that margin, and the longest would add half as many copies again.
-        let committee = find_committee(compute_missing_share().clamp(MIN_FAILURE_SHARE, max_share))
+        let committee = find_committee(failure_share)
             .or_else(|| find_committee(0.0).filter(|_| !is_last))
             .unwrap_or_else(|| draw_longest_committee(duties, shard));
         let has_grown = self.add_members(timers.now(), committee, recipients);

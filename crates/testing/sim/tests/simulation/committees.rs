@@ -173,6 +173,30 @@ fn first_committees_of_a_small_network_follow_recent_certificates() -> TestResul
     Ok(())
 }
 
+/// All endorsements are 300 ms late, as under load. Those of one region are later still, or lost.
+#[test]
+fn loaded_committee_waits_for_a_late_region_and_replaces_a_lost_one_in_time() -> TestResult {
+    for (region_delay_ms, expects_growth) in [(Some(700), false), (None, true)] {
+        let mut scenario = Scenario::new(get_seed(), 96, 2);
+        scenario.config.max_direct_bytes = 0;
+        let mut simulation = start_simulation(scenario)?;
+        finalize_blocks(&mut simulation, 2)?;
+        let earlier_count = simulation.counters().get("node.committee_grown");
+        simulation.set_interceptor(build_filter(move |from, _, message| match message {
+            Message::AtHeight(_, HeightMessage::Endorsement { .. }) => {
+                let delay_ms = if from.0 % 4 == 0 { region_delay_ms } else { Some(300) };
+                delay_ms.map(Duration::from_millis)
+            }
+            _ => Some(Duration::ZERO),
+        }));
+        let blocks = finalize_blocks(&mut simulation, 4)?;
+        assert!(find_longest_gap(blocks) <= 2, "region_delay_ms {region_delay_ms:?}");
+        let growth_count = simulation.counters().get("node.committee_grown") - earlier_count;
+        assert_eq!(growth_count > 0, expects_growth, "growth_count {growth_count}");
+    }
+    Ok(())
+}
+
 #[test]
 fn aggregators_certify_with_a_shorter_prefix_than_was_announced() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 100, 2);
