@@ -182,3 +182,17 @@ Page faults took 160 to 210 ms a second in the first 16 s of load, while the hea
 
 Smaller networks have hidden the tail before. With 64 shards on real machines, does passing over the slowest fifth keep chunks timely, and what do regional committees carry without a region?
 The simulator is ambiguous near saturation about chunks that are built on the parent's proposal, and about two parts instead of four, so both are compared on one set of machines.
+
+## Fifth full run
+
+This set lost 10 to 14% of its CPU time. One run of 20 s each, with the credit p50 and p99:
+
+| Build | 50,000/s | 70,000/s | Chunks in their own or a later block at 70,000/s |
+|---|---|---|---|
+| 2e85b958: the slowest fifth has no duties, standby, no repeats on clean paths | 1.53 s, 2.29 s | 2.3 s, 4.6 s | 78% |
+| That with two parts instead of four | 1.51 s, 2.31 s | 1.85 s, 4.2 s | 90% |
+| 5018a036: the first with prefetch in a backlog, and chunks built on the proposal | 1.54 s, 2.21 s | 3.1 s, 8.4 s, and only 58,000/s | 81% |
+| That with spare seats at 70% | 1.45 s, 2.20 s | 2.2 s, 6.0 s, and 59,000/s | 90% |
+
+With three spare seats of 48, a certificate needs the 94th percentile of its members, which takes twice as long as the median. So the slowest tenth of the machines sets the capacity, while the median one is 60% busy.
+Without a region, 5018a036 carried 26,000/s on machines that were 57% busy: its planner cut chunks to 500 kB, although their certificates took 630 ms at the median almost regardless of size.
