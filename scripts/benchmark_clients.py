@@ -12,13 +12,15 @@ import os
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 RELEASE_DIRECTORY = Path(__file__).resolve().parent.parent / "target/release"
 CASES = ("batches", "transfers", "streams")
 
 
-def parse_arguments():
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default=RELEASE_DIRECTORY / "basalt")
     parser.add_argument("--client-binary", default=RELEASE_DIRECTORY / "examples/small_clients")
@@ -30,15 +32,17 @@ def parse_arguments():
     parser.add_argument("--accounts", type=int, default=1_000_000)
     parser.add_argument("--base-port", type=int, default=13_500)
     parser.add_argument("--case", choices=CASES, action="append", help="repeatable; default: all")
+    parser.add_argument("--set", action="append", default=[], help="a node setting; repeatable")
     return parser.parse_args()
 
 
 @contextlib.contextmanager
-def start_network(arguments):
+def start_network(arguments: argparse.Namespace) -> Iterator[Path]:
     """Yields the path of network.json."""
     with tempfile.TemporaryDirectory() as directory:
         options = [f"--{name}={vars(arguments)[name]}" for name in ("validators", "shards")]
         options += [f"--accounts={arguments.accounts}", f"--base-port={arguments.base_port}"]
+        options += [f"--set={assignment}" for assignment in arguments.set]
         command = [arguments.binary, "localnet", f"--dir={directory}/net", "--observers=1"]
         process = subprocess.Popen(command + options, stdout=subprocess.DEVNULL)
         try:
@@ -53,17 +57,17 @@ def start_network(arguments):
             process.wait()
 
 
-def read_cpu_seconds(node):
+def read_cpu_seconds(node: Any) -> float:
     fields = Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_peak_kib(node):
+def read_peak_kib(node: Any) -> int:
     status = Path(f"/proc/{node['pid']}/status").read_text()
     return int(status.partition("VmHWM:")[2].split()[0])
 
 
-def run_load(arguments, path, network, nodes):
+def run_load(arguments: argparse.Namespace, path: Path, network: Any, nodes: list[Any]) -> Any:
     """Sends binary batches to `nodes`, and returns the report."""
     load_path, report_path = path.with_name("load.json"), path.with_name("report.json")
     load_path.write_text(json.dumps({**network, "nodes": nodes}))
@@ -74,7 +78,7 @@ def run_load(arguments, path, network, nodes):
     return json.loads(report_path.read_text())
 
 
-def run_case(arguments, case, path):
+def run_case(arguments: argparse.Namespace, case: str, path: Path) -> None:
     network = json.loads(path.read_text())
     *validators, gateway = nodes = network["nodes"]
     command = [arguments.client_binary, f"--network={path}", f"--clients={arguments.clients}"]
@@ -93,7 +97,7 @@ def run_case(arguments, case, path):
     else:
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             report = run_load(arguments, path, network, validators)
-            credited, counts = report["credited"], json.load(process.stdout)["counts"]
+            credited, counts = report["credited"], json.loads(process.communicate()[0])["counts"]
     cpu = [read_cpu_seconds(node) - before for node, before in zip(nodes, cpu_before, strict=True)]
     figures = {
         "credit_p50_ms": report["credit_ms"]["p50"],
@@ -107,7 +111,7 @@ def run_case(arguments, case, path):
     print(f"{case}:", *(f"{name}={value}" for name, value in figures.items()), counts, flush=True)
 
 
-def main():
+def main() -> None:
     arguments = parse_arguments()
     for case in arguments.case or CASES:
         with start_network(arguments) as path:

@@ -135,6 +135,18 @@ async fn wallet_verifies_every_operation_of_its_accounts_and_reaches_no_other() 
     }
     assert_success("proposal submit order.json --json", "credited");
     assert_success("proposal submit order.json --json", "credited");
+    let hold = assert_success("hold create --leg 2,9,USD,3 --settler 8 --expires-in 3600", "Held");
+    let settlement = format!("hold settle {} --amount 2", hold.lines().next().unwrap());
+    for (account, expected) in [(3, (1, "lacks account")), (8, (0, ""))] {
+        let token =
+            deployment.create_token(&format!("--account {account} --transfers-per-second 9"));
+        deployment.assert_output(&token, &settlement, expected);
+    }
+    deployment.assert_output(
+        &deployment.create_token("--account 3"),
+        &format!("status {id}"),
+        (0, id),
+    );
     workspace.run_command("key generate new.key");
     assert_success("account rotate-key 4 --new-key new.key --json", "applied");
 
@@ -151,7 +163,7 @@ async fn wallet_verifies_every_operation_of_its_accounts_and_reaches_no_other() 
     deployment.assert_output(token, "transfer --from 3 --to 2 --amount 1", (3, "lacks account"));
     let expected = (3, "transfers_per_second 0");
     deployment.assert_output(&reader, "transfer --from 2 --to 3 --amount 1", expected);
-    assert_eq!(ledger.get_balance_changes([2, 3, 4, 5, 34]).await, [-2700, 100, -200, 400, 100]);
+    assert_eq!(ledger.get_balance_changes([2, 3, 4, 5, 34]).await, [-2900, 100, -200, 400, 100]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -116,8 +116,10 @@ async fn create_hold(mut arguments: CreateArguments) -> anyhow::Result<Output> {
     let (lifetime_ms, payment) = (arguments.expires_in * 1000, &arguments.payment);
     let preparation = async {
         let legs = arguments.legs.load_legs(&wallet, payment).await?;
-        if wallet.client.get_recent_authority(settler).await?.is_none() {
-            wallet.get_opened_account(settler).await.context("--settler")?;
+        match wallet.client.get_recent_authority(settler).await {
+            Ok(Some(_)) => {}
+            Err(error) if !error.is_forbidden() => return Err(error.into()),
+            _ => wallet.check_account_number(settler).await.context("--settler")?,
         }
         // The expiry follows from the payment id, so that a repeat has the same terms.
         let from = legs[0].from;
@@ -191,17 +193,21 @@ fn parse_settlement(
 }
 
 impl EndArguments {
-    /// Returns the hold, and whether it is open. A repeat needs the terms of one that has ended.
+    /// Returns the hold, and whether it may be open. A repeat needs the terms of one that has ended.
     async fn load_hold(&self, wallet: &Wallet) -> anyhow::Result<(OpenHold, bool)> {
         let id = self.hold.id;
-        if let Some(hold) = wallet.client.find_hold(id).await? {
-            return Ok((hold, true));
-        }
-        if self.payment.payment_id.is_some()
+        let may_be_open = match wallet.client.find_hold(id).await {
+            Ok(Some(hold)) => return Ok((hold, true)),
+            Ok(None) => false,
+            // A settler's token reaches the hold's transaction, but not the sender's account.
+            Err(error) if error.is_forbidden() => true,
+            Err(error) => return Err(error.into()),
+        };
+        if (may_be_open || self.payment.payment_id.is_some())
             && let Some(proof) = wallet.client.get_transaction(id).await?.proof
             && let Operation::Hold(terms) = proof.transaction.0.operation
         {
-            return Ok((OpenHold { id, terms: *terms }, false));
+            return Ok((OpenHold { id, terms: *terms }, may_be_open));
         }
         bail!(describe_missing_hold(id.from))
     }

@@ -249,6 +249,14 @@ impl Wallet {
         Ok(matches!(status, PaymentStatus::Executed(_) | PaymentStatus::Unknown))
     }
 
+    /// Fails unless `account` has been opened. It may be outside the scope of the access token.
+    pub async fn check_account_number(&self, account: AccountId) -> anyhow::Result<()> {
+        let account_count = self.client.get_account_count(self.spec().get_shard(account)).await?;
+        let is_opened = account.get_leaf_index(self.spec().shard_count()) < account_count.into();
+        ensure!(is_opened, "account {account} has not been opened");
+        Ok(())
+    }
+
     /// Fails unless `from` should pay `account`. Only a refusal needs the read barrier.
     pub async fn check_recipient(
         &self,
@@ -260,11 +268,7 @@ impl Wallet {
             Ok(Some(state)) if !state.is_closed => false,
             Ok(_) => self.get_opened_account(account).await?.is_closed,
             Err(error) if error.is_forbidden() => {
-                let (shard, shard_count) =
-                    (self.spec().get_shard(account), self.spec().shard_count());
-                let account_count = self.client.get_account_count(shard).await?;
-                let is_opened = account.get_leaf_index(shard_count) < account_count.into();
-                ensure!(is_opened, "account {account} has not been opened");
+                self.check_account_number(account).await?;
                 !self.client.list_closed_accounts(&[account]).await?.is_empty()
             }
             Err(error) => return Err(error.into()),

@@ -4,7 +4,8 @@
 //! step of every expensive request. Expensive requesters wait in a [`Limit`] instead, and the
 //! runtime's queue holds at most one of them for each thread.
 
-use std::{pin::pin, task::Poll, time::Duration};
+use std::time::{Duration, Instant};
+use std::{pin::pin, task::Poll};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -28,12 +29,16 @@ impl Limit {
                 // The runtime first polls the sockets and the tasks that are ready.
                 tokio::task::yield_now().await;
             }
-            let started_at = read_thread_cpu_time();
+            let (cpu_time, started_at) = (read_thread_cpu_time(), Instant::now());
             if let Poll::Ready(output) = futures::poll!(&mut future) {
                 return output;
             }
             drop(permit);
-            let poll_time = read_thread_cpu_time().saturating_sub(started_at);
+            // The thread's clock needs a system call, and cannot exceed the elapsed time.
+            let poll_time = match started_at.elapsed() {
+                elapsed if elapsed <= MAX_CHEAP_POLL_TIME => elapsed,
+                _ => read_thread_cpu_time().saturating_sub(cpu_time),
+            };
             peak_poll_time = poll_time.max(peak_poll_time * 7 / 8);
             Requester::update_current(|requester| {
                 requester.is_expensive = peak_poll_time > MAX_CHEAP_POLL_TIME;

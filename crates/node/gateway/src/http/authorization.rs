@@ -8,7 +8,8 @@ use axum::extract::{FromRequestParts, MatchedPath, RawPathParams, Request};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::Response;
-use basalt_api::{ErrorCode, Problem, TransactionIdText, routes};
+use basalt_api::{ErrorCode, Problem, routes};
+use basalt_types::AccountId;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -27,9 +28,7 @@ enum Requirement {
     Token,
     /// The path parameter `id` is an account in the scope.
     PathAccount,
-    /// The path parameter `id` is a transaction whose sender is in the scope.
-    PathSender,
-    /// The handler checks the accounts of the query or the body against its [`Caller`].
+    /// The handler checks the accounts of the request against its [`Caller`].
     ListedAccounts,
     Roles(&'static [Role]),
     /// Operators read the versions and the progress of nodes.
@@ -46,8 +45,7 @@ fn get_requirement(method: &Method, route: Option<&str>) -> Requirement {
         (true, HEAD | BLOCKS | BLOCK | HEADERS | HEIGHTS | SHARDS) => Requirement::Token,
         (true, GENESIS | EPOCHS | VALIDATORS | CURRENCIES | STATUS_PAGE) => Requirement::Token,
         (true, _) if route.starts_with(ACCOUNT) => Requirement::PathAccount,
-        (true, TRANSACTION) => Requirement::PathSender,
-        (true, EVENTS) => Requirement::ListedAccounts,
+        (true, TRANSACTION | EVENTS) => Requirement::ListedAccounts,
         (false, TRANSACTIONS | TRANSACTION_BATCH) => Requirement::ListedAccounts,
         (false, TRANSACTION_STATUS | PAYMENT_STATUS | ACCOUNT_FLAGS) => Requirement::ListedAccounts,
         (true, METRICS) => Requirement::Roles(&[Role::Monitor]),
@@ -98,10 +96,7 @@ impl Authenticator {
         caller.check_validity()?;
         match requirement {
             Requirement::Nothing | Requirement::Token | Requirement::ListedAccounts => {}
-            Requirement::PathAccount => caller.check_accounts([parse_path_id(request)?])?,
-            Requirement::PathSender => {
-                caller.check_accounts([parse_path_id::<TransactionIdText>(request)?.id.from])?
-            }
+            Requirement::PathAccount => caller.check_accounts([parse_path_account(request)?])?,
             Requirement::Roles(roles) => {
                 roles.iter().try_for_each(|&role| caller.check_role(role))?
             }
@@ -129,7 +124,7 @@ fn take_token(request: &mut Request) -> Option<Vec<u8>> {
 }
 
 /// Decodes the path parameter `id` as the route's handler does.
-fn parse_path_id<T: serde::de::DeserializeOwned>(request: &mut Request) -> Result<T, Problem> {
+fn parse_path_account(request: &mut Request) -> Result<AccountId, Problem> {
     let (mut parts, body) = std::mem::take(request).into_parts();
     let parameters = RawPathParams::from_request_parts(&mut parts, &()).now_or_never();
     *request = Request::from_parts(parts, body);

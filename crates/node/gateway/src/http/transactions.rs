@@ -8,7 +8,7 @@ use basalt_api::{
     ReadQuery, StatusRequest, StatusResponse, SubmitRequest, TransactionIdText, TransactionQuery,
     TransactionResponse, TransactionState, WaitStage, routes, schema,
 };
-use basalt_types::{Hash, SignedTransaction};
+use basalt_types::{Hash, Operation, SignedTransaction};
 use tokio::time::Instant;
 
 use super::GatewayState;
@@ -197,6 +197,18 @@ pub(super) async fn get_statuses(
         .build_response(StatusResponse { height: view.height(), statuses }, |response| response))
 }
 
+/// Returns whether the transaction has taken effect, and `caller` has an account of its legs or its settler.
+fn has_party(gateway: &Gateway, caller: &Caller, response: &TransactionResponse) -> bool {
+    let json = response.operation.as_ref().filter(|_| response.status.decline_reason.is_none());
+    let Some(operation) = json.and_then(|json| json.to_operation(&gateway.spec).ok()) else {
+        return false;
+    };
+    let mut legs = operation.find_legs().into_iter().flat_map(|legs| legs.iter());
+    matches!(operation, Operation::Transfer { to, .. } if caller.has_account(to))
+        || legs.any(|leg| caller.has_account(leg.from) || caller.has_account(leg.to))
+        || operation.find_hold_terms().is_some_and(|terms| caller.has_account(terms.settler))
+}
+
 /// Get the status of a transaction
 #[utoipa::path(get, path = routes::TRANSACTION, tag = "transactions",
     params(("id" = schema::TransactionId, Path), TransactionQuery),
@@ -204,12 +216,21 @@ pub(super) async fn get_statuses(
 )]
 pub(super) async fn get_transaction(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Path(text): Path<TransactionIdText>,
     Query(query): Query<TransactionQuery>,
 ) -> ApiResult<Response> {
     let wait = resolve_wait(&query);
     let view = gateway.select_head(query.min_height).await?.view;
     let confirmation = Confirmation::ExpiredOnly;
+    if let Err(refusal) = caller.check_accounts([text.id.from]) {
+        let read = gateway.read_transaction(text.id, view.clone(), None, false, confirmation);
+        match Box::pin(read).await {
+            Ok(response) if has_party(&gateway, &caller, &response) => {}
+            Err(problem) if problem.retryable => return Err(problem.into()),
+            _ => return Err(refusal.into()),
+        }
+    }
     let response = gateway
         .read_transaction(text.id, view, wait, query.proof == Some(true), confirmation)
         .await?;

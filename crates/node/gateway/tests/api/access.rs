@@ -198,6 +198,14 @@ async fn token_reaches_nothing_outside_its_scope_on_any_route() {
         let code = server.get_path(&local_path, &token).await;
         assert!(matches!(code, Some(Forbidden | ErrorCode::RouteNotFound)), "{local_path}");
     }
+    // The recipient of both payments reaches them by their ids, and still not their senders.
+    let recipient =
+        server.sign_token(&Claims { accounts: [AccountId(3)].into(), ..create_claims() });
+    for (route, expected) in [(routes::TRANSACTION, None), (routes::PAYMENT, Some(Forbidden))] {
+        assert_eq!(server.get_path(&server.fill_path(route, OTHER), &recipient).await, expected);
+    }
+    let unsent = server.fill_path(routes::TRANSACTION, AccountId(6));
+    assert_eq!(server.get_path(&unsent, &recipient).await, Some(Forbidden));
     let escaped = routes::format_account_path(OTHER).replace("BP", "%42P");
     for path in [&escaped, "/v1/events?shard=0"] {
         assert_eq!(server.get_path(path, &token).await, Some(Forbidden), "{path}");
