@@ -35,4 +35,8 @@ budget is 12.5 probes a second, or about 50 messages a second for each validator
 The minimum interval is now 10 ms up to 20 validators and still 200 ms from 400, and the gateway starts the first barrier at once.
 
 In the simulator with 104 validators, reads at 8 of them end within 450 ms. With reads at all of them every 200 ms, the queries stay within the budget.
-The reference network was not measured for this entry.
+
+**That was not enough on the reference network.** With steady reads at all 800 validators, the probes used the whole budget: 209 of a machine's 1,430 messages a second,
+about 100 ms of its CPU time each second, for 2 to 5% of the barrier reads. Above 100 validators, each read now also counts against the validator's equal share, whether or
+not it causes a probe. After 8 reads beyond that share the validator stops probing until its reads have been rare for two shares, or 128 s with 800 validators. In the simulator,
+steady reads at 104 validators cause no query after their first 3 s. One round trip under steady reads therefore needs an observer.

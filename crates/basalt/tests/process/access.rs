@@ -145,7 +145,7 @@ async fn wallet_verifies_every_operation_of_its_accounts_and_reaches_no_other() 
     deployment.assert_output(
         &deployment.create_token("--account 3"),
         &format!("status {id}"),
-        (0, id),
+        (0, "credited at"),
     );
     workspace.run_command("key generate new.key");
     assert_success("account rotate-key 4 --new-key new.key --json", "applied");

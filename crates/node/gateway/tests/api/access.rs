@@ -11,7 +11,7 @@ use basalt_gateway::{
     AccessControl, AccessFile, AccessFileError, Claims, Role, ServerOptions, TokenIssuer,
     TokenPolicy,
 };
-use basalt_types::{AccountId, Hash, encoding::encode};
+use basalt_types::{AccountId, Hash, TransactionId, encoding::encode};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -42,6 +42,7 @@ const VERIFIER_ROUTES: [&str; 11] = [
 /// Node 0 with a listener that requires tokens. Both accounts have executed a payment.
 struct Server {
     cluster: Cluster,
+    executed_ids: [TransactionId; 2],
     url: String,
     issuer: TokenIssuer,
     access: Arc<AccessControl>,
@@ -70,12 +71,18 @@ impl Server {
     async fn start() -> Self {
         let mut cluster = start_gateways();
         let payments = [OWN, OTHER].map(|id| sign_payment(&cluster, create_key(id.0, 0), 1));
+        let executed_ids = payments.each_ref().map(|payment| cluster.compute_id(payment));
         cluster.finalize_block(&payments, &[]);
         cluster.finalize_blocks(1);
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let server =
-            Self { cluster, url, issuer: TokenIssuer::new(&[1; 32]), access: Arc::default() };
+        let server = Self {
+            cluster,
+            executed_ids,
+            url,
+            issuer: TokenIssuer::new(&[1; 32]),
+            access: Arc::default(),
+        };
         server.set_file(|_| {});
         let (access, allowed_origins) = (Some(server.access.clone()), vec![ORIGIN.to_owned()]);
         let options = ServerOptions { access, allowed_origins, ..Default::default() };
@@ -105,7 +112,11 @@ impl Server {
     fn fill_path(&self, template: &str, account: AccountId) -> String {
         let key = create_key(account.0, 0);
         let id = match template.starts_with(routes::TRANSACTIONS) {
-            true => self.cluster.compute_id(&sign_payment(&self.cluster, key, 1)).to_string(),
+            true => {
+                let executed_id = self.executed_ids.into_iter().find(|id| id.from == account);
+                let unsent_id = self.cluster.compute_id(&sign_payment(&self.cluster, key, 1));
+                executed_id.unwrap_or(unsent_id).to_string()
+            }
             false => account.to_string(),
         };
         let segments = template.split('/').map(|segment| match segment {

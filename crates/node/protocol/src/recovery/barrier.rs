@@ -2,6 +2,7 @@
 //!
 //! The node queries a quorum, once for all waiting reads, which takes one round trip. The validators
 //! share a budget for such queries. Each receives all of them, and so knows how much of it is left.
+//! In a large network, it covers only occasional reads, so a validator with steady ones does not use it.
 //!
 //! Without budget, a validator uses its acknowledgements, which take 1 to 2 blocks. It signs that of
 //! block `h` after the read arrived. Once block `h + 1` is final and contains that signature, it cannot
@@ -31,6 +32,8 @@ const MIN_PROBE_INTERVALS_MS: (u32, u32) = (10, 200);
 const VALIDATOR_PROBE_INTERVAL_MS: u32 = 1000;
 /// Limit on the queries of all validators together for reads that their acknowledgements would answer.
 const MAX_OPTIONAL_QUERIES_PER_SECOND: u32 = 10_000;
+/// In a large network, a validator probes for this many reads beyond its equal share of the budget.
+const MAX_OCCASIONAL_READS: u32 = 8;
 /// The time for which unused budget accumulates.
 const BUDGET_BURST: Duration = Duration::from_secs(1);
 /// Limits the time for which a past burst of queries, such as that of a restart, exhausts the budget.
@@ -57,6 +60,14 @@ pub(crate) struct ReadBarrier {
     budget_covered_at: Duration,
     /// The end of the backoff that follows an exhausted budget.
     backoff_end: Duration,
+    /// The time at which an equal share of the budget would cover a probe for each past read.
+    reads_covered_at: Duration,
+}
+
+/// Returns the interval between one validator's probes if all use equal shares of the budget.
+fn compute_share_interval_ms(context: &Context) -> u32 {
+    let validator_count = context.chain.head.validators().validator_count() as u32;
+    validator_count.pow(2) / (MAX_OPTIONAL_QUERIES_PER_SECOND / 1000)
 }
 
 impl ReadBarrier {
@@ -69,6 +80,7 @@ impl ReadBarrier {
             last_probe_at: None,
             budget_covered_at: Duration::ZERO,
             backoff_end: Duration::ZERO,
+            reads_covered_at: Duration::ZERO,
         }
     }
 
@@ -83,6 +95,10 @@ impl ReadBarrier {
         if self.reads.len() == MAX_WAITING_READS {
             return context.outbox.push_action(Action::ReadBarrier { request, height: None });
         }
+        let now = context.timers.now();
+        let share = Duration::from_millis(compute_share_interval_ms(context).into());
+        self.reads_covered_at =
+            (self.reads_covered_at.max(now) + share).min(now + share * (MAX_OCCASIONAL_READS + 2));
         self.reads.push_back(WaitingRead {
             request,
             arrived_at: context.timers.now(),
@@ -101,10 +117,16 @@ impl ReadBarrier {
             (self.budget_covered_at.max(now) + cost).min(now + MAX_BUDGET_DEBT);
     }
 
-    /// Returns whether budget is left. If not, a random backoff of about `share_interval_ms` keeps the
+    /// Returns whether to use the budget. Once it is exhausted, a random backoff of about `share_interval_ms` keeps the
     /// waiting validators from probing together once it is.
     fn check_budget(&mut self, context: &mut Context, share_interval_ms: u32) -> bool {
         let now = context.timers.now();
+        let share = Duration::from_millis(share_interval_ms.into());
+        if share_interval_ms > VALIDATOR_PROBE_INTERVAL_MS
+            && self.reads_covered_at > now + share * MAX_OCCASIONAL_READS
+        {
+            return false;
+        }
         if now >= self.backoff_end && self.budget_covered_at > now + BUDGET_BURST {
             let backoff_ms = context.rng.random_range(0..=2 * share_interval_ms);
             self.backoff_end = now + Duration::from_millis(u64::from(backoff_ms) + 1);
@@ -156,8 +178,7 @@ impl ReadBarrier {
             || context.chain.head.height().count_blocks_since(oldest.head_at_arrival)
                 >= MAX_UNACKNOWLEDGED_BLOCKS;
         let validator_count = context.chain.head.validators().validator_count() as u32;
-        let optional_interval_ms =
-            validator_count.pow(2) / (MAX_OPTIONAL_QUERIES_PER_SECOND / 1000);
+        let optional_interval_ms = compute_share_interval_ms(context);
         let interval_ms = match context.chain.validator_id() {
             None => 0,
             Some(_) if self.probe.is_some() || self.check_budget(context, optional_interval_ms) => {

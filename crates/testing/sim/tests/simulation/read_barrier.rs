@@ -94,7 +94,7 @@ fn barrier_repeats_a_lost_query_as_soon_with_a_longer_block_interval() -> TestRe
 
 /// The budget allows 96 probes a second. With reads at every validator, they would start 520.
 #[test]
-fn barrier_takes_one_round_trip_in_a_large_network_until_the_budget_is_used() -> TestResult {
+fn barrier_takes_one_round_trip_in_a_large_network_unless_reads_are_steady() -> TestResult {
     const VALIDATOR_COUNT: u16 = 104;
     let mut scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 2);
     scenario.workload.requests_per_second = 0;
@@ -112,14 +112,19 @@ fn barrier_takes_one_round_trip_in_a_large_network_until_the_budget_is_used() ->
         counter.fetch_add(matches!(message, Message::HeadQuery { .. }).into(), Relaxed);
         Some(Duration::ZERO)
     }));
-    for _ in 0..25 {
+    let mut onset_count = 0;
+    for round in 0..25 {
+        if round == 15 {
+            onset_count = query_count.load(Relaxed);
+        }
         (0..VALIDATOR_COUNT).for_each(|index| simulation.request_read_barrier(PeerId(index)));
         simulation.run_for(SECOND / 5)?;
     }
     finalize_blocks(&mut simulation, 3)?;
     let expected = 4 * 8 + 25 * u64::from(VALIDATOR_COUNT);
     assert_eq!(simulation.counters().get("client.read_answered"), expected);
-    // The reads wait for at most 7 s, and the budget has a burst of 1 s.
-    assert!(query_count.load(Relaxed) <= 8 * 10_000, "{query_count:?}");
+    // The onset lasts 3 s, and the budget has a burst of 1 s.
+    assert!(onset_count <= 4 * 10_000, "onset_count={onset_count}");
+    assert_eq!(query_count.load(Relaxed), onset_count);
     Ok(())
 }
