@@ -215,3 +215,8 @@ Another model, which wrote none of the changes, reviewed that test and the remai
 | `false_certificate_of_a_backup…`, its control run | af4031e1 | As strict for certificates, with the same forgery and limit of 9/10. The control sends a certificate of another shard, which the pipeline drops before it handles evidence. A budget that fell on any `ChunkProgress` message would now fall in both runs |
 | `transactions_leave_the_budget…` of `witness/tests/prefetch.rs` | ed577509 | Mechanism. A backlog now gets no segment, and its replacement checks a budget on each side of that rule |
 | `shard_keeps_its_chunks_while_each_sync…` | The simulator's disk model | **The model was wrong, and the test is unchanged.** It failed on 3 of 30 seeds, because a slow sync also delayed each job of the execution lane, which syncs nothing and now has up to three jobs for a chunk. The fault is therefore milder. A second model checked that |
+
+## Standby ends at a sixth of missing stake
+
+`smallest_validators_vote_only_while_stake_is_missing` stopped 5% of stake, which ended standby under the old threshold of 1/32. It now stops 15%, and a new test covers both sides of a sixth. A second model found that as strict: the threshold is
+policy, and the latency limit and the test of withheld votes are unchanged.
