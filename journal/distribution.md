@@ -120,3 +120,27 @@ guess was needless pacing. The plot then showed certificates arriving before the
 had probably drifted during the 90 minutes. Nodes correct only errors above 400 ms. The offsets were not measured.
 
 Rerun of the 200 Mbit/s row on 6d4f71d (paced target 0.77, one run): 3,663/s and 95.6% of chunks, with a clean history check and audit. 5fd5977 gave 5,290/s and 94.2%. Each setting meets one half of the target; a value between them is untested.
+
+## Two parts instead of four
+
+A fifth of real machines are slow at any time, and a member waits for the slowest of its relays. Each part also costs it a wake-up and an acknowledgement. From
+`basalt-sim --load healthy --cloud --hosts 50 --seconds 16`, one run each; times are ms after the chunks close. The first five rows precede the demotion of slow validators.
+
+| Rate | Fewest data parts, standbys | Largest part | Witness received p50, p90 | Certified p50, p90 | Credit p99, s | Messages a second |
+|---|---|---|---|---|---|---|
+| 50,000/s | 4, 2 | 60 kB | 145, 338 | 368, 598 | 3.01 | 94,767 |
+| | 3, 2 | 90 kB | 137, 319 | 369, 576 | 3.03 | 91,258 |
+| | 2, 1 | 150 kB | 127, 256 | 332, 504 | 2.58 | 84,779 |
+| | 2, 2 | 150 kB | 118, 228 | 320, 463 | 2.18 | 83,493 |
+| | 1, 1 | 150 kB | 135, 315 | 351, 530 | 3.01 | 85,503 |
+| 70,000/s | 4, 2 | 60 kB | 127, 227 | 307, 472 | 2.84 | 91,383 |
+| | 2, 2 | 60 kB | 118, 191 | 304, 410 | 2.07 | 89,695 |
+| | **2, 2** | **120 kB** | 115, 182 | 298, 388 | 2.00 | 84,132 |
+| | 2, 2 | 180 kB | 120, 206 | 309, 436 | 2.44 | 82,614 |
+
+The standbys of a small payload now double the producer's upload instead of adding half. The bytes between regions changed by +4% and -2%, because members pull less. The relay allowance, which the
+simulator's weighted transfers do not reach, still limits parts to about 90 kB on the reference network.
+
+**Two failed relays then left a region without any part,** so its members never pulled, and a test lost ten of twelve chunks. The first standby of such a payload now sends them a notice: the part without its bytes. That restores the three
+senders that a payload had at least, for one short message. A note from the relays to their standby would need fewer messages, but two faulty relays could send it and withhold their parts. Before version 5, a third relay copies a recovery part instead.
+With notices, the chosen row had 304, 418 ms and 2.03 s.

@@ -65,6 +65,8 @@ pub enum Feature {
     CycleClocks,
     /// Members accept a witness as a delta against segments that precede it.
     Prefetch,
+    /// Members accept a witness part without bytes as the notice of a payload.
+    PartNotices,
     /// Relays forward a minimum for each shard that carries a step from idle.
     MinimumAllowance,
     /// A committee may skip a region, and each sequence of seats has its own quorums.
@@ -99,6 +101,7 @@ impl Feature {
             | Self::CycleClocks
             | Self::DelayedOpenings
             | Self::Prefetch
+            | Self::PartNotices
             | Self::MinimumAllowance
             | Self::RegionalCommittees
             | Self::SpeedReports

@@ -298,6 +298,16 @@ impl WitnessPart {
                 .is_some_and(|member| member.network_key.verify(&digest, &self.signature))
     }
 
+    /// Returns this part without its bytes and their proof. It only tells a member that the payload exists.
+    pub(crate) fn to_notice(&self) -> Self {
+        Self { proof: Vec::new(), bytes: Bytes::new(), manifest: self.manifest.clone(), ..*self }
+    }
+
+    /// Returns whether this is the result of [`Self::to_notice`].
+    pub fn is_notice(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
     /// Returns whether the bytes belong to the root. The manifest must be verified.
     pub fn verify_bytes(&self) -> bool {
         let layout = self.manifest.layout;

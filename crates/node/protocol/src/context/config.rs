@@ -53,7 +53,7 @@ pub struct ProtocolConfig {
     /// Sends the committee most of a large witness before its chunk closes. Members accept that
     /// whatever their own setting. See `journal/prefetch.md`.
     pub prefetch: bool,
-    /// Target size of a witness part.
+    /// Typical size of a witness part. A payload has as few parts of up to twice this size as it can.
     pub part_bytes: usize,
     /// Recovery parts that relays copy to the committee at once, as a percentage of the parts that
     /// decode. They save the repair delay but cost every member their bytes, so the default is 0.

@@ -30,7 +30,6 @@
 
 use basalt_types::{BlockBody, Feature, ShardId};
 
-use super::routes::PREFERRED_MIN_PART_COUNT;
 use crate::{ChunkHeight, Manifest, PartLayout, coding::MAX_DATA_PART_COUNT};
 
 /// The base allowances of all shards together give each validator this much to receive.
@@ -45,6 +44,8 @@ const BYTES_PER_OPERATION: usize = 1024;
 /// faulty producer would otherwise multiply its allowance in each turn with its own.
 const DEMAND_CHUNK_COUNT: usize = 2;
 const MIN_DATA_PART_COUNT: usize = 16;
+/// A layout with fewer data parts still has this many recovery parts.
+const SMALL_DATA_PART_COUNT: usize = 4;
 const MIN_PART_BYTES: usize = 4 << 10;
 /// A larger allowance permits more parts instead of larger ones.
 const FULL_PART_BYTES: usize = 64 << 10;
@@ -77,7 +78,7 @@ pub(super) fn is_small_payload(
 ) -> bool {
     let PartLayout { witness_bytes, data_part_count } = manifest.layout;
     (manifest.growth_index, manifest.first_relay_index) == (0, 0)
-        && usize::from(data_part_count) <= PREFERRED_MIN_PART_COUNT
+        && usize::from(data_part_count) <= SMALL_DATA_PART_COUNT
         && witness_bytes as usize * recipient_count
             <= compute_shard_bytes(height, BASE_BYTES_PER_VALIDATOR)
 }
@@ -148,8 +149,8 @@ impl RelayAllowance {
     pub fn limit_to_segment(self, first_relay_index: u16) -> Option<Self> {
         let used_count = usize::from(first_relay_index.div_ceil(2));
         let free_count = (self.max_data_part_count / 2).saturating_sub(used_count);
-        let max_data_part_count = used_count + (free_count / 2).max(PREFERRED_MIN_PART_COUNT);
-        (free_count >= PREFERRED_MIN_PART_COUNT).then_some(Self { max_data_part_count, ..self })
+        let max_data_part_count = used_count + (free_count / 2).max(SMALL_DATA_PART_COUNT);
+        (free_count >= SMALL_DATA_PART_COUNT).then_some(Self { max_data_part_count, ..self })
     }
 
     /// Returns what remains without the first `relay_count` relays.

@@ -6,6 +6,7 @@
 //! - A relay refuses a part: It tells the producer, which makes those copies itself.
 //! - A member lacks parts, and none has arrived for the *repair delay*: It pulls the missing number
 //!   from its region's standbys, which takes a local round trip.
+//! - Only a standby's notice has arrived for twice that time: The same.
 //! - It still lacks parts after another delay: It pulls any remaining standby parts, and then asks
 //!   the producer, which serves each member at most one witness's worth.
 //! - A part or signature is invalid: Its sender is ignored for 10 minutes.
@@ -121,9 +122,16 @@ impl Assembly {
         })
     }
 
-    /// Returns whether no part has arrived.
-    pub fn is_empty(&self) -> bool {
-        self.received_at.is_none()
+    /// Returns whether a part or a notice has arrived.
+    pub fn has_started(&self) -> bool {
+        self.received_at.is_some() || self.awaited_indexes.is_some()
+    }
+
+    /// Makes the first pull due, if only a notice has arrived.
+    pub fn expedite_first_pull(&mut self) {
+        if self.received_at.is_none() && self.repair_step == RepairStep::NeededStandbys {
+            self.idle_since = Duration::ZERO;
+        }
     }
 
     /// Returns whether the parts have decoded.
@@ -145,6 +153,32 @@ impl Assembly {
             || self.awaited_indexes.as_ref().is_some_and(|indexes| indexes.contains(&index))
     }
 
+    /// Adopts the first signed `roles` that the relay of a part or of a notice sends.
+    pub fn add_roles(
+        &mut self,
+        height: &ChunkHeight,
+        from: ValidatorId,
+        WitnessPart { manifest, index, .. }: &WitnessPart,
+        roles: &PartRoles,
+    ) {
+        if self.awaited_indexes.is_none()
+            && from == self.get_relay(height, manifest, *index)
+            && roles.verify_signature(height, manifest, self.region_index)
+        {
+            let list_indexes = |bitmap: &Bitmap| {
+                (0..manifest.layout.count_parts() as u16)
+                    .filter(|&index| bitmap.contains(index.into()))
+                    .collect()
+            };
+            self.standby_indexes = list_indexes(&roles.standby);
+            self.awaited_indexes = Some(list_indexes(&roles.active));
+            if self.repair_step == RepairStep::NeededStandbys {
+                // The earlier parts came without roles.
+                self.repair_step = RepairStep::Replacements;
+            }
+        }
+    }
+
     /// Adds the verified `part`, and returns all parts once they decode.
     pub fn add_part(
         &mut self,
@@ -155,26 +189,11 @@ impl Assembly {
         roles: &PartRoles,
     ) -> Option<BTreeMap<u16, Bytes>> {
         let (manifest, layout) = (&part.manifest, part.manifest.layout);
-        if from == self.get_relay(height, manifest, part.index) {
-            if self.awaited_indexes.is_none()
-                && roles.verify_signature(height, manifest, self.region_index)
-            {
-                let list_indexes = |bitmap: &Bitmap| {
-                    (0..layout.count_parts() as u16)
-                        .filter(|&index| bitmap.contains(index.into()))
-                        .collect()
-                };
-                self.standby_indexes = list_indexes(&roles.standby);
-                self.awaited_indexes = Some(list_indexes(&roles.active));
-                if self.repair_step == RepairStep::NeededStandbys {
-                    // The earlier parts came without roles.
-                    self.repair_step = RepairStep::Replacements;
-                }
-            }
-            if self.awaited_indexes.as_mut().is_some_and(|awaited| awaited.remove(&part.index)) {
-                self.delivering_relays
-                    .push((from, self.received_at.map(|time| timers.now() - time)));
-            }
+        self.add_roles(height, from, part, roles);
+        if from == self.get_relay(height, manifest, part.index)
+            && self.awaited_indexes.as_mut().is_some_and(|awaited| awaited.remove(&part.index))
+        {
+            self.delivering_relays.push((from, self.received_at.map(|time| timers.now() - time)));
         }
         if self.parts.as_mut()?.insert(part.index, part.bytes.clone()).is_none() {
             (self.received_at, self.idle_since) = (Some(timers.now()), timers.now());
@@ -218,6 +237,8 @@ impl Assembly {
     /// standbys, because the members of all regions would flood the producer.
     fn get_repair_delay(&self, manifest: &Manifest) -> Duration {
         let delay = match self.repair_step {
+            // A notice waits in no relay's queue.
+            RepairStep::NeededStandbys if self.received_at.is_none() => 2 * self.first_pull_delay,
             RepairStep::NeededStandbys => self.first_pull_delay,
             _ => Duration::from_millis(manifest.repair_delay_ms.into()),
         };
@@ -237,7 +258,8 @@ impl Assembly {
         manifest: &Manifest,
     ) {
         while self.repair_step != RepairStep::Finished
-            && let Some(parts) = self.parts.as_ref().filter(|parts| !parts.is_empty())
+            && let Some(parts) = &self.parts
+            && self.has_started()
             && (self.repair_step == RepairStep::Replacements
                 || environment
                     .timers

@@ -3,7 +3,8 @@
 //! Each part goes to one relay in every region, which copies it to the members there. A few
 //! recovery parts go to *standby* relays, which only hold them. A member that lacks parts pulls them
 //! from its region's standbys, so a failed relay or a lost packet costs no wide-area round trip,
-//! and a healthy region copies no byte twice. The producer is the last source.
+//! and a healthy region copies no byte twice. The producer is the last source. If only two relays copy a
+//! payload, a standby sends the members a *notice* of it, so that they pull even if both fail.
 //!
 //! Relays are not trusted: every part has a proof, and only the first manifest of a payload counts.
 //! A member replaces the parts of relays that have withheld earlier ones without waiting for them.
@@ -141,6 +142,10 @@ impl Dissemination {
     ) -> Option<BTreeMap<u16, Bytes>> {
         let slot = find_slot(&mut self.slots, environment, height, from, part)?;
         let assembly = slot.assembly.as_mut().filter(|assembly| assembly.needs_part(part.index))?;
+        if part.is_notice() {
+            assembly.add_roles(height, from, part, roles);
+            return None;
+        }
         if !part.verify_bytes() {
             environment.ban_peer(from, "invalid witness part");
             return None;
@@ -157,9 +162,9 @@ impl Dissemination {
         Some(parts)
     }
 
-    /// Asks the producer of a delta for its segments of which no part has arrived.
+    /// Pulls the segments of a delta of which no part has arrived: from the producer, unless a notice names standbys.
     fn request_segments(
-        &self,
+        &mut self,
         environment: &mut Environment,
         height: &ChunkHeight,
         manifest: &Manifest,
@@ -168,8 +173,10 @@ impl Dissemination {
         for payload_id in
             (0..segment_count).map(|index| PayloadId::from_segment(manifest.shard, index))
         {
-            let assembly = self.slots.get(&payload_id).and_then(|slot| slot.assembly.as_ref());
-            if assembly.is_none_or(Assembly::is_empty) {
+            let assembly = self.slots.get_mut(&payload_id).and_then(|slot| slot.assembly.as_mut());
+            if let Some(assembly) = assembly.filter(|assembly| assembly.has_started()) {
+                assembly.expedite_first_pull();
+            } else {
                 let indexes = Bitmap::from_indexes(MAX_DATA_PART_COUNT, 0..MAX_DATA_PART_COUNT);
                 let producer = manifest.get_producer(height.duties());
                 environment.send([producer], PartMessage::PartRequest { payload_id, indexes });

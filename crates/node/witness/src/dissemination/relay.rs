@@ -96,7 +96,12 @@ impl Dissemination {
                 (vec![relay], PartMessage::RelayPart { part, routes: vec![route] })
             } else if route.roles.standby.contains(part.index.into()) {
                 let reserve = self.reserves.entry(part.manifest.get_payload_id()).or_default();
-                reserve.add_part(environment, part, members);
+                reserve.add_part(environment, part.clone(), members);
+                if route.roles.needs_notice(height, part.index) {
+                    let (part, roles) = (Arc::new(part.to_notice()), route.roles);
+                    environment
+                        .send(members.iter().copied(), PartMessage::WitnessPart { part, roles });
+                }
                 continue;
             } else {
                 // The first seats belong to every prefix, so their members go first.

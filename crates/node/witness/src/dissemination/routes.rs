@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use basalt_chain::Duties;
-use basalt_types::{Bitmap, Hash, HashDomain, ShardId, Signature, ValidatorId};
+use basalt_types::{Bitmap, Feature, Hash, HashDomain, ShardId, Signature, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::RelayAllowance;
@@ -22,12 +22,14 @@ use crate::{
 
 /// Fewer members are served by the relays of the producer's region, which costs few more copies.
 const MIN_REGION_MEMBERS: usize = 4;
-/// With fewer parts, the standbys would add too many bytes.
-pub(super) const PREFERRED_MIN_PART_COUNT: usize = 4;
+/// A member waits for the slowest of its relays, so a payload has few parts. One part would occupy its relay for too long.
+const MIN_ACTIVE_COUNT: usize = 2;
+/// A member pulls only once it knows of a payload, so this many relays send it a part or a notice.
+const MIN_SENDER_COUNT: usize = 3;
+/// In units of `part_bytes`. The copies of a larger part would occupy a relay's link for too long.
+const MAX_PART_FACTOR: usize = 2;
 /// Parts below `part_bytes` divided by this cost more in messages than they save in bytes.
 const MIN_PART_DIVISOR: usize = 10;
-/// A member pulls only after its first part, so even a small payload needs several relays.
-const MIN_ACTIVE_COUNT: usize = 3;
 /// In units of `part_bytes`. More would delay the parts that the producer relays for other shards.
 const MAX_DIRECT_GROWTH_PARTS: usize = 256;
 const MIN_STANDBY_COUNT: usize = 2;
@@ -91,6 +93,13 @@ impl PartRoles {
         })
     }
 
+    /// Returns whether the standby of part `index` sends the members a notice.
+    pub(super) fn needs_notice(&self, height: &ChunkHeight, index: u16) -> bool {
+        height.duties().rules().has(Feature::PartNotices)
+            && self.active.iter().count() < MIN_SENDER_COUNT
+            && self.standby.iter().next() == Some(index.into())
+    }
+
     pub(super) fn has_bit_count(&self, part_count: usize) -> bool {
         [&self.active, &self.standby].iter().all(|bits| bits.check_bit_count(part_count).is_ok())
     }
@@ -137,11 +146,11 @@ pub fn choose_layout(
     member_count: usize,
 ) -> PartLayout {
     let min_part_count =
-        if is_direct(config, payload_bytes, member_count) { 1 } else { PREFERRED_MIN_PART_COUNT };
+        if is_direct(config, payload_bytes, member_count) { 1 } else { MIN_ACTIVE_COUNT };
     let part_bytes = payload_bytes.div_ceil(min_part_count);
     PartLayout::new(
         payload_bytes,
-        part_bytes.clamp(config.part_bytes / MIN_PART_DIVISOR, config.part_bytes),
+        part_bytes.clamp(config.part_bytes / MIN_PART_DIVISOR, config.part_bytes * MAX_PART_FACTOR),
     )
 }
 
@@ -210,12 +219,18 @@ impl RegionRelays {
 }
 
 /// Returns the number of parts that each region copies at once, and the number that it holds.
-fn count_routed_parts(config: &DisseminationConfig, layout: PartLayout) -> (usize, usize) {
+fn count_routed_parts(
+    config: &DisseminationConfig,
+    duties: &Duties,
+    layout: PartLayout,
+) -> (usize, usize) {
     let data_part_count = usize::from(layout.data_part_count);
     let count_parts = |percent: usize| (data_part_count * percent.min(100)).div_ceil(100);
-    let active_count =
-        MIN_ACTIVE_COUNT.max(data_part_count + count_parts(config.spare_part_percent));
     let standby_count = count_parts(config.standby_part_percent);
+    let has_notice = standby_count > 0 && duties.rules().has(Feature::PartNotices);
+    let min_active_count = if has_notice { MIN_ACTIVE_COUNT } else { MIN_SENDER_COUNT };
+    let active_count =
+        min_active_count.max(data_part_count + count_parts(config.spare_part_percent));
     let total_count =
         data_part_count + if standby_count > 0 { standby_count.max(MIN_STANDBY_COUNT) } else { 0 };
     (active_count, total_count.saturating_sub(active_count))
@@ -264,7 +279,8 @@ fn plan_uploads(
 ) -> Vec<Upload> {
     let layout = manifest.layout;
     let part_count = layout.count_parts();
-    let (active_count, standby_count) = count_routed_parts(&environment.config, layout);
+    let (active_count, standby_count) =
+        count_routed_parts(&environment.config, height.duties(), layout);
     // This node knows only its own region's relays, and assumes that the others are alike.
     let standby_count =
         standby_count * if environment.relay_history.has_many_suspects() { 2 } else { 1 };

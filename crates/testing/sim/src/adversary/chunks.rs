@@ -98,7 +98,7 @@ impl Adversary {
         message: &Message,
     ) -> Option<Chunk> {
         let parts = self.original_parts.entry(shard).or_default();
-        if let Some(part) = message.find_part() {
+        if let Some(part) = message.find_part().filter(|part| !part.is_notice()) {
             parts.push(part.clone());
             let layout = part.manifest.layout;
             let matching = parts.iter().filter(|other| other.parts_root == part.parts_root);

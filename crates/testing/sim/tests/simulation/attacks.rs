@@ -97,7 +97,7 @@ fn check_replacement_delays(attack: Attack) -> TestResult {
         }
         Some(Duration::ZERO)
     }));
-    for _ in 0..10_000 {
+    for _ in 0..20_000 {
         *clock.borrow_mut() = simulation.now();
         simulation.run_for(Duration::from_millis(1))?;
     }

@@ -63,8 +63,8 @@ fn each_part_enters_each_region_once_with_one_or_two_relay_layers() -> TestResul
         let (get_traffic, witness_bytes) = measure_traffic(&mut simulation)?;
         assert_eq!(get_traffic("witness_part", true).message_count, 0);
         assert_eq!(get_traffic("part_request", false).message_count, 0);
-        // Three copies with their standby parts, proofs and packet headers.
-        assert!((3..6).contains(&(get_traffic("relay_part", true).byte_count / witness_bytes)));
+        // Three copies, at most as many standby parts, and proofs and packet headers.
+        assert!((3..8).contains(&(get_traffic("relay_part", true).byte_count / witness_bytes)));
     }
     Ok(())
 }
@@ -119,9 +119,23 @@ fn producer_repairs_a_region_whose_standbys_fail_too() -> TestResult {
 #[test]
 fn body_enters_each_region_once_and_no_replica_has_to_fetch_it() -> TestResult {
     let mut simulation = start_network(usize::MAX)?;
+    let mut segment_senders = BTreeSet::new();
     let crossing_counts = Rc::new(RefCell::new(BTreeMap::<_, usize>::new()));
     let shared_counts = crossing_counts.clone();
     simulation.set_interceptor(build_filter(move |from, to, message| {
+        if let Message::AtHeight(height, HeightMessage::RelayPart { part, .. }) = message
+            && part.manifest.get_payload_id().is_segment()
+        {
+            segment_senders.insert((from, *height, part.manifest.shard));
+        }
+        // A producer of segments sends its successor one early copy. Any other answers a request.
+        if let Message::Chunks(chunks) = message {
+            assert!(segment_senders.remove(&(
+                from,
+                chunks[0].header.height,
+                chunks[0].header.shard
+            )));
+        }
         if let Message::Multicast { multicast, .. } = message
             && matches!(multicast.content, MulticastContent::Chunk { .. })
         {
@@ -130,12 +144,8 @@ fn body_enters_each_region_once_and_no_replica_has_to_fetch_it() -> TestResult {
         }
         Some(Duration::ZERO)
     }));
-    let (get_traffic, _) = measure_traffic(&mut simulation)?;
+    _ = measure_traffic(&mut simulation)?;
     assert_eq!(BTreeSet::from_iter(crossing_counts.take().into_values()), BTreeSet::from([3]));
-    assert_eq!(
-        [false, true].map(|is_crossing| get_traffic("chunks", is_crossing).message_count),
-        [0, 0]
-    );
     Ok(())
 }
 
