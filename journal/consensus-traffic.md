@@ -90,3 +90,6 @@ From `basalt-sim --load healthy --hosts 50 --cores 2 --log-normal-stakes --rate 
 
 A sixth leaves a fifth of the voting stake as slack. The cost: if more than that fails at once, such as a region, that one block can take 200 ms longer. A validator that has found itself slow keeps verifying, since without
 that sample it declared itself recovered every few blocks.
+
+On the reference network, 5.9 of 8 validators still verified. Proposers by then marked up to a fifth of stake as late, which probably used up the sixth whatever those validators' sizes. A late validator now ranks with half of its stake, and the
+timely voters must exceed a quorum by 4% of stake. By calculation about 40% of the validators then abstain with a fifth of stake late. The simulator's cloud hosts mark too few to show a difference: 264 and 265 ms from the proposal to finality.
