@@ -144,3 +144,6 @@ simulator's weighted transfers do not reach, still limits parts to about 90 kB o
 **Two failed relays then left a region without any part,** so its members never pulled, and a test lost ten of twelve chunks. The first standby of such a payload now sends them a notice: the part without its bytes. That restores the three
 senders that a payload had at least, for one short message. A note from the relays to their standby would need fewer messages, but two faulty relays could send it and withhold their parts. Before version 5, a third relay copies a recovery part instead.
 With notices, the chosen row had 304, 418 ms and 2.03 s.
+
+On the reference network, without notices and with one run of 20 s each on the same machines, the credit p50 and p99 were 1.51 and 2.31 s instead of 1.53 and 2.29 s at 50,000/s. At 70,000/s they were 1.85 and 4.16 s instead of 2.34 and 4.60 s,
+with 90% instead of 78% of the chunks. A validator sent 11 to 12% fewer messages, but 12 to 19% more bytes crossed regions. So the simulator overstated the gain.

@@ -46,3 +46,5 @@ Losses that the host's own queue explains do not count. Simulated with 50 votes 
 
 The cost is the first lost message of each node, which arrives after three round trips: 1 of 1,000 at the onset, and none later. Records of several packets keep their repair packets on every path.
 Dropping those below eight packets too would save about 100 more, but then a node that sends only such records finds a lowered MTU at the cost of a round trip.
+
+On the reference network at 50,000/s, a machine then sent 184 instead of 689 repair packets a second. The runs had other machines and other changes, so the CPU time is not isolated.
