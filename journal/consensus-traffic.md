@@ -93,3 +93,20 @@ that sample it declared itself recovered every few blocks.
 
 On the reference network, 5.9 of 8 validators still verified. Proposers by then marked up to a fifth of stake as late, which probably used up the sixth whatever those validators' sizes. A late validator now ranks with half of its stake, and the
 timely voters must exceed a quorum by 4% of stake. By calculation about 40% of the validators then abstain with a fifth of stake late. The simulator's cloud hosts mark too few to show a difference: 264 and 265 ms from the proposal to finality.
+
+## From the proposal to finality
+
+On the reference network at 50,000/s this takes 308 ms at the median: the proposal arrives after 73 ms, the prevotes after 182, and the block is verified after 150. The floor of 150 ms assumes a quorum of the three nearest regions, which needs 89% of their
+stake. With slow machines and standby, every quorum includes the farthest region, and the floor is about 215 ms (calculated). Blocks without load took 260 to 280 ms. The rest is several steps of 10 to 30 ms: relaying a proposal of 36 kB, the
+collectors' queues, and the certificates' copies. None of these changes helped in `basalt-sim --load healthy --cloud --hosts 42 --rate 40000`, one run each, in median ms after the proposal:
+
+| Change | Verified | Prevotes | Final |
+|---|---|---|---|
+| None | 157 | 196 | 311 |
+| Validators on standby prevote | 164 | 181 | 312 |
+| Standby for 1/16 of stake | 185 | 197 | 320 |
+| Verification at the expedited priority | 128 | 199 | 324 |
+| The farthest region is on standby first | 186 | 202 | 327 |
+| That, and validators on standby prevote | 180 | 187 | 330 |
+
+A precommit waits for both the prevotes and the verification, so only a change that advances both can gain.

@@ -119,3 +119,8 @@ That version waited until one growth just fitted, and lost chunks on three of fi
 On the reference network 15 of 38 heights of a cut were not decided in round 0. Proposers ignore absences, so a quarter of them are in the lost region. Their rounds are skipped before the proposal is due, which came at 600 to 650 ms
 as in other heights. Only the first height after the cut, and one more, waited for a timeout: a skip needs 91% of the remaining stake, and so the verdict of the most loaded machines. The same 91% make the votes take
 450 to 600 ms instead of 300. After the heal, rounds pass over returning validators, which decline for 4 s.
+
+## Spare seats follow spare capacity
+
+On one set of the reference network at 50,000/s, spare seats at 70% instead of 30% moved the proposal from 651 to 488 ms after the close, and the credit p50 from 1.54 to 1.45 s, for 21% more copies. Near capacity those copies lose, as above.
+Producers now use 70% after four blocks in a row that had most certificates within a third of the timeout, and 30% after any other block. On that set, the median was usually under 200 ms at 50,000/s, and over it from the first block at 70,000/s.

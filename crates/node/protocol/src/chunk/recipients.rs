@@ -5,8 +5,8 @@
 //! is left out only if it fails this node's own probes.
 //!
 //! - Spare seats: 30% of the square root of the sum of the members' squared seat counts: about 3 on
-//!   a healthy reference network, and never less than one member holds. They rise to 300% if recent
-//!   certificates have needed more.
+//!   a healthy reference network, and never less than one member holds. They are 70% while certificates
+//!   are early, and rise to 300% if recent ones have needed more.
 //! - The last spare seats would cost many copies, as without a quarter of stake: A prefix of either
 //!   draw with fewer, which still cover any one member.
 //! - No prefix has enough spare seats: The longest prefix of independent seats.

@@ -48,7 +48,7 @@ impl HeightContext {
             Role::Observer { .. } => Vec::new(),
         };
         let mut context = Self {
-            endorsement_history: EndorsementHistory::new(setup.config.spare_seat_percent),
+            endorsement_history: EndorsementHistory::new(&setup.config),
             spec: setup.spec,
             config: setup.config,
             head,
