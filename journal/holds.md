@@ -57,6 +57,9 @@ Witness bytes for 1,000 operations with nonces and one leg, by scattered senders
 An account with one hold takes 92 more bytes in a snapshot, so 500,000 holds take 46 MB over all shards. A transfer from it takes 40 more bytes of witness,
 however many holds it has, and a credit none. The encodings and hashes of chunks without holds did not change in the test vectors.
 
+Plain transfers, in the benchmark `roles` with 20,000 accounts under callgrind, once before and once after: the witness has the same 520,322 bytes,
+`build_chunk` takes 1.1% more instructions, and `validate_witness` 0.25% more. No time was measured.
+
 ## Faults found while building
 
 - The simulator found that a release removed all pending transactions with payment ids of its account from the mempool, which took "no nonce" for a nonce.
