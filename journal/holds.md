@@ -70,3 +70,8 @@ Plain transfers, in the benchmark `roles` with 20,000 accounts under callgrind, 
 
 - A statement has no opening and closing held amounts, because records lack them. Its entries have every change, and a read at a past height has `held`.
 - A release is optional, so the checkers verify no deadline for it. A scripted test does.
+
+## Planted bugs
+
+The simulator finds `excess-settlement`, `altered-hold`, `early-void`, `late-settlement` and `early-release`. The last one first went undetected: 48 runs had 20 forged
+chunks with holds, and 3 with that defect. It is now half of the forgeries, in longer runs with fewer forged turns. A process run of 15 s missed `late-settlement`, which needs a settlement in the last five blocks before an expiry.

@@ -174,8 +174,8 @@ impl Forger<'_> {
         };
         let (settler, mut altered) = (hold.terms.settler, Settlement::full(hold.clone()));
         altered.hold.terms.expires_at_ms = 0;
-        let forged = match self.context.parent_hash.0[1] % 4 {
-            0 if hold.terms.expires_at_ms >= self.context.parent_timestamp_ms => {
+        let forged = match self.context.parent_hash.0[1] % 6 {
+            0 | 4 | 5 if hold.terms.expires_at_ms >= self.context.parent_timestamp_ms => {
                 hold.into_release(expiry_height)
             }
             1 => sign(hold.id.from, 0, Settlement::full(hold))?,

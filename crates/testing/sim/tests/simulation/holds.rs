@@ -110,12 +110,12 @@ fn holds_match_the_model_through_freezes_and_recoveries() -> TestResult {
 /// A run has few forged chunks, and each has one of four defects.
 #[test]
 fn includes_no_chunk_that_misuses_a_hold() -> TestResult {
-    for offset in 0..16 {
+    for offset in 0..24 {
         let mut scenario = build_scenario(get_seed().wrapping_add(offset));
         scenario.adversary.validators = vec![ValidatorId(0), ValidatorId(1)];
         (scenario.adversary.behaviors, scenario.adversary.probability) =
-            (vec![Behavior::Overdraw], 1.0);
-        finalize_blocks(&mut start_simulation(scenario)?, 12)?;
+            (vec![Behavior::Overdraw], 0.4);
+        finalize_blocks(&mut start_simulation(scenario)?, 24)?;
     }
     Ok(())
 }
