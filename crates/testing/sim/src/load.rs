@@ -24,6 +24,8 @@ const STEPS_PER_SECOND: u32 = 50;
 /// A client submits a transfer again if it is not final after this many seconds, or once its replica
 /// is isolated.
 const RETRY_SECONDS: u32 = 3;
+/// The time after which the load generator leaves a replica that does not answer.
+const FAILOVER_TIMEOUT: Duration = Duration::from_millis(400);
 
 impl Scenario {
     /// Returns `host_count` reference hosts, with as many shards as give each validator the
@@ -95,9 +97,13 @@ pub struct LoadGenerator {
     pub transfers_per_second: f64,
     /// The share of transfers that shard 0 sends in addition to its own, as on 64 shards.
     pub hot_shard_share: f64,
-    /// Whether a transfer goes to another replica once one is `Unavailable`, as it does in a gateway.
-    /// Tests leave it off, so that every refusal costs them `RETRY_SECONDS`. See `journal/fault-onset.md`.
+    /// Whether a transfer goes to another replica once one is `Unavailable` or silent, as real ones do.
+    /// Tests leave it off, so that every such failure costs them `RETRY_SECONDS`. See `journal/fault-onset.md`.
     pub reroutes_refusals: bool,
+    /// When each node that is stopped or paused was first seen so.
+    silent_since: BTreeMap<PeerId, Duration>,
+    /// Those for which that is at least `FAILOVER_TIMEOUT` ago.
+    failed_nodes: Vec<PeerId>,
     rng: ChaCha8Rng,
     due_count: f64,
     transfer_count: u64,
@@ -139,6 +145,8 @@ impl LoadGenerator {
             transfers_per_second,
             hot_shard_share: 0.0,
             reroutes_refusals: false,
+            failed_nodes: Vec::new(),
+            silent_since: BTreeMap::new(),
             rng,
             due_count: 0.0,
             transfer_count: 0,
@@ -247,6 +255,7 @@ impl LoadGenerator {
                 .is_some_and(|status| !status.is_isolated && status.height.next() >= head.height())
         };
         let candidates = replicas.iter().map(|&id| PeerId::from(id)).filter(is_current);
+        let candidates = candidates.filter(|node| !self.failed_nodes.contains(node));
         let node = candidates.choose(&mut self.rng).unwrap_or(replicas[0].into());
         (self.simulation.submit_transaction(node, transaction.clone()), node)
     }
@@ -269,6 +278,16 @@ impl LoadGenerator {
 
     fn poll_transfers(&mut self, debit_latencies: &mut Vec<Duration>) {
         let unavailable = self.simulation.take_unavailable_transactions();
+        for node in self.simulation.scenario().iter_nodes().filter(|_| self.reroutes_refusals) {
+            if self.simulation.is_responsive(node) {
+                self.silent_since.remove(&node);
+            } else {
+                self.silent_since.entry(node).or_insert(self.simulation.now());
+            }
+        }
+        let failed = (self.silent_since.iter())
+            .filter(|&(_, &time)| self.simulation.now() >= time + FAILOVER_TIMEOUT);
+        self.failed_nodes = failed.map(|(&node, _)| node).collect();
         for mut transfer in std::mem::take(&mut self.pending) {
             if let Some((height, _)) = self.simulation.find_outcome(&transfer.hash) {
                 let record = &self.simulation.blocks()[height.0 as usize - 1];
@@ -287,6 +306,7 @@ impl LoadGenerator {
             let status = self.simulation.get_status(transfer.node);
             if status.is_some_and(|status| status.is_isolated)
                 || (self.reroutes_refusals && unavailable.contains(&transfer.hash))
+                || self.failed_nodes.contains(&transfer.node)
                 || age_ms.is_multiple_of(u128::from(1000 * RETRY_SECONDS))
             {
                 (_, transfer.node) = self.submit_transaction(&transfer.transaction);

@@ -24,6 +24,8 @@ pub enum LoadCase {
     PowerLoss,
     /// Every fourth validator is paused.
     Pause,
+    /// The quarter of the validators with the lowest ids is paused.
+    PauseFirst,
     /// Half of the validators are paused, so the chain halts.
     Halt,
     /// A fifth of the hosts send everything 300 ms late, and lose 2% of their packets.
@@ -40,6 +42,8 @@ pub enum LoadCase {
     SlowHostLinks,
     /// One host in 25 has a third of its CPU time, as in a healthy cloud.
     StolenCores,
+    /// Random hosts with a fifth of stake have half of their CPU time, as in a busy cloud.
+    StolenFifth,
     /// One shard sends 30% of the transfers.
     HotShard,
     /// That shard together with the stragglers.
@@ -142,6 +146,10 @@ impl LoadCase {
                 let nodes = list_host_nodes(&scenario, 9, 10);
                 simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), nodes, duration);
             }
+            Self::PauseFirst => {
+                let nodes = scenario.iter_nodes().take(scenario.stakes.len() / 4);
+                simulation.inject_fault(FaultKind::Pause, nodes, duration);
+            }
             Self::Pause | Self::Halt => {
                 simulation.inject_fault(
                     FaultKind::Pause,
@@ -152,6 +160,10 @@ impl LoadCase {
             Self::StolenCores => {
                 let nodes = list_host_nodes(&scenario, 7, 25);
                 simulation.inject_fault(FaultKind::SlowCpu { factor: 3 }, nodes, duration);
+            }
+            Self::StolenFifth => {
+                let validators = scenario.choose_coalition(20);
+                simulation.inject_fault(FaultKind::SlowCpu { factor: 2 }, validators, duration);
             }
             Self::DelayedHosts => {
                 simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _| {

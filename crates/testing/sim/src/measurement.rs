@@ -26,6 +26,9 @@ pub struct LoadArguments {
     /// for 100 hosts.
     #[arg(long, requires = "case")]
     cloud: bool,
+    /// Number of regions.
+    #[arg(long, default_value_t = 4, requires = "case", value_parser = clap::value_parser!(u8).range(1..=4))]
+    regions: u8,
     /// The cores of each host that are left for the simulated work.
     #[arg(long, requires = "case", value_parser = clap::value_parser!(u8).range(1..))]
     cores: Option<u8>,
@@ -112,6 +115,7 @@ impl LoadArguments {
             if self.cloud { Scenario::from_cloud_hosts } else { Scenario::from_reference_hosts };
         let mut scenario = build_scenario(seed, self.hosts.into());
         scenario.hardware.core_count = self.cores.map_or(scenario.hardware.core_count, f64::from);
+        scenario.region_count = self.regions.into();
         scenario.parameters.block_interval_ms = self.block_interval_ms;
         scenario.parameters.endorsement_timeout_ms = self.block_interval_ms * 3 / 5;
         if self.log_normal_stakes {

@@ -220,6 +220,12 @@ impl Simulation {
         self.machines[node.as_index()].process.as_ref()?.status.as_ref()
     }
 
+    /// Returns whether `node` is neither stopped nor paused.
+    pub fn is_responsive(&self, node: PeerId) -> bool {
+        let machine = &self.machines[node.as_index()];
+        machine.process.is_some() && machine.conditions.paused_until <= self.now
+    }
+
     /// Returns why the running process of `node` has halted.
     pub fn get_halt_cause(&self, node: PeerId) -> Option<HaltCause> {
         self.machines[node.as_index()].process.as_ref()?.halt_cause
