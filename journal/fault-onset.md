@@ -124,3 +124,18 @@ as in other heights. Only the first height after the cut, and one more, waited f
 
 On one set of the reference network at 50,000/s, spare seats at 70% instead of 30% moved the proposal from 651 to 488 ms after the close, and the credit p50 from 1.54 to 1.45 s, for 21% more copies. Near capacity those copies lose, as above.
 Producers now use 70% after four blocks in a row that had most certificates within a third of the timeout, and 30% after any other block. On that set, the median was usually under 200 ms at 50,000/s, and over it from the first block at 70,000/s.
+
+## Adjacent producers
+
+Within a region, turns followed the ids, so a paused range of ids took a producer together with its backup. Turns now alternate between the low and the high half. With 96 simulated validators in one region, 16 shards and the
+lowest quarter of ids paused (`--load pause-first --regions 1 --hosts 12 --cores 6 --rate 20000`, with the shard count overridden), the worst second's p99 on six seeds was:
+
+| Turns | Seconds |
+|---|---|
+| By id | 3.5, 3.5, 4.7, 5.1, 3.5, 4.1 |
+| Alternating | 2.4, 2.6, 4.6, 4.7, 2.5, 2.6 |
+
+It gains nothing against independent failures, and gained nothing in four regions, where consecutive turns are already in different ones. Two seeds still lose one shard's chunks for three heights, until the chain records the absences.
+A second backup would shorten that, at the cost of a further relay allowance that faulty replicas can waste. It was not built: in a fault of 40 s on 64 shards, such chunks are about 0.1% (calculated for a tenth of machines).
+
+The simulated client used to wait 3 s at a paused replica, which alone gave 4.7 s. In measurements it now leaves one after 400 ms, like the load generator.

@@ -66,3 +66,20 @@ endorsement latency, and the proposer only compares the reports. It marks those 
 | | On | 308, 439, 768 | 472 | 1.38 s, 2.77 s |
 
 **Cost.** The others relay up to a quarter more. Producers probe the marked validators. A faulty third that reports no latency can hold up to 42% of the duties. A stopped proposer's aggregators now stay in its region, because most absent proposers are only slow.
+
+### What else was tried against the last certificates
+
+All on 50 cloud hosts with equal stakes, seed 0, one run each. Runs that fall into the two-block cycle vary by a second. Figures are the credit p50 and p99 in seconds.
+
+| Change | Case | Without | With | Verdict |
+|---|---|---|---|---|
+| Reports, in the first 16 s of a fault | `stolen-fifth`, 50,000/s | 3.44, 7.65 | 2.86, 5.82 | Kept. Slow members, not duties, remain the limit |
+| Up to 40% of a region may be slow, instead of 20% | The same | 2.86, 5.82 | 2.44, 5.05 | See the next row |
+| 15 to 45%, by how slow the validator is | `stolen-fifth`, 40,000/s | 1.84, 3.82 | 1.76, 3.96 | Kept, because seven of the real network's 14 slowest machines were in one region |
+| A third of the margin, with 40% | `stolen-fifth`, 50,000/s | 2.44, 5.05 | 2.92, 6.63 | No. Ordinary machines fill the share |
+| The acknowledgement's lag behind its region is added to the report | `stolen-fifth`, 40,000/s | 1.76, 3.96 | 2.15, 4.81 | No. It marked 50 of 400 before the fault, and changed nothing in a healthy run |
+| The proposer leaves out the last two chunks, 60 ms after the preceding certificate | Healthy, 65,000/s | 1.34, 2.04 | 1.37, 2.58 | No. An omitted chunk delays two heights of its shard by 1 s, so one in three blocks of 64 shards already moves the p99 |
+| A relay's weight is at most 1.5 times the mean stake | The same | 1.30, 2.02 | 1.35, 1.99 | No gain for a weaker bound on faulty relays |
+| One spare part | The same | 1.30, 2.02 | 1.47, 2.59 | No. The slow members get more bytes |
+
+A slow block proposer is no cause: on the slowest tenth of real machines, finality followed its proposal after 306 instead of 296 ms. In the real run with stragglers, 16 of the 20 slow machines had lost their duties, and the members' capacity set the latency.

@@ -74,6 +74,8 @@ pub enum Feature {
     /// Acknowledgements carry a latency, and an absent proposer of a running region keeps the
     /// aggregators in that region.
     SpeedReports,
+    /// Consecutive chunk producers have distant ids.
+    InterleavedTurns,
 }
 
 impl Feature {
@@ -105,6 +107,7 @@ impl Feature {
             | Self::MinimumAllowance
             | Self::RegionalCommittees
             | Self::SpeedReports
+            | Self::InterleavedTurns
             | Self::Restarts
             | Self::KeySets
             | Self::MultiLegPayments

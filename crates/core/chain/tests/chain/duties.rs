@@ -46,3 +46,15 @@ fn spreads_producers_relays_and_collectors_evenly() {
         chain.append_block(ValidatorId(0), BlockBody::default());
     }
 }
+
+#[test]
+fn turns_within_a_region_alternate_between_low_and_high_ids() {
+    for (replica_count, expected) in [(5, &[0, 3, 1, 4, 2][..]), (6, &[0, 3, 1, 4, 2, 5])] {
+        let (mut genesis, states) = build_genesis(4, replica_count);
+        genesis.validators.iter_mut().for_each(|validator| validator.region = "0".into());
+        let duties = TestChain::new((genesis, states)).head.duties().clone();
+        let producers = (0..replica_count.into())
+            .map(|height| duties.predict_chunk_producer(ShardId(0), Height(height)));
+        assert_eq!(Vec::from_iter(producers.map(|id| id.0 / 4)), expected);
+    }
+}

@@ -5,7 +5,7 @@
 //! machine from a loaded network. Each therefore reports its average, and the proposer compares them.
 //!
 //! A false report moves its sender's duties, as silence would. Those of a third of stake can lower the
-//! median to the honest quartile, and the slow validators still hold at most [`MAX_SLOW_PERCENT`].
+//! median to the honest quartile, and [`MIN_TIMELY_SHARE`] still keeps its duties.
 
 use std::time::Duration;
 
@@ -20,10 +20,11 @@ const DECAY_PER_INTERVAL: f64 = 0.8;
 /// A present validator is slow above this multiple of the median plus this many units, and an absent
 /// one above the second pair. Smaller differences delay a block less than the uneven relaying would.
 const THRESHOLDS: [(f64, f64); 2] = [(1.25, 9.0), (1.1, 5.0)];
-/// The share of each region's stake that may be slow. The rest of the region takes over its relaying.
-const MAX_SLOW_PERCENT: u64 = 20;
-/// The share of all stake that may be slow, late or missing. It must leave a timely quorum.
-const MAX_UNTIMELY_PERCENT: u64 = 30;
+/// The bounds on the share of a region's stake that may be slow. The rest takes over its relaying.
+const MIN_SLOW_SHARE: f64 = 0.15;
+const MAX_SLOW_SHARE: f64 = 0.45;
+/// The share of all stake that stays timely. A block counts misses only with a timely quorum.
+const MIN_TIMELY_SHARE: f64 = 0.7;
 
 /// What a validator says about its speed when it acknowledges a block. Release 0.4.0 decodes only
 /// [`Self::UNKNOWN`] and [`Self::STALLING`].
@@ -77,36 +78,35 @@ pub(super) struct Signer {
 
 /// Returns those of the timely `signers` that are slow, the slowest first.
 pub(super) fn list_slow_signers(signers: &[Signer], region_stakes: &[u64]) -> Vec<ValidatorId> {
-    let scale_stake = |stake, percent| (u128::from(stake) * u128::from(percent) / 100) as u64;
-    let total_stake: u64 = region_stakes.iter().sum();
-    let untimely_stake =
-        total_stake.saturating_sub(signers.iter().map(|signer| signer.stake).sum());
-    let mut free_stake =
-        scale_stake(total_stake, MAX_UNTIMELY_PERCENT).saturating_sub(untimely_stake);
-    let mut free_region_stakes =
-        Vec::from_iter(region_stakes.iter().map(|&stake| scale_stake(stake, MAX_SLOW_PERCENT)));
+    let total_stake = region_stakes.iter().sum::<u64>() as f64;
+    let mut timely_stake: f64 = signers.iter().map(|signer| signer.stake as f64).sum();
     let mut reports = Vec::from_iter(
         signers.iter().filter_map(|signer| Some((signer.report.find_latency_units()?, signer))),
     );
     reports.sort_by_key(|&(units, _)| units);
-    let mut faster_stake = 0;
-    let Some(&(median, _)) = reports.iter().find(|(_, signer)| {
-        faster_stake += signer.stake;
-        faster_stake > total_stake / 2
-    }) else {
-        return Vec::new();
-    };
-    let slow = reports.into_iter().rev().filter(|&(units, signer)| {
-        let (factor, margin) = THRESHOLDS[usize::from(!signer.is_present)];
-        f64::from(units) > f64::from(median) * factor + margin
+    let mut faster_stake = 0.0;
+    let median = reports.iter().find_map(|&(units, signer)| {
+        faster_stake += signer.stake as f64;
+        (faster_stake > total_stake / 2.0).then_some(f64::from(units))
     });
-    slow.filter_map(|(_, signer)| {
-        let region_stake = &mut free_region_stakes[signer.region_index];
-        (free_stake, *region_stake) =
-            (free_stake.checked_sub(signer.stake)?, region_stake.checked_sub(signer.stake)?);
-        Some(signer.id)
-    })
-    .collect()
+    let Some(median) = median else { return Vec::new() };
+    let (mut slow_signers, mut slow_stakes) = (Vec::new(), vec![0.0; region_stakes.len()]);
+    for (units, signer) in reports.into_iter().rev() {
+        let (factor, margin) = THRESHOLDS[usize::from(!signer.is_present)];
+        let (units, stake) = (f64::from(units), signer.stake as f64);
+        // The relaying of the rest of the region then grows by no more than this signer is slower.
+        let max_share = (1.0 - (median + margin) / units).clamp(MIN_SLOW_SHARE, MAX_SLOW_SHARE);
+        let slow_stake = &mut slow_stakes[signer.region_index];
+        if units > median * factor + margin
+            && *slow_stake + stake <= max_share * region_stakes[signer.region_index] as f64
+            && timely_stake - stake >= MIN_TIMELY_SHARE * total_stake
+        {
+            *slow_stake += stake;
+            timely_stake -= stake;
+            slow_signers.push(signer.id);
+        }
+    }
+    slow_signers
 }
 
 #[cfg(test)]
@@ -117,25 +117,28 @@ mod tests {
 
     #[test]
     fn slow_signers_exceed_the_median_and_leave_a_timely_quorum() {
-        // Each of 10 validators has a tenth of stake, in two alternating regions. A negative latency is that of an absent one.
-        for (latencies, expected) in [
-            (&[20, 20, 20, 20, 20, 20, 20, 20, 34, 35][..], &[9][..]),
-            (&[20, 20, 20, 20, 20, 20, 20, 20, -27, -28], &[9]),
-            (&[1, 1, 1, 1, 1, 1, 1, 1, 10, 11], &[9]),
-            (&[20, 20, 20, 20, 20, 20, 20, 90, 70, 80], &[7, 8]),
-            (&[20, 20, 20, 20, 20, 20, 80, 90], &[7]),
-            (&[20, 20, 20, 20, 20, 20, 90], &[]),
-            (&[0, 0, 0, 20, 20, 20, 20, 20, 20, 20], &[]),
-            (&[90; 10], &[]),
+        // Each of 20 validators has 5% of stake, in two alternating regions. The others report 20, and a
+        // negative latency is that of an absent validator.
+        for (latencies, signer_count, expected) in [
+            (&[34, 35][..], 20, &[1][..]),
+            (&[-27, -28], 20, &[1]),
+            (&[35, 20, 36], 20, &[2]),
+            (&[91, 20, 92, 20, 93, 20, 94, 20, 95], 20, &[8, 6, 4, 2]),
+            (&[91, 92, 93, 94], 17, &[3, 2, 1]),
+            (&[90], 14, &[]),
+            (&[0; 6], 20, &[]),
+            (&[90; 20], 20, &[]),
         ] {
-            let signers =
-                Vec::from_iter((0..).zip(latencies).map(|(id, &units): (_, &i8)| Signer {
+            let all_latencies = latencies.iter().chain(std::iter::repeat(&20));
+            let signers = Vec::from_iter((0..signer_count).zip(all_latencies).map(
+                |(id, &units): (_, &i8)| Signer {
                     id: ValidatorId(id),
-                    stake: 10,
+                    stake: 5,
                     region_index: usize::from(id % 2),
                     is_present: units >= 0,
                     report: SpeedReport(units.unsigned_abs() + SpeedReport::FIRST_LATENCY),
-                }));
+                },
+            ));
             let slow =
                 Vec::from_iter(list_slow_signers(&signers, &[50, 50]).into_iter().map(|id| id.0));
             assert_eq!(slow, expected, "latencies={latencies:?}");

@@ -122,3 +122,22 @@ fn validator_with_slow_jobs_declines_its_duties_although_it_acknowledges_in_time
     assert!(!simulation.get_status(PeerId(0)).unwrap().is_stalling);
     Ok(())
 }
+
+#[test]
+fn validators_with_slower_endorsements_than_most_lose_their_duties_until_all_are_slow() -> TestResult
+{
+    let mut scenario = Scenario::new(get_seed(), 40, 4);
+    scenario.hardware.block_verification_time = Duration::from_micros(100);
+    let mut simulation = start_simulation(scenario)?;
+    // A witness then takes about 40 ms, which is too short for a stall or a late acknowledgement.
+    for (slow_ids, expected) in [(0..2, vec![0, 1]), (2..40, vec![])] {
+        let fault = FaultKind::SlowCpu { factor: 70 };
+        simulation.inject_fault(fault, slow_ids.map(PeerId), 100 * SECOND);
+        finalize_blocks(&mut simulation, 15)?;
+        for record in finalize_blocks(&mut simulation, 10)? {
+            assert_eq!(list_absent_ids(record), expected, "height {}", record.head.height());
+        }
+        assert!(!simulation.get_status(PeerId(0)).unwrap().is_stalling);
+    }
+    Ok(())
+}
