@@ -50,6 +50,8 @@ Reads waited 0 ms at the p99 in every row. If a producer fails before its multic
 100 ms later than before, but the next chunk is not delayed. Keeping validated chunks helps only the 8% of replicas that are
 members on the reference network, and would leave the fetch path nearly unused in small simulations.
 
+The wait is now 8 ms for each part. With 4 ms, the last replicas' fetches had risen to 7 to 12% of the multicast bytes, depending on the order of turns, and with 8 ms they are 6%. Sending the next producer's copy first, and letting it wait too, gave 5 to 12%.
+
 ## Buffer copies
 
 A producer copied its witness once for the first payload and once for each growth. The data parts are now slices of one buffer.

@@ -83,3 +83,6 @@ All on 50 cloud hosts with equal stakes, seed 0, one run each. Runs that fall in
 | One spare part | The same | 1.30, 2.02 | 1.47, 2.59 | No. The slow members get more bytes |
 
 A slow block proposer is no cause: on the slowest tenth of real machines, finality followed its proposal after 306 instead of 296 ms. In the real run with stragglers, 16 of the 20 slow machines had lost their duties, and the members' capacity set the latency.
+
+**On the reference network** (commit f7d4fa84, 25,000/s, 14% of all CPU time stolen), 2 of 270 chunks were over 180 ms behind the median, against 16 of 428 before. The last chunk closed 9 ms after the median instead of 104.
+At 50,000/s the four slowest machines relayed 1 to 11 parts in 17 heights, against about 280. These are other machines than before, and other changes had landed.

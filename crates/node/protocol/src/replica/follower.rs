@@ -24,7 +24,7 @@ use crate::{Event, Lane, Message, Request, ShardView, SharedShardView, context::
 
 const REQUEST_TIMEOUT_MS: u32 = 250;
 /// The time that a producer's multicast may take for each `part_bytes` of the witness, and in total.
-const MULTICAST_MS_PER_PART: usize = 4;
+const MULTICAST_MS_PER_PART: usize = 8;
 const MAX_MULTICAST_MS: usize = 100;
 /// Number of unanswered requests after which the replica also looks for a snapshot.
 const MAX_REPLAY_ATTEMPTS: u32 = 6;
