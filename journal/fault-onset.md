@@ -127,7 +127,7 @@ Producers now use 70% after four blocks in a row that had most certificates with
 
 ## Adjacent producers
 
-Within a region, turns followed the ids, so a paused range of ids took a producer together with its backup. Turns now alternate between the low and the high half. With 96 simulated validators in one region, 16 shards and the
+Within a region, turns followed the ids, so a paused range of ids took a producer together with its backup. Where a shard has one region, turns now alternate between the low and the high half. With 96 simulated validators in one region, 16 shards and the
 lowest quarter of ids paused (`--load pause-first --regions 1 --hosts 12 --cores 6 --rate 20000`, with the shard count overridden), the worst second's p99 on six seeds was:
 
 | Turns | Seconds |

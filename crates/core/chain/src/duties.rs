@@ -240,7 +240,7 @@ impl Duties {
     /// Returns the chunk producer of `shard` at `height`, provided participation does not change.
     ///
     /// The turn rotates over regions first, so each region produces an equal share of every
-    /// height's chunks and consecutive producers do not fail together. Within a region it alternates
+    /// height's chunks and consecutive producers do not fail together. With one region it alternates
     /// between low and high ids, because validators that an operator or a host adds together have adjacent ones.
     pub fn predict_chunk_producer(&self, shard: ShardId, height: Height) -> ValidatorId {
         let mut candidates = self.placement().get_replicas(shard).to_vec();
@@ -254,7 +254,7 @@ impl Duties {
         let turn = height.saturating_add(shard.0.into()).0 as usize;
         let region = regions[turn % regions.len()];
         let rank = turn / regions.len() % region.len();
-        if !self.rules.has(Feature::InterleavedTurns) {
+        if regions.len() > 1 || !self.rules.has(Feature::InterleavedTurns) {
             return region[rank];
         }
         region[rank / 2 + rank % 2 * region.len().div_ceil(2)]

@@ -74,7 +74,7 @@ pub enum Feature {
     /// Acknowledgements carry a latency, and an absent proposer of a running region keeps the
     /// aggregators in that region.
     SpeedReports,
-    /// Consecutive chunk producers have distant ids.
+    /// Consecutive chunk producers of one region have distant ids.
     InterleavedTurns,
 }
 
