@@ -15,7 +15,7 @@
 //!
 //! This is only a hint for the first recipients of a witness, so a wrong record costs only time.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use basalt_chain::{ChainHead, FULL_COMMITTEE_SIZE};
 use basalt_types::{Block, Height, IncludedChunk, ValidatorId};
@@ -35,6 +35,8 @@ const SPARE_PERCENTILE: usize = 85;
 /// Committees get this share of the percentile, so that it falls unless they keep growing beyond it.
 const SPARE_DISCOUNT: f64 = 0.8;
 const MAX_SPARE_FACTOR: f64 = 3.0;
+/// A late validator's endorsement counts for this many blocks. Under overload every other one is empty.
+const LATE_SIGNER_BLOCKS: u64 = 3;
 /// A block is early if it had the certificates of most shards within the timeout divided by this.
 const EARLY_TIMEOUT_DIVISOR: u32 = 3;
 /// This many early blocks in a row show spare capacity.
@@ -53,6 +55,8 @@ pub(crate) struct EndorsementHistory {
     last_early_height: Height,
     /// Exponential averages, indexed by validator id.
     miss_rates: Vec<f32>,
+    /// For each validator, the latest block that recorded it as late but had its endorsement.
+    late_signers: BTreeMap<ValidatorId, Height>,
     /// The [`compute_spare_factor`] of the latest certificates, newest first.
     spare_factors: VecDeque<f64>,
     /// The latest block with timely chunks of at least half of the shards.
@@ -78,6 +82,8 @@ impl EndorsementHistory {
         self.miss_rates.resize(parent.validators().validator_count(), 0.0);
         let (silent, spare_factor) = (self.list_silent(), self.estimate_spare_factor());
         let record = find_timely_record(parent.validators(), block);
+        let first_height = block.header.height.saturating_sub(LATE_SIGNER_BLOCKS - 1);
+        self.late_signers.retain(|_, height| *height >= first_height);
         // A full committee may have members that were sent no witness.
         let is_drawn =
             |chunk: &&IncludedChunk| chunk.committee != FULL_COMMITTEE_SIZE.seat_count.into();
@@ -88,10 +94,12 @@ impl EndorsementHistory {
             let mut is_counted = vec![false; self.miss_rates.len()];
             for (index, id) in committee.iter_validators().enumerate() {
                 let has_signed = chunk.endorsements.signers.contains(index);
-                let is_running = is_reachable(id)
-                    && duties.is_present(id)
-                    && record.is_none_or(|record| record.is_timely(id.as_index()));
-                if has_signed || is_running {
+                let is_late = !duties.is_present(id)
+                    || record.is_some_and(|record| !record.is_timely(id.as_index()));
+                if has_signed && is_late {
+                    self.late_signers.insert(id, block.header.height);
+                }
+                if has_signed || (is_reachable(id) && !is_late) {
                     self.record_member(id, has_signed);
                     is_counted[id.as_index()] = has_signed || !silent.contains(&id);
                 }
@@ -160,6 +168,11 @@ impl EndorsementHistory {
         (SPARE_DISCOUNT * factor)
             .max(unloaded_factor)
             .clamp(self.min_spare_factor, MAX_SPARE_FACTOR)
+    }
+
+    /// Returns whether recent certificates have `validator`, although their blocks record it as late.
+    pub fn is_late_signer(&self, validator: ValidatorId) -> bool {
+        self.late_signers.contains_key(&validator)
     }
 
     pub fn list_silent(&self) -> BTreeSet<ValidatorId> {

@@ -14,7 +14,7 @@
 //! - A validator is missing from nearly all recent certificates of its committees: Its seats are not
 //!   counted, but it gets the witness.
 //! - A validator or its region does not answer probes, or answers late and blocks record it as late or
-//!   absent: It is *unreachable*. Its seats are not counted, and it is sent nothing.
+//!   absent and lack its endorsements: It is *unreachable*. Its seats are not counted, and it is sent nothing.
 //! - Most members do not answer: This node is overloaded itself, so only the recorded ones count.
 
 use std::{collections::BTreeSet, iter::repeat};
@@ -68,6 +68,8 @@ pub(super) fn list_unreachable(
         .filter(|id| reachability.is_silent(*id) && !suspects.contains(id));
     let is_plausible = 2 * unconfirmed.count() <= shortest.members.len();
     let is_unreachable = |&id: &ValidatorId| match suspects.contains(&id) {
+        // Under load the slower machines answer late too, and leaving them out would add to the load.
+        true if context.chain.endorsement_history.is_late_signer(id) => reachability.is_silent(id),
         true => !reachability.is_timely(id),
         false => is_plausible && reachability.is_silent(id),
     };
