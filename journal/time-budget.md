@@ -196,3 +196,7 @@ This set lost 10 to 14% of its CPU time. One run of 20 s each, with the credit p
 
 With three spare seats of 48, a certificate needs the 94th percentile of its members, which takes twice as long as the median. So the slowest tenth of the machines sets the capacity, while the median one is 60% busy.
 Without a region, 5018a036 carried 26,000/s on machines that were 57% busy: its planner cut chunks to 500 kB, although their certificates took 630 ms at the median almost regardless of size.
+
+## Questions for the sixth full run
+
+The simulator cannot tell which rule for the budget carries the most beside stolen machines, healthy and without a region. Which does, on one set? What do slow validators, a power loss and the wallet mix cost now?
