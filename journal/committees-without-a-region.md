@@ -61,6 +61,10 @@ does not apply. It also asked for the limit of rule 5: at `p` = 0.455, a table t
 
 `basalt-sim --load region-loss --rate 50000 --hosts 48 --cores 3 --log-normal-stakes`, one run each: certificates had about 80 instead of 170 seats, and the network finalized 42,800 instead of 30,000/s during the cut. Healthy ones had up to 48 instead of 50 seats.
 
+On the reference network, a chunk had about 68 members during a cut, against 100 before. That run finalized only 26,000/s, with machines 57% busy, because the planner of that build shrank the chunks.
+
+The simulator's model reports the planted bug `ignored-region-stake` at the first height. The checker, which has its own draw, accepted the regional certificates of 16 real validators whose aggregators were patched to prefer them.
+
 ## Rejected
 
 | Option | Why |

@@ -125,6 +125,8 @@ as in other heights. Only the first height after the cut, and one more, waited f
 On one set of the reference network at 50,000/s, spare seats at 70% instead of 30% moved the proposal from 651 to 488 ms after the close, and the credit p50 from 1.54 to 1.45 s, for 21% more copies. Near capacity those copies lose, as above.
 Producers now use 70% after four blocks in a row that had most certificates within a third of the timeout, and 30% after any other block. On that set, the median was usually under 200 ms at 50,000/s, and over it from the first block at 70,000/s.
 
+The simulator does not show that gain. With the rule instead of a constant 30%, its credit p99 was 1.86 instead of 1.88 s at 50,000/s, and 2.52 instead of 2.05 s at 75,000/s, close to its capacity (one run each).
+
 ## Adjacent producers
 
 Within a region, turns followed the ids, so a paused range of ids took a producer together with its backup. Where a shard has one region, turns now alternate between the low and the high half. With 96 simulated validators in one region, 16 shards and the
