@@ -125,3 +125,16 @@ saturated host a batch can still wait behind that peer's witnesses. No CPU-limit
 
 `next_producer_waits_for_a_chunk_that_misses_its_block` delayed a witness by 700 ms, but a witness leaves up to 200 ms early. Without the second witness, the chunk was
 certified at 567 to 591 ms on 4 of 24 seeds, and made its block (0.4.0 failed 1 of 60). The delay is now 800 ms, with the same assertions, and 60 of 60 seeds pass.
+
+## Fewer multicasts of batches
+
+On the reference network, a shard's forwarder sent about eleven multicasts a height (calculated from the counts), because its sources' batches arrive over 200 ms and each waited only 20 ms. They now wait for the one-way delay to the
+farthest region, from 20 to 50 ms. From `basalt-sim --load healthy --cloud --hosts 50 --rate 50000 --seconds 10`, one run each; the middle row also has other changes:
+
+| Longest wait | Multicast messages a second | Requests to peers a second | Credit p99, s |
+|---|---|---|---|
+| 20 ms | 5,950 | 26 | 1.85 |
+| **50 ms** | 3,930 | 77 | 1.78 |
+| 80 ms | 3,240 | 107 | 1.81 |
+
+With 80 ms, replicas requested over 1% of their batches in a test on one of five seeds. With 50 ms that test passed on 25.

@@ -88,3 +88,26 @@ wait two to three times as long as they run, with 0.6 cores idle. `SCHED_IDLE` f
 799 connections take 45 to 56 KiB each, or up to 45 MB. After a backlog, resident memory never fell: with 350 MB in use, glibc held 260 MB of free space in its arenas. A trim
 took 23 to 62 ms and released 170 MB, half of which a steady load touched again within 6 s. Trimming whenever memory was 160 MB above its baseline gave 520 instead of 633 MB,
 but repeated itself and doubled the page faults. The limit is therefore 60% and at least 256 MB, which is 960 MB for a baseline of 600 MB. It lowers no peak.
+
+## Messages and packets by type
+
+A machine of the reference network sent 1,028 messages in 11,020 packets a second at 25,000/s. By calculation, 85% of the packets carried parts, bodies and proposals, and short messages caused about 60% of the wake-ups.
+
+| Type | Messages a second | Changed by |
+|---|---|---|
+| Parts | 264 | [Two parts for a payload](distribution.md#two-parts-instead-of-four) |
+| Pings and replies | 250 | Nothing. Simulated, half probe regions, a quarter committees and a fifth rotate |
+| Votes | 113 | [A wider standby](consensus-traffic.md#standby-beside-slow-machines) |
+| Forwarded transfers, and credit batches to their forwarders | 107 | Nothing |
+| Multicasts | 85 | [A longer wait for batches](credit-overlay.md#fewer-multicasts-of-batches) |
+| Endorsements, certificates and the rest | 209 | Nothing |
+
+In profiles of a quarter network, the network thread took 458 ms a second at 25,000/s and 738 at 100,000/s, and the tunnel with its kernel threads about 335 and 540. A further full packet thus costs 22 µs at both ends together, and about 550 ms are
+fixed. Of the network thread's 458 ms, the kernel had 139, quinn 47, BLS 32, the protocol 30, the engine 29, tokio 26, allocation 22 and AES 22. Only 3 inputs a validator and second were timers.
+
+Not built, with calculated gains per machine and second:
+
+- **Pings and votes as authenticated datagrams outside QUIC,** without acknowledgements: 70 ms, for a second framing with its own keys and replay window. quinn cannot delay only their acknowledgements, because that would inflate its round trips.
+- **Acknowledgements of other traffic instead of region probes:** 35 ms. The probes also measure the queueing delay, on which every margin rests.
+- **Rarer keepalives between reachable validators:** at most 40 ms. A container that accepts dials can still lose the mapping of its own.
+- **A relay allowance with parts of 120 instead of 90 kB:** 30 ms at 100,000/s, but fewer segments would fit at half that rate.

@@ -220,3 +220,12 @@ Another model, which wrote none of the changes, reviewed that test and the remai
 
 `smallest_validators_vote_only_while_stake_is_missing` stopped 5% of stake, which ended standby under the old threshold of 1/32. It now stops 15%, and a new test covers both sides of a sixth. A second model found that as strict: the threshold is
 policy, and the latency limit and the test of withheld votes are unchanged.
+
+## Payloads of two parts
+
+A second model found both changes as strict. `check_replacement_delays` samples for 20 s instead of 10, because half as many parts gave one seed 18 pulls instead of over 20; its limit on their median is unchanged. `each_part_enters_each_region_once`
+permits under 8 instead of 6 crossing copies, because two standby parts double a payload of two; that each part crosses once is still asserted.
+A third model calls that bound weaker, which it is: the design now sends more standby bytes.
+
+`body_enters_each_region_once_and_no_replica_has_to_fetch_it` counted the early copy that a producer of segments sends its successor as a fetch. It now permits exactly that copy, and fails on any other. The third model found it as strict.
+With prefetch turned off instead, one of five seeds had a real fetch, so a block can still overtake a small body's multicast.

@@ -231,6 +231,11 @@ impl Reachability {
         self.queueing_delays.front().map_or(Duration::ZERO, |entry| entry.0)
     }
 
+    /// Returns the longest round trip to a region that has replied, or zero if none has.
+    pub fn find_longest_round_trip(&self) -> Duration {
+        self.regions.iter().filter_map(|region| region.round_trip).max().unwrap_or_default()
+    }
+
     /// Returns the ids for which [`Self::is_silent`] holds.
     pub fn build_silent_set(&self) -> Bitmap {
         let count = self.region_indexes.len();

@@ -7,15 +7,15 @@
 
 use std::time::Duration;
 
-use basalt_kernel::Timers;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{Feature, PeerId, ReceiptDelivery, ShardId};
 
 use crate::MulticastContent;
 use crate::context::Context;
 
-/// A batch waits at most this long for those of other sources.
-const MAX_DELAY_MS: u32 = 20;
+/// A batch waits for those of other sources for the one-way delay to the farthest region, within these
+/// bounds. They arrive that far apart, and its chunk needs several such delays to become final.
+const DELAY_BOUNDS_MS: [u32; 2] = [20, 50];
 /// Batches wait no longer once they have this size.
 const MAX_WAITING_BYTES: usize = 256 << 10;
 
@@ -39,13 +39,16 @@ impl BatchForwarder {
             && chain.validator_id()
                 == Some(chain.head.predict_chunk_producer(self.shard, id.height.next()))
         {
-            self.push_delivery(&context.timers, delivery);
+            self.push_delivery(context, delivery);
         }
     }
 
-    fn push_delivery(&mut self, timers: &Timers, delivery: &ReceiptDelivery) {
+    fn push_delivery(&mut self, context: &Context, delivery: &ReceiptDelivery) {
         if self.deliveries.is_empty() {
-            self.deadline = timers.compute_deadline(MAX_DELAY_MS);
+            let [min_delay, max_delay] =
+                DELAY_BOUNDS_MS.map(|bound_ms| context.timers.scale_ms(bound_ms));
+            let delay = context.peers.reachability.find_longest_round_trip() / 2;
+            self.deadline = context.timers.now() + delay.clamp(min_delay, max_delay);
         }
         self.byte_count += count_encoded_bytes(delivery);
         self.deliveries.push(delivery.clone());
