@@ -229,3 +229,8 @@ A third model calls that bound weaker, which it is: the design now sends more st
 
 `body_enters_each_region_once_and_no_replica_has_to_fetch_it` counted the early copy that a producer of segments sends its successor as a fetch. It now permits exactly that copy, and fails on any other. The third model found it as strict.
 With prefetch turned off instead, one of five seeds had a real fetch, so a block can still overtake a small body's multicast.
+
+## The flood test, tightened again
+
+On seeds 1 to 5, `coalition_cannot_flood…` relays at most 12, 48 and 100 MB in a turn of its three attacks, and one of about 1,200 honest turns is held. The first two attacks have their earlier limit of 74 MB again, and
+at most two turns of a run may be held. **The strict form still fails:** a padded witness uses the minimum allowance that a step from idle needs, on three seeds, and a third of the seats may hold a shard for one block by design, on one.

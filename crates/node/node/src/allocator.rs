@@ -4,11 +4,14 @@ use std::{io, thread, time::Duration};
 
 use crate::metrics::read_resident_bytes;
 
-const TRIM_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+/// Under overload, free memory grows by about 20 MB a second.
+const TRIM_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// The interval before the first trim, and after one that leaves the next one due.
+const TRIM_BACKOFF: Duration = Duration::from_secs(20);
 /// A trim is due once resident memory exceeds the baseline by both of these. A steady load stays below
 /// them, because it would fault the released pages in again within seconds.
 const MAX_EXCESS_BYTES: u64 = 256 << 20;
-const MAX_EXCESS_PERCENT: u64 = 60;
+const MAX_EXCESS_PERCENT: u64 = 50;
 /// After a trim that finds more memory in use, the baseline rises by at most this. A backlog is thus
 /// trimmed again once it has drained, and a larger state soon causes no further trim.
 const MAX_BASELINE_STEP_BYTES: u64 = 16 << 20;
@@ -44,21 +47,23 @@ impl TrimPolicy {
         })
     }
 
-    fn record_trim(&mut self, resident_bytes: u64) {
+    /// Returns the time until the next check.
+    fn record_trim(&mut self, resident_bytes: u64) -> Duration {
         let limit = self.baseline_bytes.map_or(u64::MAX, |bytes| bytes + MAX_BASELINE_STEP_BYTES);
         self.baseline_bytes = Some(resident_bytes.min(limit));
+        if self.is_trim_due(resident_bytes) { TRIM_BACKOFF } else { TRIM_CHECK_INTERVAL }
     }
 }
 
 /// Starts the thread that returns the free memory of a past backlog, which glibc keeps in the middle of
 /// its arenas. The caller must have the priority of the event loop, whose arena the thread locks.
 pub(crate) fn start_trimming_thread() -> io::Result<()> {
-    let mut policy = TrimPolicy::default();
+    let (mut policy, mut delay) = (TrimPolicy::default(), TRIM_BACKOFF);
     let mut check_memory = move || {
-        thread::sleep(TRIM_CHECK_INTERVAL);
+        thread::sleep(std::mem::replace(&mut delay, TRIM_CHECK_INTERVAL));
         if policy.is_trim_due(read_resident_bytes()?) {
             trim_arenas();
-            policy.record_trim(read_resident_bytes()?);
+            delay = policy.record_trim(read_resident_bytes()?);
         }
         Some(())
     };
@@ -95,13 +100,21 @@ mod tests {
 
     #[test]
     fn trims_during_a_backlog_and_after_it_but_not_under_steady_load() {
-        let checks = [(650, 600), (950, 700), (1300, 1200), (1200, 700), (950, 700), (950, 700)];
+        let checks = [(650, 600), (890, 700), (1300, 1200), (1200, 700), (890, 700), (890, 700)];
         assert_eq!(list_trims(checks), [0, 2, 3]);
     }
 
     #[test]
+    fn backs_off_after_a_trim_that_leaves_the_limit_exceeded() {
+        for (used_mib, expected) in [(924, TRIM_CHECK_INTERVAL), (925, TRIM_BACKOFF)] {
+            let mut policy = TrimPolicy { baseline_bytes: Some(600 << 20) };
+            assert_eq!(policy.record_trim(used_mib << 20), expected, "used_mib={used_mib}");
+        }
+    }
+
+    #[test]
     fn stops_trimming_after_the_state_has_grown() {
-        let checks = [(600, 600)].into_iter().chain([(1070, 1070); 100]);
+        let checks = [(600, 600)].into_iter().chain([(1010, 1010); 100]);
         assert_eq!(list_trims(checks), [0, 1, 2, 3, 4, 5]);
     }
 }

@@ -18,7 +18,7 @@ use crate::access::{Caller, Role};
 use crate::concurrency::{Lease, get_size_class, wait_for_eviction};
 use crate::service::EventSource;
 
-/// A larger page of an account stream counts as a response until it is sent.
+/// A larger page counts as a response until it is sent.
 const MAX_UNLEASED_PAGE_BYTES: usize = 4 << 10;
 
 /// Stream the finalized events of a shard or an account
@@ -83,7 +83,7 @@ pub(super) async fn stream_events(
         };
         let (spec, byte_count) = (source.gateway.spec.clone(), size_of_val(&events[..]));
         let mut page_lease = None;
-        if lease.is_none() && byte_count > MAX_UNLEASED_PAGE_BYTES {
+        if byte_count > MAX_UNLEASED_PAGE_BYTES {
             let pool = &source.gateway.limits.response_bytes;
             page_lease =
                 Some(pool.acquire(("events", get_size_class(byte_count)), byte_count).await);

@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use basalt_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_BODY_BYTES};
 use basalt_api::{BlockRangeQuery, ReadQuery, routes};
 use basalt_files::TestAccounts;
-use basalt_types::{Amount, Height, ShardId, SignedTransaction};
+use basalt_types::{Amount, Height, ShardId, SignedTransaction, encoding::count_encoded_bytes};
 use clap::ValueEnum;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{interval, sleep, timeout};
@@ -41,6 +41,8 @@ pub(super) enum Case {
     Declines,
     /// 48 connections send full batches of invalid signatures for the honest accounts
     InvalidSignatures,
+    /// 16 connections send 4 MiB of valid payments with 16 legs and signers each
+    LargestPayments,
 }
 
 impl Case {
@@ -80,6 +82,7 @@ impl Case {
             Self::Declines => {
                 return Ok(JoinSet::from_iter([send_declines(target.clone(), 1000, 10)]));
             }
+            Self::LargestPayments => return send_largest_payments(target).await,
             Self::InvalidSignatures => return Ok(start_forgers(target, 48)),
         };
         let reads_response = !matches!(self, Self::UnreadDownloads | Self::UnreadStreams);
@@ -159,19 +162,37 @@ async fn send_declines(target: Arc<Target>, sender_count: u64, batches_per_secon
     }
 }
 
+/// Four connections repeat each of four batches.
+async fn send_largest_payments(target: &Arc<Target>) -> Result<JoinSet<()>> {
+    let payment_bytes = count_encoded_bytes(&target.sign_largest_payment(0, 0)?);
+    let batch_length = (MAX_BODY_BYTES / payment_bytes - 1) as u16;
+    let mut tasks = JoinSet::new();
+    for first_number in (0..4).map(|index| index * batch_length) {
+        let sign_payment = |number| target.sign_largest_payment(u64::from(number) % 900, number);
+        let numbers = first_number..first_number + batch_length;
+        let batch = numbers.map(sign_payment).collect::<Result<Vec<_>>>()?;
+        ensure!(
+            first_number > 0 || submit_batch(target, &batch[..1]).await,
+            "a payment is invalid"
+        );
+        for _ in 0..4 {
+            tasks.spawn(repeat_batch(target.clone(), batch.clone()));
+        }
+    }
+    Ok(tasks)
+}
+
+async fn repeat_batch(target: Arc<Target>, batch: Vec<SignedTransaction>) {
+    loop {
+        submit_batch(&target, &batch).await;
+    }
+}
+
 fn start_forgers(target: &Arc<Target>, connection_count: usize) -> JoinSet<()> {
     let expiry_height = target.estimate_expiry_height();
     let mut batch = Vec::from_iter((0..MAX_BATCH_TRANSACTIONS as u64).flat_map(|index| {
         target.sign_transfers(FIRST_SENDER_INDEX + index, Amount(1), Height(1), [(2, index)])
     }));
     batch.iter_mut().for_each(|signed| signed.transaction.expiry_height = expiry_height);
-    let start_forger = |_| {
-        let (target, batch) = (target.clone(), batch.clone());
-        async move {
-            loop {
-                submit_batch(&target, &batch).await;
-            }
-        }
-    };
-    (0..connection_count).map(start_forger).collect()
+    (0..connection_count).map(|_| repeat_batch(target.clone(), batch.clone())).collect()
 }

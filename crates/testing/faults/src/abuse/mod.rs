@@ -13,7 +13,6 @@ use cases::Case;
 use honest::measure_honest_client;
 use target::Target;
 
-const MAX_RESIDENT_MB: u64 = 1000;
 const MAX_ADDED_LATENCY: Duration = Duration::from_secs(1);
 /// A starved machine can make a few requests of a light run time out.
 const MIN_REQUESTS_PER_RETRY: usize = 10;
@@ -54,6 +53,7 @@ pub async fn run_abuse(options: &AbuseOptions) -> Result<()> {
                 .await?;
         let target = Arc::new(target);
         let baseline = measure_honest_client(&target, options.seconds / 2, 0).await?;
+        target.limit_memory()?;
         let mut abusers = case.start_abusers(&target).await?;
         let result = measure_honest_client(&target, options.seconds, 1).await?;
         abusers.shutdown().await;
@@ -75,7 +75,7 @@ pub async fn run_abuse(options: &AbuseOptions) -> Result<()> {
             .for_each(|error| eprintln!("  {error:#}"));
         if result.errors.is_empty()
             && result.retried_errors.len() <= result.request_count / MIN_REQUESTS_PER_RETRY
-            && peak_mb.is_some_and(|peak_mb| peak_mb < MAX_RESIDENT_MB)
+            && peak_mb.is_some()
             && (options.light || result.credit_p99 <= baseline.credit_p99 + MAX_ADDED_LATENCY)
         {
             fs::remove_dir_all(&directory)?;

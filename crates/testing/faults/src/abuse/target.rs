@@ -4,17 +4,19 @@ use std::fs::{self, File};
 use std::process::{Child, Command};
 use std::{
     path::Path,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
 use basalt_client::{NodeClient, build_http_client};
 use basalt_files::{DerivedKeys, NetworkFile};
+use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Height, Nonce, Operation, SignedTransaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Height, KeySignature, Leg, Legs, MAX_LEG_COUNT,
+    MAX_REFERENCE_BYTES, Nonce, Operation, Payment, PaymentId, Signatures, SignedTransaction,
     Transaction,
 };
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 
 use crate::cluster::POLL_INTERVAL;
 
@@ -22,6 +24,11 @@ use crate::cluster::POLL_INTERVAL;
 const ACCOUNTS_PER_SHARD: u64 = 625_000;
 /// A light run divides the numbers of accounts and transfers by this.
 const LIGHT_DIVISOR: u64 = 20;
+/// The documented memory of a validator, and the accounts of its shard.
+const MAX_VALIDATOR_BYTES: u64 = 1_000_000_000;
+const DOCUMENTED_ACCOUNT_COUNT: u64 = 3_125_000;
+/// The memory of an account and its trie nodes.
+const BYTES_PER_ACCOUNT: u64 = 168;
 /// Spreads consecutive indexes over a shard, so that their Merkle paths differ.
 const ACCOUNT_STRIDE: u64 = 61;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -62,7 +69,8 @@ impl Target {
         let prelude = file_limit.map(|limit| format!("ulimit -n {limit} &&")).unwrap_or_default();
         let (validator_count, divisor) = if is_light { (4, LIGHT_DIVISOR) } else { (8, 1) };
         let arguments = format!(
-            "--validators {validator_count} --shards 2 --accounts {} --base-port 0",
+            "--validators {validator_count} --shards 2 --accounts {} --base-port 0 \
+             --set threads.worker_count=4",
             2 * ACCOUNTS_PER_SHARD / divisor
         );
         let script = format!(r#"{prelude} exec "$0" localnet --dir "$1" {arguments}"#);
@@ -90,6 +98,20 @@ impl Target {
         Ok((localnet, target))
     }
 
+    /// Makes the kernel refuse the validator's allocations beyond the documented memory, less that of
+    /// the accounts that its shard lacks. The node then aborts.
+    pub fn limit_memory(&self) -> Result<()> {
+        let missing_count = DOCUMENTED_ACCOUNT_COUNT - self.scale_count(ACCOUNTS_PER_SHARD);
+        // The limit counts mappings, which include the untouched pages of thread stacks.
+        let mapped_bytes = self.read_memory_bytes("VmData:").context("the validator has exited")?;
+        let untouched_bytes = mapped_bytes - self.read_memory_bytes("RssAnon:").unwrap_or(0);
+        let max_bytes =
+            Some(MAX_VALIDATOR_BYTES - missing_count * BYTES_PER_ACCOUNT + untouched_bytes);
+        let limit = Rlimit { current: max_bytes, maximum: max_bytes };
+        prlimit(Pid::from_raw(self.pid as i32), Resource::Data, limit)?;
+        Ok(())
+    }
+
     /// Returns the number of accounts or transfers that replaces `count` in this run.
     pub fn scale_count(&self, count: u64) -> u64 {
         if self.is_light { count / LIGHT_DIVISOR } else { count }
@@ -97,9 +119,13 @@ impl Target {
 
     /// Returns `None` if the validator has exited.
     pub fn read_peak_resident_mb(&self) -> Option<u64> {
+        Some(self.read_memory_bytes("VmHWM:")? / 1_000_000)
+    }
+
+    fn read_memory_bytes(&self, field_name: &str) -> Option<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
-        let kib: u64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
-        Some(kib * 1024 / 1_000_000)
+        let kib: u64 = status.split_once(field_name)?.1.split_whitespace().next()?.parse().ok()?;
+        Some(kib * 1024)
     }
 
     /// Uses the clock, because the API may be unavailable. A block takes at least 1 s.
@@ -115,17 +141,51 @@ impl Target {
         expiry_height: Height,
         transfers: impl IntoIterator<Item = (u64, u64)>,
     ) -> Vec<SignedTransaction> {
-        let account_count = self.scale_count(ACCOUNTS_PER_SHARD);
-        let get_account =
-            |shard, index| AccountId(2 * (index * ACCOUNT_STRIDE % account_count) + shard);
-        let from = get_account(0, sender_index);
+        let from = self.get_account(0, sender_index);
         let key = self.keys.derive_account_key(from);
         let sign_transfer = |(nonce, recipient_index)| {
-            let (to, reference) = (get_account(1, recipient_index), Default::default());
+            let (to, reference) = (self.get_account(1, recipient_index), Default::default());
             let operation = Operation::Transfer { to, currency: CurrencyId(0), amount, reference };
             Transaction { from, replay_key: Nonce(nonce).into(), expiry_height, operation }
                 .sign(self.spec.signing_domain(), &key)
         };
         transfers.into_iter().map(sign_transfer).collect()
+    }
+
+    /// Signs a payment with the longest reference, whose legs debit the most accounts of shard 0 from
+    /// `first_index` on, and credit as many of shard 1.
+    pub fn sign_largest_payment(&self, first_index: u64, number: u16) -> Result<SignedTransaction> {
+        let build_leg = |index| Leg {
+            from: self.get_account(0, index),
+            to: self.get_account(1, index),
+            currency: CurrencyId(0),
+            amount: Amount(1),
+        };
+        let legs = Legs::new((first_index..first_index + MAX_LEG_COUNT as u64).map(build_leg));
+        let created_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        let payment = Payment {
+            legs: legs.expect("the leg count is valid"),
+            valid_until_ms: Some(u64::MAX / 2),
+            reference: "r".repeat(MAX_REFERENCE_BYTES).parse()?,
+        };
+        let random_bytes = std::array::from_fn(|index| number.to_le_bytes()[index % 2]);
+        let transaction = Transaction {
+            from: self.get_account(0, first_index),
+            replay_key: PaymentId::new(created_ms, random_bytes).into(),
+            expiry_height: self.estimate_expiry_height(),
+            operation: payment.into(),
+        };
+        let hash = transaction.compute_hash(self.spec.chain_id());
+        let mut signatures = Signatures::default();
+        for (signer_index, account) in (0..).zip(transaction.list_signers()) {
+            let digest = transaction.compute_digest(self.spec.signing_domain(), &hash, account);
+            let signature = self.keys.derive_account_key(account).sign(&digest);
+            signatures.insert(KeySignature { signer_index, key_index: 0, signature });
+        }
+        Ok(SignedTransaction { transaction, signatures })
+    }
+
+    fn get_account(&self, shard: u64, index: u64) -> AccountId {
+        AccountId(2 * (index * ACCOUNT_STRIDE % self.scale_count(ACCOUNTS_PER_SHARD)) + shard)
     }
 }

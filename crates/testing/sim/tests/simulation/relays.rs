@@ -16,8 +16,7 @@ use crate::support::*;
 #[test]
 fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
     const FAULTY_COUNT: u16 = 21;
-    // Data and recovery parts of 5 MiB per validator and height, and a tenth for proofs and demand.
-    const MAX_BYTES_PER_TURN: usize = 2 * (5 << 20) * 64 / 4 * 11 / 10;
+    const MAX_HELD_TURN_COUNT: usize = 2;
     let behaviors =
         [Behavior::IncompleteWitness, Behavior::PaddedWitness, Behavior::ConflictingLayouts];
     behaviors.into_par_iter().try_for_each(|behavior| {
@@ -45,6 +44,7 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
             }
             Some(Duration::ZERO)
         }));
+        let mut held_count = 0;
         for blocks in finalize_blocks(&mut simulation, 31)?.windows(3) {
             for shard in (0..4).map(ShardId) {
                 let [is_served, is_next_served] = [0, 1].map(|index| {
@@ -53,6 +53,7 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
                 });
                 let height = blocks[1].head.height();
                 let is_held = held_turns.borrow().contains(&(height, shard));
+                held_count += usize::from(!is_served);
                 assert!(
                     is_served || (is_held && is_next_served),
                     "{behavior:?}: shard {shard}, height {height}"
@@ -65,7 +66,11 @@ fn coalition_cannot_flood_the_network_through_honest_relays() -> TestResult {
         println!(
             "{behavior:?}: {turn_count} turns of at most {max_bytes} bytes, {total_bytes} in total"
         );
-        assert!(turn_count >= 10 && max_bytes <= MAX_BYTES_PER_TURN);
+        // Data and recovery parts of 2 MiB per validator and height, and a tenth for proofs and demand.
+        // Only a padded witness has every part forwarded, and so reaches the minimum allowance of 5 MiB.
+        let allowance_bytes = if behavior == Behavior::PaddedWitness { 5 << 20 } else { 2 << 20 };
+        assert!(turn_count >= 10 && max_bytes <= 2 * allowance_bytes * 64 / 4 * 11 / 10);
+        assert!(held_count <= MAX_HELD_TURN_COUNT, "{behavior:?}: {held_count} held turns");
         Ok(())
     })
 }
