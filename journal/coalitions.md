@@ -225,3 +225,17 @@ In one run of 4b60df6, 5 of 25 four-core machines with 200 validators and 16 sha
 `overstated-sizes`, at 6,250 transfers/s for 120 s and an MTU of 1500. **The network did not keep up,** although the median
 machine was only 35% busy: it finalized 5,860/s with a credit p50 of 7.5 s, 2.8% of the transfers were unfinished 6 s after
 the load, and the mean block interval was 1.02 s. The history check and the audit passed.
+
+## The combinations under version 5
+
+The same commands in a development build, after committees could skip a region. Each cell is one run.
+
+| Transfers/s | 5%, seed 1 | 20%, seeds 1 and 2 | 33%, seed 1 |
+|---|---|---|---|
+| `crash` | 24,793 | 14,819; 14,659 | 7,006 |
+| `all-withholding` | 24,536 | 11,273; 10,325 | 2,210 |
+| `all-delaying` | 24,294 | 10,657; 11,977 | 6,149 |
+| `all-flooding` | 24,703 | 7,966; 10,838 | 2,001 |
+
+With 20% the shares rose to 64 to 77%, against a target of 85%, but **only because the crash became more expensive:** 14,700 instead of 19,400/s, while the combinations fell by 8 to 13%.
+The simulator's cost model has changed in between too, so the cause is open. No new defense was tried.

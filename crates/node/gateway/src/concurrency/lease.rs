@@ -188,6 +188,11 @@ impl LeasePool {
         lease
     }
 
+    /// Returns whether over a quarter of the units are leased.
+    pub fn is_busy(&self) -> bool {
+        self.semaphore.available_permits() < self.capacity - self.capacity / 4
+    }
+
     fn register_holder(&self, class_id: u64, unit_count: usize) -> LeaseKey {
         let Requester { client, eviction, .. } = Requester::get_current();
         let mut table = self.table.lock();

@@ -45,6 +45,8 @@ pub(crate) struct Limits {
     pub listings: Limit,
     /// Reads of a page for an account stream.
     pub stream_pages: Limit,
+    /// Reads of a page for shard streams. Each holds several copies of a chunk.
+    pub shard_pages: Limit,
     pub disk_reads: Limit,
     pub state_replays: Limit,
     /// Searches that ask many validators at once.
@@ -74,6 +76,11 @@ impl Limits {
                 .collect(),
             listings: Limit::new("concurrent listings", 512, DOWNLOAD_QUEUE_TIMEOUT),
             stream_pages: Limit::new("concurrent reads for streams", 256, DOWNLOAD_QUEUE_TIMEOUT),
+            shard_pages: Limit::new(
+                "concurrent reads for shard streams",
+                16,
+                DOWNLOAD_QUEUE_TIMEOUT,
+            ),
             disk_reads: Limit::new("concurrent disk reads", 8, QUEUE_TIMEOUT),
             state_replays: Limit::new("concurrent replay of a past state", 1, QUEUE_TIMEOUT),
             block_searches: Limit::new("concurrent search for a block", 1, QUEUE_TIMEOUT),

@@ -15,11 +15,8 @@ use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Query};
 use super::shards::check_shard;
 use crate::access::{Caller, Role};
-use crate::concurrency::{Lease, get_size_class, wait_for_eviction};
+use crate::concurrency::{Lease, wait_for_eviction};
 use crate::service::EventSource;
-
-/// A larger page counts as a response until it is sent.
-const MAX_UNLEASED_PAGE_BYTES: usize = 4 << 10;
 
 /// Stream the finalized events of a shard or an account
 ///
@@ -64,7 +61,7 @@ pub(super) async fn stream_events(
 
     // The first event has only an id, so that a client can resume before it has received any data.
     let start = stream::iter([Event::default().id(cursor.to_string())]);
-    let source = EventSource { gateway, shard, account: query.account, cursor };
+    let source = EventSource { gateway, shard, account: query.account, cursor, page_lease: None };
     let pages = stream::unfold(Some((source, lease, token, caller)), async |state| {
         let (mut source, lease, token, caller) = state?;
         // An unread stream stops requesting pages, and so is evicted first.
@@ -75,19 +72,13 @@ pub(super) async fn stream_events(
         };
         let checks =
             caller.check_validity().and(source.gateway.check_branch(ErrorCode::NodeBehind));
-        let events = match checks.and(page) {
-            Ok(events) => events,
+        let (events, page_lease) = match checks.and(page) {
+            Ok(page) => page,
             Err(problem) => {
                 return Some((stream::iter([build_event("problem", &problem)]).boxed(), None));
             }
         };
-        let (spec, byte_count) = (source.gateway.spec.clone(), size_of_val(&events[..]));
-        let mut page_lease = None;
-        if byte_count > MAX_UNLEASED_PAGE_BYTES {
-            let pool = &source.gateway.limits.response_bytes;
-            page_lease =
-                Some(pool.acquire(("events", get_size_class(byte_count)), byte_count).await);
-        }
+        let spec = source.gateway.spec.clone();
         // A reader that stays behind has no page that ends with a height.
         let mut previous_height = None;
         let events = events.into_iter().flat_map(move |event| {

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::idle_streams::{IdleResult, StreamBatch};
 use super::statement::EventPage;
+use crate::concurrency::{Lease, get_size_class};
 use crate::replica::{EventsQuery, MAX_PAGE_EVENTS, get_resume_height};
 use crate::{Gateway, chain_view::BlockView, routing::remove_unconfirmed_gap};
 
@@ -19,6 +20,10 @@ const STREAM_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const STREAM_STALL_BLOCKS: u32 = 10;
 /// An account stream that is further behind the head reads by itself.
 const MAX_SHARING_LAG_BLOCKS: u64 = 4;
+/// A larger page counts as a response until it is sent.
+const MAX_UNLEASED_PAGE_BYTES: usize = 4 << 10;
+/// The page of a shard stream while the response memory is busy. All 512 streams then fit it.
+const BUSY_PAGE_EVENTS: usize = 256;
 const STREAM_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Limits the gap that `problem` names, if any, to the `required` heights, and states it in the detail.
@@ -50,19 +55,33 @@ pub(crate) struct EventSource {
     pub shard: ShardId,
     pub account: Option<AccountId>,
     pub cursor: Cursor,
+    /// The share of the response memory that was reserved for the page being read.
+    pub page_lease: Option<Lease>,
 }
 
 impl EventSource {
-    /// Advances the cursor, and returns the events that it passed.
-    pub async fn fetch_next_page(&mut self) -> Result<Vec<AccountEvent>, Problem> {
+    /// Advances the cursor, and returns the events that it passed, with the lease of their memory.
+    pub async fn fetch_next_page(&mut self) -> Result<(Vec<AccountEvent>, Option<Lease>), Problem> {
         let deadline = Instant::now() + self.get_stall_timeout();
         loop {
             match self.try_fetch_page().await {
                 Err(problem) if problem.retryable && Instant::now() < deadline => {
                     sleep(STREAM_RETRY_INTERVAL).await
                 }
-                result => return result.map_err(remove_unconfirmed_gap),
+                Err(problem) => return Err(remove_unconfirmed_gap(problem)),
+                Ok(events) => {
+                    self.reserve_page(events.len()).await;
+                    return Ok((events, self.page_lease.take()));
+                }
             }
+        }
+    }
+
+    async fn reserve_page(&mut self, event_count: usize) {
+        let byte_count = event_count * size_of::<AccountEvent>();
+        if self.page_lease.is_none() && byte_count > MAX_UNLEASED_PAGE_BYTES {
+            let (pool, class) = (&self.gateway.limits.response_bytes, get_size_class(byte_count));
+            self.page_lease = Some(pool.acquire(("events", class), byte_count).await);
         }
     }
 
@@ -113,8 +132,9 @@ impl EventSource {
         let next_height = self.get_completed_height().map_or(self.cursor.height, Height::next);
         let view =
             self.gateway.chain.wait_for_head(next_height, self.get_stall_timeout()).await?.view;
+        let gateway = self.gateway.clone();
         let _permit = match self.account {
-            Some(_) => Some(self.gateway.limits.stream_pages.acquire().await?),
+            Some(_) => Some(gateway.limits.stream_pages.acquire().await?),
             None => None,
         };
         let mut page = Box::pin(self.read_page(&view)).await?;
@@ -126,8 +146,8 @@ impl EventSource {
     }
 
     /// Returns a page that starts at the cursor's height or, if that is complete, at the next one.
-    async fn read_page(&self, view: &Arc<BlockView>) -> Result<EventPage, Problem> {
-        let Self { ref gateway, shard, account, cursor } = *self;
+    async fn read_page(&mut self, view: &Arc<BlockView>) -> Result<EventPage, Problem> {
+        let Self { ref gateway, shard, account, cursor, .. } = *self;
         let (from_height, order) = (get_resume_height(cursor), StatementOrder::Ascending);
         let chunk_height = view.get_chunk_height(shard);
         if from_height > chunk_height {
@@ -162,8 +182,15 @@ impl EventSource {
                 .await;
         }
         let history = gateway.read_shard_page(shard, from_height, view.clone()).await?;
-        let events =
-            history.events.iter().filter(|event| event.cursor > cursor).take(MAX_PAGE_EVENTS + 1);
-        Ok(EventPage::new(from_height..=history.to_height, events.cloned().collect(), order))
+        let events = history.events.iter().filter(|event| event.cursor > cursor);
+        let is_busy = gateway.limits.response_bytes.is_busy();
+        let max_count = if is_busy { BUSY_PAGE_EVENTS } else { MAX_PAGE_EVENTS };
+        let events = Vec::from_iter(events.take(max_count + 1));
+        // The streams of a shard share `history`, so those that wait for memory hold no copy.
+        self.reserve_page(events.len()).await;
+        let events = events.into_iter().cloned().collect();
+        let mut page = EventPage::new(from_height..=history.to_height, events, order);
+        page.truncate(max_count);
+        Ok(page)
     }
 }

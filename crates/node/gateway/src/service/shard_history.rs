@@ -103,8 +103,14 @@ impl Gateway {
         view: Arc<BlockView>,
     ) -> Result<Arc<ShardHistory>, Problem> {
         let cache = &self.block_cache.shard_pages;
-        if let Some(page) = cache.lock().get(&(shard, from_height)) {
-            return Ok(page.clone());
+        let find_cached = || cache.lock().get(&(shard, from_height)).cloned();
+        if let Some(page) = find_cached() {
+            return Ok(page);
+        }
+        let _permit = self.limits.shard_pages.acquire().await?;
+        // Another stream may have read the page meanwhile.
+        if let Some(page) = find_cached() {
+            return Ok(page);
         }
         let query =
             ShardHistoryQuery { min_height: None, from_height, to_height: None, inbox: Some(true) };
