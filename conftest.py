@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -17,6 +18,7 @@ import pytest
 REPOSITORY_ROOT = Path(__file__).parent
 BUILD_DIRECTORY = REPOSITORY_ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
 EXTENSION_LINK = REPOSITORY_ROOT / "clients/python/src/basalt_ledger/_native.abi3.so"
+LIBRARY_SUFFIX = "dylib" if sys.platform == "darwin" else "so"
 STARTUP_TIMEOUT_SECONDS = 180
 SHUTDOWN_TIMEOUT_SECONDS = 60
 
@@ -33,10 +35,10 @@ class Localnet:
 
 def link_extension() -> None:
     """Link the extension of the dev build into the package. BASALT_BINARY skips that build."""
-    suffix = "dylib" if sys.platform == "darwin" else "so"
-    library = BUILD_DIRECTORY / f"libbasalt_python.{suffix}"
+    library = BUILD_DIRECTORY / f"libbasalt_python.{LIBRARY_SUFFIX}"
     if "BASALT_BINARY" not in os.environ or not library.exists():
-        command = ["cargo", "build", "--quiet", "-p", "basalt", "-p", "basalt-python"]
+        command = ["cargo", "build", "--quiet", "-p", "basalt"]
+        command += ["-p", "basalt-python", "-p", "basalt-typescript"]
         subprocess.run(command, cwd=REPOSITORY_ROOT, check=True)
     if EXTENSION_LINK.resolve() != library.resolve():
         EXTENSION_LINK.unlink(missing_ok=True)
@@ -61,6 +63,14 @@ def require_program(name: str) -> str:
     if "CI" in os.environ:
         pytest.fail(f"{name} must be installed when CI is set")
     raise pytest.skip.Exception(f"{name} is not installed")
+
+
+@pytest.fixture(scope="session")
+def node_addon() -> Path:
+    """Return the TypeScript SDK's addon of the dev build, and install the tools that package it."""
+    require_program("npm")
+    subprocess.run([REPOSITORY_ROOT / "scripts/install-node-tools"], check=True)
+    return BUILD_DIRECTORY / f"libbasalt_typescript.{LIBRARY_SUFFIX}"
 
 
 @pytest.fixture(scope="session")
@@ -129,6 +139,36 @@ def certificate_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     script = REPOSITORY_ROOT / "scripts/create-test-certificate"
     subprocess.run([script, directory], check=True, capture_output=True)
     return directory
+
+
+@pytest.fixture
+def start_gateway(
+    basalt_binary: Path, certificate_directory: Path, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Callable[[Localnet, Path], str]]:
+    """Return a function that runs an observer with TLS and an access file, and returns its URL."""
+
+    def start_observer(localnet: Localnet, access_file: Path) -> str:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+        home = f"--home={tmp_path_factory.mktemp('gateway') / 'home'}"
+        options = [home, f"--bundle={localnet.directory}", f"--api-listen={address}"]
+        output = subprocess.check_output([basalt_binary, "observer", "init", *options], text=True)
+        setting, key = "allowed_observers = [", output.split()[-1]
+        for path in localnet.directory.glob("nodes/*/config.toml"):
+            text = path.read_text().replace(setting, f'{setting}"{key}",')
+            path.with_suffix(".new").write_text(text)
+            path.with_suffix(".new").replace(path)
+        overrides = [
+            f"--set=api.access_file={access_file}",
+            f"--set=api.tls_certificate_file={certificate_directory / 'tls.crt'}",
+            f"--set=api.tls_key_file={certificate_directory / 'tls.key'}",
+        ]
+        process = stack.enter_context(subprocess.Popen([basalt_binary, "node", home, *overrides]))
+        stack.callback(process.terminate)
+        return f"https://{address}"
+
+    with ExitStack() as stack:
+        yield start_observer
 
 
 def wait_for_file(path: Path, process: subprocess.Popen[bytes], log_file: Path) -> None:

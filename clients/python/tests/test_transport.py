@@ -2,14 +2,13 @@
 
 import gzip
 import logging
-import socket
 import ssl
 import subprocess
 import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 
 import pytest
 
@@ -84,28 +83,15 @@ def test_malformed_url_is_not_quoted(genesis, url):
         Client(genesis, [url])
 
 
-@contextmanager
-def run_gateway(basalt_binary, localnet, directory, settings):
-    """Yield the URL of a new observer of `localnet`, with `settings` in its api table."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
-    home = f"--home={directory / 'gateway'}"
-    init = ["observer", "init", home, f"--bundle={localnet.directory}", f"--api-listen={address}"]
-    key = subprocess.check_output([basalt_binary, *init], text=True).split()[-1]
-    for path in localnet.directory.glob("nodes/*/config.toml"):
-        text = path.read_text().replace("allowed_observers = [", f'allowed_observers = ["{key}",')
-        path.with_suffix(".new").write_text(text)
-        path.with_suffix(".new").replace(path)
-    overrides = [f"--set=api.{name}={value}" for name, value in settings.items()]
-    with subprocess.Popen([basalt_binary, "node", home, *overrides]) as process:
-        try:
-            yield f"https://{address}"
-        finally:
-            process.terminate()
-
-
 def test_token_verifies_its_account_over_tls_and_errors_name_the_cause(
-    basalt_binary, localnet, client, derive_sender, certificate_directory, tmp_path, caplog
+    basalt_binary,
+    localnet,
+    client,
+    derive_sender,
+    certificate_directory,
+    tmp_path,
+    caplog,
+    start_gateway,
 ):
     def run_basalt(command):
         return subprocess.check_output([basalt_binary, *command.split()], cwd=tmp_path, text=True)
@@ -126,28 +112,23 @@ def test_token_verifies_its_account_over_tls_and_errors_name_the_cause(
     token = run_basalt(f"{create} --account {account} --transfers-per-second 5").strip()
     other_token = run_basalt(f"{create} --account {recipient}")
     caplog.set_level(logging.DEBUG)
-    settings = {
-        "access_file": tmp_path / "access.json",
-        "tls_certificate_file": certificate_directory / "tls.crt",
-        "tls_key_file": certificate_directory / "tls.key",
-    }
     options = {"ca_file": certificate_directory / "ca.crt", "read_timeout_seconds": 180}
-    with run_gateway(basalt_binary, localnet, tmp_path, settings) as url:
-        with Client(client.genesis, [url], token=token, **options) as scoped:
-            attempt = scoped.prepare_attempt(account, key, Transfer(recipient, "USD", 1))
-            receipt = scoped.submit_attempt(attempt)
-            block = next(scoped.iter_events(receipt.debit_height, account))
-            assert [event["id"] for event in block.events] == [attempt.id]
-            assert scoped.get_account(account).balances["USD"] == 999999999
-            scoped.set_token(other_token)
-            assert scoped.get_account(recipient).balances["USD"] == 1000000001
-            check_errors(scoped, "forbidden: the access token")
-            scoped.set_token(token[:-4] + "AAAA")
-            check_errors(scoped, "unauthenticated: the access token has no valid signature")
-        with Client(client.genesis, [url.replace("//", f"//any:{token}@")], **options) as scoped:
-            assert scoped.get_account(account).balances["USD"] == 999999999
-        with Client(client.genesis, [url], token=token) as distrustful:
-            check_errors(distrustful, "invalid peer certificate")
+    url = start_gateway(localnet, tmp_path / "access.json")
+    with Client(client.genesis, [url], token=token, **options) as scoped:
+        attempt = scoped.prepare_attempt(account, key, Transfer(recipient, "USD", 1))
+        receipt = scoped.submit_attempt(attempt)
+        block = next(scoped.iter_events(receipt.debit_height, account))
+        assert [event["id"] for event in block.events] == [attempt.id]
+        assert scoped.get_account(account).balances["USD"] == 999999999
+        scoped.set_token(other_token)
+        assert scoped.get_account(recipient).balances["USD"] == 1000000001
+        check_errors(scoped, "forbidden: the access token")
+        scoped.set_token(token[:-4] + "AAAA")
+        check_errors(scoped, "unauthenticated: the access token has no valid signature")
+    with Client(client.genesis, [url.replace("//", f"//any:{token}@")], **options) as scoped:
+        assert scoped.get_account(account).balances["USD"] == 999999999
+    with Client(client.genesis, [url], token=token) as distrustful:
+        check_errors(distrustful, "invalid peer certificate")
     assert token not in caplog.text
 
 

@@ -1,13 +1,11 @@
 //! The text forms of account ids and payment ids.
 
 use basalt_api::{PaymentIdText, PaymentKey};
+use basalt_binding::arguments::{self, parse_account, parse_bytes, parse_id_text};
 use basalt_types::{AccountId, PaymentId};
 use pyo3::prelude::*;
 
-use crate::{
-    arguments::{self, parse_account, parse_bytes, parse_id_text},
-    failure::{Failure, Result},
-};
+use crate::error::{Error, Result};
 
 const MAX_CREATED_MS: u64 = (1 << 48) - 1;
 
@@ -26,7 +24,7 @@ pub fn parse_account_id(account_id: &str) -> Result<u64> {
 #[pyfunction]
 pub fn create_payment_id(created_ms: u64, random_bytes: &[u8]) -> Result<String> {
     if created_ms > MAX_CREATED_MS {
-        return Err(Failure::from_value(format!(
+        return Err(Error::from_value(format!(
             "created_ms is {created_ms}, expected at most {MAX_CREATED_MS}"
         )));
     }
@@ -49,7 +47,7 @@ pub fn format_payment_id(payment_id: &str, sender: &str) -> Result<String> {
 pub fn parse_payment_id(payment_id: &str, sender: Option<&str>) -> Result<String> {
     if sender.is_none() && parse_id_text(payment_id)?.covers_sender() {
         let cause = "has the check digits of a sender, but sender is None";
-        return Err(Failure::from_value(format!(
+        return Err(Error::from_value(format!(
             "payment_id {payment_id} {cause}; check the id and the sender"
         )));
     }
@@ -60,5 +58,5 @@ pub fn parse_payment_id(payment_id: &str, sender: Option<&str>) -> Result<String
 /// Replace whatever may be the digits of a secret key, with or without its prefix.
 #[pyfunction]
 pub fn redact_secret_keys(text: &str) -> String {
-    basalt_types::redact_secret_keys(text, |_| true)
+    basalt_binding::redact_secret_keys(text)
 }

@@ -2,33 +2,27 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use basalt_client::{Sender, Signer};
+use basalt_binding::{
+    arguments::{parse_account, parse_bytes},
+    keys::{self, reseed_generator, verify_possession},
+};
 use basalt_files::{DerivedKeys, FileErrorKind, KeySeed};
-use basalt_types::{AccountId, KeySet, ProvenKey, PublicKey, Signature, ed25519::build_message};
+use basalt_types::{ProvenKey, PublicKey, ed25519::build_message};
 use pyo3::prelude::*;
 
-use crate::{
-    arguments::{parse_account, parse_bytes},
-    call::{CallerSigner, Progress},
-    failure::{Failure, Result},
-};
+use crate::error::{Error, Result};
 
 /// A public key and the proof that its owner has the secret key.
 type KeyAndProof = ([u8; 32], [u8; 64]);
 
-/// The calling thread's generator is copied by a fork, so all children would draw the same values.
-pub fn reseed_generator() -> Result<()> {
-    rand::rng().reseed().map_err(Failure::from_value)
-}
-
 #[pyclass(frozen, module = "basalt_ledger._native")]
-pub struct SecretKey(basalt_types::SecretKey);
+pub struct SecretKey(Arc<basalt_types::SecretKey>);
 
 #[pymethods]
 impl SecretKey {
     #[new]
     fn new(seed: &[u8]) -> Result<Self> {
-        Ok(Self(KeySeed(parse_bytes("seed", seed)?).to_secret_key()))
+        Ok(Self(KeySeed(parse_bytes("seed", seed)?).to_secret_key().into()))
     }
 
     #[staticmethod]
@@ -64,9 +58,6 @@ impl SecretKey {
     }
 }
 
-/// Creates a value once the call runs.
-type Constructor<T> = Box<dyn Fn(Arc<Progress>) -> T + Send>;
-
 /// A key in this process's memory, or the public key of a signer in Python.
 #[derive(FromPyObject)]
 pub enum SignerArgument {
@@ -74,25 +65,12 @@ pub enum SignerArgument {
     Public(Vec<u8>),
 }
 
-impl SignerArgument {
-    fn get_public_key(&self) -> Result<PublicKey> {
-        Ok(match self {
-            Self::Secret(key) => key.get().0.get_public_key(),
-            Self::Public(bytes) => PublicKey(parse_bytes("public_key", bytes)?),
-        })
-    }
-
-    pub fn parse_signer(&self) -> Result<Constructor<Arc<dyn Signer>>> {
-        let public_key = self.get_public_key()?;
-        Ok(match self {
-            Self::Secret(key) => {
-                let secret_key = Arc::new(key.get().0.clone());
-                Box::new(move |_| secret_key.clone())
-            }
-            Self::Public(_) => {
-                Box::new(move |progress| Arc::new(CallerSigner { public_key, progress }))
-            }
-        })
+impl From<SignerArgument> for keys::SignerArgument {
+    fn from(signer: SignerArgument) -> Self {
+        match signer {
+            SignerArgument::Secret(key) => Self::Secret(key.get().0.clone()),
+            SignerArgument::Public(public_key) => Self::Public(public_key),
+        }
     }
 }
 
@@ -103,21 +81,14 @@ pub enum KeyArgument {
     Several(String, Vec<SignerArgument>),
 }
 
-impl KeyArgument {
-    pub fn bind_account(self, account: AccountId) -> Result<Constructor<Sender>> {
-        let (keys, signers): (KeySet, _) = match self {
-            Self::Single(signer) => (signer.get_public_key()?.into(), vec![signer]),
-            Self::Several(keys_json, signers) => (serde_json::from_str(&keys_json)?, signers),
-        };
-        let public_keys =
-            signers.iter().map(SignerArgument::get_public_key).collect::<Result<Vec<_>>>()?;
-        Sender::select_keys(account, &keys, public_keys).map_err(Failure::from_value)?;
-        let signers =
-            signers.iter().map(SignerArgument::parse_signer).collect::<Result<Vec<_>>>()?;
-        Ok(Box::new(move |progress| {
-            let signers = signers.iter().map(|create_signer| create_signer(progress.clone()));
-            Sender::from_key_set(account, &keys, signers).expect("the keys are checked")
-        }))
+impl From<KeyArgument> for keys::KeyArgument {
+    fn from(key: KeyArgument) -> Self {
+        match key {
+            KeyArgument::Single(signer) => Self::Single(signer.into()),
+            KeyArgument::Several(keys_json, signers) => {
+                Self::Several(keys_json, signers.into_iter().map(Into::into).collect())
+            }
+        }
     }
 }
 
@@ -125,15 +96,10 @@ fn split_proven_key(key: ProvenKey) -> KeyAndProof {
     (key.public_key().0, key.proof().0)
 }
 
-pub fn verify_possession(public_key: PublicKey, proof: &[u8]) -> Result<ProvenKey> {
-    ProvenKey::new(public_key, Signature(parse_bytes("proof", proof)?))
-        .ok_or_else(|| Failure::from_value("the proof of possession is not that of public_key"))
-}
-
 #[pyfunction]
 pub fn check_new_key(public_key: &[u8], is_ambiguous: bool) -> Result<()> {
     parse_bytes::<32>("public_key", public_key)?;
-    if is_ambiguous { Err(Failure::from_value(FileErrorKind::KeyAmbiguous)) } else { Ok(()) }
+    if is_ambiguous { Err(Error::from_value(FileErrorKind::KeyAmbiguous)) } else { Ok(()) }
 }
 
 #[pyfunction]
@@ -149,6 +115,6 @@ pub fn format_public_key(public_key: &[u8], proof: &[u8]) -> Result<String> {
 
 #[pyfunction]
 pub fn parse_public_key(text: &str) -> Result<KeyAndProof> {
-    let build_failure = |error| Failure::from_value(format_args!("text is no public key: {error}"));
+    let build_failure = |error| Error::from_value(format_args!("text is no public key: {error}"));
     basalt_files::parse_public_key(text).map(split_proven_key).map_err(build_failure)
 }

@@ -1,33 +1,20 @@
-//! The extension module `basalt_ledger._native`, which binds the Rust SDK.
+//! The extension module `basalt_ledger._native`, which binds `basalt-binding`.
 //!
 //! It converts arguments and has no rules of its own. Results cross as JSON, which the Python
 //! package turns into its data classes. `_native.pyi` declares everything that is exported here.
 
-mod arguments;
 mod call;
 mod client;
-mod connection;
-mod failure;
-mod feed;
+mod error;
 mod genesis;
 mod ids;
 mod keys;
 mod payments;
 mod payout;
 mod proposals;
-mod results;
-mod runtime;
-mod statement;
 mod transactions;
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
 use pyo3::prelude::*;
-
-/// A panic ends only its own call, so a poisoned lock stays usable.
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 // The interpreter's lock keeps a fork out of every function of this module.
 #[pymodule(name = "_native", gil_used = true)]
@@ -36,9 +23,8 @@ mod native {
 
     #[pymodule_export]
     use crate::{
-        call::{Call, Notifier, create_panicking_call},
-        client::Client,
-        feed::Feed,
+        call::{Call, Notifier, create_panicking_call, pause_runtime, resume_runtime},
+        client::{Client, Feed, Statement},
         genesis::{Genesis, read_network_file},
         ids::{
             create_payment_id, format_account_id, format_payment_id, get_created_ms,
@@ -50,8 +36,6 @@ mod native {
         payments::{build_exchange, check_operation, sort_group},
         payout::read_payout_file,
         proposals::{approve_proposal, check_key_set, merge_proposals},
-        runtime::{pause_runtime, resume_runtime},
-        statement::Statement,
         transactions::{
             DraftAttempt, check_transfer, decode_payment_id, decode_transaction, encode_transaction,
         },
@@ -59,10 +43,6 @@ mod native {
 
     #[pymodule_init]
     fn check_panic_strategy(_module: &Bound<'_, PyModule>) -> PyResult<()> {
-        if cfg!(panic = "abort") {
-            let cause = "the extension aborts on a panic; build it with the Cargo profile `python`";
-            return Err(PyImportError::new_err(cause));
-        }
-        Ok(())
+        basalt_binding::check_panic_strategy().map_err(PyImportError::new_err)
     }
 }

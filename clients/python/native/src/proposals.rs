@@ -1,13 +1,13 @@
 //! Key sets and proposals, without a network.
 
+use basalt_binding::{Failure, arguments::parse_account, keys};
 use basalt_client::Proposal;
 use basalt_types::KeySet;
 use pyo3::prelude::*;
 
 use crate::{
-    arguments::parse_account,
     call::Call,
-    failure::{Failure, Result},
+    error::{Error, Result},
     genesis::Genesis,
     keys::SignerArgument,
 };
@@ -24,12 +24,11 @@ pub fn merge_proposals(genesis: &Genesis, copies: Vec<String>) -> Result<String>
         .iter()
         .map(|text| serde_json::from_str(text))
         .collect::<Result<Vec<Proposal>, _>>()?;
-    let mut merged =
-        copies.first().cloned().ok_or_else(|| Failure::from_value("copies is empty"))?;
+    let mut merged = copies.first().cloned().ok_or_else(|| Error::from_value("copies is empty"))?;
     copies
         .iter()
-        .try_for_each(|copy| merged.merge(&genesis.current, copy))
-        .map_err(Failure::from_value)?;
+        .try_for_each(|copy| merged.merge(&genesis.0.current, copy))
+        .map_err(Error::from_value)?;
     Ok(serde_json::to_string(&merged)?)
 }
 
@@ -41,10 +40,13 @@ pub fn approve_proposal(
     key: SignerArgument,
 ) -> Result<Call> {
     let mut proposal: Proposal = serde_json::from_str(proposal_json)?;
-    let (spec, account, create_signer) =
-        (genesis.current.clone(), parse_account(account_id)?, key.parse_signer()?);
-    Ok(Call::new(move |progress| async move {
+    let (spec, account, create_signer) = (
+        genesis.0.current.clone(),
+        parse_account(account_id)?,
+        keys::SignerArgument::from(key).parse_signer()?,
+    );
+    Ok(Call(basalt_binding::Call::new(move |progress| async move {
         let result = proposal.approve(&spec, account, &create_signer(progress)).await;
         result.map(|()| proposal).map_err(|error| Failure::from_client(&spec, error))
-    }))
+    })))
 }

@@ -1,4 +1,4 @@
-//! Errors in a form that any thread can create. `basalt_ledger.errors` makes the exceptions.
+//! Errors in a form that any thread can create. Each binding makes an exception of the JSON.
 
 use std::{any::Any, fmt::Display};
 
@@ -7,17 +7,18 @@ use basalt_client::{ClientError, Rejection, SubmissionError};
 use basalt_files::{FileError, FileErrorKind, redact_error_message};
 use basalt_payout::PayoutError;
 use basalt_types::{ChainSpec, Height};
-use pyo3::prelude::*;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::{ids::redact_secret_keys, results::ReceiptJson};
+use crate::results::ReceiptJson;
 
+/// The result of every function of this crate.
 pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 /// The same on every Unix system.
 const EEXIST: i32 = 17;
 
+/// A message, and the fields of its kind.
 #[derive(Clone, Serialize)]
 pub struct Failure {
     message: String,
@@ -27,7 +28,7 @@ pub struct Failure {
 
 #[derive(Clone, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-pub enum FailureKind {
+pub(crate) enum FailureKind {
     Rejected {
         receipt: Option<ReceiptJson>,
     },
@@ -53,16 +54,16 @@ pub enum FailureKind {
 }
 
 impl Failure {
-    pub fn new(kind: FailureKind, message: impl Display) -> Self {
+    pub(crate) fn new(kind: FailureKind, message: impl Display) -> Self {
         Self { message: message.to_string(), kind: kind.into() }
     }
 
-    /// Creates a `ValueError`. `message` may quote a secret key that was passed by mistake.
+    /// Reports an invalid argument. `message` may quote a secret key that was passed by mistake.
     pub fn from_value(message: impl Display) -> Self {
         Self::new(FailureKind::Value, redact_secret_keys(&message.to_string()))
     }
 
-    pub fn from_conflict() -> Self {
+    pub(crate) fn from_conflict() -> Self {
         let kind =
             FailureKind::Unavailable { code: None, is_temporary: false, missing_heights: None };
         Self::new(
@@ -71,12 +72,13 @@ impl Failure {
         )
     }
 
-    pub fn from_panic(panic: Box<dyn Any + Send>) -> Self {
+    pub(crate) fn from_panic(panic: Box<dyn Any + Send>) -> Self {
         let cause = panic.downcast_ref::<String>().map(String::as_str);
         let cause = cause.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
         Self::new(FailureKind::OutcomeUnknown, format_args!("the SDK panicked: {cause}"))
     }
 
+    /// Classifies `error` by what it implies for a payment.
     pub fn from_client(spec: &ChainSpec, error: impl Into<SubmissionError>) -> Self {
         let SubmissionError { error, receipt } = error.into();
         let receipt = receipt.map(|receipt| ReceiptJson::new(spec, &receipt));
@@ -107,6 +109,7 @@ impl Failure {
         Self::new(kind, error)
     }
 
+    /// Converts an error of a payout.
     pub fn from_payout(spec: &ChainSpec, error: PayoutError) -> Self {
         match error {
             PayoutError::Client(error) => Self::from_client(spec, error),
@@ -141,13 +144,7 @@ impl From<serde_json::Error> for Failure {
     }
 }
 
-impl From<Failure> for PyErr {
-    fn from(failure: Failure) -> Self {
-        let text = serde_json::to_string(&failure).expect("a failure has only string keys");
-        Python::attach(|python| {
-            let errors = python.import("basalt_ledger.errors");
-            let error = errors.and_then(|errors| errors.call_method1("parse_error", (text,)));
-            error.map_or_else(|error| error, Self::from_value)
-        })
-    }
+/// Replaces whatever may be the digits of a secret key, with or without its prefix.
+pub fn redact_secret_keys(text: &str) -> String {
+    basalt_types::redact_secret_keys(text, |_| true)
 }

@@ -6,6 +6,7 @@ use basalt_types::{AccountId, ChainSpec, Hash, Height, encoding::encode};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+/// A receipt with its sender and operation.
 #[derive(Clone, Serialize)]
 pub struct ReceiptJson {
     #[serde(flatten)]
@@ -16,6 +17,7 @@ pub struct ReceiptJson {
 }
 
 impl ReceiptJson {
+    /// Describes the operation with the currencies of `spec`.
     pub fn new(spec: &ChainSpec, receipt: &Receipt) -> Self {
         let operation = Some(OperationJson::from_operation(spec, &receipt.operation));
         Self { receipt: receipt.clone(), sender: receipt.id.from, operation }
@@ -28,7 +30,7 @@ impl ReceiptJson {
 }
 
 #[derive(Serialize)]
-pub struct PaymentStatusJson {
+pub(crate) struct PaymentStatusJson {
     state: TransactionState,
     height: Height,
     receipt: Option<ReceiptJson>,
@@ -49,7 +51,7 @@ impl PaymentStatusJson {
     }
 }
 
-/// Returns the fields of Python's `Attempt`.
+/// Returns the fields of a stored attempt.
 pub fn format_attempt(chain_id: &Hash, signed: &SignedAttempt) -> Value {
     let transaction = &signed.attempt.transaction;
     let mut fields = json!({

@@ -11,7 +11,6 @@ use std::{
     time::Duration,
 };
 
-use pyo3::prelude::*;
 use tokio::{
     runtime::Builder,
     sync::mpsc::{UnboundedSender, unbounded_channel},
@@ -51,7 +50,7 @@ fn start_runtime() -> io::Result<Runtime> {
 }
 
 /// Runs the future that `create_future` returns on this process's thread, which it starts if needed.
-pub fn spawn_task<F: Future<Output = ()> + 'static>(
+pub(crate) fn spawn_task<F: Future<Output = ()> + 'static>(
     create_future: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
     let mut slot = lock_mutex(&RUNTIME);
@@ -65,7 +64,6 @@ pub fn spawn_task<F: Future<Output = ()> + 'static>(
 }
 
 /// Returns once the thread is between two polls, and keeps it there until `resume_runtime`.
-#[pyfunction]
 pub fn pause_runtime() {
     let mut slot = lock_mutex(&RUNTIME);
     let Some(runtime) = slot.as_mut().filter(|one| one.process_id == process::id()) else { return };
@@ -83,7 +81,6 @@ pub fn pause_runtime() {
 }
 
 /// Ends one pause.
-#[pyfunction]
 pub fn resume_runtime() {
     if let Some(runtime) = lock_mutex(&RUNTIME).as_mut() {
         runtime.pauses.pop();

@@ -1,4 +1,4 @@
-//! The SDK's client behind a Python client. A forked child and a closed client each get a new one.
+//! The SDK's client behind a binding's client. A forked child and a closed client each get a new one.
 
 use std::{
     mem, process,

@@ -11,7 +11,6 @@ use std::{
 use basalt_client::{Client, FeedQuery};
 use basalt_types::Height;
 use futures::{FutureExt, StreamExt};
-use pyo3::prelude::*;
 use serde_json::value::{RawValue, to_raw_value};
 use tokio::{sync::mpsc, task::spawn_local};
 
@@ -32,11 +31,11 @@ struct Reader {
     start_height: Option<Height>,
     /// `None` before the first read and after an error.
     blocks: Option<mpsc::Receiver<Result<EncodedBlock>>>,
-    /// Python may not have received it.
+    /// The caller may not have received it.
     last_block: Option<EncodedBlock>,
 }
 
-#[pyclass(frozen, module = "basalt_ledger._native")]
+/// A feed that survives errors, canceled reads and forks.
 pub struct Feed {
     connection: Arc<Connection>,
     query: FeedQuery,
@@ -45,7 +44,7 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn new(connection: Arc<Connection>, query: FeedQuery) -> Self {
+    pub(crate) fn new(connection: Arc<Connection>, query: FeedQuery) -> Self {
         Self { connection, query, reader: (Arc::default(), process::id()).into() }
     }
 
@@ -56,13 +55,10 @@ impl Feed {
         }
         slot.0.clone()
     }
-}
 
-#[pymethods]
-impl Feed {
     /// Returns the first block from `from_height` on, or `None` at the end of the feed.
     /// `from_height` must never decrease.
-    fn read_block(&self, from_height: Option<u64>) -> Result<Call> {
+    pub fn read_block(&self, from_height: Option<u64>) -> Result<Call> {
         let (reader, query) = (self.get_reader(), self.query.clone());
         create_call(&self.connection, async move |client, _| {
             let reader = &mut *reader.lock().await;
