@@ -86,3 +86,11 @@ A slow block proposer is no cause: on the slowest tenth of real machines, finali
 
 **On the reference network** (commit f7d4fa84, 25,000/s, 14% of all CPU time stolen), 2 of 270 chunks were over 180 ms behind the median, against 16 of 428 before. The last chunk closed 9 ms after the median instead of 104.
 At 50,000/s the four slowest machines relayed 1 to 11 parts in 17 heights, against about 280. These are other machines than before, and other changes had landed.
+
+### Under overload
+
+`overload_gives_steady_blocks` failed on 3 to 4 of 5 seeds with the marks. Producers left out a marked member whose probe was late, so committees grew and chunks took three blocks. A marked validator that a recent certificate has is now left out only if it is silent.
+That changed nothing for `stolen-fifth` at 45,000/s (p99 4.21 s in both), and stragglers at 40,000/s had 4.55 instead of 4.84 s, which is within the noise.
+
+One or two seeds still failed, and one did without any marks. The test's links carry about what it offers, and the rate halves once the network enters the two-block cycle. The marks bring that two blocks sooner, because a region there has three hosts.
+A margin of 30 instead of 18 ms left one failure too, so the margin that the reference network has measured stays.
