@@ -9,7 +9,7 @@ use basalt_types::{Block, ChunkHeader, Height, ShardId, ValidatorId};
 use super::ChunkSource;
 use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
-use super::planner::Observation;
+use super::planner::{LOADED_DIVISOR, Observation};
 use super::recipients::list_suspects;
 use super::turn_probes::{TurnProbes, should_take_over};
 use super::{
@@ -18,6 +18,9 @@ use super::{
 };
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
+
+/// The time after which most members have the payloads that closed their chunks.
+const DELTA_TRANSFER_MS: u32 = 240;
 
 /// What the senders of certificates need to know of the block that is being decided.
 pub(crate) struct ProposalState {
@@ -36,13 +39,16 @@ pub(crate) struct Proposal {
     /// The state after it.
     pub head: Arc<ChainHead>,
     pub received_at: Duration,
+    /// Whether it has the prevote certificate of the current round.
+    pub is_prevoted: bool,
 }
 
 impl Proposal {
-    /// Returns whether most shards have a timely chunk. Otherwise the network is overloaded, and early
-    /// chunks would only slow the votes.
+    /// Returns whether it has its prevotes, and most shards have a timely chunk. An earlier chunk would
+    /// compete with the block's verification, and one in an overloaded network would slow the votes.
     pub(super) fn permits_early_chunks(&self) -> bool {
-        2 * self.block.body.count_timely_chunks() >= self.head.spec().shard_count().into()
+        self.is_prevoted
+            && 2 * self.block.body.count_timely_chunks() >= self.head.spec().shard_count().into()
     }
 }
 
@@ -54,6 +60,8 @@ pub(crate) struct ChunkPipelines {
     late: Vec<ChunkPipeline>,
     /// The latest one of the current height.
     proposal: Option<Proposal>,
+    /// Since when it has permitted early chunks.
+    early_since: Option<Duration>,
     writer: EndorsementWriter,
     probes: TurnProbes,
 }
@@ -66,6 +74,7 @@ impl ChunkPipelines {
             current,
             late: Vec::new(),
             proposal: None,
+            early_since: None,
             writer: EndorsementWriter::default(),
             probes: TurnProbes::default(),
         }
@@ -164,8 +173,12 @@ impl ChunkPipelines {
         shard: ShardId,
         source: &mut impl ChunkSource,
     ) {
-        let is_predictable =
-            source.find_prepared_header().is_some_and(|one| self.expects_chunk(one));
+        let lead_time = source.planner().plan().lead_time;
+        let is_predictable = (source.find_prepared_header())
+            .filter(|_| {
+                self.next.as_ref().is_some_and(|next| next.prefetchers.contains_key(&shard))
+            })
+            .is_some_and(|prepared| self.expects_chunk(context, prepared, lead_time));
         let Self { current, next, late, proposal, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
@@ -191,8 +204,14 @@ impl ChunkPipelines {
         }
     }
 
-    /// Returns whether the current block will probably include the `prepared` chunk.
-    fn expects_chunk(&self, prepared: &ChunkHeader) -> bool {
+    /// Returns whether the current block will probably include the `prepared` chunk. One of the
+    /// current height was sent `lead_time` before its start.
+    fn expects_chunk(
+        &self,
+        context: &mut Context,
+        prepared: &ChunkHeader,
+        lead_time: Duration,
+    ) -> bool {
         if let Some(proposal) = &self.proposal {
             let proposed = proposal.block.body.find_chunk(prepared.shard);
             return proposed.is_some_and(|chunk| chunk.header.state_root == prepared.state_root);
@@ -200,8 +219,20 @@ impl ChunkPipelines {
         let mut pipelines = self.late.iter().chain([&self.current]);
         let pipeline = pipelines.find(|pipeline| pipeline.height.height() == prepared.height);
         let progress = pipeline.and_then(|pipeline| pipeline.progress.get(&prepared.shard));
-        let certified_at = progress.and_then(Progress::get_certificate_time);
-        certified_at.is_some_and(|time| time < self.current.height.get_deadline())
+        let height = &self.current.height;
+        if let Some(time) = progress.and_then(Progress::get_certificate_time) {
+            return time < height.get_deadline();
+        }
+        // Members are least busy between the previous deltas and the proposal.
+        let shard_count = usize::from(context.chain.spec.shard_count());
+        let is_usual = |block: &Arc<Block>| {
+            LOADED_DIVISOR * (shard_count - block.body.count_timely_chunks()) <= shard_count
+        };
+        let sent_at = height.start.saturating_sub(lead_time);
+        prepared.height == height.height()
+            && height.recent_blocks.last().is_some_and(is_usual)
+            && context.timers.now() < height.get_midpoint()
+            && context.timers.poll_delay(sent_at, DELTA_TRANSFER_MS).is_ready()
     }
 
     /// Passes a new proposal to the shards whose next chunk this node produces.
@@ -212,7 +243,6 @@ impl ChunkPipelines {
         proposal: &Proposal,
     ) {
         if self.proposal.as_ref().is_none_or(|known| !Arc::ptr_eq(&known.block, &proposal.block)) {
-            self.proposal = Some(proposal.clone());
             for shard in self.next.iter().flat_map(|next| next.prefetchers.keys()) {
                 sources
                     .get_mut(shard)
@@ -220,6 +250,10 @@ impl ChunkPipelines {
                     .for_each(|source| source.observe_proposal(&context.chain, proposal));
             }
         }
+        self.proposal = Some(proposal.clone());
+        self.early_since = proposal
+            .permits_early_chunks()
+            .then(|| self.early_since.unwrap_or(context.timers.now()));
     }
 
     /// Reports the omissions of `block`, which is of the current height.
@@ -239,12 +273,10 @@ impl ChunkPipelines {
         sources: &mut BTreeMap<ShardId, impl ChunkSource>,
         block: &Block,
     ) {
-        let proposal = self.proposal.take().filter(|one| {
-            one.head.hash() == context.chain.head.hash() && one.permits_early_chunks()
-        });
-        let voting_time = (proposal
-            .filter(|_| self.next.is_some() && context.chain.config.prefetch))
-        .map_or(Duration::ZERO, |one| context.timers.now() - one.received_at);
+        self.proposal = None;
+        let may_prefetch = self.next.is_some() && context.chain.config.prefetch;
+        let early_since = self.early_since.take().filter(|_| may_prefetch);
+        let voting_time = early_since.map_or(Duration::ZERO, |time| context.timers.now() - time);
         for (&shard, source) in sources.iter_mut() {
             let heads = [&*self.current.height.parent, &context.chain.head];
             let mut observation = Observation::new(heads, shard, block);

@@ -1,8 +1,8 @@
 //! One turn as a chunk producer: building the chunk at the start of its height, and sending it.
 //!
 //! A prefetched chunk whose send time precedes the finality of its parent is *early*: it is built on
-//! the parent's proposal, and its delta travels while the validators vote. A block that waits for its
-//! deadline then costs the next chunks no lead. Everything else, and each member, waits for finality.
+//! the parent's prevoted proposal, and its delta travels with the precommits. A block that waits for its
+//! deadline then costs the next chunks less lead. Everything else, and each member, waits for finality.
 //! A proposal that fails wastes one delta, because each height has at most one early chunk.
 
 use std::{sync::Arc, time::Duration};

@@ -6,7 +6,6 @@ use basalt_chain::ChainHead;
 use basalt_kernel::{HeightJob, Retry};
 use basalt_types::{Block, Hash, ValidatorId, VoteCertificate};
 
-use crate::chunk::Proposal;
 use crate::context::Context;
 use crate::context::job::HeightJobResult;
 use crate::{HeightMessage, HeightStep, Lane};
@@ -44,12 +43,11 @@ impl Candidates {
     }
 
     /// Returns the block that has arrived last, of those that are not known to be invalid.
-    pub fn find_latest_proposal(&self) -> Option<Proposal> {
+    pub fn find_latest(&self) -> Option<&Candidate> {
         let candidates = self.blocks.values().flatten();
-        let Candidate { block, head, received_at, .. } = candidates
+        candidates
             .filter(|candidate| candidate.has_valid_signatures != Some(false))
-            .max_by_key(|candidate| candidate.received_at)?;
-        Some(Proposal { block: block.clone(), head: head.clone(), received_at: *received_at })
+            .max_by_key(|candidate| candidate.received_at)
     }
 
     /// Returns `None` while the block is missing or being verified.

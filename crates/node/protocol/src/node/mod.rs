@@ -422,7 +422,7 @@ impl Node {
         let proposal = ProposalState {
             likely_rounds: likely_rounds.clone(),
             is_received: current.consensus.has_proposal(),
-            latest: current.consensus.candidates.find_latest_proposal(),
+            latest: current.consensus.find_latest_proposal(),
         };
         self.chunks.poll(context, &proposal);
         current.acknowledgements.poll(context);
