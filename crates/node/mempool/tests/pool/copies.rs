@@ -1,6 +1,6 @@
 //! The selection of unverified copies, and their effect on admission.
 
-use basalt_mempool::{MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES};
+use basalt_mempool::{MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES, Query};
 use basalt_types::encoding::count_encoded_bytes;
 
 use super::*;
@@ -52,6 +52,28 @@ fn producer_verifies_little_more_than_a_chunk_of_the_oldest_copies() {
     assert!(executed.len() > 20 && verified_count < 2 * executed.len(), "{verified_count}");
     assert_eq!(executed, Vec::from_iter((10..).take(executed.len()).map(|sender| (sender, 0))));
     assert_eq!(producer.pool.count_copies(), 300 - verified_count);
+}
+
+#[test]
+fn prefetched_transactions_precede_older_ones_and_follow_their_lower_nonces() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    producer.store_copies(ORIGINS[0], [(10, 0), (11, 0), (12, 0), (13, 0), (13, 1)].into_iter());
+    producer.verify_copies();
+    let prefetched = producer.sign_transfer(13, get_account(1, 13), 1).hash;
+    let select_keys = |byte_budget| {
+        let candidates = producer.pool.query_candidates(&Query {
+            byte_budget,
+            is_prefetched: &|hash| *hash == prefetched,
+            is_executed: &|transaction| transaction.from == get_account(0, 11),
+            is_segment: true,
+        });
+        let transactions = candidates.transactions.iter().map(|one| &one.signed.transaction);
+        Vec::from_iter(transactions.map(|one| (one.from, one.replay_key.get_nonce().unwrap().0)))
+    };
+    let expected =
+        [(13, 0), (13, 1), (10, 0), (12, 0)].map(|(sender, nonce)| (get_account(0, sender), nonce));
+    assert_eq!(select_keys(BYTE_BUDGET), expected);
+    assert_eq!(select_keys(1), expected[..2]);
 }
 
 #[test]

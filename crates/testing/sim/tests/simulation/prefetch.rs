@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use basalt_protocol::{HeightMessage, Manifest, Message, PayloadFormat};
+use basalt_protocol::{HeightMessage, Manifest, Message, PayloadFormat, ProtocolConfig};
 use basalt_sim::{Attack, BlockRecord, Scenario, Simulation, Violation};
-use basalt_types::{PeerId, ShardId};
+use basalt_types::{Hash, Height, PeerId, ShardId, VoteKind};
 use rayon::prelude::*;
 
 use crate::support::*;
@@ -17,10 +17,18 @@ const SHARD_COUNT: u16 = 2;
 
 /// Starts a network whose witnesses have about ten parts, and go through relays.
 fn start_network(validator_count: usize, prefetch: bool) -> Result<Simulation, Violation> {
+    start_configured_network(validator_count, |config| config.prefetch = prefetch)
+}
+
+fn start_configured_network(
+    validator_count: usize,
+    configure: impl FnOnce(&mut ProtocolConfig),
+) -> Result<Simulation, Violation> {
     let mut scenario = Scenario::new(get_seed(), validator_count, SHARD_COUNT);
     (scenario.account_count, scenario.workload.requests_per_second) = (2000, 40);
     let config = &mut scenario.config;
-    (config.max_direct_bytes, config.part_bytes, config.prefetch) = (0, 640, prefetch);
+    (config.max_direct_bytes, config.part_bytes) = (0, 640);
+    configure(config);
     let mut simulation = start_simulation(scenario)?;
     finalize_blocks(&mut simulation, 2)?;
     Ok(simulation)
@@ -160,4 +168,129 @@ fn false_or_withheld_segments_cost_only_the_chunks_of_their_producer() -> TestRe
         assert_eq!(ban_count > 0, is_proof_of_fault, "{attack:?}");
         Ok(())
     })
+}
+
+#[test]
+fn full_chunks_of_a_backlog_use_their_segments() -> TestResult {
+    const MAX_CHUNK_BYTES: usize = 6000;
+    let mut simulation =
+        start_configured_network(20, |config| config.max_chunk_bytes = MAX_CHUNK_BYTES)?;
+    finalize_blocks(&mut simulation, 4)?;
+    let manifests = collect_manifests(&mut simulation, BLOCK_COUNT, |_| false)?;
+    assert_all_chunks_timely(&simulation);
+    let blocks = get_latest_blocks(&simulation, BLOCK_COUNT as usize - 1);
+    let heights = blocks[0].head.height()..=simulation.head().height();
+    let payloads = BTreeMap::from_iter(
+        manifests
+            .iter()
+            .filter(|one| heights.contains(&one.height))
+            .map(|one| ((one.height, one.get_payload_id()), one)),
+    );
+    let [segment_bytes, closing_bytes]: [u32; 2] = [true, false].map(|selects_segments| {
+        let selected = payloads.values().filter(|one| is_segment(one) == selects_segments);
+        selected.map(|one| one.layout.witness_bytes).sum()
+    });
+    let chunks = || blocks.iter().flat_map(|record| &record.finalized.block.body.chunks);
+    let witness_bytes: u32 = chunks().map(|chunk| chunk.witness_bytes).sum();
+    println!("witnesses {witness_bytes}, segments {segment_bytes}, others {closing_bytes}");
+    assert!(10 * witness_bytes as usize > 8 * MAX_CHUNK_BYTES * chunks().count());
+    assert!(10 * closing_bytes < 6 * witness_bytes);
+    assert!(4 * (segment_bytes + closing_bytes) < 5 * witness_bytes);
+    Ok(())
+}
+
+#[test]
+fn chunk_after_a_late_one_has_segments_before_its_parent_is_final() -> TestResult {
+    let mut simulation = start_network(20, true)?;
+    let late_height = simulation.head().height().saturating_add(3);
+    let segment_heights = Rc::new(RefCell::new(BTreeSet::new()));
+    let shared = segment_heights.clone();
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        let segment = find_manifest(message).filter(|one| is_segment(one) && one.shard.0 == 0);
+        shared.borrow_mut().extend(segment.map(|manifest| manifest.height));
+        Some(match message {
+            Message::AtHeight(height, HeightMessage::Endorsement { shard: ShardId(0), .. })
+                if *height == late_height =>
+            {
+                Duration::from_millis(750)
+            }
+            _ => Duration::ZERO,
+        })
+    }));
+    let chunks = list_chunks(&finalize_blocks(&mut simulation, 4)?[2..], ShardId(0));
+    assert_eq!(Vec::from_iter(chunks.iter().map(|chunk| chunk.header.delay_blocks)), [1]);
+    assert!(segment_heights.borrow().contains(&late_height.saturating_add(2)));
+    let chunks = list_chunks(finalize_blocks(&mut simulation, 1)?, ShardId(0));
+    assert_eq!(chunks.first().map(|chunk| chunk.header.delay_blocks), Some(0));
+    Ok(())
+}
+
+/// The height, the shard and the `proposed_parent` of each delta.
+type Deltas = BTreeSet<(Height, ShardId, Option<Hash>)>;
+
+/// Finalizes `block_count` blocks with slow precommits, and without the messages that `is_dropped` selects.
+fn collect_deltas(
+    simulation: &mut Simulation,
+    block_count: u32,
+    is_dropped: impl Fn(PeerId, &Message) -> bool + 'static,
+) -> Result<Deltas, Violation> {
+    let deltas = Rc::new(RefCell::new(Deltas::new()));
+    let shared = deltas.clone();
+    simulation.set_interceptor(build_filter(move |_, to, message| {
+        if let Some(Manifest { height, shard, format: PayloadFormat::Delta(header), .. }) =
+            find_manifest(message)
+        {
+            shared.borrow_mut().insert((height, shard, header.proposed_parent));
+        }
+        let is_precommit = matches!(message, Message::AtHeight(_, HeightMessage::Vote(signed))
+            if matches!(signed.vote.kind, VoteKind::Precommit(_)));
+        (!is_dropped(to, message)).then_some(Duration::from_millis(800) * is_precommit.into())
+    }));
+    finalize_blocks(simulation, block_count)?;
+    Ok(deltas.take())
+}
+
+#[test]
+fn chunks_close_on_a_prevoted_parent_that_is_slow_to_become_final() -> TestResult {
+    let mut simulation = start_network(20, true)?;
+    let deltas = collect_deltas(&mut simulation, BLOCK_COUNT, |_, _| false)?;
+    assert_all_chunks_timely(&simulation);
+    let early = Vec::from_iter(deltas.iter().filter(|(.., parent)| parent.is_some()));
+    assert!(early.len() >= BLOCK_COUNT as usize, "{deltas:?}");
+    assert!(early.iter().all(|&&(height, shard, _)| !deltas.contains(&(height, shard, None))));
+    Ok(())
+}
+
+#[test]
+fn chunk_on_a_prevoted_block_that_fails_is_replaced_without_a_ban() -> TestResult {
+    let mut simulation = start_network(20, true)?;
+    let mut replaced_count = 0;
+    for _ in 0..4 {
+        // Only the next producers learn of the first round's prevotes, so few validators lock its block.
+        let (head, height) = (simulation.head().clone(), simulation.head().height().next());
+        let producers =
+            [0, 1].map(|shard| head.following_duties().get_chunk_producer(ShardId(shard)));
+        let deltas = collect_deltas(&mut simulation, 2, move |to, message| {
+            matches!(message, Message::AtHeight(_, HeightMessage::Certificate(certificate))
+                if (certificate.vote.height, certificate.vote.round.0) == (height, 0)
+                    && matches!(certificate.vote.kind, VoteKind::Prevote(_))
+                    && !producers.map(PeerId::from).contains(&to))
+        })?;
+        simulation.set_interceptor(None);
+        finalize_blocks(&mut simulation, 2)?;
+        let blocks = get_latest_blocks(&simulation, 4);
+        for &(delta_height, shard, parent) in &deltas {
+            if delta_height == height.next()
+                && parent.is_some_and(|hash| hash != blocks[0].head.hash())
+            {
+                assert!(deltas.contains(&(delta_height, shard, None)));
+                let chunk = list_chunks(&blocks[1..], shard)[0];
+                assert_eq!(chunk.header.get_execution_height(), delta_height);
+                replaced_count += 1;
+            }
+        }
+    }
+    assert!(replaced_count > 0);
+    assert_eq!(simulation.counters().get("node.peer_banned"), 0);
+    Ok(())
 }
