@@ -155,12 +155,25 @@ fn budget_after_a_late_chunk_follows_the_bytes_of_its_operations() -> TestResult
             continue;
         }
         late_chunk_count += 1;
-        let chunks = list_chunks(get_latest_blocks(&simulation, 6), SHARD);
-        let peak_bytes = chunks.iter().map(|chunk| chunk.witness_bytes as usize).max().unwrap();
-        let byte_budget = wait_for_status(&mut simulation)?.byte_budget;
-        println!("byte_budget {byte_budget}, peak_bytes {peak_bytes}");
-        // The next chunk has 1,750 ms with its lead, so the ratio is below 1.5.
-        assert!((peak_bytes / 2..peak_bytes * 3 / 2).contains(&byte_budget));
+        let byte_budget = wait_for_status(&mut simulation)?.byte_budget as f64;
+        let (mut peak_bytes, mut peak_count, mut operation_bytes) = (0.0, 0.0, 0.0);
+        for record in get_latest_blocks(&simulation, 6) {
+            let Some(included) = record.finalized.block.body.find_chunk(SHARD) else { continue };
+            let body = &record.chunks.iter().find(|one| one.header.shard == SHARD).unwrap().body;
+            let credit_count: usize = body.incoming.iter().map(|batch| batch.credits.len()).sum();
+            let (byte_count, count) = (
+                f64::from(included.witness_bytes),
+                (body.transactions.len() + credit_count) as f64,
+            );
+            (peak_bytes, peak_count) = (byte_count.max(peak_bytes), count.max(peak_count));
+            operation_bytes = (byte_count / count).max(operation_bytes);
+        }
+        println!(
+            "byte_budget {byte_budget}, {peak_bytes} B, {peak_count} x {operation_bytes:.0} B"
+        );
+        // The next chunk has 1,750 ms with its lead, and this one took over 1,200 ms. The bytes of an
+        // operation are those of any recent chunk.
+        assert!((peak_bytes / 2.0..1.45 * peak_count * operation_bytes).contains(&byte_budget));
     }
     assert!(late_chunk_count >= 2, "late_chunk_count {late_chunk_count}");
     Ok(())
