@@ -9,7 +9,7 @@ use basalt_types::{Block, ChunkHeader, Height, ShardId, ValidatorId};
 use super::ChunkSource;
 use super::endorser::{DurableEndorsements, EndorsementWriter};
 use super::pipeline::{ChunkJobResult, ChunkPipeline};
-use super::planner::{LOADED_DIVISOR, Observation};
+use super::planner::Observation;
 use super::recipients::list_suspects;
 use super::turn_probes::{TurnProbes, should_take_over};
 use super::{
@@ -18,9 +18,6 @@ use super::{
 };
 use crate::HeightMessage;
 use crate::context::{Context, Outbox};
-
-/// The time after which most members have the payloads that closed their chunks.
-const DELTA_TRANSFER_MS: u32 = 240;
 
 /// What the senders of certificates need to know of the block that is being decided.
 pub(crate) struct ProposalState {
@@ -173,12 +170,8 @@ impl ChunkPipelines {
         shard: ShardId,
         source: &mut impl ChunkSource,
     ) {
-        let lead_time = source.planner().plan().lead_time;
-        let is_predictable = (source.find_prepared_header())
-            .filter(|_| {
-                self.next.as_ref().is_some_and(|next| next.prefetchers.contains_key(&shard))
-            })
-            .is_some_and(|prepared| self.expects_chunk(context, prepared, lead_time));
+        let is_predictable =
+            source.find_prepared_header().is_some_and(|one| self.expects_chunk(one));
         let Self { current, next, late, proposal, .. } = self;
         if let Some(prefetcher) = current.prefetchers.get_mut(&shard)
             && late.iter().all(|pipeline| !pipeline.progress.contains_key(&shard))
@@ -204,14 +197,8 @@ impl ChunkPipelines {
         }
     }
 
-    /// Returns whether the current block will probably include the `prepared` chunk. One of the
-    /// current height was sent `lead_time` before its start.
-    fn expects_chunk(
-        &self,
-        context: &mut Context,
-        prepared: &ChunkHeader,
-        lead_time: Duration,
-    ) -> bool {
+    /// Returns whether the current block will probably include the `prepared` chunk.
+    fn expects_chunk(&self, prepared: &ChunkHeader) -> bool {
         if let Some(proposal) = &self.proposal {
             let proposed = proposal.block.body.find_chunk(prepared.shard);
             return proposed.is_some_and(|chunk| chunk.header.state_root == prepared.state_root);
@@ -219,20 +206,8 @@ impl ChunkPipelines {
         let mut pipelines = self.late.iter().chain([&self.current]);
         let pipeline = pipelines.find(|pipeline| pipeline.height.height() == prepared.height);
         let progress = pipeline.and_then(|pipeline| pipeline.progress.get(&prepared.shard));
-        let height = &self.current.height;
-        if let Some(time) = progress.and_then(Progress::get_certificate_time) {
-            return time < height.get_deadline();
-        }
-        // Members are least busy between the previous deltas and the proposal.
-        let shard_count = usize::from(context.chain.spec.shard_count());
-        let is_usual = |block: &Arc<Block>| {
-            LOADED_DIVISOR * (shard_count - block.body.count_timely_chunks()) <= shard_count
-        };
-        let sent_at = height.start.saturating_sub(lead_time);
-        prepared.height == height.height()
-            && height.recent_blocks.last().is_some_and(is_usual)
-            && context.timers.now() < height.get_midpoint()
-            && context.timers.poll_delay(sent_at, DELTA_TRANSFER_MS).is_ready()
+        let certified_at = progress.and_then(Progress::get_certificate_time);
+        certified_at.is_some_and(|time| time < self.current.height.get_deadline())
     }
 
     /// Passes a new proposal to the shards whose next chunk this node produces.

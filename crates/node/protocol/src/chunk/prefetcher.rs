@@ -4,9 +4,8 @@
 //! block is being decided. They need the body of the shard's previous chunk, and are wasted if that
 //! misses the parent block.
 //!
-//! - Start: Once the previous deltas have probably arrived, if nearly all chunks are timely. Otherwise
-//!   once the previous chunk is certified in time for the next block, or is in its proposal. After a
-//!   late chunk, segments thus fill the height in which the shard builds none.
+//! - Start: Once the previous chunk is certified in time for the next block, or is in its proposal. After
+//!   a late chunk, segments thus fill the height in which the shard builds none.
 //! - Further ones: Every [`INTERVAL_MS`], until [`FINAL_MARGIN_MS`] before the chunk closes.
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
 //! - The pending work exceeds the chunk's budget: What the chunk would select with a slightly smaller

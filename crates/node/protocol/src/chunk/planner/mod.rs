@@ -53,7 +53,7 @@ const SHORT_CYCLE_LATENCY_MS: u32 = 420;
 /// The ratio of a timely chunk whose producer has reported no latency. That of a late one is 1.
 const TIMELY_RATIO: f64 = 2.0;
 /// A block shows load if it lacks more other shards than their number divided by this.
-pub(super) const LOADED_DIVISOR: usize = 8;
+const LOADED_DIVISOR: usize = 8;
 /// A chunk that competes with an announced one has the budget divided by this.
 pub(super) const COMPETING_BUDGET_DIVISOR: usize = 2;
 /// The witness bytes of an operation until this node has built a chunk of `MIN_SAMPLE_OPERATIONS`.
