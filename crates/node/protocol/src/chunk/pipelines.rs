@@ -41,11 +41,17 @@ pub(crate) struct Proposal {
 }
 
 impl Proposal {
-    /// Returns whether it has its prevotes, and most shards have a timely chunk. An earlier chunk would
-    /// compete with the block's verification, and one in an overloaded network would slow the votes.
+    /// Returns whether it has its prevotes, and most shards had a certificate by the middle of its
+    /// window. An earlier chunk would compete with the block's verification. Where most certificates are
+    /// slow, members need the idle time before finality, and early chunks would only slow the votes.
     pub(super) fn permits_early_chunks(&self) -> bool {
-        self.is_prevoted
-            && 2 * self.block.body.count_timely_chunks() >= self.head.spec().shard_count().into()
+        let (spec, chunks) = (self.head.spec(), self.block.body.chunks.iter());
+        let fast_chunks = chunks.filter(|chunk| {
+            chunk.header.delay_blocks == 0
+                && 2 * u32::from(chunk.certified_after_ms)
+                    <= spec.parameters().endorsement_timeout_ms
+        });
+        self.is_prevoted && 2 * fast_chunks.count() >= spec.shard_count().into()
     }
 }
 

@@ -10,7 +10,7 @@
 //! - Size: An equal share of the expected witness. Below [`MIN_SEGMENT_PARTS`] there is none.
 //! - The pending work exceeds the chunk's budget: What the chunk would select with a slightly smaller
 //!   one. The chunk then selects these transactions first, also if its budget has fallen.
-//! - The network is congested too: No segments. Without idle times, slow members would fall ever further
+//! - The network is congested: At most the size of the latest chunk, and none for a full one. Without idle times, slow members would fall ever further
 //!   behind, which costs more than the segments gain (`journal/prefetch.md`).
 //! - Recipients: Those of the first segment. Any that replace failed ones get the whole witness.
 
@@ -170,10 +170,21 @@ impl Prefetcher {
         }
         self.started_at = Some(timers.now());
         let byte_budget = plan.byte_budget - plan.byte_budget / (CLOSING_DIVISOR + 1);
-        let input = source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
+        let mut input =
+            source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
         self.is_limited = input.is_full;
-        if plan.is_congested && (input.is_full || source.has_copy_backlog()) {
-            return;
+        if plan.is_congested {
+            if input.is_full || source.has_copy_backlog() {
+                return;
+            }
+            // The next block may lower the budget, and the chunk would still need space for all segments.
+            if input.unsent_bytes + self.sent.count_bytes() > plan.expected_bytes {
+                input = source.select_prefetch_input(
+                    &context.chain,
+                    plan.expected_bytes,
+                    &self.sent.builder,
+                );
+            }
         }
         let min_bytes = MIN_SEGMENT_PARTS * context.chain.config.part_bytes;
         let expected_bytes =
