@@ -65,6 +65,8 @@ pub enum Feature {
     CycleClocks,
     /// Members accept a witness as a delta against segments that precede it.
     Prefetch,
+    /// A replica tells the routing node how long its backlog is.
+    BacklogLengths,
     /// Members accept a witness part without bytes as the notice of a payload.
     PartNotices,
     /// Relays forward a minimum for each shard that carries a step from idle.
@@ -103,6 +105,7 @@ impl Feature {
             | Self::CycleClocks
             | Self::DelayedOpenings
             | Self::Prefetch
+            | Self::BacklogLengths
             | Self::PartNotices
             | Self::MinimumAllowance
             | Self::RegionalCommittees

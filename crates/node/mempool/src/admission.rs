@@ -34,6 +34,10 @@ pub enum AdmissionError {
     Transaction(#[from] TransactionError),
     #[error("the backlog of shard {shard} is full")]
     ShardBacklog { shard: ShardId },
+    /// Replaces [`Self::ShardBacklog`] while the refused transactions of `block_count` blocks still wait.
+    #[error("the backlog of shard {shard} is full, and {block_count} blocks behind")]
+    #[strum(serialize = "shard_backlog")]
+    LongBacklog { shard: ShardId, block_count: u8 },
     #[error("sender {from} already has {pending_count} pending transactions")]
     SenderBacklog { from: AccountId, pending_count: u32 },
     #[error("the backlog of credits for shard {destination} is full")]

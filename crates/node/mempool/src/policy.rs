@@ -74,6 +74,11 @@ impl Policy {
         }
     }
 
+    /// Returns the age of the refusals whose retries the byte limit admits next.
+    pub fn count_refused_blocks(&self) -> u64 {
+        self.get_tick().saturating_sub(self.byte_cutoff)
+    }
+
     pub fn get_tick(&self) -> Tick {
         self.limits.height.0 + self.earlier_missed_intervals + self.missed_intervals
     }

@@ -29,6 +29,9 @@ mod copies;
 /// A sender with fewer pending transactions is light.
 const LIGHT_SENDER_TRANSACTIONS: usize = 16;
 
+/// See [`AdmissionError::LongBacklog`].
+const MIN_LONG_BACKLOG_BLOCKS: u8 = 8;
+
 type PaymentKey = (PaymentId, AccountId, Hash);
 
 /// Returns the key of `entry` in [`Mempool::payments`], if it belongs there.
@@ -168,6 +171,17 @@ impl Mempool {
     ) -> Result<(), AdmissionError> {
         let arrival = self.find_arrival(&checked.transaction.hash);
         self.insert_checked(checked, origin, arrival, true)
+    }
+
+    /// Adds the length of the backlog to a client's refusal, if a prompt retry would be refused too.
+    pub fn annotate_refusal(&self, error: AdmissionError) -> AdmissionError {
+        let block_count = self.policy.count_refused_blocks().try_into().unwrap_or(u8::MAX);
+        match error {
+            AdmissionError::ShardBacklog { shard } if block_count >= MIN_LONG_BACKLOG_BLOCKS => {
+                AdmissionError::LongBacklog { shard, block_count }
+            }
+            error => error,
+        }
     }
 
     /// Returns whether refused transactions wait for their retry.

@@ -1,10 +1,10 @@
 //! Admission of transactions to a replica's mempool.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use basalt_api::{Problem, limits::MAX_BATCH_TRANSACTIONS};
 use basalt_mempool::AdmissionError;
-use basalt_types::{Height, SignedTransaction};
+use basalt_types::{Feature, Height, ProtocolVersion, SignedTransaction};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, sleep};
 
@@ -17,6 +17,10 @@ use crate::routing::build_unavailable_problem;
 /// waiting for that exact height could make them miss the next chunk. It does wait for a client's
 /// `min_height`, if that is at most this far ahead.
 pub(crate) const MAX_ADMISSION_LAG_BLOCKS: u64 = 2;
+/// A client retries after the length of a backlog divided by this, because that drains faster than it grew.
+const BACKLOG_DELAY_DIVISOR: u8 = 4;
+/// A mempool holds the work of five blocks, so a longer delay could leave it empty.
+const MAX_RETRY_DELAY_BLOCKS: u8 = 4;
 
 /// A replica's verdict on one transaction. None is final, because the replica's state may be old.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,13 +31,30 @@ pub(crate) enum Admission {
     Congested(String),
     /// The replica is not current. Another one may accept the transaction.
     Unavailable,
+    /// Like `Congested`, with the delay of a retry in ms. Release 0.4.0 cannot decode it.
+    LongBacklog(String, u32),
 }
 
-impl From<Result<(), AdmissionError>> for Admission {
-    fn from(result: Result<(), AdmissionError>) -> Self {
+impl Admission {
+    /// `version` is that of the head.
+    fn new(
+        result: Result<(), AdmissionError>,
+        version: ProtocolVersion,
+        block_interval_ms: u32,
+    ) -> Self {
         match result {
             Ok(()) => Self::Accepted,
             Err(AdmissionError::Unavailable) => Self::Unavailable,
+            Err(error @ AdmissionError::LongBacklog { block_count, .. })
+                if version.has(Feature::BacklogLengths) =>
+            {
+                let delay_blocks =
+                    (block_count / BACKLOG_DELAY_DIVISOR).min(MAX_RETRY_DELAY_BLOCKS);
+                Self::LongBacklog(
+                    error.to_string(),
+                    block_interval_ms.saturating_mul(delay_blocks.into()),
+                )
+            }
             Err(error) if error.is_retryable() => Self::Congested(error.to_string()),
             Err(_) => Self::Invalid,
         }
@@ -77,6 +98,11 @@ impl Query for SubmitQuery {
         }
         let results = gateway.backend.submit_transactions(replica.shard, self.transactions).await;
         let results = results.ok_or_else(|| build_unavailable_problem(replica.shard))?;
-        Ok(results.into_iter().map(Admission::from).collect())
+        let head = gateway.chain.wait_for_head(Height(0), Duration::ZERO).await;
+        let version = head.map_or(gateway.spec.genesis().version, |head| {
+            head.view.finalized.block.header.version
+        });
+        let interval_ms = gateway.spec.parameters().block_interval_ms;
+        Ok(results.into_iter().map(|result| Admission::new(result, version, interval_ms)).collect())
     }
 }

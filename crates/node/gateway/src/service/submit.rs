@@ -27,6 +27,9 @@ use crate::replica::{Admission, MAX_ADMISSION_LAG_BLOCKS, SubmitQuery};
 use crate::routing::{Route, truncate_detail};
 use crate::{Gateway, access::Caller};
 
+/// Limits the delay that a replica's unverified reply can ask for.
+const MAX_RETRY_DELAY_MS: u32 = 4000;
+
 /// Time for which a response waits for the second replica: about the longest round trip.
 const SECOND_COPY_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -128,9 +131,9 @@ impl ShardSubmission<'_> {
                 route.reject_reply();
                 continue;
             }
-            is_congested =
-                admissions.iter().any(|admission| matches!(admission, Admission::Congested(_)))
-                    && route.confirm_congestion();
+            is_congested = admissions.iter().any(|admission| {
+                matches!(admission, Admission::Congested(_) | Admission::LongBacklog(..))
+            }) && route.confirm_congestion();
             for (submission, admission) in std::mem::take(&mut open).into_iter().zip(admissions) {
                 match admission {
                     Admission::Accepted => {
@@ -138,8 +141,13 @@ impl ShardSubmission<'_> {
                         accepted_by_peer.extend((!route.is_local()).then_some(submission));
                     }
                     Admission::Invalid => submission.verdict = Verdict::Suspect,
-                    Admission::Congested(detail) => {
-                        let problem = Problem::new(ErrorCode::Congested, truncate_detail(&detail));
+                    Admission::Congested(ref detail) | Admission::LongBacklog(ref detail, _) => {
+                        let mut problem =
+                            Problem::new(ErrorCode::Congested, truncate_detail(detail));
+                        if let Admission::LongBacklog(_, delay_ms) = admission {
+                            problem.retry_after_ms =
+                                problem.retry_after_ms.max(Some(delay_ms.min(MAX_RETRY_DELAY_MS)));
+                        }
                         submission.verdict = Verdict::Refused(problem);
                         open.extend((!is_congested).then_some(submission));
                     }

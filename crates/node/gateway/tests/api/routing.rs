@@ -185,6 +185,21 @@ async fn asks_a_replica_last_that_does_not_answer_probes() {
 }
 
 #[tokio::test]
+async fn retry_after_follows_the_backlog() {
+    let cluster = start_gateways();
+    let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);
+    for (block_count, expected_ms) in [(0, 1000), (8, 2000), (255, 4000)] {
+        let error = AdmissionError::LongBacklog { shard: basalt_types::ShardId(0), block_count };
+        cluster.network.lock().admission_result = Some(Err(error));
+        let problem = cluster.submit_transaction(OBSERVER, &transfer, "").await.unwrap_err();
+        assert_eq!(
+            (problem.code, problem.retry_after_ms),
+            (ErrorCode::Congested, Some(expected_ms))
+        );
+    }
+}
+
+#[tokio::test]
 async fn asks_every_replica_of_a_congested_shard_only_once() {
     let cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(AccountId(2), AccountId(4), 50, 0);

@@ -28,6 +28,19 @@ fn early_retry_is_refused_without_the_state() {
 }
 
 #[test]
+fn refusal_has_the_length_of_a_long_backlog() {
+    let (mut producer, _) = fill_backlog();
+    let error = REFUSAL.unwrap_err();
+    assert_eq!(producer.pool.annotate_refusal(error.clone()), error);
+    producer.pool.observe_height_duration(std::time::Duration::from_secs(30));
+    let annotated = producer.pool.annotate_refusal(error);
+    assert!(
+        matches!(annotated, AdmissionError::LongBacklog { block_count: 30..=32, .. }),
+        "{annotated:?}"
+    );
+}
+
+#[test]
 fn retry_of_an_executed_transaction_reads_the_state() {
     let (mut producer, transfer) = fill_backlog();
     producer.pool.remove(&[transfer.hash]);

@@ -114,7 +114,8 @@ impl Ingress {
         let is_recent = has_recent_state(context, follower);
         transactions.retain(|signed| {
             let result = is_recent.then(|| self.mempool.screen_retry(&signed.transaction));
-            let refusal = result.and_then(Result::err);
+            let refusal =
+                result.and_then(Result::err).map(|error| self.mempool.annotate_refusal(error));
             request.early_refusals.push_mut(refusal).is_none()
         });
         let (sender, chunk_count) = (Sender::Client(request.clone()), self.applied_chunk_count);
@@ -270,7 +271,11 @@ impl Ingress {
         });
         let results = Vec::from_iter(results);
         match sender {
-            Sender::Client(request) => context.outbox.push_action(request.build_response(results)),
+            Sender::Client(request) => {
+                let annotate = |error| self.mempool.annotate_refusal(error);
+                let results = results.into_iter().map(|result| result.map_err(annotate));
+                context.outbox.push_action(request.build_response(results))
+            }
             Sender::OtherValidator => {}
             Sender::Replica { id, hashes, is_awaited, .. } => {
                 for (hash, result) in hashes.iter().zip(results) {
