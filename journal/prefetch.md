@@ -89,3 +89,62 @@ While proposals are timely, the early start costs 70 to 100 ms in the simulator,
 - Choosing the committee again at the close added up to six members, each with a whole witness. The first choice now stays unless a member has failed.
 - A first segment with everything available, instead of an equal share, gained nothing in four simulated pairs, and was far worse in one.
 - A spare part for each delta: p99 1.56 s instead of 1.53 s while healthy, and 1.51 s instead of 1.57 s with 0.5% loss (simulated). Not kept.
+
+## Backlogs, late chunks and early closing
+
+**Problem.** The reference network collapsed at 70,000/s with machines 60 to 70% busy. A block that waited for its deadline was final about 1,000 ms
+after the close, which took the next chunks' lead. A late chunk doubled the next one, which then had no segments and was late too.
+
+**Limit.** The loop from a close to the next has 1,000 ms. Finality takes 330 ms from the proposal, so a certificate may take 650 ms, and 850 ms if the
+next chunk is built on the proposal. A certificate needs about the 94th percentile of its members, so the slowest tenth of the machines sets the capacity, not the median one.
+
+**Chained chunks were rejected by calculation.** If every chunk is late, they give a p99 of 2.9 instead of 3.9 s. But segments can fill the height that a late shard
+skips without any new rule, and the next chunk is then timely. Chaining changes inboxes, grants, records and recovery.
+
+### Design
+
+- Segments start at the previous chunk's certificate, also if that chunk is late, and also in a backlog. They have what the mempool would select for 8/9 of the budget.
+- The chunk selects prefetched transactions first, and its budget grows to hold them. Changes of selection and budget had caused the earlier loss of a third.
+- A producer builds on the prevoted proposal if its send time has come (`ParentState` reads the state through the pending update). The delta names that
+  proposal, and members validate it once the block is final. No validity rule changes.
+- In a congested network a full chunk has no segments, others have at most the size of the latest chunk, and none closes early.
+
+### What each part gains
+
+`basalt-sim --load healthy --cloud --hosts 45 --rate 75000`, 12 to 14 s, seeds 1 and 2. Other parts changed a little between the rows.
+
+| Start of segments | Early close | Credit p99, s | Chunks |
+|---|---|---|---|
+| Before (2e85b958) | None | 4.0, 3.6 | 95, 93% |
+| Certificate | At the proposal | 2.8, 3.0 | 99, 98% |
+| 240 ms after the previous close | At the proposal | 3.1, 4.0 | 99, 91% |
+| 240 ms after the previous close | At the prevotes | 4.1, 4.0 | 89, 88% |
+| Certificate | At the prevotes | 2.4, 2.6 | 100, 99% |
+| **The same, only while most certificates are early** | | 2.9, 2.8 | 99, 98% |
+
+With the second row, a power loss at 50,000/s carried 46,700 instead of 41,600/s, and 85,000/s had a p99 of 3.8 instead of 3.1 s (one seed each).
+
+On the reference network, a close at the proposal gained little. Certificates came 250 to 370 ms after the parent's finality instead of 370 to 410 ms, although the
+chunk closed 250 ms sooner: the delta competed with block verification, and members wait for finality anyway. The lead then rose without effect. The prevotes
+precede finality by about 125 ms, which is the median delta's time in transit. Validating and endorsing before finality might gain 50 to 100 ms more (calculated), and is not built.
+
+### Full work conservation failed
+
+I expected continuous segments to raise the rate under overload. They raised the CPU use, and lowered the rate. Without idle times, the slowest hosts' queues grow without
+limit, committees grow, and chunks miss all three blocks. `--hosts 12 --rate 90000`, 24 s, seeds 8, 1 and 2:
+
+| Under overload | Thousands/s | Busy | Bytes of growth and lost chunks |
+|---|---|---|---|
+| Before: no segments, shards in phase | 65, 66, 65 | Not measured | Not measured |
+| Segments, budgets aimed at 1,300 ms with a low gain | 52, 41, 61 | 86-87% | 25-57% |
+| The same at 1,050 ms | 52, 50, 55 | 85-89% | 22-41% |
+| Segments, 700 ms | 56, 61 | 84% | 2-6% |
+| **No segments for full chunks** | 62, 62, 61 | 82-85% | 5-16% |
+
+The target of 700 ms was in 5018a036, and was a mistake. Certificate times depend little on size, so budgets fell: the reference network carried 58,000 of 70,000/s
+against 65,700/s before, and 26,000/s without a region, with machines 57% busy. After a simulated halt of 30 s it drained at 41,500 instead of 52,600/s.
+
+Shards now enter the two-block cycle one by one, so they are often staggered. That costs about 5% against the cycle in phase in the table above, for the same reason, so nothing forces either.
+Staggered shards lost a chunk in 4 of 21 runs of `check_overload`. A target of 1,100 instead of 1,250 ms in a loaded network gave 0 of 12, at the same mean rate of 68,000/s.
+A smaller budget after a chunk that is two blocks late, or after a block with a late median, gained nothing.
+Segments before a proposal that omits the shard were also dropped: a slow producer's announcement came after it, and a hot shard wasted a whole chunk.

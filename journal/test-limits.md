@@ -234,3 +234,8 @@ With prefetch turned off instead, one of five seeds had a real fetch, so a block
 
 On seeds 1 to 5, `coalition_cannot_flood…` relays at most 12, 48 and 100 MB in a turn of its three attacks, and one of about 1,200 honest turns is held. The first two attacks have their earlier limit of 74 MB again, and
 at most two turns of a run may be held. **The strict form still fails:** a padded witness uses the minimum allowance that a step from idle needs, on three seeds, and a third of the seats may hold a shard for one block by design, on one.
+
+| Test | Verdict of a model that did not write the change |
+|---|---|
+| `budget_after_a_late_chunk…` | The bound was 1.5 times the largest chunk. That ignored that the planner uses the median bytes of an operation, which vary by 13%, so 2 of 36 seeds failed. It is now 1.45 times the most operations at the highest recent size of one. That alone was judged weaker, and as strict with the added assertion that this product is below 1.25 times the largest chunk |
+| `forged_copies_of_two_origins…`, and the test that a full chunk has no segment | Removed with their mechanism, without a review. Copies stop segments only in a congested network, and `full_chunks_of_a_backlog_use_their_segments` checks the opposite rule |

@@ -11,10 +11,10 @@
 //! is many turns old, so all shards would overshoot whenever operations become cheaper. Nobody verifies
 //! the reports, but one false report moves the median no further than to one of the true values.
 //!
-//! The budget aims at a certificate 1,250 ms into the height. A chunk's queueing time is scaled up if
-//! more shards build the next chunks than built beside it. If the network has one region and only this
-//! shard is late, the target is 420 ms from sending until another shard is late. Without wide-area
-//! delays the second cycle carries no more.
+//! The budget aims at a certificate 1,250 ms into the height, or 1,100 ms in a loaded network unless the
+//! shard is hot. A chunk's queueing time is scaled up if more shards build the next chunks than built
+//! beside it. If the network has one region and only this shard is late, the target is 420 ms from sending
+//! until another shard is late. Without wide-area delays the second cycle carries no more.
 //!
 //! The lead costs no latency while all shards have the same one and no certificate precedes its height,
 //! because it also brings the block forward. It leaves more time to slow chunks, but a block then waits
@@ -46,6 +46,8 @@ use crate::context::Context;
 
 /// A full chunk should be certified this long after the start of its height.
 const CERTIFICATE_TARGET_MS: u32 = 1250;
+/// The same while many shards miss blocks. Slow members then lag further than the load latency shows.
+const LOADED_TARGET_MS: u32 = 1100;
 /// The network counts as congested for this many blocks after one that shows load.
 const CONGESTION_MEMORY_BLOCKS: u8 = 8;
 /// The time from sending to the certificate that a shard aims at while it stays in the one-block cycle.
@@ -318,6 +320,9 @@ impl Planner {
             observation.is_network_fast && (self.keeps_short_cycle || age_blocks > 0);
         let window = match self.keeps_short_cycle {
             true => timers.scale_ms(SHORT_CYCLE_LATENCY_MS),
+            false if is_loaded && !observation.is_hot() => {
+                lead_time + timers.scale_ms(LOADED_TARGET_MS)
+            }
             false => lead_time + timers.scale_ms(CERTIFICATE_TARGET_MS),
         };
         let ratio = match observation.reported_latency {
