@@ -116,3 +116,19 @@ basalt load --network net/network.json --workload skewed --rate 10000 --seconds 
 
 8 validators, 2 shards and 100,000 accounts carried 3,000 transfers/s for 40 s on 32 idle cores, three alternating runs each. The credit p99 was 1,090 to
 1,098 ms with 0.3.0 and 1,095 to 1,098 ms with 3a3230f, and the CPU time 62.2 to 67.7 s against 65.5 to 68.5 s.
+
+## Overload after the work on messages
+
+`scripts/benchmark --accounts 1000000 --set network.transport=quic --rate 120000 --seconds 10`, alternating on 32 idle cores without IFMA, under a profiler at 99 Hz. fbcc1ba finalized 42,449, 52,933 and 45,048/s, and
+cf868ab1 65,299, 73,442 and 65,532/s. The ratio of the medians is 1.45, as before, and **the target of 1.6 is missed.** Fewer messages did not move it, because the machine is bound by signatures:
+
+| Threads | Share of all cores |
+|---|---|
+| Validation and prefetch, mostly Ed25519 | 51% |
+| Network | 17% |
+| The load generator, mostly signing | 13% |
+| Admission | 6% |
+| Building chunks and certificates, of which about half computes hints | 3% |
+| Idle | 2% |
+
+Keeping the hints from admission would save about 2% (estimated). The rest needs fewer members for each chunk.
