@@ -89,7 +89,7 @@ At 50,000/s the four slowest machines relayed 1 to 11 parts in 17 heights, again
 
 ### Under overload
 
-`overload_gives_steady_blocks` failed on 3 to 4 of 5 seeds with the marks. Producers left out a marked member whose probe was late, so committees grew and chunks took three blocks. A marked validator that a recent certificate has is now left out only if it is silent.
+`overload_gives_steady_blocks` failed on 3 to 4 of 5 seeds with the marks. Producers left out a marked member whose probe was late, so committees grew and chunks took three blocks. While certificates are not early, a marked validator that a recent one has is now left out only if it is silent. Without that condition, a validator that is always 300 ms late stayed in committees after one endorsement.
 That changed nothing for `stolen-fifth` at 45,000/s (p99 4.21 s in both), and stragglers at 40,000/s had 4.55 instead of 4.84 s, which is within the noise.
 
 One or two seeds still failed, and one did without any marks. The test's links carry about what it offers, and the rate halves once the network enters the two-block cycle. The marks bring that two blocks sooner, because a region there has three hosts.

@@ -170,9 +170,10 @@ impl EndorsementHistory {
             .clamp(self.min_spare_factor, MAX_SPARE_FACTOR)
     }
 
-    /// Returns whether recent certificates have `validator`, although their blocks record it as late.
+    /// Returns whether the network is loaded and recent certificates have `validator`, although their
+    /// blocks record it as late.
     pub fn is_late_signer(&self, validator: ValidatorId) -> bool {
-        self.late_signers.contains_key(&validator)
+        self.early_block_count == 0 && self.late_signers.contains_key(&validator)
     }
 
     pub fn list_silent(&self) -> BTreeSet<ValidatorId> {
