@@ -7,7 +7,7 @@ use basalt_client::{AccessToken, Client, ClientOptions, TransportOptions};
 use basalt_types::AccountId;
 use serde_json::Value;
 
-use crate::harness::{Network, NetworkOptions, Process, has_programs, wait_until};
+use crate::harness::{Network, NetworkOptions, Process, WebhookReceiver, has_programs, wait_until};
 use crate::wallet::{NETWORK, run_json};
 
 const CERTIFICATE_SCRIPT: &str =
@@ -210,4 +210,27 @@ async fn node_reloads_its_certificate_and_revocations() {
     .await;
     workspace
         .assert_failure("token revoke --subject partner --access-file access.json", "access.json");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn webhook_relay_uses_https_and_a_renewed_token_that_the_receiver_never_sees() {
+    if !has_programs(&["openssl"]) {
+        return;
+    }
+    let deployment = Deployment::start().await;
+    let (workspace, ledger) = (&deployment.network.workspace, &deployment.network.ledger);
+    let receiver = WebhookReceiver::start_with_tls(workspace).await;
+    let arguments = format!("{} --account 3 --from-height 1", receiver.format_command());
+    deployment.assert_output("", &arguments, (1, "BASALT_TOKEN"));
+
+    workspace.write_file("token", deployment.create_token("--account 2"));
+    let arguments = format!("{arguments} --token-file token --node {} {NETWORK}", deployment.url);
+    let mut command = workspace.create_command(&arguments);
+    command.env("SSL_CERT_FILE", workspace.resolve_path("tls/ca.crt")).env_remove("SSL_CERT_DIR");
+    let mut relay = workspace.spawn_with_log("relay", command);
+    ledger.send_transfer(2, 3, 7).await;
+    relay.wait_for_output("lacks account").await;
+    workspace.write_file("token", deployment.create_token("--account 3"));
+    wait_until("the credit arrives", async || receiver.list_events().len() == 1).await;
+    assert_eq!(receiver.list_events()[0]["kind"], "credit");
 }

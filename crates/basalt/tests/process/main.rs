@@ -37,3 +37,4 @@ mod testnet;
 mod transfers;
 mod upgrade;
 mod wallet;
+mod webhooks;

@@ -14,13 +14,28 @@ use crate::output::print_result;
 use crate::wallet::{NetworkArguments, Wallet};
 
 #[derive(Debug, Args)]
-pub struct EventsArguments {
+pub struct SelectionArguments {
     /// Only these shards, separated by commas [default: all]
     #[arg(long, value_name = "LIST", value_delimiter = ',')]
     shards: Option<Vec<u16>>,
     /// Only this account, which is all that a token for some accounts may read
     #[arg(long, value_name = "ACCOUNT", conflicts_with = "shards")]
     account: Option<String>,
+}
+
+impl SelectionArguments {
+    /// Returns a query for the selected events of all heights.
+    pub fn build_query(&self, wallet: &Wallet) -> anyhow::Result<FeedQuery> {
+        let shards = self.shards.as_ref().map(|ids| ids.iter().copied().map(ShardId).collect());
+        let account = self.account.as_ref().map(|text| wallet.parse_account(text)).transpose()?;
+        Ok(FeedQuery { shards, account, ..FeedQuery::default() })
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct EventsArguments {
+    #[command(flatten)]
+    selection: SelectionArguments,
     /// The first height; to resume, the last completely processed one plus 1
     #[arg(long, value_name = "HEIGHT")]
     from_height: Height,
@@ -39,17 +54,15 @@ pub async fn run_events(arguments: EventsArguments) -> ExitCode {
 }
 
 async fn print_events(arguments: EventsArguments) -> anyhow::Result<()> {
-    let EventsArguments { shards, account, from_height, to_height, network } = arguments;
+    let EventsArguments { selection, from_height, to_height, network } = arguments;
     if let Some(to_height) = to_height {
         ensure!(
             from_height <= to_height,
             "--from-height {from_height} is above --to-height {to_height}"
         );
     }
-    let (wallet, shards) =
-        (Wallet::open(&network)?, shards.map(|ids| ids.into_iter().map(ShardId).collect()));
-    let account = account.map(|text| wallet.parse_account(&text)).transpose()?;
-    let query = FeedQuery { from_height, to_height, shards, account, include_empty: false };
+    let wallet = Wallet::open(&network)?;
+    let query = FeedQuery { from_height, to_height, ..selection.build_query(&wallet)? };
     let (mut blocks, mut next_height) = (pin!(wallet.client.stream_events(query)), from_height);
     while let Some(BlockEvents { height, events }) = (blocks.try_next().await)
         .with_context(|| format!("cannot list the events from height {next_height} on"))?

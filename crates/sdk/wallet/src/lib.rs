@@ -18,6 +18,7 @@ mod statement;
 mod status;
 mod transfer;
 mod wallet;
+mod webhook;
 
 pub use basalt_payout::MIN_PAYOUT_WINDOW_BLOCKS;
 
@@ -48,6 +49,8 @@ pub enum WalletCommand {
     Statement(WithFormat<statement::StatementArguments>),
     /// Print the verified events of all shards as JSON Lines, in the order of heights
     Events(events::EventsArguments),
+    /// Deliver the verified events to a URL as signed webhooks, at least once
+    Webhook(webhook::WebhookArguments),
     /// Show the status of a payment, a transaction or the network
     Status(WithFormat<status::StatusArguments>),
     /// Save the proof of a transaction, or verify a saved one offline
@@ -89,6 +92,7 @@ impl WalletCommand {
             Self::Balance(command) => command.run_command(account::show_balance).await,
             Self::Statement(command) => command.run_command(statement::show_statement).await,
             Self::Events(arguments) => events::run_events(arguments).await,
+            Self::Webhook(arguments) => webhook::run_webhook(arguments).await,
             Self::Status(command) => command.run_command(status::show_status).await,
             Self::Receipt(command) => command.run_command(receipt::run_receipt_command).await,
             Self::Payout(command) => command.run_command(payout::run_payout).await,

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
 use basalt_client::{
     Attempt, Client, ClientError, ClientOptions, Endpoint, PaymentStatus, Receipt, Sender,
-    apply_deadline,
+    TransportOptions, apply_deadline,
 };
 use basalt_files::{NetworkFile, TestAccounts, read_spec, save_epochs};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
@@ -105,6 +105,13 @@ impl Drop for Wallet {
 impl Wallet {
     /// Reads the network's files. It sends no request.
     pub fn open(arguments: &NetworkArguments) -> anyhow::Result<Self> {
+        Self::open_with_transport(arguments, TransportOptions::default())
+    }
+
+    pub fn open_with_transport(
+        arguments: &NetworkArguments,
+        transport: TransportOptions,
+    ) -> anyhow::Result<Self> {
         let (spec, genesis_path, nodes, test_accounts) = match &arguments.genesis {
             Some(path) => (read_spec(path)?, path.clone(), Vec::new(), None),
             None => {
@@ -127,6 +134,7 @@ impl Wallet {
         let options = ClientOptions {
             transaction_timeout: timeout,
             read_timeout,
+            transport,
             scan_cache_directory: Some(genesis_path.with_extension("scans")),
             scan_progress: Some(create_scan_progress()),
             ..defaults
@@ -144,7 +152,7 @@ impl Wallet {
     }
 
     /// Saves the learned epochs, so that later commands refuse retired keys whichever nodes answer.
-    fn save_epochs(&self) {
+    pub fn save_epochs(&self) {
         if !self.client.has_conflicting_epochs()
             && let Err(error) = save_epochs(&self.genesis_path, self.spec())
         {

@@ -7,6 +7,7 @@ mod process;
 mod programs;
 mod relay;
 mod store;
+mod webhook_receiver;
 
 use std::{
     net::{Ipv4Addr, TcpListener},
@@ -23,6 +24,7 @@ pub use programs::{has_programs, report_skipped_test};
 pub use relay::Relay;
 pub use store::open_store;
 use tokio::sync::{Semaphore, SemaphorePermit};
+pub use webhook_receiver::{Reply, WebhookReceiver};
 
 /// Timeout of every wait. It detects a hang and is no assertion on speed.
 pub const TIMEOUT: Duration = Duration::from_secs(180);

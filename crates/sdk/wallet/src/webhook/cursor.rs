@@ -1,0 +1,147 @@
+//! The relay's durable position, and the lock that excludes a second relay.
+
+use std::collections::BTreeSet;
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use basalt_client::FeedQuery;
+use basalt_files::{WithPath, check_version, read_json, write_json};
+use basalt_types::{AccountId, ChainSpec, Hash, Height};
+use serde::{Deserialize, Serialize};
+
+const CURSOR_VERSION: u16 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    version: u16,
+    feed: FeedIdentity,
+    /// The restarts of which the receiver knows, oldest first.
+    restarts: Vec<KnownRestart>,
+    /// The receiver has acknowledged every message below this height.
+    next_height: Height,
+}
+
+/// A cursor says nothing about the events of another feed.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct FeedIdentity {
+    chain_id: Hash,
+    shards: Option<BTreeSet<u16>>,
+    account: Option<AccountId>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct KnownRestart {
+    id: Hash,
+    height: Height,
+}
+
+pub struct CursorFile {
+    path: PathBuf,
+    cursor: Cursor,
+    /// The last kept height, if the trust file has a restart that the stored cursor lacks.
+    restart_height: Option<Height>,
+    /// The stored cursor is replaced by each write, so the lock is on another file.
+    _lock: File,
+}
+
+impl CursorFile {
+    /// Locks and reads the cursor at `path`. If there is none, it starts at `from_height`.
+    pub fn open(
+        path: &Path,
+        spec: &ChainSpec,
+        query: &FeedQuery,
+        from_height: Option<Height>,
+    ) -> anyhow::Result<Self> {
+        let path =
+            if path.is_symlink() { path.canonicalize().with_path(path)? } else { path.into() };
+        let (lock, name) = (lock_cursor(&path)?, path.display());
+        let shards = query.shards.as_ref().map(|ids| ids.iter().map(|shard| shard.0).collect());
+        let feed = FeedIdentity { chain_id: *spec.chain_id(), shards, account: query.account };
+        let restarts = Vec::from_iter(spec.restarts().iter().map(|signed| KnownRestart {
+            id: signed.restart.compute_id(),
+            height: signed.restart.height,
+        }));
+        let is_new = !path.try_exists().with_path(&path)?;
+        let (next_height, restart_height) = if is_new {
+            let context = || format!("{name} does not exist; a new cursor needs --from-height");
+            (from_height.with_context(context)?, None)
+        } else {
+            let stored: Cursor = read_json(&path)?;
+            check_version(&path, stored.version, CURSOR_VERSION)?;
+            ensure!(
+                stored.feed == feed,
+                "{name} belongs to the feed {}; use the same network, --shards and --account, or \
+                 another --cursor",
+                serde_json::json!(stored.feed)
+            );
+            let kept_height = find_restart_height(&stored.restarts, &restarts)?;
+            let next_height = kept_height.map_or(stored.next_height, Height::next);
+            (next_height.min(stored.next_height), kept_height)
+        };
+        let cursor = Cursor { version: CURSOR_VERSION, feed, restarts, next_height };
+        // A first block that is only partly delivered may be undone by a restart too.
+        if is_new {
+            write_json(&path, &cursor)?;
+        }
+        Ok(Self { path, cursor, restart_height, _lock: lock })
+    }
+
+    pub fn get_next_height(&self) -> Height {
+        self.cursor.next_height
+    }
+
+    /// Returns the last height that a restart has kept. The receiver must acknowledge that restart
+    /// before [`Self::store_height`] records it as known.
+    pub fn get_restart_height(&self) -> Option<Height> {
+        self.restart_height
+    }
+
+    /// Atomically replaces and syncs the file.
+    pub fn store_height(&mut self, next_height: Height) -> anyhow::Result<()> {
+        (self.cursor.next_height, self.restart_height) = (next_height, None);
+        write_json(&self.path, &self.cursor).context("cannot store the cursor")
+    }
+}
+
+fn lock_cursor(path: &Path) -> anyhow::Result<File> {
+    let lock_path = path.with_added_extension("lock");
+    let file = File::options().append(true).create(true).open(&lock_path).with_path(&lock_path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => bail!("another relay is using {}", path.display()),
+        Err(TryLockError::Error(error)) => Ok(Err(error).with_path(&lock_path)?),
+    }
+}
+
+/// Returns the last height that the histories `known` and `trusted` share, unless they are equal.
+fn find_restart_height(
+    known: &[KnownRestart],
+    trusted: &[KnownRestart],
+) -> anyhow::Result<Option<Height>> {
+    let shared_count = known.iter().zip(trusted).take_while(|(one, other)| one == other).count();
+    let (known, trusted) = (&known[shared_count..], &trusted[shared_count..]);
+    ensure!(
+        known.is_empty() || !trusted.is_empty(),
+        "the cursor follows a restart that the trust file lacks; run `basalt recovery accept`"
+    );
+    Ok(known.iter().chain(trusted).map(|restart| restart.height).min())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_last_height_that_both_histories_share() {
+        let [first, second, sibling] = [(1, 10), (2, 20), (3, 30)]
+            .map(|(byte, height)| KnownRestart { id: Hash([byte; 32]), height: Height(height) });
+        let (history, branch) = ([first.clone(), second], [first, sibling]);
+        let find_height = |known, trusted| find_restart_height(known, trusted).unwrap();
+        assert_eq!(find_height(&history[..], &history[..]), None);
+        assert_eq!(find_height(&[], &history), Some(Height(10)));
+        assert_eq!(find_height(&history[..1], &branch), Some(Height(30)));
+        assert_eq!(find_height(&history, &branch), Some(Height(20)));
+        assert!(find_restart_height(&history, &history[..1]).is_err());
+    }
+}
