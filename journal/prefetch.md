@@ -148,3 +148,16 @@ Shards now enter the two-block cycle one by one, so they are often staggered. Th
 Staggered shards lost a chunk in 4 of 21 runs of `check_overload`. A target of 1,100 instead of 1,250 ms in a loaded network gave 0 of 12, at the same mean rate of 68,000/s.
 A smaller budget after a chunk that is two blocks late, or after a block with a late median, gained nothing.
 Segments before a proposal that omits the shard were also dropped: a slow producer's announcement came after it, and a hot shard wasted a whole chunk.
+
+### Left open
+
+These ran on 6af4d046, one seed each. The earlier figures are from commits that also lack other changes of committees and duties, so the causes are not separated.
+
+| Simulated case | Before | After |
+|---|---|---|
+| The 55 s after a halt of 30 s at 35,000/s, 12 hosts | 52,600/s, in phase | **44,500/s,** staggered. Lost chunks had 24% as many bytes as included ones |
+| A shard that sends 15,000 of 50,000/s, credit p99 | 1.59 s | 1.76 s |
+| That shard beside stragglers at 25,000/s, credit p99 | 3.8 s | **7.8 s.** It lost a chunk after two growths. An intermediate commit had 4.5 and 4.1 s on two other seeds, against 3.8 and 4.5 s |
+
+One account that sends 15,000/s was not measured. In the first two seconds after a step from idle to 75,000/s, the p99 was 1.7 to 2.0 s, which is that of timely blocks later.
+A budget that follows the queues of the slowest counted members, instead of the majority's latency, is the next thing to try.
