@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use crate::{Client, ClientError, NodeClient, NodeError, verification::check_min_height};
 
-const MAX_CONCURRENT_READS: usize = 16;
+pub(crate) const MAX_CONCURRENT_READS: usize = 16;
 /// A wait for a recovery notices its cancellation within this time.
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use basalt_api::{PaymentIdText, PaymentKey, TransactionIdText};
+use basalt_api::{HoldJson, PaymentIdText, PaymentKey, TransactionIdText, get_currency_code};
 use basalt_client::get_open_holds;
 use basalt_types::{
     AccountId, ChainSpec, Hold, MAX_HOLD_LIFETIME_MS, OpenHold, Operation, ProtocolVersion,
@@ -34,7 +34,7 @@ enum HoldCommand {
     Settle(SettleArguments),
     /// Release a hold without paying, with the settler's key
     Void(VoidArguments),
-    /// List the open holds that an account has sent
+    /// List the open holds that an account has sent or co-signed
     List(ListArguments),
 }
 
@@ -80,7 +80,7 @@ struct SettleArguments {
 
 #[derive(Debug, Args)]
 struct VoidArguments {
-    /// Sign as the controller, which needs a due recovery of a debited account
+    /// Sign as the controller, which needs a due recovery of the hold's sender or of a debited account
     #[arg(long)]
     as_controller: bool,
     #[command(flatten)]
@@ -270,19 +270,20 @@ async fn list_holds(arguments: ListArguments) -> anyhow::Result<Output> {
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
     let (spec, state) = (wallet.spec(), wallet.get_opened_account(account).await?);
-    let holds = get_open_holds(&state);
+    let cosigned_holds = wallet.client.list_cosigned_holds(&state).await?;
+    let (holds, height) = (get_open_holds(&state), state.height);
     let mut text = format!(
-        "Account {account} has sent {} open holds, verified at height {}",
+        "Account {account} has sent {} open holds and co-signed {}, verified at height {height}",
         holds.len(),
-        state.height
+        cosigned_holds.len(),
     );
-    for OpenHold { id, terms } in holds {
-        text += &format!("\n\nHold {id}{}", describe_terms(spec, terms));
+    for OpenHold { id, terms } in holds.iter().chain(&cosigned_holds) {
+        text += &format!("\n\nHold {id}{}\nSender {}", describe_terms(spec, terms), id.from);
     }
-    Ok(Output::new(
-        text,
-        &json!({"account": account, "height": state.height, "holds": state.holds}),
-    ))
+    let describe_hold = |hold| HoldJson::from_hold(hold, |one| get_currency_code(spec, one));
+    let cosigned_holds = Vec::from_iter(cosigned_holds.iter().map(describe_hold));
+    let fields = json!({"account": account, "height": height, "holds": state.holds, "cosigned_holds": cosigned_holds});
+    Ok(Output::new(text, &fields))
 }
 
 /// Returns the lines that describe `terms` without the reference, each after a line break.

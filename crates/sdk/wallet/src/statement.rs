@@ -107,7 +107,7 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
     let query = arguments.build_query()?;
-    wallet.get_opened_account(account).await?;
+    let state = wallet.get_opened_account(account).await?;
     let max_entry_count = arguments.last.unwrap_or(usize::MAX);
     let statement = fetch_pages(&wallet.client, account, query, max_entry_count).await;
     let mut statement = statement.map_err(add_history_advice)?;
@@ -185,12 +185,14 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
         });
         let (notice, last_name) =
             if statement.is_unfinished { (&notice[..], "Current") } else { ("", "Closing") };
+        let held = state.held.values().any(|amount| amount.0 > 0).then_some(&state.held);
         format!(
-            "Account {account}, {}\n{notice}{}{}{}",
+            "Account {account}, {}\n{notice}{}{}{}{}",
             format_heights(statement.from_height, statement.to_height),
             format_balances(&wallet, "Opening", statement.opening_balances.as_ref()),
             format_table(header, rows),
             format_balances(&wallet, last_name, statement.closing_balances.as_ref()),
+            format_balances(&wallet, &format!("At height {}, further held", state.height), held),
         )
     };
     Ok(Output::new(text, &statement))
