@@ -40,7 +40,7 @@ A model that wrote none of it attacked the placement, and found no way to mint o
 |---|---|
 | Anyone opens a list of 140 KB with a settlement of an invented id | The list has at most 32 KiB, and the mempool charges it to the settlement |
 | One snapshot part can have all holds of its shard | `MAX_PART_BYTES` rose from 80 to 112 MiB |
-| A completed recovery unfreezes the account, and the thief's accomplice then settles | The wallet refuses to complete while anything is held. The ledger does not, because a lost phone's card authorizations are honest. A co-signer's holds are only in its statement |
+| A completed recovery unfreezes the account, and the thief's accomplice then settles | The wallet refuses to complete while anything is held. The ledger does not, because a lost phone's card authorizations are honest. A co-signer's holds are only in its statement. [The trial](operations-trial.md#holds) replaced both decisions |
 | A release has a nominal sender | It has `ReplayKey::Absent`, and lists of sent transactions skip it |
 
 ## Cost

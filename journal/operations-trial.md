@@ -38,3 +38,37 @@ segments derive digests without the accounts, so it was not built. Without it, a
 - Naming a frozen account as a controller lifts its freeze for that term. By the code, naming it as a treasury lifts it for good. `change propose` does not refuse either.
 - The accounts that `recovery reopen` reserves belong to one key of the registrar until they return to their owners.
 - A proposal with the full lifetime of 7 days gets a retryable refusal for about one block, because admission uses the time of the shard's last chunk.
+
+
+## Holds
+
+A second model that wrote none of the code attacked holds on a network of 4 processes and 2 shards, through the wallet, the Python SDK and HTTP.
+Nothing minted money, paid twice or falsified a statement. The model that directs the work checked the two changed rules on paper.
+
+| | Observed | Fix |
+|---|---|---|
+| 7 | **Steal.** A thief holds 50 USD for an accomplice. The SDK completes the recovery, which unfreezes the account, and the accomplice settles. Only the wallet refused | A rule: with held amounts or sent holds, a completion installs the keys, and leaves the account frozen and its request due. The controller voids, and then completes again or unfreezes |
+| 8 | **Lock.** A thief sends 256 holds from the account whose legs debit only a co-signer, by one cent each. After the recovery the owner gets `too_many_holds`, for up to 31 days. The controller's void was declined, and nothing was held, so the wallet's check did not apply | A rule: the due recovery of a hold's sender permits the void too |
+| 9 | `hold list` omitted co-signed holds, so a controller had to search the statement | It reads the statement backward until the legs explain the proved held amounts |
+| 10 | A statement's closing balance omitted held amounts without a sign | The wallet adds the current ones. Those of a past period remain a known issue: their proof needs a replay or all later entries |
+
+For 7, a refusal in the SDK would have missed HTTP, and needed an override in each language and in proposals. A decline would have forced the controller
+to void honest card authorizations. The cost of the chosen rule is one more transaction for an account with holds, and that the event `recovered` no longer implies an unfreeze.
+
+| Scenario | Result |
+|---|---|
+| Settlements with invented legs: 16 of 2^64 - 1, two of 2^63, unopened accounts, the lock's account, the highest ids, another settler | All declined with `hold_not_found`. The controller could neither pay nor void early |
+| 20 concurrent settlements of one hold, with different amounts | One paid |
+| 40 settlements and 20 voids, 200 ms apart across the expiry | 23 paid, the last 2 s before the expiry, and 17 were declined. 16 voids applied, and 4 followed the release |
+| All validators paused from before the expiry until 5 s after it, with 4 settlements submitted around the pause | All declined with `hold_expired`, and the holds were released |
+| A co-signature of 2 of {a, b, c}, submitted after a change to {a, b, d} | Refused |
+| Three runs of 300 random operations on 16 accounts, 30 at a time: up to 16 legs, co-signers, short expiries, freezes, closures. One began with a killed replica, and one had a validator that forged records, batches and credit heights | All 4,809 statement entries matched the receipts, the running and held balances, and sampled past reads. `audit` passed after each |
+
+Not tried on real nodes: payment ids after their window, grants of a congested destination, and a producer that forges holds, which only the simulator has.
+
+### Remaining limits
+
+- By the rules, 128 accounts with 256 holds of one cent limit every sender of their shard to 16, and 2,048 more fill it for 31 days. One account cannot.
+  The registrar opens them all, and the controller can void their holds after a freeze and the recovery delay. The run that tried this was stopped before 10,000 holds for lack of time.
+- A frozen settler can neither settle nor void, so its holds last until they expire.
+- The example back end keeps each hold whose settler is its processor, also one that a thief created. The processor can void it.

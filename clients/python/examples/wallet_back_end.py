@@ -23,6 +23,7 @@ from typing import Any, cast
 from uuid import UUID
 
 from basalt_ledger import (
+    Account,
     AccountGroup,
     AsyncClient,
     ChangeAccount,
@@ -157,13 +158,18 @@ class BackEnd:
         if await self.client.wait_for_due_recovery(account):
             await self.void_foreign_holds(order_id, account)
         completion = ChangeAccount(account, "complete_recovery", keys)
-        return await self.change_account(order_id, completion)
+        await self.change_account(f"{order_id}\ncompletion", completion)
+        # The card authorizations that remain keep the account frozen until this step.
+        return await self.change_account(order_id, ChangeAccount(account, "unfreeze"))
 
     async def void_foreign_holds(self, order_id: str, account: str) -> None:
         """Whoever found the phone may have held its funds for an accomplice to settle later."""
         first_ms = await self.client.get_chain_time_ms() - MAX_HOLD_LIFETIME_MS
         entries = self.client.iter_statement(account, from_time_ms=first_ms)
-        for hold_id in {entry["hold_id"] async for entry in entries if "hold_id" in entry}:
+        hold_ids = {entry["hold_id"] async for entry in entries if "hold_id" in entry}
+        # The statement lacks a hold that debits only co-signers.
+        sent_holds = cast(Account, await self.client.get_account(account)).holds or ()
+        for hold_id in hold_ids | {hold.id for hold in sent_holds}:
             hold = await self.client.find_hold(hold_id)
             if hold and hold.terms.settler not in self.processor.members:
                 void = Settlement.void(hold)

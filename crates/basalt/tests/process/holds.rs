@@ -145,9 +145,32 @@ async fn a_recovery_takes_back_what_a_thief_has_reserved_for_an_accomplice() {
     let (client, completion) =
         (network.ledger.create_client(), format!("account complete-recovery 4 --public-key {key}"));
     client.wait_for_due_recovery(OWNER).await.unwrap();
-    assert_failure(workspace, &completion, "has held amounts");
+    let output = workspace.run_command(&format!("{completion} {NETWORK}"));
+    assert!(output.contains("Holds keep it frozen"), "{output}");
+    assert_failure(workspace, &format!("hold settle {id}"), "AccountFrozen in leg 0");
     run_json(workspace, &void);
     run_json(workspace, &completion);
     assert_failure(workspace, &format!("hold settle {id}"), "has no open hold");
     assert_eq!(get_amounts(workspace, 4), [OPENING, 0]);
+    run_json(workspace, "transfer --from 4 --to 5 --amount 1 --key new.key");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_each_open_hold_that_an_account_has_sent_or_cosigned_once() {
+    let network = start_network().await;
+    let workspace = &network.workspace;
+    let [first, sent, voided, last] = [
+        "--leg 12,5,USD,1 --leg 4,5,USD,2 --leg 4,6,USD,3",
+        "--leg 4,5,USD,4",
+        "--leg 12,5,USD,1 --leg 4,5,USD,5",
+        "--leg 6,5,USD,1 --leg 4,5,USD,6",
+    ]
+    .map(|legs| create_hold(workspace, &format!("{legs} --expires-in 600")));
+    run_json(workspace, &format!("hold void {voided}"));
+    let listing = run_json(workspace, "hold list 4");
+    let ids = ["holds", "cosigned_holds"]
+        .map(|name| Vec::from_iter(listing[name].as_array().unwrap().iter().map(|one| &one["id"])));
+    assert_eq!(json!(ids), json!([[sent], [first, last]]));
+    let statement = workspace.run_command(&format!("statement 4 {NETWORK}"));
+    assert!(statement.contains("held balance 15.00 USD"), "{statement}");
 }

@@ -30,7 +30,8 @@ pub enum ChangeKind {
     Unfreeze,
     /// The controller names `keys` for a frozen account, which starts the recovery delay.
     RequestRecovery,
-    /// After that delay, the controller gives the account the same `keys` and unfreezes it.
+    /// After that delay, the controller gives the account the same `keys`. That unfreezes it, unless it
+    /// has open holds or held amounts.
     CompleteRecovery,
     /// The account or the controller sets the flag that tells payers not to pay it.
     Close,

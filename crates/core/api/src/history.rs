@@ -176,7 +176,7 @@ pub enum EventKind {
     Unfrozen,
     /// The controller requested new keys for the account.
     RecoveryRequested,
-    /// The controller replaced the account's keys and unfroze it.
+    /// The controller replaced the account's keys. It stays frozen if it has open holds or held amounts.
     Recovered,
     /// The account was marked as closed.
     Closed,

@@ -65,6 +65,9 @@ pub fn change_authority<Ranges: RangeList>(
     authority.update_extension(|extension| match change {
         AccountChange::SetKeys(_) => {}
         AccountChange::Freeze => extension.is_frozen = true,
+        // The old keys may have created holds for an accomplice. The request stays due, so that the
+        // controller can void them.
+        AccountChange::CompleteRecovery(_) if extension.has_holds() => {}
         AccountChange::Unfreeze | AccountChange::CompleteRecovery(_) => {
             (extension.is_frozen, extension.recovery) = (false, None);
         }

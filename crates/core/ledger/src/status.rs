@@ -49,6 +49,13 @@ pub struct AuthorityExtension {
     pub holds: HoldList,
 }
 
+impl AuthorityExtension {
+    /// Returns whether the account has sent an open hold, or is debited by one.
+    pub fn has_holds(&self) -> bool {
+        !self.holds.is_empty() || self.held.values().iter().any(|&amount| amount > 0)
+    }
+}
+
 /// A requested recovery that can still complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PendingRecovery {

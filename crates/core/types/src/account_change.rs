@@ -15,7 +15,8 @@ pub enum AccountChange {
     Unfreeze,
     /// The controller names new keys for a frozen account. Each request starts the delay again.
     RequestRecovery(KeySet),
-    /// After the delay, the controller gives the account the requested keys and unfreezes it.
+    /// After the delay, the controller gives the account the requested keys. That unfreezes it and
+    /// ends the request, unless it has open holds or held amounts.
     CompleteRecovery(KeySet),
     /// The account or the controller sets the flag that tells payers not to pay it.
     Close,

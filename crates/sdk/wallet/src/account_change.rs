@@ -22,8 +22,8 @@ pub enum ChangeCommand {
     Unfreeze(ChangeArguments),
     /// Name new keys for a frozen account, with the controller's key; this starts the recovery delay
     RequestRecovery(KeyChangeArguments),
-    /// After the recovery delay, give the account the requested keys and unfreeze it
-    CompleteRecovery(CompletionArguments),
+    /// After the recovery delay, give the account the requested keys, and unfreeze it unless it has holds
+    CompleteRecovery(KeyChangeArguments),
     /// Mark an account as closed, so that wallets refuse to pay it; it can still send
     Close(ClosureArguments),
     /// Remove that mark
@@ -41,8 +41,6 @@ pub struct ChangeArguments {
     payment: PaymentArguments,
     #[command(flatten)]
     network: NetworkArguments,
-    #[arg(skip)]
-    refuses_holds: bool,
 }
 
 #[derive(Debug, Args)]
@@ -56,15 +54,6 @@ pub struct KeyChangeArguments {
     /// How many of the new keys must sign [required with several]
     #[arg(long, value_name = "N")]
     threshold: Option<u8>,
-}
-
-#[derive(Debug, Args)]
-pub struct CompletionArguments {
-    #[command(flatten)]
-    keys: KeyChangeArguments,
-    /// Complete although the account has held amounts, which their settlers can then take
-    #[arg(long)]
-    keep_holds: bool,
 }
 
 #[derive(Debug, Args)]
@@ -101,11 +90,12 @@ impl ChangeArguments {
     ) -> anyhow::Result<Output> {
         let (wallet, payment) = (Wallet::open(&self.network)?, &self.payment);
         let account = wallet.parse_account_argument("ACCOUNT", &self.account)?;
-        let preparation = prepare_change(&wallet, &self, account, &change, is_by_controller);
+        let preparation = prepare_change(&wallet, payment, account, &change, is_by_controller);
         let from = wallet
             .apply_timeout(preparation)
             .await
             .map_err(|error| payment.classify_error(error))?;
+        let is_completion = matches!(change, AccountChange::CompleteRecovery(_));
         let (subject, operation) =
             (describe_change(account, &change), Operation::ChangeAccount { account, change });
         if let Some(output) = wallet.write_proposal(payment, from, &operation, new_keys).await? {
@@ -126,6 +116,12 @@ impl ChangeArguments {
             wallet.apply_timeout(wallet.client.get_recent_authority(account)).await
         {
             text += &format!("\nAt height {}: {}", state.height, describe_account_status(&state));
+            if is_completion && state.recovery.is_some() {
+                text += &format!(
+                    "\nHolds keep it frozen. Check `basalt hold list {account}`, void those of a thief with \
+                     `basalt hold void HOLD --as-controller`, and run `basalt account unfreeze {account}`"
+                );
+            }
         }
         Ok(build_receipt_output(wallet.spec(), text, &receipt))
     }
@@ -145,9 +141,8 @@ pub async fn run_change_command(command: ChangeCommand) -> anyhow::Result<Output
         ChangeCommand::RequestRecovery(arguments) => {
             arguments.send_change(AccountChange::RequestRecovery, true).await
         }
-        ChangeCommand::CompleteRecovery(CompletionArguments { mut keys, keep_holds }) => {
-            keys.change.refuses_holds = !keep_holds;
-            keys.send_change(AccountChange::CompleteRecovery, true).await
+        ChangeCommand::CompleteRecovery(arguments) => {
+            arguments.send_change(AccountChange::CompleteRecovery, true).await
         }
         ChangeCommand::Close(ClosureArguments { change, as_controller }) => {
             change.send_change(AccountChange::Close, as_controller, &[]).await
@@ -161,7 +156,7 @@ pub async fn run_change_command(command: ChangeCommand) -> anyhow::Result<Output
 /// Returns the sender of `change`. It refuses one that would be declined, which would use up the payment id.
 async fn prepare_change(
     wallet: &Wallet,
-    ChangeArguments { payment, refuses_holds, .. }: &ChangeArguments,
+    payment: &PaymentArguments,
     account: AccountId,
     change: &AccountChange,
     is_by_controller: bool,
@@ -181,14 +176,6 @@ async fn prepare_change(
     {
         return Err(error);
     }
-    // Whoever had the old keys may have reserved the funds for an accomplice.
-    ensure!(
-        !refuses_holds
-            || state.held.values().all(|held| held.0 == 0)
-            || wallet.may_be_repeat(payment, from).await?,
-        "account {account} has held amounts, which their settlers can take after the recovery; its statement \
-         names the holds. Run `basalt hold void HOLD --as-controller` for each, or pass --keep-holds"
-    );
     Ok(from)
 }
 

@@ -178,12 +178,13 @@ impl<'a> AuthorityModel<'a> {
         }
     }
 
-    /// Checks the sender's role and the outcome of `change`, and applies it.
+    /// Checks the sender's role and the outcome of `change`, and applies it. `has_holds` is of its account.
     pub fn apply_change(
         &mut self,
         id: TransactionId,
         change: &AccountChange,
         execution: Execution,
+        has_holds: bool,
     ) {
         let ReplayContext { chain, report, .. } = self.context;
         let height = chain.get_execution_height(self.shard, execution.height);
@@ -234,6 +235,7 @@ impl<'a> AuthorityModel<'a> {
                 let recovery = compute_recovery(genesis, height, timestamp_ms);
                 authority.request = keys.clone().map(|keys| (height, keys, recovery));
             }
+            ChangeKind::CompleteRecovery if has_holds => authority.keys.clone_from(keys),
             ChangeKind::CompleteRecovery => {
                 (authority.keys, authority.is_frozen, authority.request) =
                     (keys.clone(), false, None);

@@ -76,6 +76,12 @@ impl<'a> HoldModel<'a> {
         self.holds.get(&account).map_or(&[], Vec::as_slice)
     }
 
+    /// Returns whether `account` has sent an open hold, or is debited by one.
+    pub fn has_holds(&self, account: Account) -> bool {
+        let mut amounts = self.held.get(&account).into_iter().flat_map(BTreeMap::values);
+        !self.get_holds(account).is_empty() || amounts.any(|&amount| amount != 0)
+    }
+
     pub fn check_read(&self, account: Account, height: Height, actual: &HoldRead) {
         let (held, holds) = (self.held.get(&account), self.get_holds(account));
         let expected = held.into_iter().flatten().map(|(&currency, &amount)| (currency, amount));
@@ -172,8 +178,8 @@ impl<'a> HoldModel<'a> {
             None if actual.0 != Some(DeclineReason::HoldNotFound) => actual,
             None => (None, None),
             Some(authorities) if id.from != terms.settler => {
-                let is_due = |leg: &Leg| authorities.is_recovery_due(leg.from, height);
-                match terms.legs.iter().filter_map(is_due).max() {
+                let signers = terms.legs.iter().map(|leg| leg.from).chain([hold.id.from]);
+                match signers.filter_map(|one| authorities.is_recovery_due(one, height)).max() {
                     None => (Some(DeclineReason::RecoveryNotRequested), None),
                     Some(is_due) => ((!is_due).then_some(DeclineReason::RecoveryNotDue), None),
                 }

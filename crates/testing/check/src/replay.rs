@@ -485,9 +485,12 @@ impl ShardModel<'_> {
             self.match_submission(id, terms, execution);
         }
         match (terms, &mut self.authorities) {
-            (Terms::Change(change), Some(authorities)) => {
-                authorities.apply_change(id, change, execution)
-            }
+            (Terms::Change(change), Some(authorities)) => authorities.apply_change(
+                id,
+                change,
+                execution,
+                self.holds.has_holds(change.account),
+            ),
             (Terms::Change(_), None) => {}
             (Terms::HoldEnd(end), _) => self.holds.check_end(
                 id,

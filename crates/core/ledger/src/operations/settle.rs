@@ -1,9 +1,12 @@
 //! A settlement: a hold is released whole, and each leg then pays up to its held amount.
 //!
 //! One that pays nothing is a void, which neither the expiry nor a freeze prevents. The controller may
-//! send a void too, once the recovery of a debited account is due. A decline leaves the hold open.
+//! send a void too, once the recovery of the hold's sender or of a debited account is due. A decline leaves
+//! the hold open.
 
-use basalt_types::{AccountId, ChainSpec, DeclineReason, Height, Leg, Outcome, Settlement};
+use basalt_types::{
+    AccountId, ChainSpec, DeclineReason, Height, Leg, OpenHold, Outcome, Settlement,
+};
 
 use super::hold::validate_terms;
 use super::payment::{find_frozen_debtor, visit_payment_postings};
@@ -28,14 +31,15 @@ impl Settle<'_> {
         Release { hold: &self.settlement.hold }
     }
 
-    /// Returns the decline of a controller's void, unless it can complete the recovery of a debited account.
+    /// Returns the decline of a controller's void, unless it can complete the recovery of a signer of the hold.
     fn find_missing_recovery(&self, view: &impl LedgerView) -> Option<Outcome> {
-        let (mut reason, terms) =
-            (DeclineReason::RecoveryNotRequested, &self.settlement.hold.terms);
+        let (mut reason, OpenHold { id, terms }) =
+            (DeclineReason::RecoveryNotRequested, &self.settlement.hold);
         if self.from == terms.settler {
             return None;
         }
-        for recovery in terms.legs.iter().filter_map(|leg| view.find_status(leg.from)?.recovery) {
+        let signers = terms.legs.iter().map(|leg| leg.from).chain([id.from]);
+        for recovery in signers.filter_map(|account| view.find_status(account)?.recovery) {
             if recovery.is_due(view.get_time()) {
                 return None;
             }

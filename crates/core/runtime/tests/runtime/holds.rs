@@ -333,6 +333,49 @@ fn the_controller_voids_a_hold_only_once_the_recovery_of_a_debited_account_is_du
     assert_eq!([OWNER, COSIGNER].map(|account| get_amounts(&fixture, account)), [(OPENING, 0); 2]);
 }
 
+/// Freezes `account`, waits for the recovery delay, and returns the completion with its new keys.
+fn wait_for_due_recovery(fixture: &mut TestLedger, account: AccountId) -> (AccountChange, KeySet) {
+    let keys = KeySet::from(derive_account_key(AccountId(100)).get_public_key());
+    change_account(fixture, account, AccountChange::Freeze);
+    change_account(fixture, account, AccountChange::RequestRecovery(keys.clone()));
+    for _ in 1..8 {
+        fixture.advance(&[]);
+    }
+    (AccountChange::CompleteRecovery(keys.clone()), keys)
+}
+
+fn is_frozen(fixture: &TestLedger, account: AccountId) -> bool {
+    fixture.get_account(account).authority.extension().is_some_and(|one| one.is_frozen)
+}
+
+#[test]
+fn a_recovery_leaves_a_debited_account_frozen_until_an_unfreeze() {
+    let mut fixture = start_ledger();
+    let settlement = Settlement::full(create_hold(&mut fixture));
+    let (completion, keys) = wait_for_due_recovery(&mut fixture, COSIGNER);
+    change_account(&mut fixture, COSIGNER, completion);
+    assert_eq!(fixture.get_account(COSIGNER).public_key(), keys.compute_id());
+    let expected = Outcome::LegDeclined { reason: DeclineReason::AccountFrozen, leg: 1 };
+    assert_eq!(execute(&mut fixture, SETTLER, settlement.clone()), expected);
+    change_account(&mut fixture, COSIGNER, AccountChange::Unfreeze);
+    assert_eq!(execute(&mut fixture, SETTLER, settlement), APPLIED);
+}
+
+/// Such holds could otherwise occupy the sender's limit for 31 days after its recovery.
+#[test]
+fn a_recovery_lets_the_controller_void_a_hold_that_does_not_debit_its_sender() {
+    let mut fixture = start_ledger();
+    let terms = build_hold(&[(COSIGNER.0, COSIGNER.0, 0, 1)], COSIGNER, EXPIRY_MS);
+    assert_eq!(execute(&mut fixture, OWNER, terms), APPLIED);
+    let hold = fixture.get_account(OWNER).authority.get_open_holds()[0].clone();
+    let (completion, _) = wait_for_due_recovery(&mut fixture, OWNER);
+    change_account(&mut fixture, OWNER, completion.clone());
+    assert!(is_frozen(&fixture, OWNER));
+    assert_eq!(execute(&mut fixture, CONTROLLER, Settlement::void(hold)), APPLIED);
+    change_account(&mut fixture, OWNER, completion);
+    assert_eq!(fixture.get_account(OWNER).authority.extension(), None);
+}
+
 /// Sends `hold_count` holds of `from`, and returns how many applied before the limit declined the rest.
 fn fill_holds(fixture: &mut TestLedger, from: AccountId, hold_count: u16) -> usize {
     let terms = build_hold(&[(from.0, MERCHANT.0, 0, 1)], SETTLER, EXPIRY_MS);

@@ -214,8 +214,10 @@ impl Roles {
                     Some(false) => return Outcome::Declined(DeclineReason::RecoveryNotDue),
                     Some(true) => {}
                 }
-                (authority.keys, authority.is_frozen, authority.request) =
-                    (keys.clone(), false, None);
+                authority.keys = keys.clone();
+                if authority.held.is_empty() && authority.holds.is_empty() {
+                    (authority.is_frozen, authority.request) = (false, None);
+                }
             }
         }
         Outcome::Applied

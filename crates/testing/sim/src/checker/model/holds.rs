@@ -132,15 +132,10 @@ impl Model {
         let is_by_controller = transaction.from != hold.terms.settler;
         if is_by_controller {
             let time = (execution_height, self.get_parent_timestamp_ms(execution_height));
-            let is_due = |leg: &Leg| {
-                self.roles.is_recovery_due(
-                    &self.spec,
-                    leg.from,
-                    self.find_authority(leg.from)?,
-                    time,
-                )
+            let is_due = |account| {
+                self.roles.is_recovery_due(&self.spec, account, self.find_authority(account)?, time)
             };
-            match legs.iter().filter_map(is_due).max() {
+            match legs.iter().map(|leg| leg.from).chain([hold.id.from]).filter_map(is_due).max() {
                 None => return Outcome::Declined(DeclineReason::RecoveryNotRequested),
                 Some(false) => return Outcome::Declined(DeclineReason::RecoveryNotDue),
                 Some(true) => {}
