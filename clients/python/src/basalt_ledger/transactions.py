@@ -209,7 +209,8 @@ class ChangeAccount:
     """Changes the keys or the status of `account`.
 
     The account sends `set_keys`, and either it or its controller `close` and `reopen`. Only the
-    controller sends the others.
+    controller sends the others. An applied `complete_recovery` leaves an account with holds
+    frozen, which `get_account` shows.
     """
 
     account: str
