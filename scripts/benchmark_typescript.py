@@ -51,7 +51,8 @@ def measure_python(row_count: int) -> Seconds:
 
     def read_events() -> bool:
         blocks = client.iter_events(1, PAYER, to_height=client.get_head_height())
-        return sum(len(block.events) for block in blocks) == row_count
+        kinds = (event["kind"] for block in blocks for event in block.events)
+        return sum(kind == "debit" for kind in kinds) == row_count
 
     send_transfer()
     return {

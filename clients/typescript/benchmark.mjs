@@ -26,9 +26,11 @@ async function readStatement() {
 
 async function readEvents() {
   const options = { accountId: payer, fromHeight: 1, toHeight: await client.getHeadHeight() };
-  let eventCount = 0;
-  for await (const block of client.iterateEvents(options)) eventCount += block.events.length;
-  assert.equal(eventCount, Number(rowCount));
+  let debitCount = 0;
+  for await (const block of client.iterateEvents(options)) {
+    debitCount += block.events.filter((event) => event.kind === "debit").length;
+  }
+  assert.equal(debitCount, Number(rowCount));
 }
 
 async function measureTask(runTask, repeatCount) {
@@ -39,13 +41,12 @@ async function measureTask(runTask, repeatCount) {
 }
 
 await sendTransfer();
+const transfer = await measureTask(sendTransfer, 5);
+const balance = await measureTask(readBalance, 200);
+// The monitor's timer costs about 30 ms of CPU time a second.
 const delays = monitorEventLoopDelay({ resolution: 1 });
 delays.enable();
-const seconds = {
-  transfer: await measureTask(sendTransfer, 5),
-  balance: await measureTask(readBalance, 200),
-  statement: await measureTask(readStatement, 1),
-  events: await measureTask(readEvents, 1),
-};
+const statement = await measureTask(readStatement, 1);
+const events = await measureTask(readEvents, 1);
 console.error(`Longest delay of the event loop: ${(delays.max / 1e6).toFixed(0)} ms`);
-console.log(JSON.stringify(seconds));
+console.log(JSON.stringify({ transfer, balance, statement, events }));

@@ -39,6 +39,9 @@ export async function collectItems(iterator) {
 export async function startServer(context, handleRequest) {
   const server = createServer(handleRequest).listen(0, "127.0.0.1");
   await once(server, "listening");
-  context.after(() => server.close().closeAllConnections());
+  context.after(() => {
+    server.close();
+    server.closeAllConnections();
+  });
   return `http://127.0.0.1:${server.address().port}`;
 }
