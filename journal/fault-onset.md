@@ -103,7 +103,7 @@ Miss rates feed back: a longer committee certifies with more seats missing, so m
 So did no growth at all, with 29,700/s. Two spare seats instead of three gave 5% less to 12% more, and stayed out. Stopping relays at the certificate was not built: only the three spare members can still lack parts then.
 
 **Growth came in waves.** With a region lost, 26 of 27 chunks of one height grew by 32 members each, and then almost none for three heights. Many missing members share a queue, such as a late commit in their region. Under load the wait
-now rises with the missing share, and the first growth has almost no margin. An unloaded network grows as before.
+now rises with the missing share, and at first the growth also had almost no margin. An unloaded network grows as before.
 
 | Offered | Before: members, finalized | After |
 |---|---|---|
@@ -113,6 +113,9 @@ now rises with the missing share, and the first growth has almost no margin. An 
 | 115,000/s, healthy | 43.8 + 1.2, 91,400/s | 44.3 + 0.8, 90,500/s |
 
 That version waited until one growth just fitted, and lost chunks on three of five seeds when a region's endorsements were dropped. The wait now leaves room for both.
+
+The small margin then failed the power-loss test on one seed: at a fault's onset the added members fail too. It is removed. The wait alone, on five seeds of the simulator's tests, raised the mean rate under overload from 66,200 to 68,800/s, but cost
+2% of the chunks and 0.2 s of the p99 after a power loss. It now applies only where half of the seats took over 360 ms. That version had 64,300/s. Seeds differ by 5,000/s, so a gain in the rate is not shown: what the wait saves is copies.
 
 ## Rounds during and after a cut
 

@@ -7,9 +7,9 @@
 //! - No quorum after 1.5 times the time in which half of the seats endorsed, or 2.5 times while
 //!   endorsements keep arriving: The committee grows by as many seats as probably make up the quorum
 //!   if up to a fifth of them fail, or the second time a third.
-//! - Half of the seats took over 250 ms: The network is loaded, so many missing members are probably behind
+//! - Half of the seats took over 360 ms: The network is loaded, so many missing members are probably behind
 //!   the same queue, and every other shard would grow too. The wait rises with the missing share, as
-//!   long as both growths still fit, and the first has almost no margin.
+//!   long as both growths still fit.
 //! - Added members would endorse only after the last block that may include the chunk: No growth.
 
 use std::collections::BTreeSet;
@@ -48,8 +48,8 @@ const MAX_FAILURE_SHARES: [f64; MAX_GROWTH_COUNT as usize] = [0.2, 1.0 / 3.0];
 const UNLOADED_LATENCY_MS: u32 = 250;
 /// Recipients also get that part times their missing share times this. See `journal/fault-onset.md`.
 const QUEUEING_WAIT_FACTOR: f64 = 10.0;
-/// Replaces the failure share of the first growth under load, because most missing members still endorse.
-const LOADED_FAILURE_SHARE: f64 = 0.05;
+/// Below this time there is no such wait, because missing members have more likely failed.
+const MIN_LOADED_LATENCY_MS: u32 = 360;
 
 /// Load alone delays a certificate to at most this multiple of the time in which half of the seats endorse.
 const MAX_LOAD_SPREAD: f64 = 1.4;
@@ -106,8 +106,9 @@ impl Growth {
     }
 
     fn get_queueing_time(&self, timers: &Timers) -> Duration {
-        let latency = self.majority_latency.unwrap_or_default();
-        latency.saturating_sub(timers.scale_ms(UNLOADED_LATENCY_MS))
+        let min_latency = timers.scale_ms(MIN_LOADED_LATENCY_MS);
+        let latency = self.majority_latency.filter(|&latency| latency > min_latency);
+        latency.unwrap_or_default().saturating_sub(timers.scale_ms(UNLOADED_LATENCY_MS))
     }
 
     /// Returns the latest time that leaves room for all remaining growths before `expiry`.
@@ -198,10 +199,7 @@ impl Growth {
             )
         };
         let max_share = MAX_FAILURE_SHARES[usize::from(self.step_count)];
-        let failure_share = match is_last || self.get_queueing_time(timers).is_zero() {
-            true => self.missing_share.clamp(MIN_FAILURE_SHARE, max_share),
-            false => LOADED_FAILURE_SHARE,
-        };
+        let failure_share = self.missing_share.clamp(MIN_FAILURE_SHARE, max_share);
         // Without a region no prefix has that margin, and the longest would add half as many copies again.
         let committee = find_committee(failure_share)
             .or_else(|| find_committee(0.0).filter(|_| !is_last))
