@@ -143,4 +143,7 @@ lowest quarter of ids paused (`--load pause-first --regions 1 --hosts 12 --cores
 It gains nothing against independent failures, and gained nothing in four regions, where consecutive turns are already in different ones. Two seeds still lose one shard's chunks for three heights, until the chain records the absences.
 A second backup would shorten that, at the cost of a further relay allowance that faulty replicas can waste. It was not built: in a fault of 40 s on 64 shards, such chunks are about 0.1% (calculated for a tenth of machines).
 
+96 real validators on 32 cores (`scripts/benchmark --validators 96 --accounts 1000000 --set network.transport=quic --rate 5000 --seconds 21 --pause-percent 25`) had a worst second of 5.05, 3.60 and 3.85 s at 00494dcc,
+and 4.15, 2.78 and 3.70 s at 49e3af13, in alternating runs. The ranges overlap, so no gain is shown, and the target of 3.0 s is missed. In the last run the virtual CPUs waited 147 s for their host, against 415 s of use, and the first five seconds had at most 2.59 s.
+
 The simulated client used to wait 3 s at a paused replica, which alone gave 4.7 s. In measurements it now leaves one after 400 ms, like the load generator.

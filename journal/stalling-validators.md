@@ -93,4 +93,4 @@ At 50,000/s the four slowest machines relayed 1 to 11 parts in 17 heights, again
 That changed nothing for `stolen-fifth` at 45,000/s (p99 4.21 s in both), and stragglers at 40,000/s had 4.55 instead of 4.84 s, which is within the noise.
 
 One or two seeds still failed, and one did without any marks. The test's links carry about what it offers, and the rate halves once the network enters the two-block cycle. The marks bring that two blocks sooner, because a region there has three hosts.
-A margin of 30 instead of 18 ms left one failure too, so the margin that the reference network has measured stays.
+A margin of 30 instead of 18 ms left one failure too, so the margin that the reference network has measured stays. With the later changes to the planner and to growth, all five seeds pass.
