@@ -76,7 +76,9 @@ pub(super) struct Assembly {
     standby_indexes: BTreeSet<u16>,
     /// The parts that relays should copy at once and have not. `None` until signed roles arrive.
     awaited_indexes: Option<BTreeSet<u16>>,
-    /// The relays of those that have arrived. A late part counts too, because load delays honest relays.
+    /// The parts whose relays have sent a notice.
+    notice_indexes: BTreeSet<u16>,
+    /// The relays of the awaited parts that have arrived. A late part counts too, because load delays honest relays.
     /// Each has the time since the previous part, unless it was the first.
     delivering_relays: Vec<(ValidatorId, Option<Duration>)>,
     /// The time without a new part after which this node expects a missing one to be withheld.
@@ -107,6 +109,7 @@ impl Assembly {
             parts: Some(BTreeMap::new()),
             standby_indexes: BTreeSet::new(),
             awaited_indexes: None,
+            notice_indexes: BTreeSet::new(),
             delivering_relays: Vec::new(),
             loss_delay: (environment.relay_history.estimate_loss_delay())
                 .map(|delay| delay.max(environment.timers.scale_ms(MIN_LOSS_DELAY_MS))),
@@ -153,8 +156,25 @@ impl Assembly {
             || self.awaited_indexes.as_ref().is_some_and(|indexes| indexes.contains(&index))
     }
 
+    /// Handles the first `notice` from the relay of each part. A notice has no proof of its index, and
+    /// each further one would cost a signature check.
+    pub fn add_notice(
+        &mut self,
+        height: &ChunkHeight,
+        from: ValidatorId,
+        notice: &WitnessPart,
+        roles: &PartRoles,
+    ) {
+        if usize::from(notice.index) < notice.manifest.layout.count_parts()
+            && from == self.get_relay(height, &notice.manifest, notice.index)
+            && self.notice_indexes.insert(notice.index)
+        {
+            self.add_roles(height, from, notice, roles);
+        }
+    }
+
     /// Adopts the first signed `roles` that the relay of a part or of a notice sends.
-    pub fn add_roles(
+    fn add_roles(
         &mut self,
         height: &ChunkHeight,
         from: ValidatorId,

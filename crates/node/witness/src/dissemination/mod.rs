@@ -143,7 +143,7 @@ impl Dissemination {
         let slot = find_slot(&mut self.slots, environment, height, from, part)?;
         let assembly = slot.assembly.as_mut().filter(|assembly| assembly.needs_part(part.index))?;
         if part.is_notice() {
-            assembly.add_roles(height, from, part, roles);
+            assembly.add_notice(height, from, part, roles);
             return None;
         }
         if !part.verify_bytes() {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use basalt_protocol::{HeightMessage, Message, MulticastContent};
+use basalt_protocol::{HeightMessage, Message, MulticastContent, PartRoles, WitnessPart};
 use basalt_sim::{
     Hardware, LoadGenerator, Recipients, Scenario, Simulation, Traffic, Violation, Workload,
 };
@@ -97,6 +97,82 @@ fn two_failed_relays_in_every_region_are_repaired_within_it() -> TestResult {
         let (get_traffic, _) = measure_traffic(&mut simulation)?;
         assert!(get_traffic("part_request", false).message_count > 0);
         assert_eq!(get_traffic("part_request", true).message_count, 0);
+    }
+    Ok(())
+}
+
+/// Each notice costs a signature check on the event loop. Its relay cannot be banned for invalid roles,
+/// because it forwards the producer's without a check.
+#[test]
+fn member_checks_only_the_first_notice_of_a_part_that_exists() -> TestResult {
+    type Rewrite = fn(Notice) -> Vec<Notice>;
+    type Notice = (WitnessPart, PartRoles);
+    let cases: [(&str, Rewrite, bool); 3] = [
+        ("unchanged", |notice| vec![notice], true),
+        (
+            "after invalid roles",
+            |(part, roles)| {
+                let forged = PartRoles { active: roles.standby.clone(), ..roles.clone() };
+                vec![(part.clone(), forged), (part, roles)]
+            },
+            false,
+        ),
+        (
+            // The sender is the relay of about one in twelve of these indexes.
+            "index out of range",
+            |(part, roles)| {
+                let build_notice = |index| (WitnessPart { index, ..part.clone() }, roles.clone());
+                (1000..1100).map(build_notice).collect()
+            },
+            false,
+        ),
+    ];
+    for (name, rewrite, expects_requests) in cases {
+        let mut scenario = build_scenario(usize::MAX);
+        (scenario.config.prefetch, scenario.config.part_bytes) = (false, 1 << 20);
+        let mut simulation = start_simulation(scenario)?;
+        let counts = Rc::new(RefCell::new((0, 0)));
+        let shared_counts = counts.clone();
+        let min_height = simulation.head().height().saturating_add(3);
+        // The member loses every part that has bytes, so only a notice can start its requests.
+        let member = PeerId(5);
+        let mut relayed_chunks = BTreeSet::new();
+        simulation.set_interceptor(Some(Box::new(move |from, to, message| {
+            match message {
+                Message::AtHeight(height, _) if *height < min_height => {}
+                Message::AtHeight(height, HeightMessage::WitnessPart { part, roles })
+                    if to == member =>
+                {
+                    if !part.is_notice() {
+                        return Vec::new();
+                    }
+                    shared_counts.borrow_mut().0 += 1;
+                    let notices = rewrite(((**part).clone(), roles.clone()));
+                    return Vec::from_iter((0..).zip(notices).map(|(index, (part, roles))| {
+                        let notice = HeightMessage::WitnessPart { part: part.into(), roles };
+                        let delay = Duration::from_millis(20 * index.min(1));
+                        (delay, Message::AtHeight(*height, notice))
+                    }));
+                }
+                // As a relay or a producer, the member has parts anyway.
+                Message::AtHeight(height, HeightMessage::RelayPart { part, .. })
+                    if to == member || from == member =>
+                {
+                    relayed_chunks.insert((*height, part.manifest.shard));
+                }
+                Message::AtHeight(height, HeightMessage::PartRequest { payload_id, .. })
+                    if from == member && !relayed_chunks.contains(&(*height, payload_id.shard)) =>
+                {
+                    shared_counts.borrow_mut().1 += 1;
+                }
+                _ => {}
+            }
+            vec![(Duration::ZERO, message.clone())]
+        })));
+        finalize_blocks(&mut simulation, 10)?;
+        let (notice_count, request_count) = counts.take();
+        assert!(notice_count >= 4, "{name}: notice_count {notice_count}");
+        assert_eq!(request_count > 0, expects_requests, "{name}: request_count {request_count}");
     }
     Ok(())
 }
