@@ -73,3 +73,9 @@ The simulator's model reports the planted bug `ignored-region-stake` at the firs
 | Skip machines instead of seats | Naming 10 of 100 machines costs 44 bits, and naming their 6 of 66 seats 26. For a scattered set, the plain prefix is already the cheaper description |
 | Draw the replicas too | It saves under one seat more than rule 3, and members would hold the shard |
 | Give the regions half of the risk | 0.7 seats fewer without a region, and 0.4 more always |
+
+## A second calculation of the bound
+
+Another model rebuilt the tables from the rule in floating point, and summed the first captures of all five sequences by a forward recursion over the seats. It found 9.026 for the weight of a tree.
+For 64 shards at levels 0, 21 and 268, committees carry a yearly risk of 4.9e-7 to 6.0e-7 with four equal regions and replicas of 1.6% of stake. With replicas of an eighth and regions of 33.3, 33.3, 20 and 13.4%, it is at most 7.1e-7.
+The seeds at the highest level and the slice holders add at most 1.8e-7.

@@ -239,3 +239,21 @@ at most two turns of a run may be held. **The strict form still fails:** a padde
 |---|---|
 | `budget_after_a_late_chunk…` | The bound was 1.5 times the largest chunk. That ignored that the planner uses the median bytes of an operation, which vary by 13%, so 2 of 36 seeds failed. It is now 1.45 times the most operations at the highest recent size of one. That alone was judged weaker, and as strict with the added assertion that this product is below 1.25 times the largest chunk |
 | `forged_copies_of_two_origins…`, and the test that a full chunk has no segment | Removed with their mechanism, without a review. Copies stop segments only in a congested network, and `full_chunks_of_a_backlog_use_their_segments` checks the opposite rule |
+
+## Review of the tests from 1bdfecc7 to 5611383b
+
+A model that wrote none of the changes read their diffs. It did not repeat the measurements above.
+
+| Test | Commit | Verdict |
+|---|---|---|
+| `coalition_cannot_flood…` | eb3b4f6f | **Stricter than at 1bdfecc7, and still weaker than its first form.** Two attacks are limited to 74 MB instead of 185, and held turns to two instead of any number. A padded witness keeps 185 MB, although its measured maximum is 100, and any faulty validator's evidence exempts a turn. Seeds, workload and length are unchanged |
+| `forged_copies_of_two_origins…` | 5018a036 | **Wrongly removed, and now restored** with its line in the README. The mempool still counts forged copies as a backlog, and a later commit made that stop segments again in a congested network |
+| `backlog_above_the_budget_gets_no_segment` | 5018a036 | Mechanism: the segment builder has no budget any more. Its replacement checks only a network that is not congested |
+| `each_part_enters_each_region_once…` | 024a0371 | **Weaker:** under 8 instead of 6 crossing copies. It follows the design, and that no part crosses twice is still asserted |
+| `check_replacement_delays` | 024a0371 | As strict: twice the samples, with the same limit |
+| `body_enters_each_region_once…` | 024a0371 | Slightly weaker. It permits one `Chunks` message for each chunk with segments, and does not check that the successor receives it |
+| `smallest_validators_vote_only…` | e568c793 | Its fault grew with the policy's threshold. The assertions are unchanged, and a new test covers both sides of that threshold |
+| `budget_after_a_late_chunk…` | ce138716, 8b49b402 | **Weaker.** Its two assertions together permit up to 1.45 × 1.25 = 1.81 times the largest chunk, against 1.5 before. Where all operations have one size, it permits 1.45 |
+| `freezes_recovers_and_closes…`, `submits_a_proposal…` | 0645aaf5 | As strict: one message changed, and a refusal was added |
+| The two tests through nginx | a384e677 | Removed with that configuration |
+| Those that name a `CommitteeId` | 579d05f4 | Renamed fields, with the same limits |

@@ -157,6 +157,24 @@ fn only_the_copies_of_several_origins_are_a_backlog() {
     assert!(producer.pool.has_copy_backlog());
 }
 
+/// In a congested network, a producer sends no segments while it has a backlog of copies.
+#[test]
+#[should_panic(expected = "known issue")]
+fn forged_copies_of_two_origins_are_no_backlog() {
+    let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+    let valid = producer.sign_transfer(10, get_account(1, 0), 0);
+    for (origin, nonces) in ORIGINS.into_iter().zip([1..301, 301..601]) {
+        assert!(!producer.pool.has_copy_backlog());
+        let forged = nonces.map(|nonce| {
+            let mut signed = valid.signed.clone();
+            signed.transaction.replay_key = basalt_types::Nonce(nonce).into();
+            (signed, valid.keys.compute_fingerprint())
+        });
+        producer.pool.store_copies(origin, forged.collect());
+    }
+    assert!(!producer.pool.has_copy_backlog(), "known issue: forged copies count as a backlog");
+}
+
 #[test]
 fn large_copies_of_an_origin_are_limited_by_their_bytes() {
     let mut producer = Producer::new(400, 512, BYTE_BUDGET);
