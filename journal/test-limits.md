@@ -257,3 +257,17 @@ A model that wrote none of the changes read their diffs. It did not repeat the m
 | `freezes_recovers_and_closes…`, `submits_a_proposal…` | 0645aaf5 | As strict: one message changed, and a refusal was added |
 | The two tests through nginx | a384e677 | Removed with that configuration |
 | Those that name a `CommitteeId` | 579d05f4 | Renamed fields, with the same limits |
+
+## Two Python tests on a starved machine
+
+Both failed once, at 40950db8, while other work overloaded the machine. Neither test was changed, and the cycle clock, which was suspected first, affects neither.
+
+| Test | Cause | On 83488792 at a load average of about 100; in three earlier CI runs |
+|---|---|---|
+| `test_workers_pay_each_old_order_once` | It waits 300 s for the second pruning of the payment set, which takes 1,026 chunks. The chain of 50 ms blocks reached height 658, with up to 16 rounds a height | 57 s; 56 to 62 s |
+| `test_pays_each_row_once_or_refuses_under_faults` | A lock and its rows must execute in one id window of 8 s. Behind two lying replicas a step took 5 s instead of about 1 s, so the payout stopped after 12 steps with its rows `unknown`. No reported state was wrong | 165 s; 172 to 175 s |
+
+Two networks of eight validators that shared one core for 90 s reached height 175 with a build from just before 1bdfecc7, and 170 with a current one, each with about 630 failed rounds (one run). So starvation costs no more than it did.
+Both tests still need a minimum of CPU time. Round timeouts restart at each height, so a network whose delays always exceed them repeats their growth in every block.
+
+`retention_blocks = 8` also works: an idle chain at height 1,980 answered 410 for heights 1, 500 and 1,000, and served 1,100. A segment of 1,024 records is the unit of deletion.
