@@ -147,3 +147,6 @@ A second backup would shorten that, at the cost of a further relay allowance tha
 and 4.15, 2.78 and 3.70 s at 49e3af13, in alternating runs. The ranges overlap, so no gain is shown, and the target of 3.0 s is missed. In the last run the virtual CPUs waited 147 s for their host, against 415 s of use, and the first five seconds had at most 2.59 s.
 
 The simulated client used to wait 3 s at a paused replica, which alone gave 4.7 s. In measurements it now leaves one after 400 ms, like the load generator.
+
+The wait has a known cost: it delays the replacement of members that withhold endorsements while the others are slow. Without the threshold, that failed a test with 350 ms of delay on all seeds, and longer delays still pay it.
+Without any wait, the overload test lost a shard for three blocks on one of five seeds, so it stays.

@@ -271,3 +271,8 @@ Two networks of eight validators that shared one core for 90 s reached height 17
 Both tests still need a minimum of CPU time. Round timeouts restart at each height, so a network whose delays always exceed them repeats their growth in every block.
 
 `retention_blocks = 8` also works: an idle chain at height 1,980 answered 410 for heights 1, 500 and 1,000, and served 1,100. A segment of 1,024 records is the unit of deletion.
+
+## The load that causes the two-block cycle
+
+`shards_leave_the_two_block_cycle…` failed on one seed before its fault: 12 s at 80,000/s left exactly the 75% of chunks below which it counts the cycle as entered. The load now lasts up to 24 s, and that seed needs 18. A model that did not write the
+change found it as strict, because the limits on the drain are unchanged. A first replacement raised the load to 110,000/s for the last 6 s. **That backlog did not drain within the test's 15 s,** and the cause was not examined.

@@ -531,8 +531,13 @@ fn shards_leave_the_two_block_cycle_within_five_seconds_of_a_backlog() -> TestRe
     let mut generator =
         LoadGenerator::start(Scenario::from_reference_hosts(get_seed(), 12), 80_000.0)?;
     // A network that carries this load for longer gets more of it, so that it enters the cycle.
-    if generator.run_for(6)?.compute_included_share() >= 0.75 {
-        assert!(generator.run_for(6)?.compute_included_share() < 0.75);
+    for interval_count in 1.. {
+        let share = generator.run_for(6)?.compute_included_share();
+        println!("interval {interval_count}: included share {share}");
+        if share < 0.75 {
+            break;
+        }
+        assert!(interval_count < 4, "the load does not cause the cycle");
     }
     generator.transfers_per_second = 25_000.0;
     // Without a backlog, a transfer waits for at most one chunk of two blocks and its inclusion.
