@@ -101,6 +101,18 @@ impl Caller {
         self.check_accounts(ids)
     }
 
+    /// Hides which signature of `transaction` is invalid if a signer is outside the scope. Otherwise
+    /// a caller could name any account as a co-signer, and learn the threshold of its keys.
+    pub fn redact_refusal(&self, transaction: &Transaction, problem: Problem) -> Problem {
+        if problem.code != ErrorCode::InvalidSignature
+            || transaction.list_signers().into_iter().all(|signer| self.has_account(signer))
+        {
+            return problem;
+        }
+        let detail = "the signatures are not valid for the signers' keys and this chain id".into();
+        Problem { detail, ..problem }
+    }
+
     /// Charges the rate limit for `transaction`: one transfer for each credit, and at least one.
     pub fn charge_transfers(&self, transaction: &Transaction) -> Result<(), Problem> {
         let Self::Holder(access, grant) = self else { return Ok(()) };

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 const MAX_KEYS: usize = 16;
 /// Leaves half of the limit on a request's header to the other fields.
 pub const MAX_TOKEN_BYTES: usize = 8 << 10;
+/// The end of the year 9999. A later `exp` is in milliseconds by mistake, and would never expire.
+const MAX_EXPIRY_UNIX_SECONDS: u64 = 253_402_300_799;
 /// The PKCS #8 encoding of an Ed25519 key, up to its seed (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
@@ -190,6 +192,10 @@ impl TokenPolicy {
         let Claims { subject, id, expiry_unix_seconds, .. } = &grant.claims;
         if unix_seconds >= *expiry_unix_seconds {
             return Err(build_token_problem(format!("expired at Unix time {expiry_unix_seconds}")));
+        }
+        if *expiry_unix_seconds > MAX_EXPIRY_UNIX_SECONDS {
+            let cause = format!("has exp {expiry_unix_seconds}, expected a Unix time in seconds");
+            return Err(build_token_problem(cause));
         }
         if self.file.revoked_subjects.contains(subject)
             || id.as_ref().is_some_and(|id| self.file.revoked_ids.contains(id))

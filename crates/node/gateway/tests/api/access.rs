@@ -52,7 +52,7 @@ fn create_claims() -> Claims {
     Claims {
         subject: "phone".into(),
         id: Some("first".into()),
-        expiry_unix_seconds: u64::MAX,
+        expiry_unix_seconds: 250_000_000_000,
         accounts: [OWN].into(),
         roles: Vec::new(),
         transfers_per_second: 1000,
@@ -259,6 +259,8 @@ async fn refuses_expired_foreign_and_altered_tokens() {
     let unsigned = format!("eyJhbGciOiJub25lIn0.{}.", valid_parts[1]);
     for token in [
         server.sign_token(&Claims { expiry_unix_seconds: 1, ..create_claims() }),
+        // A time of 2027 in milliseconds.
+        server.sign_token(&Claims { expiry_unix_seconds: 1_800_000_000_000, ..create_claims() }),
         server.issuer.sign_token(&Hash::default(), &claims),
         TokenIssuer::new(&[3; 32]).sign_token(chain_id, &claims),
         [valid_parts[0], wider_parts[1], valid_parts[2]].join("."),
@@ -358,4 +360,33 @@ async fn answers_preflights_and_lets_only_listed_origins_read() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn refusal_does_not_reveal_the_threshold_of_a_cosigner_outside_the_scope() {
+    let server = Server::start().await;
+    let spec = server.cluster.spec();
+    let signed = &sign_payment(&server.cluster, create_key(OWN.0, 1), 1).signed;
+    let transaction = TransactionJson::from_signed(spec, signed);
+    let mut body = json!(SubmitRequest { chain_id: *spec.chain_id(), transaction });
+    let fields = body["transaction"].as_object_mut().unwrap();
+    let signature = fields.remove("signature").unwrap();
+    let currency = fields["operation"]["currency"].clone();
+    let legs = [OWN, OTHER]
+        .map(|from| json!({"from": from, "to": AccountId(3), "currency": currency, "amount": "1"}));
+    fields["operation"] = json!({"type": "payment", "legs": legs, "valid_until_ms": u32::MAX});
+    let signatures = [OWN, OTHER].map(|id| json!({"account": id, "signature": signature}));
+
+    let get_detail = async |accounts: &[AccountId], signature_count: usize| {
+        let claims = Claims { accounts: accounts.iter().copied().collect(), ..create_claims() };
+        let mut body = body.clone();
+        body["transaction"]["signatures"] = json!(signatures[..signature_count]);
+        let request = server.build_request(Method::POST, routes::TRANSACTIONS).json(&body);
+        let response = request.bearer_auth(server.sign_token(&claims)).send().await.unwrap();
+        let problem: Problem = response.json().await.unwrap();
+        assert_eq!(problem.code, ErrorCode::InvalidSignature, "{problem:?}");
+        problem.detail
+    };
+    assert_eq!(get_detail(&[OWN], 1).await, get_detail(&[OWN], 2).await);
+    assert!(get_detail(&[OWN, OTHER], 1).await.contains("expected exactly 1"));
 }
