@@ -33,11 +33,16 @@ pub enum TokenCommand {
     /// Add a token, or all tokens of a subject, to the revocations of an access file
     #[command(group = ArgGroup::new("target").required(true))]
     Revoke {
-        /// The token's id, or the token itself
-        #[arg(group = "target", value_parser = NonEmptyStringValueParser::new())]
-        id: Option<String>,
+        /// The token itself, or the id that `token create` printed
+        #[arg(group = "target", value_name = "TOKEN")]
+        token: Option<String>,
+        /// Revoke the token of another issuer that has exactly this jti claim
+        #[arg(long, value_name = "ID", group = "target")]
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
+        jti: Option<String>,
         /// Revoke the current and future tokens of this subject
         #[arg(long, value_name = "NAME", group = "target")]
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
         subject: Option<String>,
         /// The file that nodes have as api.access_file
         #[arg(long, value_name = "FILE")]
@@ -103,8 +108,8 @@ impl TokenCommand {
                 })
             }
             Self::Create(arguments) => create_token(arguments),
-            Self::Revoke { id, subject, access_file } => {
-                let id = id.map(|text| parse_token_id(text.trim())).transpose()?;
+            Self::Revoke { token, jti, subject, access_file } => {
+                let id = token.map(|text| parse_token_id(text.trim())).transpose()?.or(jti);
                 edit_access_file(&access_file, false, |file| {
                     file.revoked_ids.extend(id);
                     file.revoked_subjects.extend(subject);
@@ -114,12 +119,19 @@ impl TokenCommand {
     }
 }
 
-/// Takes the id from a token. A damaged token must not be recorded as an id, which would revoke nothing.
+/// Accepts a token or an id of `create_token`. Any other text in `revoked_ids` would revoke nothing.
 fn parse_token_id(text: &str) -> Result<String> {
-    if !text.starts_with("eyJ") {
+    if u128::from_str_radix(text, 16).is_ok_and(|id| format_token_id(id) == text) {
         return Ok(text.to_owned());
     }
-    read_token_id(text).context("the token is incomplete or has no jti; use --subject")
+    read_token_id(text.strip_prefix("Bearer ").unwrap_or(text)).context(
+        "TOKEN is neither a complete token with a jti nor an id of 32 hexadecimal digits, so \
+         nothing is revoked; see --subject and --jti",
+    )
+}
+
+fn format_token_id(id: u128) -> String {
+    format!("{id:032x}")
 }
 
 fn create_token(arguments: CreateArguments) -> Result<()> {
@@ -128,7 +140,7 @@ fn create_token(arguments: CreateArguments) -> Result<()> {
         .context("cannot read the network file; set --network or BASALT_NETWORK")?;
     let allows_numbers = network.test_accounts.is_some();
     let accounts = arguments.accounts.iter().map(|text| parse_account(text, allows_numbers));
-    let id = format!("{:032x}", rand::random::<u128>());
+    let id = format_token_id(rand::random());
     let claims = Claims {
         subject,
         id: Some(id.clone()),

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use basalt_api::{TransactionState, routes};
-use basalt_client::{AccessToken, Client, ClientOptions, TransportOptions};
+use basalt_client::{AccessToken, Client, ClientOptions, NodeClient, TransportOptions};
 use basalt_types::AccountId;
 use serde_json::Value;
 
@@ -182,7 +182,18 @@ async fn node_reloads_its_certificate_and_revocations() {
         (transport.token.clone(), ClientOptions { transport, ..Default::default() });
     let client = Client::new(ledger.spec.clone(), [&deployment.url[..]], options).unwrap();
     assert!(client.get_account(AccountId(2)).await.unwrap().is_some());
-    workspace.run_command(&format!("token revoke {first} --access-file access.json"));
+    let original_file = workspace.read_file("access.json");
+    for text in ["partner", &first[..100], &first[1..], &"a".repeat(31), &"A".repeat(32)] {
+        let command = format!("token revoke {text} --access-file access.json");
+        workspace.assert_failure(&command, "nothing is revoked");
+    }
+    assert_eq!(workspace.read_file("access.json"), original_file);
+    workspace.run_command(&format!("token revoke {} --access-file access.json", "a".repeat(32)));
+    workspace.run_command("token revoke --jti order-88 --access-file access.json");
+    let file: Value = serde_json::from_str(&workspace.read_file("access.json")).unwrap();
+    assert_eq!(file["revoked_ids"], serde_json::json!(["a".repeat(32), "order-88"]));
+    let mut command = workspace.create_command("token revoke --access-file access.json");
+    assert!(command.arg(format!("Bearer {first}")).status().unwrap().success());
     wait_until("the token is revoked", async || {
         let result = client.get_account(AccountId(2)).await;
         result.is_err_and(|error| error.to_string().contains("the access token is revoked"))
@@ -197,6 +208,10 @@ async fn node_reloads_its_certificate_and_revocations() {
     client.wait_for_height(transaction.expiry_height).await.unwrap();
     let response = client.get_transaction(transaction.compute_id(ledger.spec.chain_id())).await;
     assert_eq!(response.unwrap().status.state, TransactionState::Expired);
+
+    let plain_node = NodeClient::new(deployment.build_transport("").build_http_client().unwrap(), &deployment.url.replace("https:", "http:"));
+    let error = plain_node.get_genesis().await.unwrap_err().to_string();
+    assert!(error.contains("needs an https URL"), "{error}");
 
     let auditor = deployment.create_token("--role ledger");
     deployment.assert_output(&auditor, "events --from-height 1 --to-height 2", (0, ""));

@@ -29,7 +29,7 @@ pub enum NodeError {
     #[error("HTTP {0}: {hint}", hint = explain_status(*.0))]
     Http(StatusCode),
     /// The node's TLS certificate is not trusted, so the node did not receive the request.
-    #[error("{0}; SSL_CERT_FILE names the trusted CA certificates")]
+    #[error("{0}; {hint}", hint = explain_certificate_error(.0))]
     Certificate(String),
     /// A node's URL or the HTTP client's settings are unusable.
     #[error("{0}")]
@@ -57,6 +57,15 @@ fn explain_status(status: StatusCode) -> &'static str {
         429 => "the proxy limits the request rate",
         502..=504 => "the proxy got no answer from the node",
         _ => "the response is not from a Basalt node",
+    }
+}
+
+fn explain_certificate_error(cause: &str) -> &'static str {
+    // The default of `openssl req -x509`.
+    if cause.contains("CaUsedAsEndEntity") {
+        "the node's certificate has basicConstraints CA:TRUE, expected CA:FALSE"
+    } else {
+        "SSL_CERT_FILE names the trusted CA certificates"
     }
 }
 
@@ -138,6 +147,9 @@ impl From<reqwest::Error> for NodeError {
             Some(rustls::Error::InvalidCertificate(_)) => Self::Certificate(message),
             _ if error.is_builder() => Self::Configuration(message),
             _ if error.is_connect() => Self::Connect(message),
+            _ if message.starts_with("invalid HTTP version") => {
+                Self::Transport(format!("{message}; a node with TLS needs an https URL"))
+            }
             _ => Self::Transport(message),
         }
     }
