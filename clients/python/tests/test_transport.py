@@ -104,6 +104,7 @@ def test_token_verifies_its_account_over_tls_and_errors_name_the_cause(
         for error in [read.value, submission.value, *client.submit_attempts([attempt])]:
             assert f"{url}: {expected}" in str(error)
             assert token not in "".join(traceback.format_exception(error))
+            assert error.code == (expected.partition(":")[0] if ":" in expected else None)
 
     (account, key), recipient = derive_sender(800), format_account_id(801)
     run_basalt("key generate issuer.key")

@@ -143,7 +143,18 @@ export class Client {
     return this.sendRequest("getAccountAt", { accountId, height }, options);
   }
 
-  /** Returns the hold that transaction `holdId` created, or `undefined` if it is not open. */
+  /**
+   * Returns the hold that transaction `holdId` created, which may have ended since, or `undefined`
+   * if it created none. The token of the settler or of any account in a leg suffices.
+   */
+  async getHoldTerms(holdId: string, options?: CallOptions): Promise<OpenHold | undefined> {
+    const { id, state, operation } = await this.getReceipt(holdId, options);
+    if (operation.type !== "hold" || state !== "applied") return undefined;
+    const { type: _type, ...terms } = operation;
+    return { id, ...terms };
+  }
+
+  /** Like `getHoldTerms`, but `undefined` once the hold has ended. It reads the hold's sender. */
   findHold(holdId: string, options?: CallOptions): Promise<OpenHold | undefined> {
     return this.sendRequest("findHold", { holdId }, options);
   }

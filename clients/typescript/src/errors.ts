@@ -31,6 +31,8 @@ export class NotAcceptedError extends BasaltError {
 /** The transaction may have executed. A panic of the SDK also gives this error. */
 export class OutcomeUnknownError extends BasaltError {
   readonly isRetryable = true;
+  /** A node's last error code. `unauthenticated` and `forbidden` need another token first. */
+  readonly code?: string;
 }
 
 /** The call's `signal` was aborted, with the reason `cause`. A payment may still execute. */

@@ -1,5 +1,5 @@
 import { callAddon, runCall } from "./calls";
-import { parseJson } from "./json";
+import { checkText, parseJson } from "./json";
 import { addon, type Genesis as NativeGenesis } from "./native";
 import type { Receipt } from "./types";
 
@@ -33,7 +33,7 @@ export class Genesis {
 
   /** Converts major units such as `"12.50"` to minor units, without rounding. */
   parseAmount(text: string, currency: string): bigint {
-    return BigInt(callAddon(() => this.native.parseAmount(text, currency)));
+    return BigInt(callAddon(() => this.native.parseAmount(checkText(text, "text"), currency)));
   }
 
   /** Verifies the result of `exportReceipt` without a network, or throws `ProofError`. */

@@ -13,6 +13,10 @@ const AMOUNT_FIELDS = new Set([
   "opening_balances",
   "closing_balances",
 ]);
+const MAX_AMOUNT = 2n ** 64n - 1n;
+/** The required or optional text of an order. The addon's errors about these name no field. */
+const TEXT_FIELDS = new Set(["sender", "from", "to", "settler", "currency", "reference"]);
+const LONE_SURROGATE = /\p{Surrogate}/u;
 /**
  * A payer chooses this deadline freely, and a settlement must repeat it exactly. So one that a
  * `number` may round is a `bigint`, and is a string while `JSON` handles it.
@@ -35,13 +39,31 @@ function convertToCamelCase(name: string): string {
   return converted;
 }
 
+/** Returns the argument `name`, unless it is no string that UTF-8 can encode. */
+export function checkText(value: unknown, name: string): string {
+  if (typeof value !== "string") {
+    const type = value === null ? "null" : typeof value;
+    throw new InvalidArgumentError(`${name} has the type ${type}, expected a string`);
+  }
+  if (LONE_SURROGATE.test(value)) {
+    throw new InvalidArgumentError(`${name} has half of a surrogate pair, expected valid Unicode`);
+  }
+  return value;
+}
+
 function encodeValue(value: unknown, name: string): unknown {
   if (Array.isArray(value)) return value.map((element) => encodeValue(element, name));
   if (AMOUNT_FIELDS.has(name)) {
-    if (typeof value === "bigint") return value.toString();
-    throw new InvalidArgumentError(
-      `${name} has the type ${typeof value}, expected a bigint of minor units such as 1250n`,
-    );
+    if (typeof value !== "bigint") {
+      throw new InvalidArgumentError(
+        `${name} has the type ${typeof value}, expected a bigint of minor units such as 1250n`,
+      );
+    }
+    if (value >= 0n && value <= MAX_AMOUNT) return value.toString();
+    throw new InvalidArgumentError(`${name} is ${value}, expected an unsigned 64-bit integer`);
+  }
+  if (typeof value === "string" || (TEXT_FIELDS.has(name) && value !== undefined)) {
+    return checkText(value, name);
   }
   if (name === "validUntilMs" && typeof value === "bigint") return value.toString();
   // JSON would turn NaN into null, which selects a default.

@@ -65,6 +65,24 @@ describe("failures", { concurrency: true }, () => {
     assert.throws(() => client.genesis.parseAmount(0.1, "USD"), INVALID_ARGUMENT);
   });
 
+  it("names the field of an order that has an invalid value", async () => {
+    const [sender, recipient] = [200, 201].map(deriveAccount);
+    for (const [name, value] of [
+      ["amount", -1n],
+      ["amount", 2n ** 64n],
+      ["reference", "😀".slice(0, 1)],
+      ["reference", 88],
+      ["reference", null],
+      ["to", 201],
+    ]) {
+      await assert.rejects(sendOrder(sender, { ...createTransfer(recipient, 1n), [name]: value }), {
+        ...INVALID_ARGUMENT,
+        message: new RegExp(`^${name} `),
+      });
+    }
+    assert.throws(() => client.genesis.parseAmount(12.5, "USD"), /text has the type number/);
+  });
+
   it("refuses invalid arguments and unknown options", async () => {
     const [sender, recipient] = [202, 203].map(deriveAccount);
     const transfer = createTransfer(recipient, 1n);

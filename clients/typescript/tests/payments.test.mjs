@@ -162,6 +162,8 @@ describe("payments", { concurrency: true }, () => {
     const receipt = await sendOrder(merchant, { type: "settle", hold, amounts: [300n] });
     assert.deepEqual(receipt.operation.amounts, [300n]);
     assert.equal(await client.findHold(id), undefined);
+    assert.deepEqual(await client.getHoldTerms(id), hold);
+    assert.equal(await client.getHoldTerms(receipt.id), undefined);
     assert.deepEqual(await Promise.all([payer, merchant].map(getBalanceChange)), [-300n, 300n]);
   });
 
@@ -233,7 +235,21 @@ describe("payments", { concurrency: true }, () => {
       code: "forbidden",
       isRetryable: false,
     });
+
+    const payer = deriveAccount(5);
+    const { id } = await sendOrder(payer, {
+      type: "hold",
+      legs: [{ from: payer.id, to: sender.id, currency: "USD", amount: 50n }],
+      settler: sender.id,
+      expiresAtMs: (await client.getChainTimeMs()) + 3_600_000,
+    });
+    const settlement = { type: "settle", hold: await scoped.getHoldTerms(id), amounts: [20n] };
+    const options = { paymentId: await scoped.generatePaymentId() };
+    await scoped.executeOrder(sender.id, sender.key, settlement, options);
+    assert.equal(await getBalanceChange(sender), 15n);
+
     scoped.setToken(otherToken);
+    await assert.rejects(scoped.getReceipt(id), { name: "OutcomeUnknownError", code: "forbidden" });
     assert.equal((await scoped.getAccount(recipient.id)).balances.USD, OPENING_BALANCE + 5n);
     await assert.rejects(
       new Client(client.genesis, [url], { token }).getHeadHeight(),

@@ -31,6 +31,9 @@ class NotAcceptedError(BasaltError):
 class OutcomeUnknownError(BasaltError):
     """The transaction may have executed. Submit the same attempt or payment id again."""
 
+    code: str | None = None
+    """A node's last error code. `unauthenticated` and `forbidden` need another token first."""
+
 
 class UnavailableError(BasaltError):
     """No node gave a valid answer to a read."""
@@ -79,7 +82,9 @@ def create_error(failure: dict[str, Any]) -> Exception:
             return OSError(failure["errno"], os.strerror(failure["errno"]), failure["path"])
         case "value":
             return ValueError(message)
-    return OutcomeUnknownError(message)
+    unknown_outcome = OutcomeUnknownError(message)
+    unknown_outcome.code = failure.get("code")
+    return unknown_outcome
 
 
 def parse_error(text: str) -> Exception:

@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use basalt_api::{HoldJson, StatementQuery, TransactionResponse, get_currency_code};
+use basalt_api::{ErrorCode, HoldJson, StatementQuery, TransactionResponse, get_currency_code};
 use basalt_client::{
     AccessToken, ClientError, ClientOptions, Endpoint, FeedQuery, PaymentStatus, Proposal,
     Rejection, SubmissionError, TransportOptions,
@@ -90,14 +90,14 @@ fn read_optional_file(path: Option<PathBuf>) -> Result<Option<Vec<u8>>> {
 /// A failed look-up of a receipt leaves open whether the transaction has executed.
 fn classify_lookup_error(id: TransactionId, error: ClientError) -> CallError {
     match error {
-        ClientError::Unavailable { .. } => build_unknown_outcome(id, error).into(),
+        ClientError::Unavailable { .. } => build_unknown_outcome(id, error.get_code(), error).into(),
         _ => error.into(),
     }
 }
 
-fn build_unknown_outcome(id: TransactionId, cause: impl std::fmt::Display) -> Failure {
+fn build_unknown_outcome(id: TransactionId, code: Option<ErrorCode>, cause: impl std::fmt::Display) -> Failure {
     let message = format!("the outcome of transaction {id} is unknown: {cause}");
-    Failure::new(FailureKind::OutcomeUnknown, message)
+    Failure::new(FailureKind::OutcomeUnknown { code }, message)
 }
 
 /// The options of [`Client::new`].
@@ -306,7 +306,7 @@ impl Client {
                 {
                     Ok(client.export_receipt(response).await?)
                 }
-                _ => Err(build_unknown_outcome(id, "no node gave its final proof").into()),
+                _ => Err(build_unknown_outcome(id, None, "no node gave its final proof").into()),
             }
         })
     }

@@ -36,7 +36,9 @@ pub(crate) enum FailureKind {
         receipt: Option<ReceiptJson>,
     },
     NotAccepted,
-    OutcomeUnknown,
+    OutcomeUnknown {
+        code: Option<ErrorCode>,
+    },
     Unavailable {
         code: Option<ErrorCode>,
         is_temporary: bool,
@@ -75,7 +77,8 @@ impl Failure {
     pub(crate) fn from_panic(panic: Box<dyn Any + Send>) -> Self {
         let cause = panic.downcast_ref::<String>().map(String::as_str);
         let cause = cause.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
-        Self::new(FailureKind::OutcomeUnknown, format_args!("the SDK panicked: {cause}"))
+        let kind = FailureKind::OutcomeUnknown { code: None };
+        Self::new(kind, format_args!("the SDK panicked: {cause}"))
     }
 
     /// Classifies `error` by what it implies for a payment.
@@ -96,6 +99,9 @@ impl Failure {
                 is_temporary: last_error.is_temporary(),
                 missing_heights: error.get_missing_heights(),
             },
+            ClientError::Unknown { last_error, .. } => {
+                FailureKind::OutcomeUnknown { code: last_error.get_code() }
+            }
             ClientError::ChainRestarted { height } => {
                 FailureKind::ChainRestarted { height: *height }
             }
@@ -103,7 +109,7 @@ impl Failure {
             _ => match error.get_disposition() {
                 Disposition::Rejected => FailureKind::Rejected { receipt },
                 Disposition::NotAccepted => FailureKind::NotAccepted,
-                Disposition::Unknown => FailureKind::OutcomeUnknown,
+                Disposition::Unknown => FailureKind::OutcomeUnknown { code: None },
             },
         };
         Self::new(kind, error)
