@@ -457,3 +457,31 @@ line, concatenated journals, an appended row, edited key files and a retention o
 Not tried: the Rust SDK directly, journals, homes and backups of 0.1.0 and 0.2.0, and the alerts.
 
 Every run of a named payout now needs its name, which removes the wallet's last guess about identity. The message during a halt says to keep the journal. The other faults remain.
+
+## An app through a gateway
+
+A model that had not seen the code built a Node.js 20 app from the README, the docs and `--help`: 4 validators, 2 shards, an observer with TLS and a
+token for one account, the packed TypeScript SDK, and a webhook receiver with the `standardwebhooks` package. The build was a development one of 9d4de6a7d.
+Paying, the balance, the statement, events and signed webhooks worked at the first attempt, once the gateway had a usable certificate.
+
+| Fault | Input | Result | Fix |
+|---|---|---|---|
+| A revocation revoked nothing | `token revoke alice`, or `token revoke "Bearer TOKEN"` | Exit status 0, and the text was stored as an id, with the valid token in it | Only a token or an id of `token create` is accepted. Other ids need `--jti` |
+| A refusal revealed another account's threshold. Found by reading the code, and then reproduced | A payment that names it as a co-signer, with arbitrary signatures | "account BP89-3 has 0 signatures, expected exactly 1" | One text for all invalid signatures if a signer is outside the scope. Removing only the number fails, because the kind of error still differs by the count |
+| A token never expired | A back end's own JWT with `exp: Date.now() + 60000` | Accepted | An `exp` after the year 9999 is refused |
+| A retry loop cannot end | A payment with a read-only token, or `getReceipt` outside the scope | `OutcomeUnknownError` with `isRetryable` and no `code`, after 0.1 s | It has `code`, also in Python. It stays retryable, because a refusal is one node's claim |
+| A merchant could not settle as documented | `findHold` with the settler's token | `forbidden`: it reads the payer's account | `getHoldTerms` reads the transaction |
+| Unclear errors | An amount of `-1n`, half an emoji or a number as the reference, `parseAmount(12.5)` | No field name, such as "unexpected end of hex escape at line 1 column 183" | They name the field |
+| Unclear errors | The default certificate of `openssl req -x509`; `http://` to a TLS port | `CaUsedAsEndEntity` with advice on `SSL_CERT_FILE`; "invalid HTTP version parsed" | They name the cause |
+| The docs were silent or wrong | A gateway on a test network; the payer and amount of a webhook's credit; "no refusal ends a submission" | A settlement's credit has the settler as `from`, and the held amount in its leg | A sentence each |
+
+| Kind | Trials with the expected result |
+|---|---|
+| Scope | 11 SDK calls and about 20 HTTP requests for other accounts, shards, roles and encoded paths were refused |
+| Tokens | Expired, revoked, unsigned and foreign ones were refused. A stream ended on expiry and on revocation, and had no gap after `setToken`. The relay continued with a renewed file |
+| Rate limit | 20 concurrent payments at 2 a second were all credited, the last after 9.9 s |
+| SIGKILL of the gateway 60 ms into a payment | The call returned after the restart, a repeat had `isRepeat`, and the balance fell once. An open feed had no gap |
+| Input | 11 amounts, 8 references and 7 recipients were refused, declined or kept exactly |
+
+Unchanged: a settler gets no event when a hold names it, so the payer must pass the id on. `nbf` has a leeway of 60 s, and `exp` must be an integer.
+`getAccount` returns the undeclared fields `proof`, `nextNonce` and `nonceFloor`. Not tried: a browser, several gateways, and load.
