@@ -209,7 +209,10 @@ async fn node_reloads_its_certificate_and_revocations() {
     let response = client.get_transaction(transaction.compute_id(ledger.spec.chain_id())).await;
     assert_eq!(response.unwrap().status.state, TransactionState::Expired);
 
-    let plain_node = NodeClient::new(deployment.build_transport("").build_http_client().unwrap(), &deployment.url.replace("https:", "http:"));
+    let plain_node = NodeClient::new(
+        deployment.build_transport("").build_http_client().unwrap(),
+        &deployment.url.replace("https:", "http:"),
+    );
     let error = plain_node.get_genesis().await.unwrap_err().to_string();
     assert!(error.contains("needs an https URL"), "{error}");
 
@@ -225,6 +228,18 @@ async fn node_reloads_its_certificate_and_revocations() {
     .await;
     workspace
         .assert_failure("token revoke --subject partner --access-file access.json", "access.json");
+
+    let arguments = "req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout tls.key \
+                     -out tls.crt -addext basicConstraints=CA:TRUE";
+    let mut command = Command::new("openssl");
+    command.args(arguments.split(' ')).current_dir(workspace.resolve_path("tls"));
+    assert!(command.output().unwrap().status.success());
+    wait_until("the error names the certificate's constraint", async || {
+        let node =
+            NodeClient::new(deployment.build_transport("").build_http_client().unwrap(), url);
+        node.get_genesis().await.is_err_and(|error| error.to_string().contains("expected CA:FALSE"))
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -90,12 +90,18 @@ fn read_optional_file(path: Option<PathBuf>) -> Result<Option<Vec<u8>>> {
 /// A failed look-up of a receipt leaves open whether the transaction has executed.
 fn classify_lookup_error(id: TransactionId, error: ClientError) -> CallError {
     match error {
-        ClientError::Unavailable { .. } => build_unknown_outcome(id, error.get_code(), error).into(),
+        ClientError::Unavailable { .. } => {
+            build_unknown_outcome(id, error.get_code(), error).into()
+        }
         _ => error.into(),
     }
 }
 
-fn build_unknown_outcome(id: TransactionId, code: Option<ErrorCode>, cause: impl std::fmt::Display) -> Failure {
+fn build_unknown_outcome(
+    id: TransactionId,
+    code: Option<ErrorCode>,
+    cause: impl std::fmt::Display,
+) -> Failure {
     let message = format!("the outcome of transaction {id} is unknown: {cause}");
     Failure::new(FailureKind::OutcomeUnknown { code }, message)
 }

@@ -331,7 +331,8 @@ impl Gateway {
                     Verdict::Undecided | Verdict::Suspect => Err(route.build_problem()),
                 };
                 let status = *result.as_ref().unwrap_or(&TransactionState::Refused.into());
-                let result = result.map_err(|problem| caller.redact_refusal(&signed.transaction, problem));
+                let result =
+                    result.map_err(|problem| caller.redact_refusal(&signed.transaction, problem));
                 let error = result.err().map(|problem| match problem.disposition {
                     Disposition::NotAccepted if may_be_held => {
                         Problem { disposition: Disposition::Unknown, ..problem }
