@@ -3,6 +3,7 @@ records.
 """
 
 import bisect
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -14,8 +15,12 @@ from ledger_format import (
     format_account_id,
     get_creation_time_ms,
     get_header_version,
+    get_result,
+    list_paid_legs,
+    list_signing_accounts,
     parse_account_id,
 )
+from operation_model import OperationModel, Status
 
 MAX_CREDIT_DELAY_BLOCKS = 10
 STALL_BLOCKS = 4
@@ -29,11 +34,19 @@ class Execution:
     debit_height: int
     execution_height: int
     chunk_index: int
+    credit_height: int = 0  # That of the last credit, once all are counted.
+    uncounted_credit_count: int = 0
+    # The key set of each signing account at that point, unless it is a genesis key.
+    required_keys: dict[str, Json | None] = field(default_factory=dict)
+
+
+@dataclass
+class PaidLeg:
+    transaction_id: str
+    execution: Execution
+    terms: Json  # An element of `list_paid_legs`.
     credit_height: int = 0
     is_applied: bool = False  # Whether a chunk has added the credit to the leaf of the recipient.
-    signing_key: str | None = (
-        None  # The key of the sender at that point, unless it is a genesis key.
-    )
 
 
 @dataclass
@@ -47,6 +60,21 @@ class AccountModel:
         default_factory=lambda: defaultdict(list)
     )
     nonce_uses: dict[int, Execution] = field(default_factory=dict)
+    statuses: list[tuple[int, Status]] = field(default_factory=lambda: [(0, Status())])
+
+    @property
+    def status(self) -> Status:
+        return self.statuses[-1][1]
+
+    def get_status(self, height: int) -> Status:
+        return self.statuses[
+            bisect.bisect_right(self.statuses, height, key=lambda item: item[0]) - 1
+        ][1]
+
+    def get_key_set(self, height: int) -> Json | None:
+        public_key = self.get_public_key(height)
+        single_key = {"threshold": 1, "public_keys": [public_key]} if public_key else None
+        return self.get_status(height).keys or single_key
 
     def get_balance(self, currency: str, height: int) -> int:
         history = self.balance_history[currency]
@@ -102,12 +130,15 @@ class ChainModel:
         self.executions: dict[str, Execution] = {}
         self.payments: dict[tuple[str, str], str] = {}
         self.shard_events: list[list[Json]] = [[] for _ in range(self.shard_count)]
-        self.batches: dict[tuple[int, int, int], list[tuple[str, Execution]]] = defaultdict(list)
+        self.batches: dict[tuple[int, int, int], list[PaidLeg]] = defaultdict(list)
+        self.paid_legs: list[PaidLeg] = []
         self.uncounted_batches: list[list[tuple[int, int, int]]] = [
             [] for _ in range(self.shard_count)
         ]
         self.first_registrar = parse_account_id(genesis["first_registrar_account"])
         self.user_count = self.first_registrar - len(genesis["currencies"])
+        settings = next((record for record in records if record["type"] == "settings"), {})
+        self.operations = OperationModel(self, settings)
 
     def get_shard(self, account_id: str) -> int:
         return parse_account_id(account_id) % self.shard_count
@@ -141,8 +172,15 @@ class ChainModel:
         return self.accounts.get(account_id)
 
     def add_event(
-        self, account_id: str, kind: str, height: int, transaction_id: str, execution: Execution
+        self,
+        account_id: str,
+        kind: str,
+        height: int,
+        transaction_id: str,
+        execution: Execution,
+        leg: Json | None = None,
     ) -> None:
+        """With `leg`, the event changes the available balance."""
         account, transaction = self.find_account(account_id), execution.transaction
         event = {
             "height": height,
@@ -151,32 +189,33 @@ class ChainModel:
             "id": transaction_id,
             "transaction": transaction,
         }
-        if kind in ("debit", "credit"):
-            currency, amount = (
-                transaction["operation"]["currency"],
-                int(transaction["operation"]["amount"]),
-            )
-            account.balances[currency] += amount if kind == "credit" else -amount
+        if leg:
+            currency, amount = leg["currency"], int(leg["amount"])
+            account.balances[currency] += amount if kind in ("credit", "released") else -amount
+            event["terms"] = leg
             account.balance_history[currency].append((height, account.balances[currency]))
             event["balance"] = str(account.balances[currency])
             self.expect_true(
                 "P3 balance is not negative", account.balances[currency] >= 0, id=transaction_id
             )
-        account.events.append(event)
+        index = len(account.events)
+        if kind == "credit" and self.get_shard(leg["from"]) != self.get_shard(account_id):
+            # An account lists the credits of one transaction of another shard by currency.
+            codes = list(self.currency_heights)
+            while index and (other := account.events[index - 1])["id"] == transaction_id:
+                if codes.index(other["terms"]["currency"]) <= codes.index(leg["currency"]):
+                    break
+                index -= 1
+        account.events.insert(index, event)
         self.shard_events[self.get_shard(account_id)].append(event)
 
     def is_stalled(self, shard: int, height: int) -> bool:
         blocks = (self.blocks.get(height - age) for age in range(STALL_BLOCKS))
         return all(block and shard in block["omitted_shards"] for block in blocks)
 
-    def check_credit_delay(
-        self, transaction_id: str, execution: Execution, credit_height: int
-    ) -> None:
+    def check_credit_delay(self, leg: PaidLeg, credit_height: int) -> None:
         """A batch that has waited through a stall has no deadline."""
-        destination, debit_height = (
-            self.get_shard(execution.transaction["operation"]["to"]),
-            execution.debit_height,
-        )
+        destination, debit_height = self.get_shard(leg.terms["to"]), leg.execution.debit_height
         delay = credit_height - debit_height
         heights = range(
             debit_height, min(credit_height, debit_height + MAX_CREDIT_DELAY_BLOCKS + 1)
@@ -186,32 +225,44 @@ class ChainModel:
         self.expect_true(
             "P4 credit within 10 blocks",
             is_in_time,
-            id=transaction_id,
+            id=leg.transaction_id,
             delay=delay,
             height=debit_height,
         )
         name = f"maximum credit delay in blocks, {'with' if has_stalled else 'without'} a stall"
         self.statistics[name] = max(self.statistics[name], delay)
 
-    def count_credit(self, transaction_id: str, execution: Execution, height: int) -> None:
-        if not execution.credit_height:
+    def count_credit(self, leg: PaidLeg, height: int) -> None:
+        if leg.credit_height:
+            return
+        leg.credit_height, execution = height, leg.execution
+        execution.uncounted_credit_count -= 1
+        if not execution.uncounted_credit_count:
             execution.credit_height = height
-            self.statistics[
-                f"chain: credits in the block of the debit: {height == execution.debit_height}"
-            ] += 1
-            self.add_event(
-                execution.transaction["operation"]["to"],
-                "credit",
-                height,
-                transaction_id,
-                execution,
-            )
+        self.add_event(leg.terms["to"], "credit", height, leg.transaction_id, execution, leg.terms)
+
+    def pay_legs(self, transaction_id: str, execution: Execution) -> None:
+        """Debit every leg, then credit those of the same shard and queue the others."""
+        legs, height = list_paid_legs(execution.transaction), execution.debit_height
+        execution.uncounted_credit_count = len(legs)
+        for terms in legs:
+            self.operations.check_not_frozen(terms["from"], transaction_id)
+            self.add_event(terms["from"], "debit", height, transaction_id, execution, terms)
+        for terms in (terms for terms in legs if self.find_account(terms["to"])):
+            self.paid_legs.append(leg := PaidLeg(transaction_id, execution, terms))
+            source, destination = self.get_shard(terms["from"]), self.get_shard(terms["to"])
+            if source == destination:
+                self.count_credit(leg, height)
+                continue
+            if not self.batches[batch_id := (execution.execution_height, source, destination)]:
+                self.uncounted_batches[destination].append(batch_id)
+            self.batches[batch_id].append(leg)
 
     def count_batches(self, shard: int, height: int) -> None:
         """Count every waiting batch of `shard`, which has a chunk in block `height`."""
         for batch_id in sorted(self.uncounted_batches[shard]):
-            for transaction_id, execution in self.batches[batch_id]:
-                self.count_credit(transaction_id, execution, height)
+            for leg in self.batches[batch_id]:
+                self.count_credit(leg, height)
         self.uncounted_batches[shard].clear()
 
     def apply_batch(self, shard: int, height: int, batch: Json) -> None:
@@ -220,18 +271,17 @@ class ChainModel:
         }
         debited: Counter[tuple[str, str]] = Counter()
         self.statistics["chain: partial batches"] += batch["is_partial"]
-        for transaction_id, execution in self.batches[
-            batch["execution_height"], batch["source_shard"], shard
-        ]:
-            operation = execution.transaction["operation"]
-            if (key := (operation["to"], operation["currency"])) in credits:
+        for leg in self.batches[batch["execution_height"], batch["source_shard"], shard]:
+            if (key := (leg.terms["to"], leg.terms["currency"])) in credits:
                 self.expect_true(
-                    "P4 credit applies once", not execution.is_applied, id=transaction_id
+                    "P4 credit applies once", not leg.is_applied, id=leg.transaction_id
                 )
-                execution.is_applied = True
-                debited[key] += int(operation["amount"])
-                self.count_credit(transaction_id, execution, height)
-                self.check_credit_delay(transaction_id, execution, height)
+                leg.is_applied = True
+                debited[key] += int(leg.terms["amount"])
+                self.count_credit(leg, height)
+                self.check_credit_delay(leg, height)
+                is_immediate = leg.credit_height == leg.execution.debit_height
+                self.statistics[f"chain: credits in the block of the debit: {is_immediate}"] += 1
         self.expect_true(
             "P4 credits equal their debits", debited == Counter(credits), shard=shard, height=height
         )
@@ -270,7 +320,9 @@ class ChainModel:
                 self.expect_true(
                     "Payment ids: executes inside its window", is_inside, age_ms=age_ms, **details
                 )
-        elif sender:
+        elif sender and "sequence" in transaction:
+            self.operations.use_sequence(transaction_id, execution)
+        elif sender and transaction["operation"]["type"] != "release":
             nonce = int(transaction["nonce"])
             self.expect_true(
                 "P4 one execution per nonce", nonce not in sender.nonce_uses, **details
@@ -289,7 +341,7 @@ class ChainModel:
         self, shard: int, height: int, execution_height: int, index: int, item: Json
     ) -> None:
         transaction_id, transaction = item["id"], item["transaction"]
-        result = item.get("decline_reason") or item.get("opened_account") or "transferred"
+        result = get_result(item)
         execution = Execution(transaction, result, height, execution_height, index)
         sender_id, operation = transaction["from"], transaction["operation"]
         self.check_validity(transaction_id, execution, sender := self.find_account(sender_id))
@@ -297,6 +349,12 @@ class ChainModel:
         self.statistics[f"chain: {operation['type']} transactions"] += 1
         if sender is None:
             return
+        if operation["type"] != "release":
+            self.operations.check_not_frozen(sender_id, transaction_id)
+            execution.required_keys = {
+                account_id: self.find_account(account_id).get_key_set(height)
+                for account_id in list_signing_accounts(transaction)
+            }
         if operation["type"] == "open_account":
             expected_id = format_account_id(self.account_counts[shard] * self.shard_count + shard)
             self.expect_true(
@@ -306,11 +364,11 @@ class ChainModel:
             self.accounts[result] = AccountModel(height, [(height, operation["public_key"])])
             self.add_event(sender_id, "account_opened", height, transaction_id, execution)
         elif operation["type"] == "rotate_key":
-            execution.signing_key = sender.public_keys[-1][1]
             sender.public_keys.append((height, operation["public_key"]))
             self.add_event(sender_id, "key_rotated", height, transaction_id, execution)
+        elif operation["type"] != "transfer":
+            self.operations.apply_operation(transaction_id, execution)
         else:
-            execution.signing_key = sender.public_keys[-1][1]
             recipient, amount = self.find_account(operation["to"]), int(operation["amount"])
             expected = (
                 "transferred"
@@ -343,24 +401,10 @@ class ChainModel:
                 self.statistics["chain: unknown recipients in late chunks"] += (
                     execution_height < height
                 )
-            self.add_event(
-                sender_id,
-                "debit" if result == "transferred" else "declined",
-                height,
-                transaction_id,
-                execution,
-            )
-            if result != "transferred" or recipient is None:
-                return
-            if (destination := self.get_shard(operation["to"])) == shard:
-                execution.credit_height = height
-                self.add_event(operation["to"], "credit", height, transaction_id, execution)
+            if result == "transferred":
+                self.pay_legs(transaction_id, execution)
             else:
-                if not (transfers := self.batches[execution_height, shard, destination]):
-                    self.uncounted_batches[destination].append(
-                        (execution_height, shard, destination)
-                    )
-                transfers.append((transaction_id, execution))
+                self.add_event(sender_id, "declined", height, transaction_id, execution)
 
     def replay_chain(self) -> None:
         """Apply each chunk in the documented order: earlier batches, transactions, batches of its
@@ -402,6 +446,7 @@ class ChainModel:
                         same_block_batches.append((shard, height, batch))
                 for index, item in enumerate(chunk["transactions"]):
                     self.apply_transaction(shard, height, execution_height, index, item)
+                self.operations.check_expired_holds(shard, execution_height)
             for arguments in same_block_batches:
                 self.expect_true(
                     "Chain: no same-block application from version 5 on",
@@ -412,7 +457,6 @@ class ChainModel:
             for chunk in record["chunks"] if self.has_records(height) else []:
                 self.count_batches(chunk["shard"], height)
             self.statistics["chain: omitted chunks"] += len(record["block"]["omitted_shards"])
-        for transfers in self.batches.values():
-            for transaction_id, execution in transfers:
-                if not execution.is_applied:
-                    self.check_credit_delay(transaction_id, execution, self.last_height + 1)
+        for leg in itertools.chain(*self.batches.values()):
+            if not leg.is_applied:
+                self.check_credit_delay(leg, self.last_height + 1)

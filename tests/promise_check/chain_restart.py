@@ -8,8 +8,9 @@ import struct
 from pathlib import Path
 
 from check import Checker
-from ledger_format import Json, compute_hash, derive_test_key, encode_varint
-from record import RecordingClient, Workload, map_concurrently
+from ledger_format import Json, compute_hash, derive_test_key, encode_varint, list_signatures
+from record import RecordingClient, Workload
+from workload_support import map_concurrently
 
 REPLAYED_TRANSACTION_COUNT = 200
 
@@ -26,7 +27,31 @@ def read_restart(path: Path) -> Json:
     encoded += struct.pack("<?Q", restart["follows_fork"], restart["created_ms"]) + bytes.fromhex(
         restart["nonce"]
     )
-    return {"kept_height": restart["height"], "incarnation_id": compute_hash(120, encoded).hex()}
+    return {
+        "kept_height": restart["height"],
+        "resume_height": restart["resume_height"],
+        "incarnation_id": compute_hash(120, encoded).hex(),
+    }
+
+
+def complete_cancelled_recoveries(workload: Workload, earlier: Checker, kept_height: int) -> None:
+    """Complete each recovery that was pending at H. The model requires a decline."""
+    requests = {
+        execution.transaction["operation"]["account"]: execution.transaction
+        for execution in earlier.chain.executions.values()
+        if execution.transaction["operation"].get("change") == "request_recovery"
+        and execution.result == "transferred"
+        and execution.debit_height <= kept_height
+    }
+    for account_id, request in requests.items():
+        if earlier.chain.accounts[account_id].get_status(kept_height).recovery:
+            controller = workload.load_genesis_account(request["from"])
+            operation = request["operation"] | {"change": "complete_recovery"}
+            key = workload.create_transaction(
+                controller, workload.generate_payment_id(), 20, operation
+            )
+            body = {"chain_id": earlier.chain_id, "transaction": workload.transactions[key]}
+            workload.client.send_request("recovery", "/v1/transactions", {"wait": "debit"}, body)
 
 
 def record_probes(directory: Path, earlier: Checker, restart: Json) -> None:
@@ -61,6 +86,7 @@ def record_probes(directory: Path, earlier: Checker, restart: Json) -> None:
             client.send_request("replay", "/v1/transactions", {}, body)
 
         map_concurrently(replay_transaction, undone[:REPLAYED_TRANSACTION_COUNT])
+        complete_cancelled_recoveries(workload, earlier, restart["kept_height"])
         registrar = workload.load_genesis_account(workload.genesis["first_registrar_account"])
         for _ in range(8):
             opening = {
@@ -99,8 +125,9 @@ def check_restart(earlier: Checker, later: Checker, probes: list[Json]) -> None:
     for transaction_id, undone in earlier.chain.executions.items():
         if undone.debit_height > kept_height:
             execution = chain.executions.get(transaction_id)
-            is_replayed = (
-                execution and execution.transaction["signature"] == undone.transaction["signature"]
+            is_replayed = execution and any(
+                item in list_signatures(undone.transaction)
+                for item in list_signatures(execution.transaction)
             )
             later.expect_true(
                 "Restart: no earlier signature executes", not is_replayed, id=transaction_id

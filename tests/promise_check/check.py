@@ -26,10 +26,15 @@ from ledger_format import (
     ProofVerifier,
     get_creation_time_ms,
     get_payment_key,
+    get_result,
     get_transaction_hash,
+    list_paid_legs,
+    list_signatures,
+    list_signing_accounts,
     read_account,
     require_equal,
 )
+from operation_model import Status
 
 EXECUTED_STATES = ("debited", "credited", "applied", "declined")
 OPENING_DELAY_BLOCKS = 2
@@ -44,6 +49,9 @@ ERROR_TABLE = {
     "payment_too_early": (422, "not_accepted", True),
     "invalid_signature": (422, "not_accepted", False),
     "unknown_sender": (422, "not_accepted", False),
+    "account_frozen": (409, "not_accepted", False),
+    "sequence_used": (409, "unknown", False),
+    "sequence_ahead": (409, "not_accepted", True),
     "expiry_too_far": (422, "not_accepted", True),
     "congested": (429, "not_accepted", True),
     "overloaded": (429, "not_accepted", True),
@@ -91,20 +99,23 @@ def iterate_payment_statuses(call: Json) -> Iterator[tuple[PaymentKey, Json]]:
         yield (sender, payment_id), {"height": response.get("height")} | item | {"proof": None}
 
 
-def get_result(status: Json) -> str:
-    return str(status.get("decline_reason") or status.get("opened_account") or "transferred")
-
-
 def build_statement_entry(event: Json) -> Json:
-    transaction = event["transaction"]
-    counterparty = (
-        transaction["from"] if event["kind"] == "credit" else transaction["operation"]["to"]
-    )
+    transaction, leg = event["transaction"], event["terms"]
+    operation = transaction["operation"]
     entry = {name: event[name] for name in ("height", "id", "balance")} | {
-        "direction": event["kind"],
-        "counterparty": counterparty,
+        "direction": "credit" if event["kind"] in ("credit", "released") else "debit",
+        "counterparty": leg["from" if event["kind"] == "credit" else "to"],
+        "currency": leg["currency"],
+        "amount": leg["amount"],
+        "reference": operation.get("hold", operation)["reference"],
     }
-    entry |= {name: transaction["operation"][name] for name in ("currency", "amount", "reference")}
+    if leg["leg"] is not None:
+        entry["leg"] = leg["leg"]
+    if operation["type"] in ("hold", "settle", "release"):
+        entry["hold_id"] = operation.get("hold", event)["id"]
+        entry["hold_effect"] = {"reserved": "reserve", "released": "release"}.get(
+            event["kind"], "capture"
+        )
     return entry | {name: transaction[name] for name in transaction.keys() & {"payment_id"}}
 
 
@@ -221,6 +232,15 @@ class Checker:
             error = repr(exception)
         self.expect_true(check, error is None, call, error=error)
 
+    def has_only_transfers(self, account_id: str) -> bool:
+        """Return whether AccountPageReader can decode every transaction of `account_id`."""
+        account = self.chain.find_account(account_id)
+        types = {
+            event["transaction"]["operation"]["type"]
+            for event in (account.events if account else [])
+        }
+        return types <= {"transfer", "open_account", "rotate_key"}
+
     def check_proofs(self) -> None:
         for call in self.calls:
             response = call["response"].get("first_transaction") or call["response"]
@@ -239,7 +259,8 @@ class Checker:
             elif "public_key" in response or response.get("code") == "account_not_found":
                 with self.expect_valid_proof("P5 account proof", call):
                     self.verifier.verify_account(call["account"], response, call.get("known_inbox"))
-                    if history := response["proof"].get("history"):
+                    history = response["proof"].get("history")
+                    if history and self.has_only_transfers(call["account"]):
                         page = AccountPageReader(
                             self.verifier, self.chain_id, call["account"], history
                         ).read_page()
@@ -443,11 +464,10 @@ class Checker:
                 )
                 self.check_timestamp(status, status["debit_height"], call)
                 reported = {"result": result, "debit_height": status["debit_height"]}
-                is_transfer = transaction["operation"]["type"] == "transfer"
                 is_consistent = (
                     state == "declined"
                     if status.get("decline_reason")
-                    else (state != "applied") == is_transfer
+                    else (state != "applied") == bool(list_paid_legs(transaction))
                 )
                 self.expect_true(
                     "P1 state matches the operation",
@@ -479,6 +499,15 @@ class Checker:
                     "P1 outcome is at a finalized height", is_final, call, id=transaction_id
                 )
 
+    def is_authorized(
+        self, signatures: list[tuple[str, str]], required_keys: dict[str, Json | None]
+    ) -> bool:
+        for account_id, keys in required_keys.items():
+            signers = {self.signers.get(item) for other, item in signatures if other == account_id}
+            if keys and (len(signers) != keys["threshold"] or signers - set(keys["public_keys"])):
+                return False
+        return True
+
     def compare_outcomes_with_chain(self) -> None:
         """Compare what clients were told with the chain record, then complete the outcomes from
         that record.
@@ -507,15 +536,13 @@ class Checker:
                     outcome.debit_height or execution.debit_height,
                 )
                 outcome.credit_height = outcome.credit_height or execution.credit_height
-                signer = self.signers.get(execution.transaction["signature"])
-                if execution.signing_key:
-                    self.expect_equal(
-                        "Keys: executed signature has the current key",
-                        signer,
-                        execution.signing_key,
-                        None,
-                        transaction_id,
-                    )
+                signatures = list_signatures(execution.transaction)
+                self.expect_true(
+                    "Keys: executed signatures are a threshold of the current keys",
+                    self.is_authorized(signatures, execution.required_keys),
+                    id=transaction_id,
+                    required_keys=execution.required_keys,
+                )
                 if (
                     self.transactions[transaction_id]["operation"]["type"] == "open_account"
                     and "nonce" in execution.transaction
@@ -746,7 +773,7 @@ class Checker:
                 if "error" in item:
                     yield call, index, item["error"]
 
-    def check_error_form(self, call: Json, problem: Json) -> None:
+    def check_error_form(self, call: Json, index: int | None, problem: Json) -> None:
         code = problem["code"]
         self.expect_true(
             "P6 error is retryable or justified", code in ERROR_TABLE, call, problem=problem
@@ -754,6 +781,8 @@ class Checker:
         if code not in ERROR_TABLE:
             return
         status, disposition, is_retryable = ERROR_TABLE[code]
+        if code == "expired" and "sequence" in self.transactions[call["ids"][index or 0]]:
+            disposition = "unknown"  # The approvals may have executed under another expiry height.
         dispositions = (disposition, "unknown") if disposition == "not_accepted" else (disposition,)
         is_correct = problem["status"] == status and problem["disposition"] in dispositions
         is_correct = is_correct and (
@@ -882,15 +911,23 @@ class Checker:
                 **details,
             )
         elif code == "invalid_signature":
-            is_wrong_key = account and self.signers[
-                call["signatures"][index]
-            ] != account.get_public_key(height)
+            required_keys = {
+                account_id: self.chain.find_account(account_id).get_key_set(height)
+                for account_id in list_signing_accounts(transaction)
+            }
+            is_wrong_key = not self.is_authorized(call["signatures"][index], required_keys)
             is_current = (
                 height >= self.max_heights[bisect.bisect_left(self.end_times, call["start"])]
             )
             self.expect_true(
                 "Keys: invalid_signature is justified", is_wrong_key and is_current, call, **details
             )
+        elif code == "account_frozen":
+            is_frozen = account.get_status(height).is_frozen
+            self.expect_true("Freezes: account_frozen is justified", is_frozen, call, **details)
+        elif code == "sequence_used":
+            is_used = account.get_status(height).sequence > transaction["sequence"]
+            self.expect_true("Keys: sequence_used is justified", is_used, call, **details)
         elif code == "unknown_sender":
             self.expect_true(
                 "Errors: unknown_sender is justified",
@@ -928,7 +965,7 @@ class Checker:
                 f"responses: {call.get('error') or call['response'].get('code') or 'success'}"
             ] += 1
         for call, index, problem in self.iterate_problems():
-            self.check_error_form(call, problem)
+            self.check_error_form(call, index, problem)
             if problem["code"] == "not_retained":
                 self.check_not_retained(call, problem)
             elif (
@@ -952,13 +989,31 @@ class Checker:
             elif index is not None:
                 self.check_refusal(call, index, problem)
         for call, transaction_id, status in self.statuses:
-            if "expired" in (status.get("state"), status.get("code")):
+            is_final = status.get("disposition") != "unknown"
+            if is_final and "expired" in (status.get("state"), status.get("code")):
                 is_expired = (status.get("height") or 0) >= self.transactions[transaction_id][
                     "expiry_height"
                 ]
                 self.expect_true(
                     "P6 expired is justified", is_expired, call, id=transaction_id, status=status
                 )
+
+    def check_account_status(self, account: AccountModel, call: Json) -> None:
+        response = call["response"]
+        status, held = account.get_status(response["height"]), response.get("held", {})
+        actual = Status(
+            response.get("keys"),
+            response.get("sequence", 0),
+            response.get("is_frozen", False),
+            response.get("is_closed", False),
+            response.get("recovery"),
+            Counter({code: int(amount) for code, amount in held.items()})
+            if response["balances"]
+            else status.held,
+            tuple(response.get("holds", ())),
+        )
+        check = "P5 keys, flags and holds equal the model"
+        self.expect_equal(check, actual, status, call, (call["account"], response["height"]))
 
     def check_reads(self) -> None:
         for call in self.calls:
@@ -999,6 +1054,7 @@ class Checker:
                     expected["balances"] = {}
                 actual = {name: response.get(name) for name in expected}
                 self.expect_equal("P5 read equals the model", actual, expected, call, subject)
+                self.check_account_status(account, call)
                 if response.get("proof"):
                     state = read_account(Decoder(response["proof"]["account"]))
                     difference = {nonce for nonce in nonces if nonce >= state.nonce_floor}
@@ -1043,7 +1099,7 @@ class Checker:
                 )
 
     def check_conservation(self) -> None:
-        """At each height with a read of every account: balances + credits in flight
+        """At each height with a read of every account: balances + held amounts + credits in flight
         = net funding.
         """
         reads: dict[int, dict[str, Json]] = defaultdict(dict)
@@ -1053,22 +1109,25 @@ class Checker:
                 and call["response"]["balances"]
                 and call["response"]["height"] <= self.chain.last_height
             ):
-                reads[call["response"]["height"]][call["account"]] = call["response"]["balances"]
-        for height, balances in reads.items():
-            if len(balances) < len(self.accounts):
+                reads[call["response"]["height"]][call["account"]] = call["response"]
+        for height, responses in reads.items():
+            if len(responses) < len(self.accounts):
                 continue
             totals = {
-                code: sum(int(balance.get(code, 0)) for balance in balances.values())
+                code: sum(
+                    int(response.get(name, {}).get(code, 0))
+                    for response in responses.values()
+                    for name in ("balances", "held")
+                )
                 for code in self.currencies
             }
             funding = dict.fromkeys(self.currencies, 0)
-            for transaction, operation, outcome in self.iterate_transfers():
-                if outcome.result == "transferred" and outcome.debit_height <= height:
-                    is_credited = (
-                        0 < outcome.credit_height <= height and operation["to"] in self.accounts
-                    )
-                    funding[operation["currency"]] += int(operation["amount"]) * (
-                        is_credited - (transaction["from"] in self.accounts)
+            for leg in self.chain.paid_legs:
+                if leg.execution.debit_height <= height:
+                    terms = leg.terms
+                    is_credited = 0 < leg.credit_height <= height and terms["to"] in self.accounts
+                    funding[terms["currency"]] += int(terms["amount"]) * (
+                        is_credited - (terms["from"] in self.accounts)
                     )
             self.expect_equal("P3 conservation at a height", totals, funding, None, height)
 
@@ -1082,7 +1141,7 @@ class Checker:
                 continue
             summary, height = record["summary"], record["summary"]["height"]
             stated_totals = {
-                item["code"]: int(item["balances"]) + int(item["in_flight"])
+                item["code"]: sum(int(item[name]) for name in ("balances", "held", "in_flight"))
                 for item in summary["supply"]
             }
             codes = self.chain.list_currencies(height)
@@ -1126,21 +1185,13 @@ class Checker:
                 self.accounts.items(), self.currencies
             ):
                 expected["balance", account_id, code, ""] = account.get_balance(code, height)
-            for _, operation, outcome in self.iterate_transfers():
-                is_credited = 0 < outcome.credit_height <= height
-                if (
-                    outcome.result == "transferred"
-                    and outcome.debit_height <= height
-                    and not is_credited
-                    and operation["to"] in self.accounts
-                ):
-                    key = (
-                        "in_flight",
-                        operation["to"],
-                        operation["currency"],
-                        str(outcome.debit_height),
-                    )
-                    expected[key] += int(operation["amount"])
+                expected["held", account_id, code, ""] = account.get_status(height).held[code]
+            for leg in self.chain.paid_legs:
+                terms, debit_height = leg.terms, leg.execution.debit_height
+                is_credited = 0 < leg.credit_height <= height
+                if debit_height <= height and not is_credited and terms["to"] in self.accounts:
+                    key = "in_flight", terms["to"], terms["currency"], str(debit_height)
+                    expected[key] += int(terms["amount"])
             differences = {
                 key: (actual[key], expected[key])
                 for key in {*actual, *expected}
@@ -1323,6 +1374,8 @@ class Checker:
 
     def check_history_page(self, call: Json) -> None:
         page, query = None, call["query"]
+        if not self.has_only_transfers(call["account"]):
+            return
         with self.expect_valid_proof("History: proof of an account's page", call):
             page = AccountPageReader(
                 self.verifier, self.chain_id, call["account"], call["response"]["binary"]
@@ -1613,10 +1666,10 @@ class Checker:
         self.expect_true(
             "Recorder raised no exception", not self.tracebacks, tracebacks=self.tracebacks[:1]
         )
+        self.chain.replay_chain()
         self.check_proofs()
         self.check_chain()
         self.check_heights()
-        self.chain.replay_chain()
         self.merge_outcomes()
         self.compare_outcomes_with_chain()
         self.check_outcomes()

@@ -21,6 +21,7 @@ from ledger_format import (
     get_transaction_hash,
     read_account,
 )
+from operation_mutations import OPERATION_MUTATIONS
 
 
 def select_calls(
@@ -558,6 +559,8 @@ def end_wait_early(checker: Checker) -> None:
 
 # Each string is the start of the name of the check that must report the mutation.
 MUTATIONS: list[tuple[str, Callable[[Checker], object]]] = [
+    *OPERATION_MUTATIONS,
+    ("Freezes: account_frozen", lambda checker: refuse_valid_submission(checker, "account_frozen")),
     (
         "P1 not pending after the debit",
         lambda checker: replace_last_status(checker, state="pending"),
@@ -609,7 +612,7 @@ MUTATIONS: list[tuple[str, Callable[[Checker], object]]] = [
     ),
     (
         "Errors: match the table",
-        lambda checker: find_problem(checker, "expired")[1].update(disposition="unknown"),
+        lambda checker: find_problem(checker, "nonce_used")[1].update(disposition="unknown"),
     ),
     (
         "Errors: match the table",

@@ -48,7 +48,8 @@ class ChainFollower:
         ]
         for chunk in chunks:
             for item in chunk["transactions"]:
-                item["transaction"]["signature"] = item["transaction"]["signature"][:32]
+                if signature := item["transaction"].get("signature"):
+                    item["transaction"]["signature"] = signature[:32]
         return {"type": "chain_block", "block": block, "chunks": chunks}
 
 

@@ -91,11 +91,13 @@ def read_header_proof(decoder: Decoder) -> Json:
 def read_anchor(decoder: Decoder) -> Json:
     def read_summary() -> None:
         decoder.read_bytes(32)  # State root.
-        has_payment_set = decoder.read_u32() >> 31
+        flags = decoder.read_u32() >> 30
         decoder.read_varint()  # Chunk height.
         decoder.read_bytes(32)  # Chunk hash.
-        if has_payment_set:
+        if flags & 2:
             read_payment_set(decoder)
+        if flags & 1:
+            decoder.read_varint()  # Hold count.
 
     proof = read_header_proof(decoder)
     proof |= {"summary": decoder.capture_bytes(read_summary).hex(), "path": decoder.read_path()}

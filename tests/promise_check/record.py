@@ -23,9 +23,8 @@ import threading
 import time
 import traceback
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TextIO, TypeVar
 from urllib.parse import urlencode, urlsplit
@@ -35,6 +34,9 @@ from ledger_format import (
     RECORDS_VERSION,
     Json,
     PaymentKey,
+    compute_digest,
+    compute_hash,
+    compute_transaction_id,
     create_key_proof,
     derive_test_key,
     format_account_id,
@@ -42,10 +44,13 @@ from ledger_format import (
     get_header_version,
     get_payment_id_window_ms,
     get_payment_key,
+    list_signatures,
     parse_account_id,
-    sign_transaction,
+    sign_digest,
 )
+from operation_workload import OperationWorkload
 from primitives import SigningKey
+from workload_support import Account, map_concurrently
 
 INITIAL_BALANCE = 100_000
 CONNECT_TIMEOUT_SECONDS = 2
@@ -54,21 +59,7 @@ TRIAL_BALANCE_TIMEOUT_SECONDS = 60
 MAX_CONCURRENT_ACTIONS = 700
 PAYMENTS_PER_CLOSING_LOOKUP = 200
 EXECUTED_STATES = ("credited", "declined", "applied")
-Item = TypeVar("Item")
 Result = TypeVar("Result")
-
-
-@dataclass
-class Account:
-    id: str
-    key: SigningKey
-    nonces: Iterator[int]
-    key_pair: tuple[SigningKey, ...] = ()  # The keys between which a rotating account alternates.
-
-
-def map_concurrently(function: Callable[[Item], Result], items: Iterable[Item]) -> list[Result]:
-    with ThreadPoolExecutor(48) as executor:
-        return list(executor.map(function, items))
 
 
 def parse_event_stream(response: http.client.HTTPResponse, max_event_count: int) -> Json:
@@ -280,6 +271,7 @@ class Workload:
         self.skipped_nonces: list[tuple[int, Account, int]] = []  # Each with the height of its gap.
         self.load_account_ids: list[str] = []  # Frequent recipients of `basalt load`.
         self.transfer_currencies = self.currencies[:2]
+        self.operations = OperationWorkload(self)
         self.key_proofs: dict[str, str] = {}  # By public key.
         self.inboxes: dict[
             int, tuple[str, str]
@@ -301,19 +293,27 @@ class Workload:
         fields["nonce" if isinstance(replay_key, int) else "payment_id"] = str(replay_key)
         return self.sign_fields(fields, sender.key, height)
 
-    def sign_fields(self, fields: Json, key: SigningKey, height: int) -> str:
-        transaction_id, signed = sign_transaction(
-            self.chain_id, self.client.incarnation_id or self.chain_id, self.currencies, key, fields
+    def create_signature(
+        self, fields: Json, account_id: str, key: SigningKey, key_set_hash: str | None = None
+    ) -> str:
+        incarnation_id = self.client.incarnation_id or self.chain_id
+        digest = compute_digest(self.chain_id, incarnation_id, self.currencies, fields, account_id)
+        if key_set_hash:
+            digest = compute_hash(119, digest + bytes.fromhex(key_set_hash))
+        signature = sign_digest(key, digest)
+        self.client.write_record(
+            {"type": "signature", "signature": signature[:32], "public_key": key.public_key.hex()}
         )
+        return signature
+
+    def sign_fields(self, fields: Json, key: SigningKey, height: int) -> str:
+        signed = fields | {"signature": self.create_signature(fields, fields["from"], key)}
         if public_key := fields["operation"].get("public_key"):
             signed["key_proof"] = self.key_proofs[public_key]
-        self.client.write_record(
-            {
-                "type": "signature",
-                "signature": signed["signature"][:32],
-                "public_key": key.public_key.hex(),
-            }
-        )
+        return self.add_transaction(signed, height)
+
+    def add_transaction(self, signed: Json, height: int) -> str:
+        transaction_id = compute_transaction_id(self.chain_id, self.currencies, signed)
         if self.transactions.setdefault(transaction_id, signed) is not signed:
             self.transactions[transaction_id] = signed
         else:
@@ -353,12 +353,14 @@ class Workload:
         fields = {"to": recipient, "currency": currency, "amount": str(amount)}
         return {"type": "transfer", **fields, "reference": f"check {next(self.sequence_numbers)}"}
 
+    def build_unopened_account_id(self) -> str:
+        """Return the last leaf of a shard, which is never opened."""
+        return format_account_id((self.shard_count << 24) - random.randint(1, self.shard_count))
+
     def build_random_transfer(self) -> Json:
         recipient = random.choice(self.accounts).id
-        if random.random() < 0.02:  # The last leaf of a shard, which is never opened.
-            recipient = format_account_id(
-                (self.shard_count << 24) - random.randint(1, self.shard_count)
-            )
+        if random.random() < 0.02:
+            recipient = self.build_unopened_account_id()
         elif random.random() < 0.03:
             recipient = self.choose_boundary_account_id()
         max_amount = random.choices(
@@ -424,7 +426,7 @@ class Workload:
         if wait_stage := wait_stage or random.choice([None, "debit", "credit"]):
             query |= {"wait": wait_stage, "timeout_ms": 5000}
         body = {"chain_id": self.chain_id, "transaction": self.build_submission(transaction_id)}
-        context = {"ids": [transaction_id], "signatures": [body["transaction"]["signature"][:32]]}
+        context = {"ids": [transaction_id], "signatures": [list_signatures(body["transaction"])]}
         response = self.client.send_request("submit", "/v1/transactions", query, body, **context)
         self.update_status(
             response.get("id", transaction_id), response
@@ -502,10 +504,12 @@ class Workload:
         self.rotating_accounts, self.gap_accounts = self.accounts[:4], self.accounts[4:8]
         for account in self.rotating_accounts:
             account.key_pair = account.key, self.generate_key(), self.generate_key()
+        if self.genesis.get("controllers"):
+            self.operations.create_accounts(shards)
         self.client.fetch_with_retries("head", "/v1/head", {"min_height": self.client.max_height})
 
     def list_all_accounts(self) -> list[Account]:
-        return self.accounts + self.forwarding_accounts
+        return self.accounts + self.forwarding_accounts + self.operations.accounts
 
     # Workload phase
 
@@ -791,8 +795,10 @@ class Workload:
             self.load_account_ids + random.sample(recipients, min(len(recipients), 2))
         )[-30:]
 
-    def choose_read_account_id(self) -> str:
+    def choose_read_account_id(self, needs_only_transfers: bool = False) -> str:
         """Return an account of the recorder, a treasury or a recipient of `basalt load`."""
+        if self.operations.accounts and not needs_only_transfers and random.random() < 0.35:
+            return random.choice(self.operations.accounts).id
         if self.load_account_ids and random.random() < 0.25:
             return random.choice(
                 self.load_account_ids + [treasury.id for treasury in self.treasuries]
@@ -841,7 +847,7 @@ class Workload:
             "transactions": [self.build_submission(key) for key in ids],
         }
         query = self.client.choose_height_query()
-        signatures = [signed["signature"][:32] for signed in body["transactions"]]
+        signatures = [list_signatures(signed) for signed in body["transactions"]]
         self.client.send_request(
             "submit_batch", "/v1/transactions/batch", query, body, ids=ids, signatures=signatures
         )
@@ -879,7 +885,7 @@ class Workload:
     def read_account_history(self) -> None:
         if not self.client.records_height:
             return
-        account_id = self.choose_read_account_id()
+        account_id = self.choose_read_account_id(needs_only_transfers=True)
         from_height = max(
             self.choose_past_height(random.choice([3, 30, 1_000_000])), self.client.records_height
         )
@@ -1129,7 +1135,7 @@ class Workload:
             self.sample_load_accounts: 0.3,
             self.read_shard_events: 0.5,
             self.read_shards: 1,
-        }
+        } | self.operations.get_action_rates()
         actions, rates = list(actions_per_second), list(actions_per_second.values())
         semaphore = threading.Semaphore(MAX_CONCURRENT_ACTIONS)
 

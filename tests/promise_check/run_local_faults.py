@@ -143,6 +143,8 @@ class LocalNetwork:
             "repair_after_blocks",
         ):
             command += [f"--{option.replace('_', '-')}", getattr(self.arguments, option)]
+        if not self.arguments.upgrade_from:
+            command += ["--recovery-delay-ms", 3 * self.arguments.block_interval_ms]
         observer_shards = ("none", "all" if self.arguments.archive else "0", "0,1")
         for address, shards in zip(addresses[validator_count:], observer_shards, strict=True):
             command += ["--observer", address]
