@@ -239,3 +239,30 @@ The same commands in a development build, after committees could skip a region. 
 
 With 20% the shares rose to 64 to 77%, against a target of 85%, but **only because the crash became more expensive:** 14,700 instead of 19,400/s, while the combinations fell by 8 to 13%.
 The simulator's cost model has changed in between too, so the cause is open. No new defense was tried.
+
+## The cost of the crash came from a withdrawn budget target
+
+The previous section ran while budgets aimed at 700 ms in a congested network, which 6af4d046 withdrew. These are the same commands on 9d4de6a7, one run each.
+
+| Transfers/s | 5%, seed 1 | 20%, seeds 1 and 2 | 33%, seed 1 |
+|---|---|---|---|
+| `crash` | 25,120 | 20,019; 16,994 | 6,629 |
+| `all-withholding` | 25,421 | 7,912; 11,344 | 2,354 |
+| `all-delaying` | 24,560 | 12,017; 14,743 | 4,915 |
+| `all-flooding` | 25,023 | 10,122; 11,853 | 2,083 |
+
+With 20% the shares are 52 to 72%, against 53 to 67% on 039e246. **The rise to 64 to 77% was no gain.**
+
+On 0ebc38c7, before speed reports, regional committees and segments in a backlog, a crash left 19,882 and 17,956/s with 20%, and 6,624/s with 33%. `all-withholding` with 20% left 8,974/s there on seed 1.
+So the fall from 8,400/s with 33% precedes those changes, and its cause is open.
+
+| One change to 9d4de6a7, crash of 20%, seed 1 | Transfers/s | Credit p99 |
+|---|---|---|
+| None | 20,019 | 13.4 s |
+| A target of 700 instead of 1,100 ms in a loaded network | 16,695 | 18.1 s |
+| 1,250 ms | 21,874 | 11.5 s |
+| No validator is marked as slow | 17,464 | 19.8 s |
+| Clients that reroute nothing | 20,482 | 15.3 s |
+| Budgets fall only after a chunk that is two blocks late, and ignore the time of segments | 19,684 | 17.5 s |
+
+Two seeds of one build differ by 15%, so these single runs justify no change. The 700 ms row reproduces about three fifths of the earlier loss.

@@ -161,3 +161,32 @@ These ran on 6af4d046, one seed each. The earlier figures are from commits that 
 
 One account that sends 15,000/s was not measured. In the first two seconds after a step from idle to 75,000/s, the p99 was 1.7 to 2.0 s, which is that of timely blocks later.
 A budget that follows the queues of the slowest counted members, instead of the majority's latency, is the next thing to try.
+
+### The open results on more seeds
+
+The stragglers and the halt ran again on 9d4de6a7, against 0ebc38c7, which precedes all changes of this section. Neither shows a regression of the nodes, so no rule changed.
+
+**The hot shard beside stragglers varies with the seed.** `--load hot-stragglers --rate 25000 --cores 3 --seconds 20 --after-seconds 1`:
+
+| Credit p99, s | Seed 1 | 2 | 3 | 4 | 5 | 6 | Mean |
+|---|---|---|---|---|---|---|---|
+| 0ebc38c7 | 8.8 | 6.8 | 3.3 | 7.3 | 4.3 | 6.3 | 6.1 |
+| 9d4de6a7 | 3.6 | 3.8 | 4.7 | 5.2 | 5.7 | 4.9 | 4.6 |
+
+**Most of the loss after a halt comes from the simulated client.** Since 00494dcc it leaves a silent replica after 400 ms, and the run with 52,600/s preceded that.
+`--load halt --hosts 12 --rate 35000 --seconds 30 --after-seconds 30` covers the first 30 s instead of 55 s, so all rates are lower:
+
+| Thousands/s | Seeds 1, 2 and 3 | Mean |
+|---|---|---|
+| 0ebc38c7, whose clients reroute nothing | 42.8, 48.0, 45.4 | 45.4 |
+| 9d4de6a7 with those clients | 47.4, 40.3, 43.3 | 43.6 |
+| 9d4de6a7 | 36.6, 37.3, 36.6 | 36.8 |
+| The same, and no validator is marked as slow | 36.1, 37.9, 41.3 | 38.4 |
+| No segments in a congested network | 36.5 | |
+| Budgets fall only after a chunk that is two blocks late, then to 85%, and ignore the time of segments | 38.8 | |
+
+Real clients do leave silent replicas, so **the lower rate is the realistic one,** and it barely exceeds the offered load. The earlier nodes were not run with such clients.
+Why they cost 16% is open. They move the whole backlog to the half of the replicas that kept running, and a transfer then takes 5,900 instead of 4,800 bytes between regions.
+
+The last row's policy carried 78,700 instead of 71,800/s on the reference network at an offered 80,000/s, but 33,700 instead of 40,500/s without a region, with more CPU time stolen.
+It gained nothing after a [simulated crash of a fifth of stake](coalitions.md#the-cost-of-the-crash-came-from-a-withdrawn-budget-target), and is not kept.
