@@ -49,3 +49,42 @@ Not run: power loss with unsynced writes, 64 shards with 130 validators, pruned 
 
 The Python verifier and payout went with their tests. Three cases had no equal in Rust, and have one now: a sorted lock or payment
 must match no row with an id, a look-up with withheld outcomes proves no id unused, and exactly two-thirds of stake are no quorum.
+
+## Legs, holds, freezes and several keys
+
+A second model that wrote none of version 5 extended the recorder and the checker from the docs and `/openapi.json`. It also read the
+name of hash domain 119 in the source. The new operations share the transfers' history, so the earlier checks cover them too.
+
+The docs left these open, and the model has what the nodes answered:
+
+| Gap | Observed |
+|---|---|
+| "Its public key" in `H(119, digest \|\| its public key)` | The account's, which is the hash of its keys. 77 refused submissions had the signer's |
+| When a recovery is due | With execution height `h`: block `h + 1` plus the delay's intervals, and the time of block `h - 1` plus the inclusion delay plus the delay |
+| Who gets a hold's events | Its sender. A settler that is neither its sender nor debited gets `applied` |
+| The order of one payment's credits from another shard | By leg in a shard's stream, but by currency and then leg in an account's listings. The balances agree |
+| `expired` for a proposal | Its disposition is `unknown` after the expiry height, and `rejected` after `valid_until_ms`. The table has only `rejected` |
+
+Dev builds with 16 validators and 4 shards, at load averages of 10 to 290 on 32 shared cores. No run had a wrong answer, and every
+expired hold was released by the first chunk that could.
+
+| Seed | Commit | Faults | Requests | Result |
+|---|---|---|---|---|
+| 1 | f00a0028 | Short pauses and kills, with 8 validators | 8,165 | Pass |
+| 11 | f00a0028 | Kills, wiped disks, a cut and a pause, before and after a restart of the chain | 18,089 + 12,923 | Pass |
+| 12 | f00a0028 | 10 of the default schedule | 29,219 | Pass |
+| 13 | b1f868a8 | A wipe of the only current replica and repeated kills of all nodes, under `wallet-mix` | 25,884 | 2 false alarms; the same record passes the corrected check |
+| 14 | b1f868a8 | A change, attackers, forgers, wiped and old disks, a pause and stopped replicas, before and after a restart | 26,911 + 30,455 | Pass |
+| 15 | b1f868a8 | Slow links, a cut, pauses, kills and wiped disks, under `wallet-mix` | 26,240 | Pass |
+
+Both alarms of seed 13 were one proposal that was truly `rejected` after its `valid_until_ms`, where the checker knew only the expiry
+height. It now requires that no expiry height executes such approvals. Each restart cancelled two pending recoveries.
+
+`check_mutations.py` detected all 23 new alterations: 22 in the record of seed 1, and an early recovery in that of seed 11, because seed 1
+completed none. Of the 107 earlier ones it missed one, which gave an `expired` proposal the disposition that it already had. That one now alters `nonce_used`.
+
+**Power loss.** 5 validators on loop-mounted ext4 images lost their unsynced writes 16 times in 200 s, with transfers only (f00a0028). The
+6,780 transfers, 783 balance reads and the audit passed. A first run had 465 problems, and the 39 that it printed were wrong balances: its model still credited a
+transfer when a chunk applied it, as version 4 does. With version 5's counting and no other change, the same seed has none.
+
+Not run with the new operations: power loss, an upgrade from 0.4.0, 64 shards, a change of controllers, and the limits on holds.

@@ -781,7 +781,8 @@ class Checker:
         if code not in ERROR_TABLE:
             return
         status, disposition, is_retryable = ERROR_TABLE[code]
-        if code == "expired" and "sequence" in self.transactions[call["ids"][index or 0]]:
+        is_proposal = code == "expired" and "sequence" in self.transactions[call["ids"][index or 0]]
+        if is_proposal and problem["disposition"] == "unknown":
             disposition = "unknown"  # The approvals may have executed under another expiry height.
         dispositions = (disposition, "unknown") if disposition == "not_accepted" else (disposition,)
         is_correct = problem["status"] == status and problem["disposition"] in dispositions
@@ -959,6 +960,19 @@ class Checker:
                     **details,
                 )
 
+    def check_expired_proposal(self, call: Json, proposal: Json, problem: Json) -> None:
+        """`rejected` must be true of the approvals under every expiry height."""
+        if problem["disposition"] != "rejected" or problem["height"] > self.chain.last_height:
+            return
+        names = "from", "sequence", "valid_until_ms", "operation"
+        is_executed = any(
+            all(execution.transaction.get(name) == proposal[name] for name in names)
+            for execution in self.chain.executions.values()
+        )
+        has_ended = self.blocks[problem["height"]]["timestamp_ms"] > proposal["valid_until_ms"]
+        check = "Keys: rejected approvals never execute"
+        self.expect_true(check, has_ended and not is_executed, call, problem=problem)
+
     def check_errors(self) -> None:
         for call in self.calls:
             self.statistics[
@@ -989,8 +1003,9 @@ class Checker:
             elif index is not None:
                 self.check_refusal(call, index, problem)
         for call, transaction_id, status in self.statuses:
-            is_final = status.get("disposition") != "unknown"
-            if is_final and "expired" in (status.get("state"), status.get("code")):
+            if "sequence" in self.transactions[transaction_id] and status.get("code") == "expired":
+                self.check_expired_proposal(call, self.transactions[transaction_id], status)
+            elif "expired" in (status.get("state"), status.get("code")):
                 is_expired = (status.get("height") or 0) >= self.transactions[transaction_id][
                     "expiry_height"
                 ]

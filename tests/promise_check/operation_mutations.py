@@ -61,6 +61,17 @@ def refuse_unused_sequence(checker: Checker) -> None:
     checker.transactions[call["ids"][0]]["sequence"] = 10**6
 
 
+def reject_executed_approvals(checker: Checker) -> None:
+    call = next(
+        call
+        for call in checker.select_successful_calls("submit")
+        if "sequence" in checker.transactions[call["ids"][0]]
+        and "credit_height" in call["response"]
+    )
+    problem = {"code": "expired", "status": 422, "disposition": "rejected", "retryable": False}
+    call["response"] = problem | {"height": checker.chain.last_height}
+
+
 def release_early(checker: Checker) -> None:
     hold = list_items(checker, "release")[0]["transaction"]["operation"]["hold"]
     hold["expires_at_ms"] += 10**6
@@ -111,6 +122,7 @@ OPERATION_MUTATIONS: list[tuple[str, Callable[[Checker], object]]] = [
         "Keys: one execution",
         lambda checker: list_payments(checker, "sequence")[0].update(sequence=10**6),
     ),
+    ("Keys: rejected approvals", reject_executed_approvals),
     ("Keys: sequence_used", refuse_unused_sequence),
     ("Holds: a hold ends once", partial(apply_declined_operation, "settle", "hold_not_found")),
     ("Holds: a release follows", release_early),
