@@ -131,3 +131,9 @@ A block can now hold another chunk than the one whose root the producer signed, 
 
 - One late source makes all its destinations fall back. On the reference network a burst of lost packets at one producer, in 1 of 42 blocks, raised the healthy credit p99 from 1.8 to 2.7 s.
 - Relays give a backup its own half allowance. A shared one would let a faulty backup starve an honest producer.
+
+## A budget that grew without a test
+
+`throttled_shard_that_is_offered_more_credits…` failed on seed 1, with 34.8 instead of 35% of its link. Two replicas alternated. One built 45 kB, which took 390 of the allowed 420 ms. The other counted that chunk
+as its own larger, unused budget, and raised that by 8% at each block, until its chunk of 66 kB missed its block. That recurred every six blocks. A small chunk that needs over half of the allowed time now raises
+a budget only by its own size. The change affects only chunks below 1/32 of the maximum, and the test is unchanged.

@@ -5,7 +5,8 @@
 //! *load latency*: the time from sending to the certificate, without any wait for missing members.
 //!
 //! - The next budget is the chunk's size times its ratio. A chunk that left its budget unused counts
-//!   as 1/32 of the maximum at least, so that an idle shard has room for a step.
+//!   as 1/32 of the maximum at least, so that an idle shard has room for a step. If it needed over half
+//!   of the allowed time, that keeps the budget but does not raise it.
 //! - One chunk lowers the budget to no less than 0.7 of the largest of the last 4 chunks, because a
 //!   faulty producer can report any size and latency.
 //! - While many other shards miss blocks, one chunk raises it by at most a quarter, or to that largest
@@ -24,6 +25,8 @@ const SIZE_MEMORY_CHUNKS: usize = 4;
 const MIN_BUDGET_DIVISOR: f64 = 256.0;
 /// The latency of chunks below the maximum divided by this hardly depends on their size.
 const SMALL_CHUNK_DIVISOR: f64 = 32.0;
+/// Below this ratio, the latency of a small chunk may be due to its size after all.
+const MIN_SIZE_INDEPENDENT_RATIO: f64 = 2.0;
 
 /// All sizes are in operations. The maximum varies with the bytes of an operation.
 #[derive(Default)]
@@ -71,7 +74,11 @@ impl Budget {
         let lowest = self.round_up_size(peak_size, max_size) * MIN_FACTOR;
         let highest = mean_size
             .map_or(max_size, |mean| peak_size.max(mean as f64).max(limit * MAX_LOADED_FACTOR));
-        let estimate = self.round_up_size(size as f64, max_size) * ratio;
+        let rounded_size = self.round_up_size(size as f64, max_size);
+        let estimate = match (1.0..MIN_SIZE_INDEPENDENT_RATIO).contains(&ratio) {
+            true => rounded_size.max(rounded_size.min(size as f64) * ratio),
+            false => rounded_size * ratio,
+        };
         self.limit = Some(estimate.min(highest).max(lowest));
     }
 

@@ -104,6 +104,15 @@ fn budget_starts_at_the_maximum_and_then_is_the_size_that_would_meet_the_target(
 }
 
 #[test]
+fn slow_small_chunk_raises_the_budget_only_by_its_own_size() {
+    TestPlanner::new().check_budgets(&[
+        (build_block(0, 1250), SMALL_OPERATIONS),
+        (build_block(100, 1000), SMALL_OPERATIONS),
+        (build_block(800, 1000), 1000),
+    ]);
+}
+
+#[test]
 fn idle_shard_has_room_for_a_step_even_after_a_late_chunk() {
     TestPlanner::new().check_budgets(&[
         (build_block(0, 1250), SMALL_OPERATIONS),
