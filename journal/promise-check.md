@@ -76,6 +76,8 @@ expired hold was released by the first chunk that could.
 | 13 | b1f868a8 | A wipe of the only current replica and repeated kills of all nodes, under `wallet-mix` | 25,884 | 2 false alarms; the same record passes the corrected check |
 | 14 | b1f868a8 | A change, attackers, forgers, wiped and old disks, a pause and stopped replicas, before and after a restart | 26,911 + 30,455 | Pass |
 | 15 | b1f868a8 | Slow links, a cut, pauses, kills and wiped disks, under `wallet-mix` | 26,240 | Pass |
+| 16 | b1f868a8 | 21 of the default schedule, with a restore from an observer | 67,171 | Pass |
+| 17 | b1f868a8 | A rolling upgrade from 0.4.0, then kills, wiped disks and a cut, with transfers only | 24,313 | Pass |
 
 Both alarms of seed 13 were one proposal that was truly `rejected` after its `valid_until_ms`, where the checker knew only the expiry
 height. It now requires that no expiry height executes such approvals. Each restart cancelled two pending recoveries.
