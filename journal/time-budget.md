@@ -200,3 +200,50 @@ Without a region, 5018a036 carried 26,000/s on machines that were 57% busy: its 
 ## Questions for the sixth full run
 
 The simulator cannot tell which rule for the budget carries the most beside stolen machines, healthy and without a region. Which does, on one set? What do slow validators, a power loss and the wallet mix cost now?
+
+## Sixth full run
+
+One set of machines for an hour. It lost 10 to 17% of its CPU time, and several machines 30 to 46%. Each figure is one run, with the credit p50 and p99.
+
+**The rule for the budget,** on a build between 6a4b81b9 and 6af4d046 with switches. The rate without a region is the mean of the blocks during a cut of 30 s.
+
+| Rule | 80,000/s offered for 25 s | 50,000/s without a region |
+|---|---|---|
+| A certificate 1,250 ms into the height (kept) | 71,800/s; 2.9 s, 6.4 s | About 40,000/s |
+| The same, without chunks that are built before finality | 71,600/s; 2.8 s, 6.3 s | |
+| Never shrink after a chunk that made the next block | 78,700/s; 2.3 s, 6.1 s | About 34,000/s, with a third more CPU stolen |
+| That, with segments in every backlog | 74,400/s; 3.2 s, 6.7 s | |
+| The largest chunks that miss no second block | | About 39,000/s |
+
+No rule kept the median machine over 66% busy. So the budget is no longer the limit, and building before finality showed no gain here.
+
+**Against the code before this work,** in the order of the runs:
+
+| Case | 1bdfecc7 | 168064c9 | Stolen ms per machine and second |
+|---|---|---|---|
+| 50,000/s | 1.89 s, 4.08 s; then 1.83 s, 3.82 s | 1.58 s, 2.38 s; then 1.61 s, 2.96 s | 473 and 496; 515 and 543 |
+| 80,000/s offered | 59,500/s; 5.6 s, over 16 s | 76,400/s; 2.1 s, 4.6 s | 529; 436 |
+| 50,000/s with 20% of stake slow, during the fault | 25.6 s, and many unfinished | 5.4 s, 20.8 s | 719; 422 |
+
+The steps of 168064c9, in ms after the chunks close, when half, 90% and all of the machines had finished. The samples of one second cannot say what the cores did in each step.
+
+| Step | 50,000/s | 80,000/s | Limit |
+|---|---|---|---|
+| Chunk closed | 0, 4, 29 | 0, 43, 126 | |
+| Chunk built | 24, 43, 108 | 37, 108, 206 | |
+| Witnesses received | 318, 450, 742 | 631, 863, 1,021 | About 100 |
+| Witnesses validated | 335, 509, 929 | 676, 948, 1,490 | |
+| Chunks certified | 378, 486, 584 | 474, 678, 939 | |
+| Block proposed | 574 | 658 | |
+| Proposal received | 689, 710, 1,072 | 753, 801, 1,244 | |
+| Block verified | 761, 848, 1,050 | 842, 939, 1,236 | |
+| Final | 918, 963, 1,260 | 1,001, 1,043, 1,547 | 385 |
+| Busy and stolen ms of a machine's 4,000 | 2,107 and 515 | 2,456 and 436 | |
+
+The last producer now closes 29 instead of 213 ms after the median. The machines that validated last lost 34 to 46% of their time, and had nearly as many witnesses as the median one.
+
+**What stands in the way now.** Members are drawn, so slow ones cannot be avoided as producers and relays can. A committee either waits for them, or adds about three seats for each one that it leaves out. Their capacity therefore is the network's,
+although the median machine is 60% busy. A fault takes the remaining margin: this set was at its limit for timely chunks at 50,000/s without any fault. From the proposal to finality takes 340 ms, against a [limit of 215](consensus-traffic.md).
+
+The other cases of 168064c9 are in the [manual](../docs/performance.md#reference-network). After a power loss, the p99 rose to 10 s for 25 s once the machines returned, and they needed 80 s or more to connect to all peers.
+Under overload, all shards still fall into one phase, with blocks of about 130,000 and 10,000 transfers in turn.
