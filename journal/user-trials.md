@@ -485,3 +485,30 @@ Paying, the balance, the statement, events and signed webhooks worked at the fir
 
 Unchanged: a settler gets no event when a hold names it, so the payer must pass the id on. `nbf` has a leeway of 60 s, and `exp` must be an integer.
 `getAccount` returns the undeclared fields `proof`, `nextNonce` and `nonceFloor`. Not tried: a browser, several gateways, and load.
+
+## The production set-up and the runbook of 0.5.0
+
+A model that had not seen the code followed docs/production.md, the runbook and the pages that they link to, with a development build of 9db51dbc.
+It used 4 validators with 2 shards, an archive and a gateway, and a test network of 12 validators for the loss of a shard. No answer was wrong, and every audit with complete history passed.
+
+| Procedure | Result |
+|---|---|
+| Set-up, first payment, observers, backup, TLS and tokens | Worked, with the gaps below |
+| Rolling restart; a damaged disk; a lost machine with rotated keys; a new address | A restarted or wiped node was ready after about 3 s, and a wiped one was complete within another 12 s |
+| Adding, replacing and removing a validator; rotating keys in place and onto a new machine; adding a currency | Five changes, with the documented output |
+| A shard's four replicas lose their disks | It resumed by itself. A restore to one replica completed a second one too |
+| Restarting the chain with half of the disks lost, an undone opening and an archive that missed it | The archive halted with `chain_restarted` and then joined. The account kept its number and key |
+| `duplicate_process`; `disk_full` by a large reserve; a chain time 2 hours behind and a trust 20 days old, by `faketime` | The documented phases, errors and remedies |
+
+| Gap in the text | Result | Fix |
+|---|---|---|
+| A restart's first step exported before it stopped the running exports | "backup/store/ is in use by another process" | It stops them first |
+| The restart never mentioned `--pause-blocks` or undone freezes | Transfers resume two blocks after the kept one, before a controller can repeat a freeze | Both are in the procedure |
+| The example of tokens named no network | "cannot read the network file" | It sets `BASALT_NETWORK` |
+| Nothing said how a client trusts a private certificate | An error about signature algorithms, which ends with the name `SSL_CERT_FILE` | One sentence |
+| An entry of `nodes` had no format; only the clients' `network.json` followed a change of validators | `api_url` alone works. A backup would lose its sources one by one | Both are stated |
+| "Complete" had no command, and `missing` is always present | | A `jq` filter with its output |
+| The set-up, the backup and a shard's recovery had no expected output | | Added |
+
+Not run: the systemd units, containers, Prometheus and Grafana, the status page in a browser, several machines and firewalls, a real full disk, a fork,
+`outdated_release`, clocks that are ahead, replica repair after 600 blocks, and `snapshot import` from a second archive.
