@@ -183,9 +183,14 @@ impl Gateway {
     /// Reports a finalized chunk that is already in the store. Does not block.
     pub fn report_chunk(&self, chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]>) {
         if let Some(replica) = self.replicas.find_stored(chunk.header.shard) {
-            let replica = replica.clone();
-            self.indexer.enqueue_job(move || replica.append_chunk(chunk, transaction_hashes));
+            replica.enqueue_chunk(chunk, transaction_hashes);
+            self.indexer.request_append();
         }
+    }
+
+    /// Blocks until the history index has passed every reported chunk.
+    pub fn flush_index(&self) {
+        self.replicas.append_queued_chunks();
     }
 
     /// Reports what the store holds of one kind of record.

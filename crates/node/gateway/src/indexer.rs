@@ -6,16 +6,12 @@ use std::{io, thread, time::Duration};
 
 use crate::{Backend, replica::ReplicaTable};
 
-/// Queue capacity per shard. A chunk that does not fit is indexed later, from the store.
-const QUEUED_CHUNKS_PER_SHARD: usize = 32;
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(2);
 /// A record of a chunk without its table takes about 100 times as long to read.
 const RECORD_TABLE_INTERVAL: Duration = Duration::from_millis(250);
 
-type Job = Box<dyn FnOnce() + Send>;
-
 pub(crate) struct Indexer {
-    jobs: SyncSender<Job>,
+    append_requests: SyncSender<()>,
     _shutdown: [mpsc::Sender<()>; 2],
 }
 
@@ -24,11 +20,13 @@ impl Indexer {
     /// rebuild does not delay the status of recent transactions. Only the first keeps the caller's
     /// CPU priority.
     pub fn start(replicas: &Arc<ReplicaTable>, backend: &Arc<dyn Backend>) -> io::Result<Self> {
-        // A validator may gain one shard.
-        let shard_count = replicas.iter_stored().count() + 1;
-        let (jobs, job_receiver) = mpsc::sync_channel::<Job>(QUEUED_CHUNKS_PER_SHARD * shard_count);
-        let run_jobs = move || job_receiver.into_iter().for_each(|job| job());
-        thread::Builder::new().name("index-append".into()).spawn(run_jobs)?;
+        let (append_requests, receiver) = mpsc::sync_channel(1);
+        let table = Arc::downgrade(replicas);
+        thread::Builder::new().name("index-append".into()).spawn(move || {
+            for replicas in receiver.into_iter().map_while(|()| table.upgrade()) {
+                replicas.append_queued_chunks();
+            }
+        })?;
 
         let shutdown = [
             spawn_synchronizer(
@@ -44,14 +42,13 @@ impl Indexer {
                 synchronize_tables,
             )?,
         ];
-        Ok(Self { jobs, _shutdown: shutdown })
+        Ok(Self { append_requests, _shutdown: shutdown })
     }
 
-    /// Runs `job` on the thread for new chunks, or drops it if the queue is full.
-    pub fn enqueue_job(&self, job: impl FnOnce() + Send + 'static) {
-        if self.jobs.try_send(Box::new(job)).is_err() {
-            tracing::debug!("the index queue is full, so the chunk will be indexed from the store");
-        }
+    /// Makes the thread for new chunks index those that the replicas have queued. Does not block.
+    pub fn request_append(&self) {
+        // A full channel has a request that the thread has yet to start.
+        let _ = self.append_requests.try_send(());
     }
 }
 

@@ -21,7 +21,7 @@ mod submit;
 mod table;
 
 use std::sync::{Arc, OnceLock};
-use std::{io, num::NonZeroUsize, time::Duration};
+use std::{collections::VecDeque, io, num::NonZeroUsize, time::Duration};
 
 use basalt_api::{ErrorCode, Problem};
 use basalt_history::{RecordTables, ShardIndex, compute_transaction_hashes};
@@ -69,6 +69,7 @@ const STATE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const DEFAULT_QUERY_TIMEOUT: Duration = Duration::from_millis(2000);
 /// Timeout of a query that reads many chunks or transfers megabytes.
 const BULK_QUERY_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_QUEUED_CHUNKS: usize = 32;
 const CACHED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(6).unwrap();
 
 /// Identifies the type of a query on the wire.
@@ -183,11 +184,17 @@ impl CachedChunk {
     }
 }
 
+type QueuedChunk = (Arc<Chunk>, Arc<[Hash]>);
+
 /// The local data of one stored shard.
 pub(crate) struct Replica {
     pub shard: ShardId,
     pub index: Arc<ShardIndex>,
     pub record_tables: RecordTables,
+    /// The chunks that wait for the index, oldest first, with the hashes of their transactions.
+    queued_chunks: Mutex<VecDeque<QueuedChunk>>,
+    /// Held while a chunk moves from the queue to the index, which needs them in order.
+    append_lock: Mutex<()>,
     /// Height of the latest chunk that the index has passed.
     indexed_height: watch::Sender<Height>,
     /// The node no longer backfills the credit details below this height.
@@ -217,6 +224,8 @@ impl Replica {
             shard,
             index: Arc::new(index),
             record_tables: RecordTables::open(table.spec.clone(), shard, file_system, last_height)?,
+            queued_chunks: Mutex::default(),
+            append_lock: Mutex::default(),
             indexed_height: watch::Sender::new(last_height),
             retention_start: Mutex::default(),
             assignment: table.assignment.clone(),
@@ -228,11 +237,28 @@ impl Replica {
         })
     }
 
-    pub fn append_chunk(&self, chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]>) {
+    /// Queues a finalized chunk for the index. A full queue drops its oldest chunk, because the
+    /// index rebuilds from the store only what precedes its latest chunk.
+    pub fn enqueue_chunk(&self, chunk: Arc<Chunk>, transaction_hashes: Arc<[Hash]>) {
+        let mut queue = self.queued_chunks.lock();
+        if queue.len() == MAX_QUEUED_CHUNKS {
+            tracing::debug!("the index queue is full, so a chunk will be indexed from the store");
+            queue.pop_front();
+        }
+        queue.push_back((chunk, transaction_hashes));
+    }
+
+    /// Indexes the oldest queued chunk, and returns whether there was one.
+    fn append_queued_chunk(&self) -> bool {
+        let _guard = self.append_lock.lock();
+        let Some((chunk, transaction_hashes)) = self.queued_chunks.lock().pop_front() else {
+            return false;
+        };
         self.cache_chunk(CachedChunk::new(chunk.clone(), transaction_hashes.clone().into()));
         self.index.append_chunk(&chunk, &transaction_hashes);
         self.indexed_height.send_modify(|height| *height = chunk.header.height.max(*height));
         self.index.seal_full_segment();
+        true
     }
 
     /// Returns false on a former replica or a learner, which answers only from what it has stored.

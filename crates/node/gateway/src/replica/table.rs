@@ -67,6 +67,11 @@ impl ReplicaTable {
         Ok(())
     }
 
+    /// Indexes the queued chunks until none remains, alternating between the shards.
+    pub fn append_queued_chunks(&self) {
+        while self.iter_stored().filter(|replica| replica.append_queued_chunk()).count() > 0 {}
+    }
+
     pub fn get_placement(&self) -> Arc<Placement> {
         self.assignment.placement.read().clone()
     }

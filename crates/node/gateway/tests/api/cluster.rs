@@ -1,5 +1,8 @@
 //! Real gateways, stores and HTTP servers around a ledger that the test advances block by block.
 
+#[path = "clock.rs"]
+pub mod clock;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
@@ -168,6 +171,8 @@ pub struct TestNode {
     pub is_paused: bool,
     pub stores_credit_details: bool,
     pub receives_batches: bool,
+    /// Whether the gateway learns of each applied chunk, which it then indexes at once.
+    pub reports_chunks: bool,
     pub backend: Arc<TestBackend>,
     pub index_directory: TempDir,
 }
@@ -219,6 +224,10 @@ impl Cluster {
 
     /// Starts the validators of `ledger`, which must be at height 0.
     pub fn from_ledger(ledger: TestLedger, get_window_heights: fn(usize) -> u64) -> Self {
+        // The benchmarks, the fuzzer and the memory tests choose their own clocks.
+        if env!("CARGO_CRATE_NAME") == "api" {
+            clock::start_virtual_clock();
+        }
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let mut cluster = Self {
             ledger,
@@ -302,6 +311,7 @@ impl Cluster {
             is_paused: false,
             stores_credit_details: true,
             receives_batches: true,
+            reports_chunks: true,
             backend,
             index_directory,
         });
@@ -405,7 +415,10 @@ impl TestNode {
             let transaction_hashes = update.transaction_hashes().into();
             state.commit(update);
             shard_store.stage_subtree_roots(chunk, state);
-            self.gateway.report_chunk(chunk.clone(), transaction_hashes);
+            if self.reports_chunks {
+                self.gateway.report_chunk(chunk.clone(), transaction_hashes);
+                self.gateway.flush_index();
+            }
         }
     }
 }

@@ -240,10 +240,7 @@ async fn one_replica_lists_a_long_period() {
     for version in VERSIONS {
         let mut cluster = start_gateways_at(version);
         for height in [2, 200, 1300] {
-            while cluster.history.len() + 1 < height {
-                cluster.finalize_blocks((height - 1 - cluster.history.len()).min(16));
-                cluster.wait_for_index(0).await;
-            }
+            cluster.finalize_blocks(height - 1 - cluster.history.len());
             finalize_debits(&mut cluster, height as u64..=height as u64 + 1);
         }
         cluster.network.lock().disconnected_nodes = [2, 4].into();

@@ -87,9 +87,9 @@ async fn continues_on_an_archive_or_names_the_gap() {
 async fn page_without_records_does_not_read_the_whole_index() {
     let mut cluster = start_gateways_with_windows(ProtocolVersion::V4, |_| 128);
     finalize_debits(&mut cluster, 2..=2);
-    let first_segment_path = cluster.seal_index_segment(0).await;
+    let first_segment_path = cluster.seal_index_segment(0);
     finalize_debits(&mut cluster, 403..=404);
-    cluster.seal_index_segment(0).await;
+    cluster.seal_index_segment(0);
     finalize_debits(&mut cluster, 805..=805);
     cluster.network.lock().disconnected_nodes = [2, 4].into();
     let expected = get_statement(&cluster, 0, "balances=true").await.unwrap();

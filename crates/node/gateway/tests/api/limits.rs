@@ -166,9 +166,7 @@ async fn unread_responses_are_evicted_at_the_memory_limit() {
 async fn unread_response_is_closed_after_the_write_timeout() {
     let server = Server::start(100).await;
     let mut download = server.start_download(&server.store_checkpoint()).await;
-    tokio::time::pause();
-    sleep(Duration::from_secs(300)).await;
-    tokio::time::resume();
+    crate::cluster::clock::skip_time(Duration::from_secs(300)).await;
     assert!(read_until_closed(&mut download).await.len() < CHECKPOINT_BYTES);
 }
 

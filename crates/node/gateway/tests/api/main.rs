@@ -97,13 +97,6 @@ impl Cluster {
         (0..block_count).for_each(|_| self.finalize_block(&[], &[]));
     }
 
-    /// Returns once `node` has indexed the latest chunk of shard 0. Its queue can otherwise overflow.
-    async fn wait_for_index(&self, node: usize) {
-        let height = self.ledger.ledger().shards()[0].last_chunk.height;
-        let path = routes::format_chunk_path(ShardId(0), height);
-        self.get_json::<serde_json::Value>(node, &path).await.unwrap();
-    }
-
     /// Makes `node` read the chunks of shard 0 at `heights`, which displace others from its caches.
     async fn read_chunks(&self, node: usize, heights: std::ops::RangeInclusive<u64>) {
         for height in heights.map(Height) {

@@ -60,9 +60,6 @@ async fn build_changing_accounts() -> (Cluster, Vec<AccountResponse>) {
             let snapshots = cluster.nodes[node].store.get_shard(ShardId(0)).unwrap().snapshots();
             snapshots.write(&cluster.ledger.states[0].freeze()).unwrap();
         }
-        for node in [0, 2, 4] {
-            cluster.wait_for_index(node).await;
-        }
         for id in [first, second, rotated, opened] {
             answers.extend(cluster.get_json(0, &routes::format_account_path(id)).await.ok());
         }

@@ -191,12 +191,7 @@ async fn describes_a_chunk_whose_credits_were_debited_in_a_pruned_block() {
 /// Prunes the blocks of node 0 through height 120, and returns the statement that it still indexes.
 async fn start_replica_without_blocks(version: ProtocolVersion) -> (Cluster, Vec<StatementEntry>) {
     let mut cluster = start_gateways_at(version);
-    for first_height in (2..=146).step_by(16) {
-        finalize_debits(&mut cluster, first_height..=first_height + 15);
-        for node in [0, 2] {
-            cluster.wait_for_index(node).await;
-        }
-    }
+    finalize_debits(&mut cluster, 2..=161);
     let entries = list_entries(&cluster, 2, "").await;
     cluster.nodes[0].store.blocks().prune(|height| height.0 > 120).unwrap();
     (cluster, entries)

@@ -380,7 +380,6 @@ async fn serves_past_balances_without_a_past_state_or_earlier_history() {
     for height in 15..=60 {
         cluster
             .finalize_block(&[cluster.ledger.sign_transfer(AccountId(3), ACCOUNT, 1, height)], &[]);
-        cluster.wait_for_index(synced_node).await;
     }
     cluster.nodes[synced_node]
         .store
@@ -570,7 +569,6 @@ async fn record_tables_yield_the_same_pages_without_decoding_a_chunk() {
         }
         pages
     };
-    cluster.wait_for_index(0).await;
     let expected = fetch_pages().await;
     assert!(expected.iter().all(|page| page.records.len() > 10));
     let files = std::sync::Arc::new(basalt_store::DiskFileSystem::new(node.index_directory.path()));

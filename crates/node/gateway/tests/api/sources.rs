@@ -159,7 +159,7 @@ async fn rebuilds_an_index_segment_after_any_read_error() {
     let mut cluster = start_gateways();
     let transfer = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, 0);
     cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
-    let path = cluster.seal_index_segment(0).await;
+    let path = cluster.seal_index_segment(0);
     prune_chunks(&mut cluster, &[2, 4]);
     // Opening a link to itself fails with `ELOOP`, which like `EIO` implies no invalid data.
     std::fs::remove_file(&path).unwrap();
@@ -184,7 +184,7 @@ async fn rebuilds_an_index_segment_that_names_a_transaction_beyond_its_chunk() {
     let transfers =
         [0, 1].map(|nonce| cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 5, nonce));
     cluster.finalize_block(&transfers, &[]);
-    cluster.seal_index_segment(0).await;
+    cluster.seal_index_segment(0);
     let chunks = cluster.nodes[0].store.get_shard(ShardId(0)).unwrap().chunks();
     let mut chunk = chunks.get(&Height(2)).unwrap().unwrap();
     chunk.body.transactions.clear();
@@ -198,13 +198,30 @@ async fn rebuilds_an_index_segment_that_names_a_transaction_beyond_its_chunk() {
     assert!(problem.detail.contains("rebuilding"), "{problem}");
 }
 
+#[tokio::test]
+async fn indexes_the_latest_chunk_of_a_burst_that_no_chunk_follows() {
+    let mut cluster = start_gateways();
+    cluster.nodes[0].reports_chunks = false;
+    cluster.finalize_blocks(300);
+    let transfer = cluster.ledger.sign_transfer(ACCOUNT, AccountId(4), 50, 0);
+    cluster.finalize_block(std::slice::from_ref(&transfer), &[]);
+    let chunks = cluster.history.iter().flat_map(|finalized| &finalized.chunks);
+    let reports = Vec::from_iter(chunks.map(|(chunk, _)| {
+        let hashes = basalt_history::compute_transaction_hashes(chunk, cluster.spec().chain_id());
+        (chunk.clone(), hashes)
+    }));
+    let gateway = &cluster.nodes[0].gateway;
+    reports.into_iter().for_each(|(chunk, hashes)| gateway.report_chunk(chunk, hashes));
+    gateway.flush_index();
+    cluster.network.lock().disconnected_nodes.extend([2, 4]);
+    let response = cluster.get_transaction(0, &transfer, "").await.unwrap();
+    assert_eq!(response.status.state, Credited);
+}
+
 impl Cluster {
     /// Finalizes blocks until the first index segment of shard 0 on `node` is a file, and returns it.
-    pub async fn seal_index_segment(&mut self, node: usize) -> std::path::PathBuf {
-        for _ in 0..25 {
-            self.finalize_blocks(16);
-            self.wait_for_index(node).await;
-        }
+    pub fn seal_index_segment(&mut self, node: usize) -> std::path::PathBuf {
+        self.finalize_blocks(400);
         self.nodes[node].index_directory.path().join("shard-0/00000000000000000001.index")
     }
 }

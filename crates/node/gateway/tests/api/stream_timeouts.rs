@@ -5,7 +5,7 @@ use std::time::Duration;
 use basalt_runtime::testing::TestConfig;
 use basalt_types::Parameters;
 
-use crate::{Cluster, history::request_events};
+use crate::{Cluster, cluster::clock::skip_time, history::request_events};
 
 #[tokio::test]
 async fn keeps_a_stream_open_between_two_blocks() {
@@ -19,9 +19,7 @@ async fn keeps_a_stream_open_between_two_blocks() {
             let bytes = response.chunk().await.unwrap().unwrap_or_else(|| panic!("{text}"));
             text += str::from_utf8(&bytes).unwrap();
         }
-        tokio::time::pause();
-        tokio::time::sleep(Duration::from_secs(60)).await;
-        tokio::time::resume();
+        skip_time(Duration::from_secs(60)).await;
         cluster.finalize_blocks(1);
     }
 }
