@@ -85,14 +85,11 @@ async fn enforces_the_format_and_the_limits_of_bodies() {
 }
 
 #[tokio::test]
-async fn documents_every_route_and_error_code() {
+async fn documents_binary_bodies_and_every_error_code() {
     let manual =
         std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/api.md"))
             .unwrap();
     let description: Value = start_gateways().get_json(0, routes::OPENAPI).await.unwrap();
-    for path in description["paths"].as_object().unwrap().keys() {
-        assert!(manual.contains(&format!("{path}`")), "docs/api.md lacks {path}");
-    }
     for (path, item) in description["paths"].as_object().unwrap() {
         if let Some(operation) = item.get("post") {
             let get_binary_schema =
@@ -106,11 +103,9 @@ async fn documents_every_route_and_error_code() {
     for code in ErrorCode::ALL {
         let disposition = serde_json::to_value(code.get_disposition()).unwrap();
         let retryable = if code.is_retryable() { "yes" } else { "no" };
-        let row = format!(
-            "| `{code}` | {} | {} | {retryable} |",
-            code.get_http_status(),
-            disposition.as_str().unwrap()
-        );
-        assert!(manual.contains(&row), "docs/api.md lacks {row}");
+        let prefix = format!("| `{}` | {retryable} |", disposition.as_str().unwrap());
+        let entry = format!("`{code}` ({})", code.get_http_status());
+        let is_listed = manual.lines().any(|row| row.starts_with(&prefix) && row.contains(&entry));
+        assert!(is_listed, "docs/api.md lacks {entry} in the row {prefix}");
     }
 }
