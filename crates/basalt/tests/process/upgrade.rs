@@ -446,7 +446,7 @@ async fn continue_and_activate(
 
 #[test]
 fn opens_descriptors_bundle_backup_test_network_and_load_reports() {
-    [VERSION_1, VERSION_2].into_iter().for_each(open_files);
+    [VERSION_1, VERSION_2, VERSION_3, VERSION_4].into_iter().for_each(open_files);
 }
 
 fn open_files(fixture: Fixture) {
@@ -470,11 +470,17 @@ fn open_files(fixture: Fixture) {
         "genesis create --name next --shards 2 --validators validators.csv --output next
          --currencies currencies.csv --payment-id-window-ms 60000 --registrar-key {registrar_key}"
     );
-    workspace.assert_failure(&creation, "treasury_key: digits without a prefix");
+    let currencies = workspace.read_file("currencies.csv");
+    let recorded_key = currencies.trim_end().rsplit(',').next().unwrap();
+    let expected_error = match recorded_key.starts_with("basalt-public-key:") {
+        true => "treasury_key: the text has no proof of possession",
+        false => "treasury_key: digits without a prefix",
+    };
+    workspace.assert_failure(&creation, expected_error);
     let treasury_key = workspace.run_command("key show user.key");
-    let (currencies, digits) =
-        (workspace.read_file("currencies.csv"), treasury_key.split([':', '.']).nth(1).unwrap());
-    workspace.write_file("currencies.csv", currencies.replace(digits, &treasury_key));
+    let digits = treasury_key.split([':', '.']).nth(1).unwrap();
+    assert!(recorded_key.contains(digits), "{treasury_key} differs from {recorded_key}");
+    workspace.write_file("currencies.csv", currencies.replace(recorded_key, &treasury_key));
     workspace.run_command(&creation);
     let genesis = read_json(&workspace, "next/genesis.json");
     assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [5, 60_000]);
