@@ -136,7 +136,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free. Below protocol.disk_reserve_mib its phase is disk_full, and it takes no transactions."
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free. Below protocol.disk_reserve_mib its phase is disk_full, and it queues and endorses no transactions."
       - alert: BasaltHistoryIncomplete
         expr: basalt_history_missing_heights > 0
         for: 30m

@@ -25,7 +25,7 @@ pub struct ProposeArguments {
     /// The last block to keep [default: the last that all backups have]
     #[arg(long)]
     height: Option<Height>,
-    /// Execute only the registrars' transactions for this many blocks, while you reconcile
+    /// Execute only freezes and the registrars' transactions for this many blocks, while you reconcile
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     pause_blocks: u64,
     /// Validators have finalized two blocks at one height, so earlier blocks need a hash link from now on
