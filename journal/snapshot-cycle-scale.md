@@ -132,3 +132,21 @@ Blocks still take about 40 kB a second with 64 shards, so a reserve of 1 GiB las
 
 An empty validator replayed up to 1,024 blocks, or the 256 to 512 after the second-newest checkpoint. Under load it managed 4 to 9 blocks a second. A peer now answers its first request with its own head
 as a checkpoint, and the blocks follow by backfill, which pauses while a snapshot is downloaded. The shard remains: 183 MB without payment ids and 580 MB with an hour of them, for each of a machine's eight validators.
+
+## Replicas that choose the next holders
+
+The review above counted two seeds for each start. A model that wrote none of the code found more. A cycle that was certified after its interval started its successor in the block of that certificate, and the shard's
+replicas aggregate the certificate. If they are all faulty, which is when a snapshot matters, they can withhold it until they like the seed. That is one draw of holders for each slice and block from the interval to the timeout:
+72% as many draws as the shard's committees have with one part, and over three times as many with 16 slices. The [risk budget](committees-without-a-region.md#the-rule) allows 5.5%. Versions 3 and 4 have the same choice.
+
+On 16 processes, the four replicas of a shard were patched to wait for a seed whose first two holder seats belonged to their coalition, which had 31% of stake. They got one in 9 of 10 cycles. Chance gives one in 10.
+No slice was captured: that takes 37 seats.
+
+| Option | Verdict |
+|---|---|
+| Start every cycle at a multiple of 32 blocks for each slice | It delays honest early starts by up to 512 blocks, so endorsers would keep more |
+| Draw from the seed of a later block | An adversary that decides which blocks finalize knows that seed too, and each block of distance removes only about a tenth of its weight |
+| Start a late cycle's successor at the timeout | A small shard with stopped holders would wait up to 80 blocks |
+| **After the interval, start only every 32 blocks for each slice. A cycle whose clock reaches the interval before its last certificate loses the clock's lead** | Built for version 5. Without the second half, the certificate would select among the early starts. Cycles that finish in time are unchanged |
+
+A late certificate now offers at most one draw in 20 blocks. The cost is that a late cycle's successor waits up to 32 blocks for each slice.

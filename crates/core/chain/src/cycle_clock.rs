@@ -139,7 +139,7 @@ impl CycleClocks {
         }
     }
 
-    /// Sets the clock of `shard` to 0, because it starts a cycle.
+    /// Sets the clock of `shard` to one tick for each block of its latest cycle.
     pub fn reset_clock(&mut self, shard: ShardId) {
         self.lead_records.get_mut(shard.as_index()).into_iter().for_each(|lead| *lead = 0);
     }

@@ -10,12 +10,16 @@
 //! [ticks](crate::cycle_clock) for each part. A cycle that is still unfinished after its timeout is replaced, and releases
 //! nothing. Replicas that withhold or forge parts get no signature, so the previous snapshot and
 //! all later chunks stay.
+//!
+//! Replicas can delay the last certificate. From version 5 on, the next cycle does not start with a late
+//! one, because they could then choose its seed, and so its holders.
 
 use std::{ops::Range, sync::Arc};
 
 use basalt_runtime::{LedgerState, count_snapshot_parts};
 use basalt_types::{
-    BlockBody, Feature, Height, Parameters, Seed, ShardId, ShardSummary, SliceCertificate, SliceId,
+    BlockBody, Feature, Height, Parameters, ProtocolVersion, Seed, ShardId, ShardSummary,
+    SliceCertificate, SliceId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -106,6 +110,15 @@ impl SnapshotCycle {
     /// It assumes the lowest pace, so that holders that cannot follow a higher one still finish.
     pub fn get_timeout_blocks(&self) -> u64 {
         self.get_interval_ticks() + TIMEOUT_EXTENSION_COUNT * self.get_extension_ticks()
+    }
+
+    /// Returns the number of blocks between the heights at which the next cycle may start after the
+    /// interval. Each of those heights offers one draw of holders for each slice.
+    fn get_late_start_blocks(&self, version: ProtocolVersion) -> u64 {
+        match version.has(Feature::CycleClocks) {
+            true => MIN_CYCLE_BLOCKS * u64::from(self.count_slices()),
+            false => 1,
+        }
     }
 
     /// Returns the time for a holder to download a slice and for a block to certify it.
@@ -248,8 +261,9 @@ impl SnapshotCycles {
             next.shards.resize_with(summaries.len(), ShardCycles::default);
             if body.version.has(Feature::CycleClocks) {
                 next.advance_clocks(parameters, body, height, epoch_start);
+                next.reset_late_clocks(&body.slice_certificates, height);
             }
-            next.start_due_cycles(height, summaries, seed, epoch_start);
+            next.start_due_cycles(body.version, height, summaries, seed, epoch_start);
         }
         Ok(next)
     }
@@ -284,15 +298,40 @@ impl SnapshotCycles {
         self.clocks.apply_body(parameters, height, body, &phases);
     }
 
-    fn is_cycle_due(&self, shard: ShardId, height: Height, epoch_start: Height) -> bool {
+    /// Removes the lead of each cycle that `certificates` complete after its clock has reached the
+    /// interval. Otherwise the height of that certificate would select the next cycle's early start.
+    fn reset_late_clocks(&mut self, certificates: &[SliceCertificate], height: Height) {
+        for shard in certificates.iter().map(|certificate| certificate.slice.shard) {
+            if let ShardCycles { running: None, certified: Some(cycle), .. } =
+                &self.shards[shard.as_index()]
+                && self.count_ticks(shard, height) >= cycle.get_interval_ticks()
+            {
+                self.clocks.reset_clock(shard);
+            }
+        }
+    }
+
+    fn is_cycle_due(
+        &self,
+        version: ProtocolVersion,
+        shard: ShardId,
+        height: Height,
+        epoch_start: Height,
+    ) -> bool {
         let cycles = &self.shards[shard.as_index()];
         if let Some(running) = &cycles.running {
             height.count_blocks_since(running.start_height) >= running.get_timeout_blocks()
         } else if let Some(certified) = cycles.find_certified_since(epoch_start) {
             let interval = certified.get_interval_ticks();
-            height.count_blocks_since(certified.start_height) >= interval
-                || (self.count_ticks(shard, height) >= interval
-                    && height.0 % EARLY_START_BLOCKS == u64::from(shard.0) % EARLY_START_BLOCKS)
+            match height.count_blocks_since(certified.start_height).checked_sub(interval) {
+                Some(late_blocks) => {
+                    late_blocks.is_multiple_of(certified.get_late_start_blocks(version))
+                }
+                None => {
+                    self.count_ticks(shard, height) >= interval
+                        && height.0 % EARLY_START_BLOCKS == u64::from(shard.0) % EARLY_START_BLOCKS
+                }
+            }
         } else {
             let period = get_stagger_period(self.shards.len());
             height.0 % period == (1 + STAGGER_BLOCKS * u64::from(shard.0)) % period
@@ -301,13 +340,14 @@ impl SnapshotCycles {
 
     fn start_due_cycles(
         &mut self,
+        version: ProtocolVersion,
         start_height: Height,
         summaries: &[ShardSummary],
         seed: Seed,
         epoch_start: Height,
     ) {
         for (shard, &summary) in (0..).map(ShardId).zip(summaries) {
-            let is_due = self.is_cycle_due(shard, start_height, epoch_start);
+            let is_due = self.is_cycle_due(version, shard, start_height, epoch_start);
             let cycles = &mut self.shards[shard.as_index()];
             if start_height < epoch_start {
                 (cycles.running, cycles.uncertified_slices) = (None, 0);

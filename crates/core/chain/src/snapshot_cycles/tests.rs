@@ -1,6 +1,8 @@
 //! The pace of a shard's cycles at the size of the reference network, with holders that take the whole
 //! time of their slice.
 
+use std::collections::BTreeSet;
+
 use basalt_runtime::testing::TestLedger;
 use basalt_types::{AggregateSignature, Bitmap, BlsSignature, CommitteeId, Hash, IncludedChunk};
 
@@ -112,7 +114,7 @@ fn busy_network_and_version_4_keep_one_tick_a_block() {
         network
     };
     let mut previous_version = Network::new(0);
-    previous_version.body.version = basalt_types::ProtocolVersion::V4;
+    previous_version.body.version = ProtocolVersion::V4;
     for network in [Network::new(513), delay_chunks(4), previous_version] {
         assert_eq!(network.count_first_cycle_blocks(), 4 * PART_COUNT + 3);
     }
@@ -140,4 +142,50 @@ fn endorsers_keep_at_most_576_blocks_and_seven_transfers_for_two_records() {
             start_height = next_start_height;
         }
     }
+}
+
+/// Returns the start heights of the second cycle that replicas can select with the first cycle's last
+/// certificate, less than 16 blocks ahead. Also returns the first cycle's timeout.
+fn list_selectable_starts(part_count: u32, version: ProtocolVersion) -> (BTreeSet<u64>, u64) {
+    let (shard, seed) = (ShardId(0), Seed { hash: Hash::default(), bias_level: 0 });
+    let Network { mut body, summaries, .. } = Network::new(0);
+    let summaries = [ShardSummary { account_count: part_count * 4096, ..summaries[0] }];
+    body.chunks.truncate(1);
+    body.version = version;
+    let parameters = Parameters::default();
+    let mut append_block = |cycles: &SnapshotCycles, height, slice: Option<SliceId>| {
+        let certify = |slice| SliceCertificate { slice, holders: build_signature() };
+        body.slice_certificates = Vec::from_iter(slice.map(certify));
+        cycles.apply_body(&parameters, &body, seed, Height(height), &summaries, Height(1)).unwrap()
+    };
+    let mut cycles = append_block(&SnapshotCycles::default(), 1, None);
+    let first = cycles.find_running(shard).unwrap().clone();
+    let (mut slices, mut start_heights) = (first.iter_slices().peekable(), BTreeSet::new());
+    // A step below `EARLY_START_BLOCKS` reaches every early start.
+    let step = u64::from(first.count_slices()).min(15);
+    for height in 2..=first.get_timeout_blocks() {
+        let slice = slices.next_if(|slice| slice.index + 1 < first.count_slices());
+        if slice.is_none() && height.is_multiple_of(step) {
+            let mut branch = append_block(&cycles, height, slices.peek().copied());
+            for next_height in height + 1..height + EARLY_START_BLOCKS {
+                branch = append_block(&branch, next_height, None);
+            }
+            start_heights.extend(branch.find_running(shard).map(|cycle| cycle.start_height.0));
+        }
+        cycles = append_block(&cycles, height, slice);
+    }
+    (start_heights, first.get_timeout_blocks())
+}
+
+#[test]
+fn late_certificates_offer_at_most_one_draw_of_holders_in_20_blocks() {
+    for (part_count, slice_count) in [(1, 1), (20, 1), (40, 2), (256, 16)] {
+        let (start_heights, timeout_blocks) =
+            list_selectable_starts(part_count, ProtocolVersion::V5);
+        // The timeout offers one more start.
+        let draw_count = slice_count * (start_heights.len() as u64 + 1);
+        assert!(20 * draw_count <= timeout_blocks, "part_count={part_count}: {start_heights:?}");
+    }
+    let expected = (BTreeSet::from_iter(33..=112), 112);
+    assert_eq!(list_selectable_starts(1, ProtocolVersion::V4), expected);
 }

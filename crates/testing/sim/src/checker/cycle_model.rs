@@ -86,6 +86,7 @@ impl CycleModel {
         let epoch_start = head.validators().first_height().0;
         self.shards.resize_with(shard_count as usize, ShardModel::default);
         for (shard, model) in (0..).map(ShardId).zip(&mut self.shards) {
+            let previous_start = model.certified_start;
             let certificates = block.body.slice_certificates.iter();
             for slice in certificates.map(|one| one.slice).filter(|slice| slice.shard == shard) {
                 let cycle = model.latest.as_mut().expect("a certificate names a cycle");
@@ -102,10 +103,15 @@ impl CycleModel {
                     opening_blocks,
                 );
                 cycle.clock += if has_clocks { step } else { 1024 };
+                if model.certified_start != previous_start
+                    && cycle.clock >= 1024 * cycle.get_interval_ticks()
+                {
+                    cycle.clock = 1024 * (height - cycle.start_height);
+                }
             }
             if height < epoch_start {
                 model.latest = None;
-            } else if model.is_cycle_due(height, shard, shard_count) {
+            } else if model.is_cycle_due(height, shard, shard_count, has_clocks) {
                 let summary = &head.ledger().shards()[shard.as_index()];
                 let part_count = count_snapshot_parts(summary).into();
                 let mut cycle =
@@ -120,7 +126,13 @@ impl CycleModel {
 }
 
 impl ShardModel {
-    fn is_cycle_due(&self, height: u64, shard: ShardId, shard_count: u64) -> bool {
+    fn is_cycle_due(
+        &self,
+        height: u64,
+        shard: ShardId,
+        shard_count: u64,
+        has_clocks: bool,
+    ) -> bool {
         let Some(cycle) = &self.latest else {
             let period = 4 * shard_count.min(64);
             return height % period == (1 + 4 * u64::from(shard.0)) % period;
@@ -129,8 +141,10 @@ impl ShardModel {
         if !cycle.open_slices.is_empty() {
             return age >= interval + 8 * cycle.get_extension_ticks();
         }
-        age >= interval
-            || (cycle.clock >= 1024 * interval && height % 16 == u64::from(shard.0) % 16)
+        if age >= interval {
+            return !has_clocks || (age - interval) % (32 * cycle.count_slices()) == 0;
+        }
+        cycle.clock >= 1024 * interval && height % 16 == u64::from(shard.0) % 16
     }
 
     fn compare_cycles(&self, head: &ChainHead, shard: ShardId) -> Result<(), Violation> {
