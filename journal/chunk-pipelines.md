@@ -137,3 +137,6 @@ A block can now hold another chunk than the one whose root the producer signed, 
 `throttled_shard_that_is_offered_more_credits…` failed on seed 1, with 34.8 instead of 35% of its link. Two replicas alternated. One built 45 kB, which took 390 of the allowed 420 ms. The other counted that chunk
 as its own larger, unused budget, and raised that by 8% at each block, until its chunk of 66 kB missed its block. That recurred every six blocks. A small chunk that needs over half of the allowed time now raises
 a budget only by its own size. The change affects only chunks below 1/32 of the maximum, and the test is unchanged.
+
+A model that had not written that change read it, and found no fault. Two effects are not measured. While the ratio stays from 1 to 2, an unused budget above 1/32 of the maximum still falls to that share,
+and one that losses have lowered to 1/256 stays there until the chunks grow. A step in load then needs about five more blocks at a ratio of 1.5.

@@ -72,3 +72,23 @@ Not tried on real nodes: payment ids after their window, grants of a congested d
   The registrar opens them all, and the controller can void their holds after a freeze and the recovery delay. The run that tried this was stopped before 10,000 holds for lack of time.
 - A frozen settler can neither settle nor void, so its holds last until they expire.
 - The example back end keeps each hold whose settler is its processor, also one that a thief created. The processor can void it.
+
+## A producer that forges holds
+
+A third model that wrote none of the code built a node without the rules of holds, whose producer has every account's key. Two of 8 validators ran it, with 27% of stake and half of one shard's replicas.
+They first created 43 holds and a freeze in a valid chunk. Each forgery had a new network, because honest nodes ban its sender for 10 minutes.
+
+| Forgery | Honest members |
+|---|---|
+| A capture of 101 from a hold of 100. A capture by a stranger or by the controller, or with another key. A void by the payer | Name the invalid transaction or signature |
+| A release before the expiry, with an altered expiry or an invented id, twice in one chunk, or after a void | The same |
+| A hold of a frozen sender, without its co-signer's key, or 1 ms longer than 31 days | The same |
+| A capture within the inclusion delay or after the expiry, from a frozen account, twice, or to another recipient. A controller's void without a recovery. A hold that has expired, or debits a frozen co-signer | Derive a decline, and so another chunk hash |
+| No releases | Accept the chunks. The honest producers released all 40 expired holds |
+
+None of the 21 forgeries became final. After each, no node had stopped, the payer's long holds were unchanged, a transfer from that shard succeeded, and `audit` passed.
+
+Two controls show that the chunks were otherwise valid. A correct capture by the same producer became final. With all 8 validators faulty, 9 of 11 repeated forgeries became final, and the unchanged `audit` named each chunk.
+The other two, which end a hold twice, stopped the faulty replicas at the assertion that compares their state with the header.
+
+A release is optional, so a shard whose replicas are all faulty can keep expired amounts held, as it can omit any transaction.
