@@ -15,7 +15,7 @@
 //! - A validator sends its lock to a round's proposer with its timeout vote of the round before,
 //!   and again on entering the round, which replaces gossip.
 //! - Timeouts grow mainly with the rounds that were too short for an honest proposer, so the rounds
-//!   of faulty ones stay short.
+//!   of faulty ones stay short. That growth carries over to the next height, and decays once it is unused.
 //! - The rounds of proposers that do not answer pings time out together, before the height starts.
 //! - No validator prevotes before the height starts, so a proposer cannot advance the schedule.
 //! - Proposals spread through relays.
@@ -59,6 +59,7 @@ pub(crate) use self::{
     assembler::{Assembler, Offer},
     confirmations::ConfirmationPool,
     monitor::{ProposerMonitor, can_spare_reveal},
+    timeout::LateRounds,
 };
 use self::{
     candidates::Candidates,
@@ -67,7 +68,6 @@ use self::{
     monitor::MONITORED_ROUND_COUNT,
     proposal::BlockChoice,
     standby::Standby,
-    timeout::LateRounds,
 };
 use crate::consensus::tally::Aggregation;
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead};
@@ -160,13 +160,13 @@ fn sign_vote(chain: &HeightContext, round: Round, kind: VoteKind) -> SignedVote 
 
 impl Consensus {
     /// Starts the height after the head, continuing from `record` if that belongs to it.
-    pub fn new(context: &mut Context, record: &VoteRecord) -> Self {
+    pub fn new(context: &mut Context, record: &VoteRecord, late_rounds: LateRounds) -> Self {
         let record = if record.height == context.chain.height() {
             record.clone()
         } else {
             VoteRecord::default()
         };
-        let (round, late_rounds) = (record.voter.round(), LateRounds::default());
+        let round = record.voter.round();
         let mut consensus = Self {
             voter: record.voter,
             round_state: RoundState::new(context, round, record.entry_certificate, &late_rounds),
@@ -373,7 +373,10 @@ impl Consensus {
             self.broadcast_certificate(context, &collectors, &certificate);
         }
         match vote.kind {
-            VoteKind::Precommit(_) => self.commit_certificate = Some(certificate),
+            VoteKind::Precommit(_) => {
+                self.record_arrival(&context.chain, vote.round);
+                self.commit_certificate = Some(certificate);
+            }
             VoteKind::Timeout => self.enter_round(context, vote.round.next(), certificate),
             VoteKind::Prevote(_) => {
                 context.report_step(HeightStep::PrevotesCertified);

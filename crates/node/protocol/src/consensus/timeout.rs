@@ -9,8 +9,11 @@
 //! | Twice for each late round, once one of those presumably had an honest proposer | That wait, and the wait for votes | None |
 //! | In every 12th round from round 25 on, because only a few validators may see that a round is late | The same | None |
 //!
-//! A round is late if its proposal or its prevote certificate arrives after the timeout. A validator
+//! A round is late if its proposal or a certificate of its block arrives after the timeout. A validator
 //! also allows time for the round's writes, at the measured speed of its own disk.
+//!
+//! The next height starts with the steps of the late rounds, up to twice as many as the deciding round
+//! needed, but at least half of them. If that round needed any, the late proposers carry over too.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -51,11 +54,14 @@ const MAX_LAGGING_ATTEMPTS: u32 = 3;
 /// queued votes of a region that returns would otherwise delay the next blocks.
 const ISOLATED_BROADCAST_PERIOD: u32 = 32;
 
-/// The rounds of one height whose proposal or prevote certificate arrived after their timeout.
+/// The rounds of one height whose proposal, prevotes or commit arrived after their timeout.
 #[derive(Default)]
-pub(super) struct LateRounds {
+pub(crate) struct LateRounds {
     rounds: BTreeSet<Round>,
+    /// Includes those of earlier heights, back to the latest one whose deciding round needed no step.
     proposers: BTreeSet<ValidatorId>,
+    /// The steps that remain from earlier heights.
+    carried_step_count: u32,
     /// Number of rounds added since `proposers` presumably include an honest validator.
     counted_round_count: u32,
 }
@@ -73,19 +79,58 @@ impl LateRounds {
         self.counted_round_count += u32::from(has_honest_proposer);
     }
 
+    fn count_steps(&self) -> u32 {
+        self.carried_step_count + (2 * self.counted_round_count).saturating_sub(1)
+    }
+
     /// Returns the number of steps of `round` that have no limit.
-    pub fn count_unlimited_steps(&self, round: Round) -> u32 {
-        (2 * self.counted_round_count).saturating_sub(1)
+    pub(super) fn count_unlimited_steps(&self, round: Round) -> u32 {
+        self.count_steps()
             + round.0.saturating_sub(FIRST_UNLIMITED_ROUND).div_ceil(ROUNDS_PER_UNLIMITED_STEP)
     }
 }
 
 impl Consensus {
-    /// Records that the proposal or the prevote certificate of `round` has just arrived.
+    /// Records that the proposal, the prevotes or the commit of `round` has just arrived.
     pub(super) fn record_arrival(&mut self, chain: &HeightContext, round: Round) {
         if round < self.round() || (round == self.round() && self.count_timeout_votes() > 0) {
             self.late_rounds.insert(chain, round);
         }
+    }
+
+    /// Returns what the next height starts with. Must be called when the current one is decided.
+    pub fn carry_late_rounds(&mut self, context: &Context) -> LateRounds {
+        let (step_count, needed_count) =
+            (self.late_rounds.count_steps(), self.count_needed_steps(context));
+        let proposers = std::mem::take(&mut self.late_rounds.proposers);
+        LateRounds {
+            carried_step_count: needed_count.saturating_mul(2).clamp(step_count / 2, step_count),
+            proposers: if needed_count > 0 { proposers } else { BTreeSet::new() },
+            ..LateRounds::default()
+        }
+    }
+
+    /// Returns the fewest steps with which the current round would not have timed out by now, or 0
+    /// if it has no proposal. A late deciding round needed more than it had.
+    fn count_needed_steps(&self, context: &Context) -> u32 {
+        let deciding_round = self.commit_certificate.as_ref().map(|commit| commit.vote.round);
+        if deciding_round.is_some_and(|round| self.late_rounds.rounds.contains(&round)) {
+            return u32::MAX;
+        }
+        let Some(received_at) = self.proposal_received_at.filter(|_| self.has_proposal()) else {
+            return 0;
+        };
+        let (timers, due_at) = (&context.timers, self.get_proposal_deadline(context));
+        let count_steps = |time: Duration, timeout_ms, step_ms| {
+            let excess = time.saturating_sub(due_at + timers.scale_ms(timeout_ms));
+            excess.div_duration_f64(timers.scale_ms(step_ms)).ceil() as u32
+        };
+        let round_timeout_ms = PROPOSAL_TIMEOUT_MS + VOTING_TIMEOUT_MS;
+        count_steps(received_at, PROPOSAL_TIMEOUT_MS, TIMEOUT_STEP_MS).max(count_steps(
+            timers.now(),
+            round_timeout_ms,
+            2 * TIMEOUT_STEP_MS,
+        ))
     }
 
     fn count_initial_steps(&self) -> u32 {
@@ -94,7 +139,7 @@ impl Consensus {
         step_count.min(self.round().0).min(MAX_INITIAL_STEPS)
     }
 
-    /// Returns by how much the wait for a proposal in this round exceeds that of round 0.
+    /// Returns by how much the wait for a proposal in this round exceeds `PROPOSAL_TIMEOUT_MS`.
     pub(super) fn get_timeout_growth_ms(&self) -> u32 {
         (self.count_initial_steps() + self.round_state.unlimited_step_count) * TIMEOUT_STEP_MS
     }

@@ -19,7 +19,8 @@ use basalt_types::{
 use crate::chunk::{ChunkPipelines, ProposalState};
 use crate::consensus::write_ahead::{VoteRecord, WriteAhead, load_epochs, load_head};
 use crate::consensus::{
-    AcknowledgementPool, Assembler, ConfirmationPool, Consensus, ProposerMonitor, can_spare_reveal,
+    AcknowledgementPool, Assembler, ConfirmationPool, Consensus, LateRounds, ProposerMonitor,
+    can_spare_reveal,
 };
 
 use crate::node::height_schedule::HeightSchedule;
@@ -55,11 +56,11 @@ pub(crate) struct CurrentHeight {
 }
 
 impl CurrentHeight {
-    fn new(context: &mut Context, record: &VoteRecord) -> Self {
+    fn new(context: &mut Context, record: &VoteRecord, late_rounds: LateRounds) -> Self {
         Self {
             assembler: Assembler::default(),
             acknowledgements: AcknowledgementPool::new(context),
-            consensus: Consensus::new(context, record),
+            consensus: Consensus::new(context, record, late_rounds),
             own_acknowledgement: None,
             acknowledged_at: None,
             announced_rounds: Default::default(),
@@ -139,7 +140,7 @@ impl Node {
         recovery.poll_trust(&mut context);
         let write_ahead = WriteAhead::new(record.unwrap_or_default(), stored_epoch);
         Ok(Self {
-            current: CurrentHeight::new(&mut context, write_ahead.record()),
+            current: CurrentHeight::new(&mut context, write_ahead.record(), LateRounds::default()),
             early_messages: EarlyMessages::default(),
             stall_detector: StallDetector::default(),
             isolation_detector: IsolationDetector::default(),
@@ -334,6 +335,7 @@ impl Node {
         self.write_ahead.store_block(finalized.clone(), is_checkpoint.then(|| head.clone()));
         self.server.publish_block(context, &finalized);
 
+        let late_rounds = self.current.consensus.carry_late_rounds(context);
         context.advance_head(finalized.clone(), head.clone());
         context.observe_chain_time(self.current.consensus.proposal_received_at.is_some());
         context.chain.height_start = self.schedule.schedule_height(
@@ -348,7 +350,7 @@ impl Node {
         self.recovery.observe_block(context, &finalized);
         self.block_sync.observe_head(&context.chain);
 
-        self.current = CurrentHeight::new(context, self.write_ahead.record());
+        self.current = CurrentHeight::new(context, self.write_ahead.record(), late_rounds);
         context.outbox.push_local_messages(self.early_messages.drain());
         context.outbox.report_event(Event::BlockFinalized { block: finalized, head });
         self.open_shards();

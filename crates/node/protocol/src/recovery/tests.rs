@@ -56,7 +56,7 @@ impl Fixture {
         let mut context = Context::new(setup, head, build_time(start_ms.into()));
         let unix_ms = context.timers.unix_ms();
         let record = VoteRecord { height: Height(1), ..VoteRecord::default() };
-        let consensus = Consensus::new(&mut context, &record);
+        let consensus = Consensus::new(&mut context, &record, Default::default());
         let recovery = Recovery::new(&mut context, has_log.then_some(&record), None, unix_ms);
         let mut fixture =
             Self { context, record, consensus, recovery, store, sent_messages: Vec::new() };

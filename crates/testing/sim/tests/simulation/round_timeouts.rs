@@ -1,10 +1,12 @@
 //! Round timeouts exceed any delay of honest validators, and faulty proposers cannot extend them.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, ops::RangeInclusive, rc::Rc, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message, VotingState};
-use basalt_sim::{FaultKind, Outage, Scenario, Simulation, Violation};
+use basalt_sim::{BlockRecord, FaultKind, Outage, Scenario, Simulation, Violation};
 use basalt_types::{PeerId, Round, VoteKind};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::support::*;
 
@@ -63,6 +65,93 @@ fn chain_advances_while_every_proposal_takes_ten_seconds() -> TestResult {
         Some(10 * SECOND * is_proposal.into())
     }));
     simulation.run_until(600 * SECOND, |state| state.blocks().len() >= 6)
+}
+
+/// Delays every consensus message by a time that is drawn from `delays_ms`.
+fn delay_consensus(simulation: &mut Simulation, delays_ms: RangeInclusive<u64>) {
+    let mut rng = ChaCha8Rng::seed_from_u64(get_seed());
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        let is_delayed = matches!(
+            message,
+            Message::AtHeight(
+                _,
+                HeightMessage::Proposal { .. }
+                    | HeightMessage::Vote(_)
+                    | HeightMessage::Certificate(_)
+            )
+        );
+        Some(Duration::from_millis(rng.random_range(delays_ms.clone())) * is_delayed.into())
+    }));
+}
+
+fn start_idle_network() -> Result<Simulation, Violation> {
+    let mut scenario = Scenario::new(get_seed(), 8, 2);
+    scenario.workload.requests_per_second = 0;
+    start_simulation(scenario)
+}
+
+#[test]
+fn lasting_delays_do_not_repeat_the_growth_at_each_height() -> TestResult {
+    let mut failed_counts = Vec::new();
+    for delays_ms in [700..=700, 3000..=3000, 0..=4000] {
+        let mut simulation = start_idle_network()?;
+        delay_consensus(&mut simulation, delays_ms.clone());
+        simulation.run_until(3000 * SECOND, |state| state.blocks().len() >= 10)?;
+        let start = simulation.now();
+        simulation.run_until(6000 * SECOND, |state| state.blocks().len() >= 30)?;
+        let blocks = get_latest_blocks(&simulation, 20);
+        let failed_count: u32 = blocks.iter().map(|record| record.finalized.commit.round.0).sum();
+        let interval = (simulation.now() - start) / 20;
+        println!("delays_ms {delays_ms:?}: {failed_count} failed rounds, interval {interval:.1?}");
+        failed_counts.push(failed_count);
+    }
+    assert!(failed_counts.iter().all(|&count| count <= 10), "failed_counts {failed_counts:?}");
+    Ok(())
+}
+
+/// Drops the proposals of the next height's round 0, and returns the time that the height takes.
+fn measure_height_without_first_proposal(
+    simulation: &mut Simulation,
+) -> Result<Duration, Violation> {
+    let (height, start) = (simulation.head().height().next(), simulation.now());
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        let is_dropped = matches!(message, Message::AtHeight(_, HeightMessage::Proposal { proposal, .. })
+            if (proposal.block.header.height, proposal.round) == (height, Round(0)));
+        (!is_dropped).then_some(Duration::ZERO)
+    }));
+    assert!(finalize_blocks(simulation, 1)?[0].finalized.commit.round > Round(0));
+    Ok(simulation.now() - start)
+}
+
+#[test]
+fn timeouts_return_within_five_blocks_and_silent_proposers_do_not_extend_them() -> TestResult {
+    let mut simulation = start_idle_network()?;
+    delay_consensus(&mut simulation, 3000..=3000);
+    simulation.run_until(3000 * SECOND, |state| state.blocks().len() >= 10)?;
+    simulation.set_interceptor(None);
+    finalize_blocks(&mut simulation, 5)?;
+    for index in 0..20 {
+        let duration = measure_height_without_first_proposal(&mut simulation)?;
+        assert!(duration < 3 * SECOND, "height {index} took {duration:?}");
+    }
+    Ok(())
+}
+
+/// Two of eight validators send their proposals 2.5 s late, which the carried timeouts first permit.
+#[test]
+fn late_proposers_of_a_minority_do_not_keep_the_timeouts_long() -> TestResult {
+    let mut simulation = start_idle_network()?;
+    delay_consensus(&mut simulation, 3000..=3000);
+    simulation.run_until(3000 * SECOND, |state| state.blocks().len() >= 10)?;
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        let is_late = matches!(message, Message::AtHeight(_, HeightMessage::Proposal { proposal, .. })
+            if proposal.block.header.proposer.0 < 2);
+        Some(5 * SECOND / 2 * is_late.into())
+    }));
+    let blocks = finalize_blocks(&mut simulation, 60)?;
+    let is_late = |record: &&BlockRecord| record.finalized.block.header.proposer.0 < 2;
+    assert_eq!(blocks[15..].iter().filter(is_late).count(), 0);
+    Ok(())
 }
 
 /// Drops all prevotes of one height until `round_count` rounds have ended, which is what the rounds
