@@ -15,7 +15,9 @@ use basalt_mempool::AdmissionError;
 use basalt_network::{InboundMessage, Network};
 use basalt_protocol::{Action, Event, Input, Message, Node, Priority, Request, RequestId};
 use basalt_store::StoreError;
-use basalt_types::{Height, PeerId, ProtocolVersion, ShardId, SignedTransaction, encoding};
+use basalt_types::{
+    Height, PeerId, ProtocolVersion, ShardId, SignedTransaction, ValidatorId, encoding,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Interval, Sleep};
 
@@ -92,6 +94,8 @@ pub(crate) struct EventLoop {
     pub membership: MembershipHandle,
     /// The observers that the node was last told about.
     pub observers: Vec<PeerId>,
+    /// The same for the validators without a connection.
+    pub disconnected_validators: Vec<ValidatorId>,
     /// Whether the free space is below the reserve.
     pub disk_state: watch::Receiver<bool>,
     pub filter: Option<Box<dyn MessageFilter>>,
@@ -168,9 +172,20 @@ impl EventLoop {
                 self.reporter.update_phase();
                 let observers = self.membership.observers.read().clone();
                 let has_changed = std::mem::replace(&mut self.observers, observers) != self.observers;
-                Ok(has_changed.then(|| Input::SetObservers(self.observers.clone())))
+                let input = has_changed.then(|| Input::SetObservers(self.observers.clone()));
+                Ok(input.or_else(|| self.poll_connections()))
             }
         }
+    }
+
+    /// Returns an input if a validator has connected or disconnected since the last one.
+    fn poll_connections(&mut self) -> Option<Input> {
+        let validators = self.node.head().validators().iter_validators();
+        let ids = Vec::from_iter(validators.filter(|&id| {
+            Some(id) != self.reporter.validator && !self.network.is_connected(id.into())
+        }));
+        (std::mem::replace(&mut self.disconnected_validators, ids.clone()) != ids)
+            .then_some(Input::SetDisconnectedValidators(ids))
     }
 
     fn get_next_deadline(&self) -> tokio::time::Instant {

@@ -246,6 +246,7 @@ impl RunningNode {
             may_have_replaced_blocks: backend.may_have_replaced_blocks.clone(),
             membership,
             observers,
+            disconnected_validators: Vec::new(),
         };
         Ok(Self { event_loop, network_driver, api_server, required_restart })
     }

@@ -33,6 +33,8 @@ pub struct Hardware {
     pub execution_time: Duration,
     /// CPU time to verify the certificates of one block.
     pub block_verification_time: Duration,
+    /// The time after which a restarted node has its last connection.
+    pub reconnection_time: Duration,
     /// Each transaction and each witness byte costs as much CPU and link time as this many, so that
     /// a high load runs quickly.
     pub transaction_weight: u32,
@@ -55,6 +57,7 @@ impl Default for Hardware {
             execution_time: Duration::ZERO,
             validation_byte_time: Duration::from_nanos(40),
             block_verification_time: Duration::from_millis(4),
+            reconnection_time: Duration::ZERO,
             transaction_weight: 1,
         }
     }
@@ -77,6 +80,7 @@ impl Hardware {
         execution_time: Duration::ZERO,
         validation_byte_time: Duration::from_nanos(11),
         block_verification_time: Duration::from_millis(20),
+        reconnection_time: Duration::ZERO,
         transaction_weight: 32,
     };
 

@@ -47,6 +47,9 @@ pub struct LoadArguments {
     /// Duration of the load after the fault.
     #[arg(long, default_value_t = 8, requires = "case", value_parser = clap::value_parser!(u32).range(1..=3600))]
     after_seconds: u32,
+    /// The time that a restarted node needs to connect to all peers.
+    #[arg(long, default_value_t = 0, requires = "case")]
+    reconnection_seconds: u16,
     /// Adds a coalition with this percentage of the stake to the fault. It crashes unless it attacks.
     #[arg(long, value_name = "PERCENT", requires = "case", value_parser = clap::value_parser!(u8).range(1..=33))]
     coalition: Option<u8>,
@@ -115,6 +118,7 @@ impl LoadArguments {
             if self.cloud { Scenario::from_cloud_hosts } else { Scenario::from_reference_hosts };
         let mut scenario = build_scenario(seed, self.hosts.into());
         scenario.hardware.core_count = self.cores.map_or(scenario.hardware.core_count, f64::from);
+        scenario.hardware.reconnection_time = Duration::from_secs(self.reconnection_seconds.into());
         scenario.region_count = self.regions.into();
         scenario.parameters.block_interval_ms = self.block_interval_ms;
         scenario.parameters.endorsement_timeout_ms = self.block_interval_ms * 3 / 5;

@@ -84,6 +84,8 @@ pub enum Input {
     /// votes and its shards' chunks. It accepts, produces and endorses no transaction, and writes no
     /// snapshot, slice or backfill. If many disks fill, payments stop instead of the chain.
     SetDiskFull(bool),
+    /// The other validators to which the transport has no connection have changed.
+    SetDisconnectedValidators(Vec<ValidatorId>),
 }
 
 /// Something that the driver must do.

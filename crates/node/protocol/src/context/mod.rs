@@ -44,6 +44,8 @@ pub(crate) struct Context {
     pub retirements: Arc<basalt_chain::Retirements>,
     /// See [`crate::Input::SetDiskFull`].
     pub is_disk_full: bool,
+    /// See [`crate::Input::SetDisconnectedValidators`].
+    pub disconnected_validators: Vec<ValidatorId>,
 }
 
 impl Context {
@@ -65,6 +67,7 @@ impl Context {
             observers,
             retirements: Arc::default(),
             is_disk_full: false,
+            disconnected_validators: Vec::new(),
         }
     }
 

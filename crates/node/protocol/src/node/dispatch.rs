@@ -27,6 +27,7 @@ impl Node {
             Input::SubmitChange(signed) => context.handle_change(None, signed),
             Input::SetObservers(observers) => context.observers = observers,
             Input::SetDiskFull(is_full) => context.is_disk_full = is_full,
+            Input::SetDisconnectedValidators(ids) => context.disconnected_validators = ids,
             Input::JobFinished(completion) => {
                 if let Some(result) = completion.into_result() {
                     self.dispatch_job_result(result)

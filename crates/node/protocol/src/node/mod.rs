@@ -301,8 +301,19 @@ impl Node {
     pub(crate) fn can_propose(&self) -> bool {
         self.recovery.voting_state == VotingState::Voting
             && !self.write_ahead.has_hung_write(&self.context.timers)
-            && !((self.is_slow() || self.block_sync.has_just_caught_up(&self.context.timers))
+            && !((self.is_slow()
+                || self.block_sync.has_just_caught_up(&self.context.timers)
+                || self.is_reconnecting())
                 && can_spare_reveal(&self.context.chain))
+    }
+
+    fn is_reconnecting(&self) -> bool {
+        self.context.is_reconnecting(self.block_sync.caught_up_at)
+    }
+
+    /// Returns whether the validator asks to be passed over as a producer, relay and aggregator.
+    fn declines_chunk_duties(&self) -> bool {
+        self.stall_detector.declines_chunk_duties(&self.context.timers) || self.is_reconnecting()
     }
 
     fn is_slow(&self) -> bool {
@@ -484,14 +495,13 @@ impl Node {
         let payload = SigningPayload::Acknowledgement { block_hash: context.chain.head.hash() };
         let sign = || context.chain.identity().sign_payload(payload);
         let share = *self.current.own_acknowledgement.get_or_insert_with(sign);
-        let speed =
-            if context.is_disk_full || self.stall_detector.declines_chunk_duties(&context.timers) {
-                SpeedReport::STALLING
-            } else if context.chain.head.duties().rules().has(Feature::SpeedReports) {
-                self.chunks.build_speed_report()
-            } else {
-                SpeedReport::UNKNOWN
-            };
+        let speed = if context.is_disk_full || self.declines_chunk_duties() {
+            SpeedReport::STALLING
+        } else if context.chain.head.duties().rules().has(Feature::SpeedReports) {
+            self.chunks.build_speed_report()
+        } else {
+            SpeedReport::UNKNOWN
+        };
         let proposers = rounds.map(|round| context.chain.head.duties().get_proposer(Round(round)));
         self.write_ahead.send_after_sync(
             &context.chain,
@@ -523,7 +533,7 @@ impl Node {
                 voting_state,
                 is_caught_up,
                 is_awaiting_time_step: self.context.is_awaiting_time_step(),
-                is_stalling: self.stall_detector.declines_chunk_duties(&self.context.timers),
+                is_stalling: self.declines_chunk_duties(),
                 is_isolated,
                 silent_validators: self.context.peers.reachability.build_silent_set(),
                 has_hung_write,

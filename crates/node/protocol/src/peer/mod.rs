@@ -1,6 +1,7 @@
 //! What a node knows about other nodes, and the messages that it exchanges with them.
 
 pub(crate) mod clock;
+mod connections;
 pub(crate) mod isolation_detector;
 pub(crate) mod message;
 pub(crate) mod multicast;

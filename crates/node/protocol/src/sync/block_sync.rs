@@ -36,7 +36,7 @@ const MAX_TRUSTED_HEAD_AGE_MS: u64 = 60_000;
 
 /// A node that fetches this many blocks at once has been stopped or cut off.
 const MIN_OUTAGE_BLOCKS: usize = 3;
-/// The time that such a node needs to reconnect to all validators.
+/// The least time for which such a node declines to propose.
 const RECONNECT_MS: u32 = 4000;
 
 /// Finalized blocks in ascending order, each with the head after it.
@@ -60,7 +60,8 @@ pub(crate) struct BlockSync {
     asked_peers: Vec<ValidatorId>,
     min_skipped_blocks: u64,
     is_verifying: bool,
-    reconnecting_until: Duration,
+    /// When the node last fetched [`MIN_OUTAGE_BLOCKS`] at once.
+    pub caught_up_at: Option<Duration>,
 }
 
 impl BlockSync {
@@ -77,7 +78,7 @@ impl BlockSync {
             asked_peers: Vec::new(),
             min_skipped_blocks: 0,
             is_verifying: false,
-            reconnecting_until: Duration::ZERO,
+            caught_up_at: None,
         }
     }
 
@@ -99,7 +100,8 @@ impl BlockSync {
 
     /// Returns whether the node has returned from an outage so recently that it may lack connections.
     pub fn has_just_caught_up(&self, timers: &Timers) -> bool {
-        !timers.has_passed(self.reconnecting_until)
+        self.caught_up_at
+            .is_some_and(|time| !timers.has_passed(time + timers.scale_ms(RECONNECT_MS)))
     }
 
     pub fn observe_head(&mut self, chain: &HeightContext) {
@@ -319,7 +321,7 @@ impl BlockSync {
         self.check_claim(&context.chain, from, &blocks);
         blocks.truncate(final_count);
         if blocks.len() >= MIN_OUTAGE_BLOCKS {
-            self.reconnecting_until = context.timers.compute_deadline(RECONNECT_MS);
+            self.caught_up_at = Some(context.timers.now());
         }
         blocks
     }

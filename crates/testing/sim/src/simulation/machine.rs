@@ -164,6 +164,9 @@ impl Simulation {
             machine.indexes.restart(&self.chain.spec, &copy, machine.start_count.into());
         }
         machine.start_count += 1;
+        if machine.start_count > 1 {
+            self.start_reconnection(id);
+        }
         self.checker.record_restart(id);
         self.schedule_event(deadline, id, ProcessEvent::Timer { deadline });
         Ok(())

@@ -3,6 +3,7 @@
 mod attackers;
 mod changes;
 mod clients;
+mod connections;
 mod duplicates;
 mod faults;
 mod history;
@@ -83,6 +84,7 @@ pub struct Simulation {
     /// Indexed by the source region, then by the destination.
     region_links: [[Link; MAX_REGION_COUNT]; MAX_REGION_COUNT],
     traffic: BTreeMap<(&'static str, bool), Traffic>,
+    connection_times: connections::ConnectionTimes,
     active_faults: BTreeMap<u64, Fault>,
     faults_end: Duration,
     /// The latest round that an honest node has entered.
@@ -114,6 +116,7 @@ impl Simulation {
             hosts: host_indexes.map(|index| Host::new(&scenario, index)).collect(),
             region_links: Default::default(),
             traffic: BTreeMap::new(),
+            connection_times: Default::default(),
             active_faults: BTreeMap::new(),
             faults_end: Duration::ZERO,
             latest_round: (Height(0), Round(0)),

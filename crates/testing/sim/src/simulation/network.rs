@@ -340,6 +340,12 @@ impl Simulation {
         {
             return;
         }
+        // A message waits in its sender's queue for the connection.
+        let connected_at = self.connection_times.get_time(from, to);
+        if connected_at > sent_at.max(transit.expires_at) {
+            return;
+        }
+        sent_at = sent_at.max(connected_at);
         if self.is_honest(from) && !self.is_honest(to) {
             self.adversary.observe_message(self.checker.head(), from, &transit.message);
         }

@@ -3,8 +3,8 @@
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use basalt_protocol::{HeightMessage, Message};
-use basalt_sim::{FaultKind, Scenario, Simulation, Violation};
-use basalt_types::PeerId;
+use basalt_sim::{BlockRecord, FaultKind, Outage, Scenario, Simulation, Violation};
+use basalt_types::{PeerId, ValidatorId};
 
 use crate::support::*;
 
@@ -77,5 +77,30 @@ fn validators_that_are_always_300_ms_late_hardly_relay_or_get_witnesses() -> Tes
     let slow_uses = slow_uses.take();
     let slow_count = slow_uses.iter().filter(|&&is_slow| is_slow).count();
     assert!(50 * slow_count < slow_uses.len(), "{slow_count} of {}", slow_uses.len());
+    Ok(())
+}
+
+/// A seventh of the validators return from a power loss, and need 30 s for all their connections.
+#[test]
+fn returning_validators_have_no_duties_until_they_are_connected() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT);
+    (scenario.region_count, scenario.config.max_direct_bytes) = (4, 0);
+    scenario.hardware.reconnection_time = 30 * SECOND;
+    let mut simulation = start_simulation(scenario)?;
+    let returning = Vec::from_iter((0..VALIDATOR_COUNT).step_by(7).map(ValidatorId));
+    simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), returning.clone(), 8 * SECOND);
+    simulation.run_for(8 * SECOND)?;
+    let count_present = |record: &BlockRecord| {
+        returning.iter().filter(|&&id| record.head.duties().is_present(id)).count()
+    };
+    let first_index = simulation.blocks().len();
+    simulation.run_for(16 * SECOND)?;
+    let blocks = &simulation.blocks()[first_index..];
+    let present_counts = Vec::from_iter(blocks.iter().map(count_present));
+    println!("{} chunks in {} blocks, {present_counts:?}", count_chunks(blocks), blocks.len());
+    assert!(blocks.len() >= 15 && present_counts.iter().all(|&count| count == 0));
+    assert_eq!(find_longest_gap(blocks), 0);
+    simulation.run_for(14 * SECOND)?;
+    assert_eq!(count_present(&finalize_blocks(&mut simulation, 5)?[4]), returning.len());
     Ok(())
 }
