@@ -25,12 +25,15 @@ use crate::{MessageFilter, backend::SharedShardViews};
 use crate::{clock::Clock, executor::Executor, metrics::TrafficMetrics, reporter::Reporter};
 
 use crate::membership::{MAX_ADDRESS_MESSAGE_BYTES, MembershipHandle};
+use crate::scheduling::yield_to_queued_tasks;
 
 /// Unanswered client requests at which the event loop stops taking new ones from its channel.
 const MAX_UNANSWERED_REQUESTS: usize = 16_384;
 /// Time for which further inputs may delay a message. The transport shares the event loop's thread,
 /// and a turn for each message would answer a burst of requests far slower than it arrives.
 const MAX_SEND_DELAY: Duration = Duration::from_micros(500);
+/// From this many disconnected validators, the tasks that dial them get a turn after each such delay.
+const MIN_DIALING_COUNT: usize = 32;
 const PHASE_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The wire version of release 0.4.0, which cannot decode a block of protocol version 5.
 const OLD_WIRE_VERSION: u16 = 5;
@@ -108,14 +111,18 @@ impl EventLoop {
     pub async fn handle_inputs(&mut self) -> StoreError {
         let mut timer = pin!(tokio::time::sleep_until(self.get_next_deadline()));
         let mut phase_timer = tokio::time::interval(PHASE_UPDATE_INTERVAL);
-        // When the first message was queued since this task last gave up its thread.
+        // When the first work for the transport was queued since this task last gave up its thread.
         let mut queued_at = None;
         loop {
-            if self.perform_actions() {
+            let is_dialing = self.disconnected_validators.len() >= MIN_DIALING_COUNT;
+            if self.perform_actions() || is_dialing {
                 queued_at.get_or_insert_with(Instant::now);
             }
             if queued_at.take_if(|queued_at| queued_at.elapsed() > MAX_SEND_DELAY).is_some() {
-                tokio::task::yield_now().await;
+                match is_dialing {
+                    true => yield_to_queued_tasks().await,
+                    false => tokio::task::yield_now().await,
+                }
             }
             let deadline = self.get_next_deadline();
             if deadline != timer.deadline() {

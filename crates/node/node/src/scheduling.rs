@@ -3,10 +3,10 @@
 //! Linux applies niceness per thread, and also between processes of one control group and session.
 //! An unprivileged thread cannot lower its niceness, so each class needs its own threads.
 
-use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{future::poll_fn, io, task::Poll};
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Number of task polls after which the network runtime resumes a task that has yielded. With
 /// tokio's default of 61, a busy transport reads 2,000 packets for each turn of the event loop.
@@ -83,6 +83,35 @@ impl SchedulingClass {
     }
 }
 
+/// Lets every queued task of the runtime run once.
+///
+/// `yield_now` alone returns after [`CRITICAL_EVENT_INTERVAL`] tasks. The transport's driver then waits
+/// for hundreds of turns of the caller behind the dialing tasks, and all their handshakes time out.
+pub(crate) async fn yield_to_queued_tasks() {
+    tokio::task::yield_now().await;
+    // A full local queue overflows into the global one, from which a busy worker takes single tasks.
+    let metrics = Handle::current().metrics();
+    for _ in 0..=2 * metrics.global_queue_depth() {
+        requeue_task().await;
+        if metrics.global_queue_depth() == 0 {
+            return;
+        }
+    }
+}
+
+/// Moves the calling task to the end of its worker's queue.
+async fn requeue_task() {
+    let mut is_requeued = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut is_requeued, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
+
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::sync::Arc;
@@ -109,6 +138,24 @@ mod tests {
         let runtime = SchedulingClass::Critical.build_runtime("test", 1, 1).unwrap();
         let poll_count = runtime.block_on(runtime.spawn(yielding_task)).unwrap();
         assert!(poll_count <= 500, "poll_count {poll_count}");
+    }
+
+    #[test]
+    fn runs_the_tasks_of_800_peers_within_a_few_turns_of_a_busy_task() {
+        let busy_task = async {
+            let (mut tasks, mut turn_count) = (tokio::task::JoinSet::new(), 0);
+            (0..800).for_each(|_| _ = tasks.spawn(async {}));
+            while !tasks.is_empty() {
+                yield_to_queued_tasks().await;
+                while tasks.try_join_next().is_some() {}
+                turn_count += 1;
+            }
+            turn_count
+        };
+        let runtime = SchedulingClass::Critical.build_runtime("test", 1, 1).unwrap();
+        let turn_count = runtime.block_on(runtime.spawn(busy_task)).unwrap();
+        // With `yield_now` it takes about 400.
+        assert!(turn_count <= 10, "turn_count {turn_count}");
     }
 
     #[test]
