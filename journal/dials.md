@@ -55,3 +55,38 @@ of its own: the probes of the dials find the returning path, and one acknowledge
 
 16 real validators in four regions carried 1,000 transfers/s through a cut of 20 s. Of 96 connection ends, 90 resumed, and 93 were connected after 0.5 s. After a cut in one direction,
 52 resumed, and 93 were connected after 0.9 s. Connections are busier there than among 800 validators, where the return has not been measured.
+
+## The return after a power loss
+
+On the reference network, ten machines were ready 31 s after their start, but needed 80 s or more for all connections. Meanwhile the credit p99 was 10 s for 25 s. No log of that run remains,
+so both causes below were reproduced on one machine, and **neither fix has run on the reference network.**
+
+**The event loop starved the dials.** The limits on handshakes were the first suspect, but they permit 800 connections in 4 s. The event loop shares its thread with the transport, and `yield_now` returns after three other tasks.
+That suits one driver. A starting node has 800 dialing tasks, so the driver waited for hundreds of turns of a busy loop, and then read one batch of packets. Probes and handshakes timed out, which queued the tasks again.
+While 32 or more validators are disconnected, the loop now lets every queued task run after each 500 µs. A connected node is unchanged.
+
+One restarted QUIC mesh had 799 peers in a second process, on loopback at an MTU of 1500. A task that spins and then yields stood in for the event loop. Each cell has the seconds until 97% of the peers were connected, in three pairs of simultaneous runs on a busy machine:
+
+| A turn of the loop | `yield_now` | Every queued task |
+|---|---|---|
+| 1 ms | 8.8, 12.9, 14.1 | 3.3, 2.4, 2.5 |
+| 5 ms | Not one connection in 26 s, in each run | 5.2, 3.3, 2.9 |
+
+The last 1 to 4% took 10 s longer in both versions, probably because the test's peers all counted as primary dialers. With 20% of packets lost and no busy task, 97% took 24 s on a starved machine (one run).
+With about a tenth of a core for each process, the new version also stopped at half of the peers:
+handshakes start at a fixed rate, so a queue of over 4 s makes all of them time out. A limit on concurrent handshakes, whose slots expire, would address that, and was not built.
+
+**Validators had duties before they had connections.** A validator votes once it reaches a quorum, and its acknowledgements then made it a producer, relay and aggregator, with up to a third of its peers missing.
+For 120 s after it has caught up, it now reports itself as stalling, and declines to propose, while over 3% of stake has acknowledged the head but is disconnected. That needs no change of a message or a block.
+
+The simulator had no connections, so it never showed this. With `--load power-loss --rate 40000 --cloud --hosts 20 --seconds 10 --after-seconds 40 --reconnection-seconds 40 --seed 1`, one run each:
+
+| The 40 s after the return | Credit p99 | Worst second's p99 | Seconds above 2.2 s | Longest |
+|---|---|---|---|---|
+| Before | 2.36 s | 3.5 s | 10 | 4.64 s |
+| With the rule | 2.06 s | 2.9 s | 4 | 3.65 s |
+
+So the model explains only a part of the real 10 s. It has no handshake costs, and its network had more spare capacity. The four seconds that remain are those in which the validators start to vote. They then accept transfers
+that they cannot yet forward to every producer, which is the likely cause. Refusing those was not tried, because peers that refuse connections could then make all replicas of a shard refuse.
+
+Validators that refuse connections can extend the decline to its 120 s. Skipped proposals stop once seed reveals are scarce, and proposers ignore the reports if no timely quorum would remain.

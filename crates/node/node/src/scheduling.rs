@@ -154,7 +154,6 @@ mod tests {
         };
         let runtime = SchedulingClass::Critical.build_runtime("test", 1, 1).unwrap();
         let turn_count = runtime.block_on(runtime.spawn(busy_task)).unwrap();
-        // With `yield_now` it takes about 400.
         assert!(turn_count <= 10, "turn_count {turn_count}");
     }
 
