@@ -49,7 +49,7 @@ define_protocol_metrics! {
     validators: Gauge, "Size of the validator set";
     epoch: Gauge, "Number of the validator set. The genesis set is 0";
     ready: Gauge, "1 if the node has caught up and, as a validator, votes";
-    stalling: Gauge, "1 if the process is repeatedly suspended or short of CPU time";
+    stalling: Gauge, "1 if the process is repeatedly suspended, short of CPU time or reconnecting";
     clock_offset_seconds: Gauge<f64, AtomicU64>, "Local wall clock minus the validators' median";
     height_step_seconds: Labeled<Histogram> = Labeled::new_with_constructor(create_step_histogram),
         "Time from the start of a height to each step";
