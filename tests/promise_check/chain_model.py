@@ -116,6 +116,7 @@ class ChainModel:
         self.currencies = epochs[-1]["currencies"] if epochs else genesis["currencies"]
         self.currency_heights = {currency["code"]: 0 for currency in genesis["currencies"]}
         for record in epochs:
+            statistics.update(f"chain: edits: {edit['type']}" for edit in record.get("edits", []))
             for currency in record["currencies"]:
                 self.currency_heights.setdefault(currency["code"], record["first_height"])
         self.records = {
@@ -138,7 +139,7 @@ class ChainModel:
         self.first_registrar = parse_account_id(genesis["first_registrar_account"])
         self.user_count = self.first_registrar - len(genesis["currencies"])
         settings = next((record for record in records if record["type"] == "settings"), {})
-        self.operations = OperationModel(self, settings)
+        self.operations = OperationModel(self, settings, epochs)
 
     def get_shard(self, account_id: str) -> int:
         return parse_account_id(account_id) % self.shard_count

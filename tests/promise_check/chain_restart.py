@@ -43,9 +43,13 @@ def complete_cancelled_recoveries(workload: Workload, earlier: Checker, kept_hei
         and execution.result == "transferred"
         and execution.debit_height <= kept_height
     }
+    controllers = earlier.chain.operations.get_controllers(kept_height).get("accounts", [])
+    controller_ids = {earlier.chain.get_shard(account_id): account_id for account_id in controllers}
     for account_id, request in requests.items():
         if earlier.chain.accounts[account_id].get_status(kept_height).recovery:
-            controller = workload.load_genesis_account(request["from"])
+            controller = workload.load_genesis_account(
+                controller_ids[earlier.chain.get_shard(account_id)]
+            )
             operation = request["operation"] | {"change": "complete_recovery"}
             key = workload.create_transaction(
                 controller, workload.generate_payment_id(), 20, operation

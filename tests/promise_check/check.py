@@ -12,7 +12,7 @@ import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from chain_model import AccountModel, ChainModel
@@ -35,9 +35,13 @@ from ledger_format import (
     require_equal,
 )
 from operation_model import Status
+from service_checks import check_services
 
 EXECUTED_STATES = ("debited", "credited", "applied", "declined")
 OPENING_DELAY_BLOCKS = 2
+RECORD_FILES = [
+    f"{name}.jsonl" for name in ("settings", "chain", "sdk", "webhooks", "payouts", "faults")
+]
 FINAL_STATES = ("credited", "applied", "declined", "expired")
 # The status, disposition and retryability of each code that a request of the recorder may get.
 ERROR_TABLE = {
@@ -50,6 +54,9 @@ ERROR_TABLE = {
     "invalid_signature": (422, "not_accepted", False),
     "unknown_sender": (422, "not_accepted", False),
     "account_frozen": (409, "not_accepted", False),
+    "not_permitted": (422, "not_accepted", False),
+    "unauthenticated": (401, "not_accepted", False),
+    "forbidden": (403, "not_accepted", False),
     "sequence_used": (409, "unknown", False),
     "sequence_ahead": (409, "not_accepted", True),
     "expiry_too_far": (422, "not_accepted", True),
@@ -66,11 +73,9 @@ ERROR_TABLE = {
 
 
 def load_history(path: Path) -> list[Json]:
-    """Load `path`, and the chain record, the SDK calls and the run's settings from the same
-    directory.
-    """
+    """Load `path`, and the other records of its run from the same directory."""
     records = []
-    for file in (path, *map(path.with_name, ("settings.jsonl", "chain.jsonl", "sdk.jsonl"))):
+    for file in (path, *map(path.with_name, RECORD_FILES)):
         if file.exists() or file == path:
             with file.open() as lines:
                 records += [json.loads(line) for line in lines if line.endswith("\n")]
@@ -382,6 +387,10 @@ class Checker:
             call["query"].get("min_height")
             or self.max_heights[bisect.bisect_left(self.end_times, call["start"])]
         )
+
+    def get_latest_height(self, call: Json) -> int:
+        """Return the greatest height of any response through the end of `call`."""
+        return self.max_heights[bisect.bisect_right(self.end_times, call["end"])]
 
     def check_heights(self) -> None:
         for call in self.calls:
@@ -854,7 +863,7 @@ class Checker:
         """
         if self.settings.get("has_lost_history"):
             return
-        head_height = self.max_heights[bisect.bisect_right(self.end_times, call["end"])]
+        head_height = self.get_latest_height(call)
         is_pruned = self.find_required_height(call) < head_height + 3 - (
             self.settings.get("retention_blocks") or sys.maxsize
         )
@@ -926,6 +935,17 @@ class Checker:
         elif code == "account_frozen":
             is_frozen = account.get_status(height).is_frozen
             self.expect_true("Freezes: account_frozen is justified", is_frozen, call, **details)
+        elif code == "not_permitted":
+            # The refusal may name no height. The next chunk may have other controllers.
+            heights = (
+                [height, height + 1]
+                if height
+                else range(self.get_required_height(call), self.get_latest_height(call) + 3)
+            )
+            is_justified = "hold" in transaction["operation"] or not all(
+                self.chain.operations.is_change_permitted(transaction, other) for other in heights
+            )
+            self.expect_true("Freezes: not_permitted is justified", is_justified, call, **details)
         elif code == "sequence_used":
             is_used = account.get_status(height).sequence > transaction["sequence"]
             self.expect_true("Keys: sequence_used is justified", is_used, call, **details)
@@ -1027,6 +1047,12 @@ class Checker:
             else status.held,
             tuple(response.get("holds", ())),
         )
+        # The next block may already have other controllers.
+        height = response["height"] + ("recovery" not in response)
+        self.statistics["reads of a cancelled recovery"] += bool(status.recovery) > (
+            "recovery" in response
+        )
+        status = replace(status, recovery=self.chain.operations.find_recovery(status, height))
         check = "P5 keys, flags and holds equal the model"
         self.expect_equal(check, actual, status, call, (call["account"], response["height"]))
 
@@ -1078,7 +1104,19 @@ class Checker:
                         "P4 proved nonces equal the model", difference, set(), call, subject
                     )
 
+    def check_flag_reads(self) -> None:
+        """Each flag is that of the response's height, or of a later one that had begun."""
+        for call in self.select_successful_calls("flags"):
+            response = call["response"]
+            heights = range(response["height"], self.get_latest_height(call) + 3)
+            for account_id, name in itertools.product(call["accounts"], ("frozen", "closed")):
+                statuses = map(self.chain.accounts[account_id].get_status, heights)
+                flags = {getattr(status, f"is_{name}") for status in statuses}
+                is_true = (account_id in response[name]) in flags
+                self.expect_true("P5 flag list equals the model", is_true, call, account=account_id)
+
     def check_shard_reads(self) -> None:
+        placements: set[tuple[int, ...]] = set()
         for call in self.select_successful_calls("shards"):
             if (height := call["response"]["height"]) > self.chain.last_height:
                 continue
@@ -1100,6 +1138,19 @@ class Checker:
                     "P5 shard list equals the chain", actual, expected, call, (shard, height)
                 )
                 self.statistics["shard lists with a learner"] += bool(item["learners"])
+                placements.add((shard, *sorted(item["replicas"])))
+                controllers = self.chain.operations.get_controllers(height).get("accounts", [])
+                next_controllers = self.chain.operations.get_controllers(height + 1).get(
+                    "accounts", []
+                )
+                if controllers:
+                    is_controller = item.get("controller") in controllers + next_controllers
+                    self.expect_true(
+                        "P5 shard list has the controller", is_controller, call, item=item
+                    )
+        self.statistics["changes of a shard's replicas"] = max(
+            0, len(placements) - self.chain.shard_count
+        )
 
     def check_currency_reads(self) -> None:
         for call in self.select_successful_calls("currencies"):
@@ -1694,6 +1745,7 @@ class Checker:
         self.check_credit_visibility()
         self.check_errors()
         self.check_reads()
+        self.check_flag_reads()
         self.check_shard_reads()
         self.check_currency_reads()
         self.check_conservation()
@@ -1705,6 +1757,7 @@ class Checker:
         self.check_incarnations()
         self.check_wait_durations()
         self.check_sdk_calls()
+        check_services(self)
         if not allow_incomplete:
             self.check_completeness()
 

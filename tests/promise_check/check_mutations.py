@@ -22,6 +22,7 @@ from ledger_format import (
     read_account,
 )
 from operation_mutations import OPERATION_MUTATIONS
+from service_mutations import SERVICE_MUTATIONS
 
 
 def select_calls(
@@ -560,6 +561,7 @@ def end_wait_early(checker: Checker) -> None:
 # Each string is the start of the name of the check that must report the mutation.
 MUTATIONS: list[tuple[str, Callable[[Checker], object]]] = [
     *OPERATION_MUTATIONS,
+    *SERVICE_MUTATIONS,
     ("Freezes: account_frozen", lambda checker: refuse_valid_submission(checker, "account_frozen")),
     (
         "P1 not pending after the debit",
@@ -937,7 +939,13 @@ def main() -> int:
     parser.add_argument(
         "--history", type=Path, required=True, help="a short history that passes check.py"
     )
-    history_path = parser.parse_args().history
+    parser.add_argument(
+        "--prefixes",
+        type=lambda text: tuple(text.split(",")),
+        default=("",),
+        help="of the checks to test; default: all",
+    )
+    history_path = (arguments := parser.parse_args()).history
     records, restart_directory = load_history(history_path), history_path.with_name("restarted")
     ORIGINAL = original = Checker(records)
     original.run_checks()
@@ -950,8 +958,15 @@ def main() -> int:
     skipped_prefixes = ("Trial balance",) * (not original.trial_balances) + ("SDK",) * (
         not original.check_counts["SDK: events equal the chain"]
     )
+    skipped_prefixes += tuple(
+        prefix
+        for prefix in ("Tokens", "Full disk", "Webhooks", "Payouts")
+        if not any(check.startswith(prefix) for check in original.check_counts)
+    )
     mutations = [
-        index for index, item in enumerate(MUTATIONS) if not item[0].startswith(skipped_prefixes)
+        index
+        for index, (check, _) in enumerate(MUTATIONS)
+        if check.startswith(arguments.prefixes) and not check.startswith(skipped_prefixes)
     ]
     missed_count = 0
     with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as pool:
@@ -961,9 +976,9 @@ def main() -> int:
             missed_count += not is_detected
             print(f"{'detected' if is_detected else 'MISSED':8} {MUTATIONS[index][0]}", flush=True)
         restart_mutations = RESTART_MUTATIONS if restart_directory.exists() else []
-        arguments = [(restart_directory, index) for index in range(len(restart_mutations))]
+        jobs = [(restart_directory, index) for index in range(len(restart_mutations))]
         for (check, _), is_detected in zip(
-            restart_mutations, pool.starmap(detect_restart_mutation, arguments, 1), strict=True
+            restart_mutations, pool.starmap(detect_restart_mutation, jobs, 1), strict=True
         ):
             missed_count += not is_detected
             print(f"{'detected' if is_detected else 'MISSED':8} {check}")

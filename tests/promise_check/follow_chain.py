@@ -17,9 +17,11 @@ from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from pathlib import Path
 
+from access_tokens import build_token_headers
 from ledger_format import Json
 
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+OPENER.addheaders += build_token_headers().items()
 
 
 class ChainFollower:
@@ -39,6 +41,11 @@ class ChainFollower:
                 url = random.choice(self.api_urls)
                 time.sleep(0.05)
         raise TimeoutError(f"timeout while fetching {path}")
+
+    def fetch_epochs(self, first_epoch: int) -> list[Json]:
+        while not (epochs := self.fetch_json(f"/v1/epochs?after={first_epoch - 1}")["epochs"]):
+            self.preferred_url = random.choice(self.api_urls)
+        return epochs
 
     def fetch_height(self, height: int) -> Json:
         block = self.fetch_json(f"/v1/blocks/{height}")
@@ -87,12 +94,14 @@ def main() -> int:
                     currencies = follower.fetch_json(f"/v1/currencies?min_height={height}")[
                         "currencies"
                     ]
+                    epochs = follower.fetch_epochs(epoch)
                     output.write(
                         json.dumps(
                             {
                                 "type": "chain_epoch",
                                 "first_height": height,
                                 "currencies": currencies,
+                                "edits": epochs[0]["change"]["edits"],
                                 **validators,
                             }
                         )

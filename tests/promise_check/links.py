@@ -16,10 +16,11 @@ NAMESPACE_VARIABLE = "PROMISE_CHECK_NAMESPACE"
 ROUTER_ADDRESS = "10.213.1.1"
 
 
-def enter_private_namespace() -> None:
+def enter_private_namespace(has_private_mounts: bool = False) -> None:
     """Restart this program in a new network namespace, unless it has done so already."""
     if os.environ.get(NAMESPACE_VARIABLE) != str(os.getpid()):
         options = ["--net"] if os.geteuid() == 0 else ["--net", "--map-root-user"]
+        options += ["--mount"] * has_private_mounts
         os.execvpe(
             "unshare",
             ["unshare", *options, sys.executable, *sys.argv],

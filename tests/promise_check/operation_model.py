@@ -10,6 +10,7 @@ from ledger_format import (
     format_decline,
     list_paid_legs,
     list_signing_accounts,
+    parse_account_id,
 )
 
 if TYPE_CHECKING:
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 # The docs say "normally within two blocks". A faulty producer may omit a release.
 MAX_RELEASE_DELAY_CHUNKS = 10
+MAX_OPEN_HOLDS = 256  # Of one sender.
 CHANGE_EVENTS = {
     "set_keys": "key_rotated",
     "freeze": "frozen",
@@ -42,13 +44,21 @@ class Status:
 
 
 class OperationModel:
-    def __init__(self, chain: "ChainModel", settings: Json) -> None:
+    def __init__(self, chain: "ChainModel", settings: Json, epochs: list[Json]) -> None:
         self.chain, self.expect_true = chain, chain.expect_true
         self.suspended_heights = range(
             settings.get("kept_height", 0) + 1, settings.get("resume_height", 0)
         )
         self.kept_height: int = settings.get("kept_height", 0)
-        self.controllers: Json = chain.genesis.get("controllers") or {}
+        # Each with its first height.
+        self.controllers: list[tuple[int, Json]] = [(0, chain.genesis.get("controllers") or {})]
+        self.controllers += [
+            (epoch["first_height"], edit["controllers"])
+            for epoch in epochs
+            for edit in epoch.get("edits", [])
+            if edit["type"] == "set_controllers"
+        ]
+        self.request_heights: dict[tuple[str, int], int] = {}  # By public key and due height.
         self.interval_ms: int = chain.parameters["block_interval_ms"]
         self.inclusion_delay_ms = min(
             5 * self.interval_ms, chain.parameters["payment_id_window_ms"] // 2
@@ -59,6 +69,27 @@ class OperationModel:
     def get_status(self, account_id: str) -> Status:
         account = self.chain.find_account(account_id)
         return account.status if account else Status()
+
+    def get_controllers(self, height: int) -> Json:
+        return next(item for first, item in reversed(self.controllers) if first <= height)
+
+    def is_change_permitted(self, transaction: Json, execution_height: int) -> bool:
+        sender_id, operation = transaction["from"], transaction["operation"]
+        account_id, change = operation["account"], operation["change"]
+        controller_ids = self.get_controllers(execution_height).get("accounts", [])
+        is_controller = sender_id in controller_ids and (
+            self.chain.get_shard(sender_id) == self.chain.get_shard(account_id)
+        )
+        registrar_index = parse_account_id(account_id) - self.chain.first_registrar
+        has_role = 0 <= registrar_index < self.chain.shard_count or account_id in [
+            *controller_ids,
+            *(currency["treasury"] for currency in self.chain.currencies),
+        ]
+        if change == "set_keys":
+            return sender_id == account_id
+        if has_role and change not in ("unfreeze", "reopen"):
+            return False
+        return is_controller or (sender_id == account_id and change in ("close", "reopen"))
 
     def update_status(self, account_id: str, execution: "Execution", **changes: Any) -> None:
         status = replace(self.get_status(account_id), **changes)
@@ -116,15 +147,20 @@ class OperationModel:
     def is_open(self, hold: Json) -> bool:
         return self.open_holds[self.chain.get_shard(hold["settler"])].get(hold["id"]) == hold
 
-    def find_recovery(self, account_id: str, execution: "Execution") -> Json | None:
-        """Return the requested recovery, unless a restart of the chain has cancelled it."""
-        account = self.chain.accounts[account_id]
-        is_kept = account.get_status(self.kept_height).recovery is account.status.recovery
-        is_cancelled = is_kept and execution.execution_height > self.kept_height
-        return None if is_cancelled else account.status.recovery
+    def find_recovery(self, status: Status, height: int) -> Json | None:
+        """Return the requested recovery, unless a restart or new controllers have cancelled it by
+        `height`. The leaf keeps a cancelled one.
+        """
+        if not (recovery := status.recovery):
+            return None
+        request_height = self.request_heights[recovery["public_key"], recovery["due_height"]]
+        first_heights = [self.kept_height + 1, *(first for first, _ in self.controllers)]
+        is_cancelled = any(request_height < first <= height for first in first_heights)
+        return None if is_cancelled else recovery
 
     def is_recovery_due(self, account_id: str, execution: "Execution") -> bool:
-        recovery, height = self.find_recovery(account_id, execution), execution.execution_height
+        height = execution.execution_height
+        recovery = self.find_recovery(self.get_status(account_id), height)
         return bool(
             recovery
             and height > recovery["due_height"]
@@ -157,7 +193,7 @@ class OperationModel:
         causes = ["account_not_frozen"] * (is_recovery and not status.is_frozen)
         if change != "complete_recovery":
             return causes
-        recovery = self.find_recovery(operation["account"], execution)
+        recovery = self.find_recovery(status, execution.execution_height)
         if not recovery or recovery["public_key"] != compute_public_key(operation["keys"]):
             return [*causes, "recovery_not_requested"]
         is_due = self.is_recovery_due(operation["account"], execution)
@@ -210,7 +246,8 @@ class OperationModel:
             self.expect_true("Holds: a release follows the expiry", has_expired, id=transaction_id)
         else:
             kind = "hold_settled" if legs else "hold_voided"
-            settlers = [hold["settler"], *([] if legs else self.controllers.get("accounts", []))]
+            controllers = self.get_controllers(execution.execution_height)
+            settlers = [hold["settler"], *([] if legs else controllers.get("accounts", []))]
             self.chain.statistics["chain: voids by a controller"] += (
                 transaction["from"] != hold["settler"]
             )
@@ -255,12 +292,14 @@ class OperationModel:
         elif change == "freeze":
             changes["is_frozen"] = True
         elif change == "request_recovery":
-            delay_ms, height = self.controllers["recovery_delay_ms"], execution.execution_height
-            changes["recovery"] = {
+            height = execution.execution_height
+            delay_ms = self.get_controllers(height)["recovery_delay_ms"]
+            recovery = changes["recovery"] = {
                 "public_key": compute_public_key(keys),
                 "due_height": height + 1 + delay_ms // self.interval_ms,
                 "due_time_ms": self.get_parent_time_ms(height) + self.inclusion_delay_ms + delay_ms,
             }
+            self.request_heights[recovery["public_key"], recovery["due_height"]] = height
         elif change in ("close", "reopen"):
             changes["is_closed"] = change == "close"
         self.update_status(account_id, execution, **changes)
@@ -275,8 +314,14 @@ class OperationModel:
         kind, result, height = operation["type"], execution.result, execution.debit_height
         if kind in ("payment", "hold"):
             causes = self.list_leg_declines(execution, operation)
+            has_limit = kind == "hold" and len(self.get_status(sender_id).holds) >= MAX_OPEN_HOLDS
+            causes += ["too_many_holds"] * has_limit
         elif kind == "change_account":
             causes = self.list_change_declines(execution, operation)
+            is_permitted = self.is_change_permitted(
+                execution.transaction, execution.execution_height
+            )
+            self.expect_true("Freezes: a change needs its role", is_permitted, id=transaction_id)
         else:
             causes = self.list_settlement_declines(execution) if kind == "settle" else []
         # The docs order the causes only for a payment.

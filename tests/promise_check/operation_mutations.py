@@ -100,7 +100,24 @@ def add_held_row(checker: Checker) -> None:
 
 
 def complete_recovery_early(checker: Checker) -> None:
-    checker.chain.genesis["controllers"]["recovery_delay_ms"] *= 100
+    for _, controllers in checker.chain.operations.controllers:
+        controllers["recovery_delay_ms"] *= 100
+
+
+def remove_controllers(checker: Checker) -> None:
+    for _, controllers in checker.chain.operations.controllers:
+        controllers["accounts"] = []
+
+
+def refuse_permitted_change(checker: Checker) -> None:
+    call = next(call for call in checker.calls if call["response"].get("code") == "not_permitted")
+    transaction = checker.transactions[call["ids"][0]]
+    transaction["operation"] |= {"account": transaction["from"], "change": "set_keys"}
+
+
+def omit_flags(checker: Checker) -> None:
+    for call in checker.select_successful_calls("flags"):
+        call["response"] |= {"frozen": [], "closed": []}
 
 
 OPERATION_MUTATIONS: list[tuple[str, Callable[[Checker], object]]] = [
@@ -117,6 +134,9 @@ OPERATION_MUTATIONS: list[tuple[str, Callable[[Checker], object]]] = [
         lambda checker: list_payments(checker, "from")[0]["operation"].update(valid_until_ms=1),
     ),
     ("Freezes: a frozen account", partial(decline_operations, "unfreeze")),
+    ("Freezes: a change needs", remove_controllers),
+    ("Freezes: not_permitted", refuse_permitted_change),
+    ("P5 flag list", omit_flags),
     ("Keys: executed signatures", omit_signature),
     (
         "Keys: one execution",

@@ -7,15 +7,19 @@ import itertools
 import random
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import TYPE_CHECKING
 
 from ledger_format import (
     ACCOUNT_CHANGES,
     Json,
     compute_public_key,
+    derive_test_key,
+    list_signatures,
     list_signing_accounts,
     parse_account_id,
 )
+from operation_model import MAX_OPEN_HOLDS
 from primitives import SigningKey
 from workload_support import Account, map_concurrently
 
@@ -26,6 +30,7 @@ ACCOUNTS_PER_SHARD = 5
 CONTROLLED_ACCOUNTS_PER_SHARD = 2
 MAX_SHARD_COUNT = 4
 INITIAL_BALANCE = 100_000
+SURPLUS_HOLD_COUNT = 4
 
 
 class OperationWorkload:
@@ -36,6 +41,8 @@ class OperationWorkload:
         self.keys: dict[str, SigningKey] = {}  # By public key, like `key_sets`.
         self.key_sets: dict[str, Json] = {}
         self.current_keys: dict[str, Json] = {}  # By account id, as of the latest read.
+        self.controller_ids: dict[int, str] = {}  # By shard, as of the latest read.
+        self.has_exceeded_hold_limit = False
 
     def add_key_set(self, keys: list[SigningKey], threshold: int = 1) -> Json:
         public_keys = {key.public_key.hex(): key for key in keys}
@@ -66,7 +73,7 @@ class OperationWorkload:
             [account.id for account in self.accounts[index :: len(shards)]]
             for index in range(len(shards))
         ]
-        for account in [*self.accounts, *workload.registrars.values()]:
+        for account in [*self.accounts, *workload.registrars.values(), *workload.treasuries]:
             self.current_keys[account.id] = self.add_key_set([account.key])
 
     def read_account(self, account_id: str) -> Json:
@@ -78,10 +85,12 @@ class OperationWorkload:
             self.current_keys[account_id] = self.key_sets[response["public_key"]]
         return response
 
-    def sign_transaction(self, fields: Json, lacks_signature: bool = False) -> str:
+    def sign_transaction(
+        self, fields: Json, min_validity_blocks: int = 3, lacks_signature: bool = False
+    ) -> str:
         """Sign `fields` with a random expiry, and return the transaction id."""
         height, signatures = self.client.max_height, []
-        fields = fields | {"expiry_height": height + random.randint(3, 20)}
+        fields = fields | {"expiry_height": height + random.randint(min_validity_blocks, 20)}
         for account_id in list_signing_accounts(fields):
             key_set = self.current_keys[account_id]
             keys = [self.keys[public_key] for public_key in key_set["public_keys"]]
@@ -171,8 +180,8 @@ class OperationWorkload:
         def settle_hold(delay_seconds: float) -> None:
             time.sleep(delay_seconds)
             limits = [int(leg["amount"]) for leg in terms["legs"]]
-            partial = [random.choice([0, limit, random.randint(0, limit)]) for limit in limits]
-            amounts = random.choice([limits, partial, [0] * len(limits)])
+            parts = [random.choice([0, limit, random.randint(0, limit)]) for limit in limits]
+            amounts = random.choice([limits, parts, [0] * len(limits)])
             hold = terms | {"id": hold_id}
             if random.random() < 0.1:
                 hold["expires_at_ms"] = terms["expires_at_ms"] + 60_000
@@ -183,9 +192,66 @@ class OperationWorkload:
             delay_seconds = random.choice([0, random.uniform(0, 8)])
             map_concurrently(settle_hold, [delay_seconds] * random.randint(0, 2))
 
+    def exceed_hold_limit(self) -> None:
+        """Submit more holds than one sender may have, until one batch has been accepted."""
+        workload, sender_id = self.workload, self.workload.treasuries[1].id
+        if self.has_exceeded_hold_limit:
+            return
+        self.has_exceeded_hold_limit = True
+        leg = {"from": sender_id, "to": sender_id, "currency": workload.currencies[1]}
+        hold: Json = {"type": "hold", "legs": [leg | {"amount": "1"}], "settler": sender_id}
+        hold |= {"reference": "", "expires_at_ms": self.choose_time_ms(25, 30)}
+        fields: Json = {"from": sender_id, "operation": hold}
+        ids = [
+            self.sign_transaction(fields | {"payment_id": workload.generate_payment_id()}, 15)
+            for _ in range(MAX_OPEN_HOLDS + SURPLUS_HOLD_COUNT)
+        ]
+        transactions = [workload.build_submission(key) for key in ids]
+        response = self.client.send_request(
+            "submit_batch",
+            "/v1/transactions/batch",
+            {},
+            {"chain_id": workload.chain_id, "transactions": transactions},
+            ids=ids,
+            signatures=list(map(list_signatures, transactions)),
+        )
+        self.has_exceeded_hold_limit = "results" in response
+
+    def read_flags(self) -> None:
+        ids = [account.id for account in random.sample(self.accounts, 10)]
+        query, body = self.client.choose_height_query(), {"accounts": ids}
+        self.client.send_request("flags", "/v1/accounts/flags", query, body, accounts=ids)
+
+    def find_controller(self, account_id: str) -> str | None:
+        """Return the controller of `account_id`, which is an account of the genesis."""
+        workload = self.workload
+        controller_id = self.controller_ids.get(parse_account_id(account_id) % workload.shard_count)
+        if controller_id and controller_id not in self.current_keys:
+            first_registrar_id = workload.genesis["first_registrar_account"]
+            key = derive_test_key(workload.key_seed, controller_id, first_registrar_id)
+            self.current_keys[controller_id] = self.add_key_set([key])
+        return controller_id
+
+    def send_forbidden_change(self) -> None:
+        """Freeze or close without the role, or freeze or close an account that has a role."""
+        account_id, other_id = random.sample(random.choice(self.groups), 2)
+        registrar = self.workload.registrars[
+            parse_account_id(account_id) % self.workload.shard_count
+        ]
+        protected_id = random.choice([registrar, *self.workload.treasuries]).id
+        sender_id, account_id = random.choice(
+            [(other_id, account_id), (self.find_controller(protected_id), protected_id)]
+        )
+        if sender_id:
+            change = random.choice(["freeze", "close"])
+            operation = {"type": "change_account", "account": account_id, "change": change}
+            self.submit_operations(sender_id, operation)
+
     def change_account(self) -> None:
         """Send the next step of a recovery, or another change."""
         account_id = random.choice(random.choice(self.groups)[:CONTROLLED_ACCOUNTS_PER_SHARD])
+        if not (controller_id := self.find_controller(account_id)):
+            return
         account = self.read_account(account_id)
         if random.random() < 0.15:
             change = random.choice(ACCOUNT_CHANGES)
@@ -200,17 +266,18 @@ class OperationWorkload:
             operation["keys"] = self.key_sets[account["recovery"]["public_key"]]
         elif change in ("set_keys", "request_recovery", "complete_recovery"):
             operation["keys"] = self.generate_key_set()
-        controller = self.workload.registrars[
-            parse_account_id(account_id) % self.workload.shard_count
-        ]
         for hold in account.get("holds", [])[:1] if "recovery" in account else []:
             void = {"type": "settle", "hold": hold, "amounts": ["0"] * len(hold["legs"])}
-            self.submit_operations(controller.id, void)
+            self.submit_operations(controller_id, void)
         is_own_change = change == "set_keys" or (
             change in ("close", "reopen") and random.random() < 0.5
         )
-        self.submit_operations(account_id if is_own_change else controller.id, operation)
+        self.submit_operations(account_id if is_own_change else controller_id, operation)
         self.read_account(account_id)
+
+    def run_from_version_5(self, action: Callable[[], None]) -> None:
+        if self.client.records_height:
+            action()
 
     def get_action_rates(self) -> dict[Callable[[], None], float]:
         rates: dict[Callable[[], None], float] = {
@@ -218,6 +285,9 @@ class OperationWorkload:
             self.send_unauthorized_payment: 0.4,
             self.send_proposals: 1,
             self.send_hold: 3,
+            self.exceed_hold_limit: 0.05,
             self.change_account: 3,
+            self.send_forbidden_change: 0.4,
+            self.read_flags: 1,
         }
-        return rates if self.accounts else {}
+        return {partial(self.run_from_version_5, action): rate for action, rate in rates.items()}

@@ -29,6 +29,7 @@ from pathlib import Path
 from typing import Any, TextIO, TypeVar
 from urllib.parse import urlencode, urlsplit
 
+from access_tokens import TokenWorkload, build_token_headers
 from ledger_format import (
     MAX_CREATION_LEAD_MS,
     RECORDS_VERSION,
@@ -134,6 +135,15 @@ class RecordingClient:
         finally:
             del self.thread_state.node
 
+    @contextlib.contextmanager
+    def use_token(self, token: str, context: Json) -> Iterator[None]:
+        """Send this thread's requests with `token`, and record `context` with each."""
+        self.thread_state.token = token, context
+        try:
+            yield
+        finally:
+            del self.thread_state.token
+
     def wait_until_listening(self, node: int, timeout_seconds: float) -> bool:
         url, deadline = urlsplit(self.api_urls[node]), time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
@@ -160,7 +170,8 @@ class RecordingClient:
         """Return the response or problem body, or {} after a transport error."""
         node = getattr(self.thread_state, "node", random.randrange(len(self.api_urls)))
         record = {"type": "call", "operation": operation, "node": node, "query": query, **context}
-        record |= {"start": time.monotonic(), "is_sent": False, "status": None}
+        token, token_context = getattr(self.thread_state, "token", (None, {}))
+        record |= {"start": time.monotonic(), "is_sent": False, "status": None, **token_context}
         connection = http.client.HTTPConnection(
             urlsplit(self.api_urls[node]).netloc, timeout=CONNECT_TIMEOUT_SECONDS
         )
@@ -171,7 +182,7 @@ class RecordingClient:
             record["is_sent"] = True
             method, payload = ("POST", json.dumps(body)) if body else ("GET", None)
             target = f"{path}?{urlencode(query)}" if query else path
-            headers = {"Content-Type": "application/json"}
+            headers = {"Content-Type": "application/json", **build_token_headers(token)}
             if self.incarnation_id:
                 headers["Basalt-Incarnation"] = self.incarnation_id
             connection.request(method, target, payload, headers)
@@ -272,6 +283,7 @@ class Workload:
         self.load_account_ids: list[str] = []  # Frequent recipients of `basalt load`.
         self.transfer_currencies = self.currencies[:2]
         self.operations = OperationWorkload(self)
+        self.token_workload: TokenWorkload | None = None
         self.key_proofs: dict[str, str] = {}  # By public key.
         self.inboxes: dict[
             int, tuple[str, str]
@@ -504,8 +516,7 @@ class Workload:
         self.rotating_accounts, self.gap_accounts = self.accounts[:4], self.accounts[4:8]
         for account in self.rotating_accounts:
             account.key_pair = account.key, self.generate_key(), self.generate_key()
-        if self.genesis.get("controllers"):
-            self.operations.create_accounts(shards)
+        self.operations.create_accounts(shards)
         self.client.fetch_with_retries("head", "/v1/head", {"min_height": self.client.max_height})
 
     def list_all_accounts(self) -> list[Account]:
@@ -821,7 +832,10 @@ class Workload:
                 break
 
     def read_shards(self) -> None:
-        self.client.send_request("shards", "/v1/shards", self.client.choose_height_query())
+        query = self.client.choose_height_query()
+        for item in self.client.send_request("shards", "/v1/shards", query).get("shards", []):
+            if controller_id := item.get("controller"):
+                self.operations.controller_ids[item["shard"]] = controller_id
 
     def choose_earlier_transaction(self) -> str:
         return random.choice(list(self.transactions)[-random.choice([100, 1000, 1_000_000]) :])
@@ -1136,6 +1150,8 @@ class Workload:
             self.read_shard_events: 0.5,
             self.read_shards: 1,
         } | self.operations.get_action_rates()
+        if self.token_workload:
+            actions_per_second |= self.token_workload.get_action_rates()
         actions, rates = list(actions_per_second), list(actions_per_second.values())
         semaphore = threading.Semaphore(MAX_CONCURRENT_ACTIONS)
 
@@ -1331,6 +1347,9 @@ def main() -> int:
         action="store_true",
         help="a shard loses all its copies; omits the closing trial balances of past heights",
     )
+    parser.add_argument(
+        "--access-file", type=Path, help="that of the nodes; adds requests with limited tokens"
+    )
     parser.add_argument("--incarnation", help="the incarnation id after a restart of the chain")
     parser.add_argument(
         "--earlier-release", action="store_true", help="some nodes run release 0.4.0, until SIGUSR1"
@@ -1357,6 +1376,8 @@ def main() -> int:
         try:
             client.start_phase("setup", arguments.timeout_seconds)
             workload = Workload(client, network, trial_balance_command)
+            if arguments.access_file:
+                workload.token_workload = TokenWorkload(workload, arguments.access_file)
             shards = arguments.shards or random.sample(
                 range(workload.shard_count), min(workload.shard_count, 12)
             )

@@ -10,6 +10,7 @@ import argparse
 import importlib.util
 import itertools
 import json
+import os
 import random
 import re
 import shutil
@@ -19,17 +20,21 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 import urllib.request
 from collections import Counter
 from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from http.client import HTTPException
 from pathlib import Path
 
+from access_tokens import TOKEN_VARIABLE, build_token_headers, issue_token, write_access_file
 from chain_restart import check_restart, load_probes, read_restart, record_probes
 from check import Checker, load_history
-from ledger_format import Json
+from disks import Disk
+from ledger_format import Json, format_account_id
 from links import Links, enter_private_namespace
 
 # A gateway, a replica that keeps the full history of shard 0, and a replica that may lose its disk.
@@ -75,7 +80,11 @@ LOAD_WORKLOADS = ("skewed", "uniform", "hot-receiver", "hot-shard", "receipt-flo
 # This tolerated fault erases the validators' history of shard 0, so the default schedule runs it
 # last.
 FINAL_FAULT = "wipe-replicas-restore-from-observer"
-COMMAND_TIMEOUT_SECONDS = 180
+CHANGE_KINDS = ("currency", "stake", "removal", "rotation", "replacement", "controllers")
+COMMAND_TIMEOUT_BLOCKS = 240
+PROPOSAL_ATTEMPT_COUNT = 20
+SYNC_DELAYS_MS = (0, 10, 30)  # With --power-loss, each start of a node draws one.
+FULL_DISK_FREE_BYTES = 60 << 20  # About half of the default reserve of a `Disk`.
 
 
 @dataclass(eq=False)
@@ -85,6 +94,10 @@ class Node:
     api_url: str
     stake: int
     shards: list[int]
+    validator_id: int | None
+    disk: Disk | None = None
+    is_archive: bool = False
+    may_exit: bool = False  # With status 1, because its disk has no space.
     process: subprocess.Popen[bytes] | None = None
     attacks: list[str] = field(default_factory=list)
     clock_offset_seconds: float = 0
@@ -112,6 +125,10 @@ class LocalNetwork:
     # start.
     stake_tables: list[list[int]] = field(default_factory=list)
     incarnation_id: str | None = None
+    fault_records: list[Json] = field(default_factory=list)  # For check.py.
+    lost_byte_count: int = 0
+    # Excludes a remount while a change reads the homes.
+    home_lock: threading.Lock = field(default_factory=threading.Lock)
     start_time: float = field(default_factory=time.monotonic)
 
     def create_homes(self) -> None:
@@ -153,6 +170,7 @@ class LocalNetwork:
                 check=True,
                 stdout=subprocess.DEVNULL,
             )
+        command += ["--genesis", self.directory / "genesis.json"]
         for address in addresses[:validator_count]:
             subprocess.run(
                 [*map(str, command), "--host", address], check=True, stdout=subprocess.DEVNULL
@@ -182,18 +200,72 @@ class LocalNetwork:
                     node["api_url"],
                     node["stake"],
                     shards,
+                    validator_id=index if index < validator_count else None,
+                    is_archive=self.arguments.archive and index == validator_count + 1,
                     earlier_binary=self.arguments.upgrade_from,
                 )
             )
         self.stake_tables = [[node.stake for node in self.nodes]]
+        (self.directory / "logs").mkdir()
+        for node in self.nodes:
+            self.create_disk(node)
+        if self.arguments.access_tokens:
+            write_access_file(self.directory / "access.json", [])
+            chain_id = json.loads((self.directory / "network.json").read_text())["chain_id"]
+            roles = ["ledger", "monitor", "operator"]
+            os.environ[TOKEN_VARIABLE] = issue_token(chain_id, sub="runner", roles=roles)
+
+    def create_disk(self, node: Node) -> None:
+        if self.arguments.power_loss:
+            node.disk = Disk(node.home, self.directory / f"disk-{node.index}.img")
+
+    def create_validator_home(self) -> Node:
+        """Return a new node, which is not in `nodes` yet."""
+        address, index, port = self.links.add_node(), len(self.nodes), self.arguments.base_port
+        self.links.node_indexes[index] = len(self.links.holders) - 1
+        validator_id = sum(node.validator_id is not None for node in self.nodes)
+        home = self.directory / "nodes" / f"added-{index}-{self.links.node_indexes[index]}"
+        self.run_command(
+            "validator", "init", f"--home={home}", f"--peer-address={address}:{port + 1}"
+        )
+        return Node(index, home, f"http://{address}:{port}", 0, [], validator_id)
+
+    def join_validator(self, node: Node) -> None:
+        """Follow step 3 of "Adding or replacing a validator" in docs/runbook.md."""
+        options = [f"--home={node.home}", f"--bundle={self.directory}"]
+        options.append(f"--api-listen=0.0.0.0:{self.arguments.base_port}")
+        self.run_command("validator", "join", *options)
+        config = tomllib.loads((self.nodes[0].home / "config.toml").read_text())
+        setting = f"allowed_observers = {json.dumps(config['network']['allowed_observers'])}"
+        config_file = node.home / "config.toml"
+        config_file.write_text(config_file.read_text().replace("allowed_observers = []", setting))
+        self.create_disk(node)
+        self.nodes.append(node)
+        self.stake_tables = [[*stakes, 0] for stakes in self.stake_tables]
+        self.start_nodes([node])
+
+    def get_log_file(self, node: Node) -> Path:
+        return self.directory / "logs" / f"node-{node.index}.log"
+
+    def build_opener(self) -> urllib.request.OpenerDirector:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        opener.addheaders += build_token_headers().items()
+        if self.incarnation_id:
+            opener.addheaders.append(("Basalt-Incarnation", self.incarnation_id))
+        return opener
+
+    def fetch_phase(self, node: Node) -> str | None:
+        try:
+            with self.build_opener().open(f"{node.api_url}/v1/status", timeout=3) as response:
+                return json.load(response)["phase"]
+        except (OSError, HTTPException):
+            return None
 
     def get_network_option(self) -> str:
         return f"--network={self.directory / 'network.json'}"
 
     def fetch_json(self, path: str) -> dict:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        if self.incarnation_id:
-            opener.addheaders.append(("Basalt-Incarnation", self.incarnation_id))
+        opener = self.build_opener()
         for _ in range(60):
             try:
                 with opener.open(random.choice(self.nodes).api_url + path, timeout=3) as response:
@@ -246,7 +318,9 @@ class LocalNetwork:
                 for setting in self.arguments.set_on_shard_0
                 if node.shards == [0]
             ]
-            if self.arguments.archive and node is self.nodes[-2]:
+            if self.arguments.access_tokens:
+                command.append(f"--set=api.access_file={self.directory / 'access.json'}")
+            if node.is_archive:
                 command.append("--set=protocol.archive=true")
             elif self.arguments.retention_blocks:
                 command.append(f"--set=protocol.retention_blocks={self.arguments.retention_blocks}")
@@ -257,16 +331,22 @@ class LocalNetwork:
                     "FAKETIME_DONT_FAKE_MONOTONIC=1",
                 ]
                 command = ["env", *variables, *command]
-            with (node.home / "node.log").open("ab") as log:
+            if node.disk and (delay_ms := random.choice(SYNC_DELAYS_MS)):
+                options = ["-D", "-f", "--seccomp-bpf", "-qq", "--output=/dev/null"]
+                options += ["--trace=fsync,fdatasync"]
+                options += [f"--inject=fsync,fdatasync:delay_enter={delay_ms}ms"]
+                command = ["strace", *options, *command]
+            with self.get_log_file(node).open("ab") as log:
                 node.process = subprocess.Popen(
                     self.links.wrap_command(node.index, command), stdout=log, stderr=log
                 )
 
     def run_command(self, *arguments: str, may_fail: bool = False) -> bool:
         command = [self.arguments.binary, *arguments]
+        timeout_seconds = COMMAND_TIMEOUT_BLOCKS * max(1, self.arguments.block_interval_ms / 1000)
         try:
             result = subprocess.run(
-                command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
+                command, capture_output=True, text=True, timeout=timeout_seconds
             )
         except subprocess.TimeoutExpired:
             result = subprocess.CompletedProcess(command, -signal.SIGKILL, "", "timeout")
@@ -285,9 +365,11 @@ class LocalNetwork:
                 node.process.send_signal(signal_number)
 
     def stop_nodes(self, nodes: list[Node], signal_number: signal.Signals = signal.SIGKILL) -> None:
+        """With --power-loss, SIGKILL also discards the unsynced writes of `nodes`."""
         self.log_step(signal_number.name, nodes)
+        disks = [node.disk for node in nodes if node.disk and node.process]
         for node in nodes:
-            if node.process and node.process.poll() is not None:
+            if node.process and node.process.poll() not in (None, *[1] * node.may_exit):
                 self.failures.append(
                     f"node {node.index} exited by itself with status {node.process.returncode}"
                 )
@@ -295,7 +377,10 @@ class LocalNetwork:
         for node in nodes:
             if node.process:
                 node.process.wait(60)
-            node.process = None
+            node.process, node.may_exit = None, False
+        if disks and signal_number == signal.SIGKILL:
+            with self.home_lock, ThreadPoolExecutor(len(disks)) as executor:
+                self.lost_byte_count += sum(executor.map(Disk.discard_unsynced_writes, disks))
 
     def copy_disks(self, nodes: list[Node]) -> None:
         """Take a crash-consistent copy of each data directory, pausing one node at a time."""
@@ -306,6 +391,8 @@ class LocalNetwork:
             time.sleep(0.03)
             subprocess.run(["cp", "-a", node.home / "data", node.home / "data-copy"], check=False)
             self.signal_nodes([node], signal.SIGCONT)
+            if node.disk:
+                node.disk.sync_files()
 
     def replace_disks(self, nodes: list[Node], use_copy: bool) -> None:
         self.log_step("roll back" if use_copy else "wipe", nodes)
@@ -313,10 +400,12 @@ class LocalNetwork:
             shutil.rmtree(node.home / "data", ignore_errors=True)
             if use_copy:
                 shutil.copytree(node.home / "data-copy", node.home / "data")
+            if node.disk:
+                node.disk.sync_files()
 
     def wait_until_recovered(self, ignored_nodes: Container[Node] = ()) -> bool:
         """Return whether, within the timeout, every node is ready and reports no stalled shard."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        opener = self.build_opener()
 
         def is_ready(node: Node) -> bool:
             if node.is_retired or node in ignored_nodes:
@@ -345,6 +434,7 @@ class FaultInjector:
         self.random = random.Random(seed)
         self.validators = [node for node in network.nodes if node.stake]
         nodes, observers = network.nodes, [node for node in network.nodes if not node.stake]
+        self.observers = observers
         replicas = self.replicas = [
             [node for node in nodes if shard in node.shards] for shard in range(shard_count)
         ]
@@ -373,6 +463,7 @@ class FaultInjector:
             "kill-shard": lambda: self.restart_nodes(self.random.choice(replicas), 14),
             "kill-observers": lambda: self.restart_nodes(observers),
             "kill-all": lambda: self.restart_nodes(nodes, 1),
+            "kill-all-after-block": self.restart_after_block,
             "kill-all-repeated": lambda: self.restart_repeatedly(lambda: nodes, 4),
             "kill-random-repeated": lambda: self.restart_repeatedly(
                 lambda: self.select_by_stake(0.5), 2
@@ -418,7 +509,11 @@ class FaultInjector:
             "forge": lambda: self.run_attackers(
                 [*self.random.sample(FORGERIES[:4], 1), *self.random.sample(FORGERIES[4:], 2)]
             ),
-            "change": self.start_change,
+            "fill-disks": lambda: self.fill_disks(select_minority()),
+            "fill-all-disks": lambda: self.fill_disks(nodes),
+            "exhaust-disks": lambda: self.exhaust_disks(select_minority()),
+            "change": self.start_random_change,
+            **{f"change-{kind}": partial(self.start_change, kind) for kind in CHANGE_KINDS},
             "upgrade": self.upgrade_nodes,
             FINAL_FAULT: lambda: self.restore_from_observer(
                 [node for node in replicas[0] if node.stake], observers[1]
@@ -470,9 +565,8 @@ class FaultInjector:
             observers = [
                 node for node in self.replicas[shard["shard"]] if node not in self.validators
             ]
-            self.replicas[shard["shard"]][:] = [
-                self.network.nodes[index] for index in shard["replicas"]
-            ] + observers
+            replicas = [self.validators[validator_id] for validator_id in shard["replicas"]]
+            self.replicas[shard["shard"]][:] = replicas + observers
 
     def partition_nodes(
         self, nodes: list[Node], seconds: float = 9, directions: tuple[str, ...] = ("in", "out")
@@ -542,7 +636,7 @@ class FaultInjector:
         self.restart_nodes(nodes, block_count * self.network.arguments.block_interval_ms / 1000)
 
     def run_with_wrong_clocks(self) -> None:
-        nodes = [*self.select_by_stake(0.32), self.network.nodes[-3]] if FAKETIME_LIBRARY else []
+        nodes = [*self.select_by_stake(0.32), self.observers[0]] if FAKETIME_LIBRARY else []
         for node in nodes:
             node.clock_offset_seconds = self.random.choice([-1, 1]) * self.random.choice(
                 [0.7, 3, 40, 400, 7200]
@@ -575,62 +669,92 @@ class FaultInjector:
                 self.network.failures.append(f"no recovery of the honest nodes from {attacks}")
             self.restart_nodes(self.network.nodes, 0)
 
-    def make_change(
-        self, edits: list[str], on_success: Callable[[], None], may_fail: bool = True
-    ) -> None:
-        network_option = self.network.get_network_option()
+    def make_change(self, edits: list[str], may_fail: bool = True) -> bool:
+        """Return whether the change is active. A fault may make `propose` refuse it for a time."""
+        self.change_count += 1
+        self.network.log_step(f"  change {edits}")
+        run_command, network_option = self.network.run_command, self.network.get_network_option()
         change_file = str(self.network.directory / f"change-{self.change_count}.json")
         homes = [str(node.home) for node in self.validators if not node.is_retired]
-        if (
-            self.network.run_command(
-                "change",
-                "propose",
-                network_option,
-                f"--output={change_file}",
-                *edits,
-                may_fail=may_fail,
-            )
-            and self.network.run_command("change", "approve", change_file, "--home", *homes)
-            and self.network.run_command(
-                "change", "submit", network_option, change_file, may_fail=may_fail
-            )
-        ):
-            on_success()
+        for attempt in range(1, PROPOSAL_ATTEMPT_COUNT + 1):
+            options = [network_option, f"--output={change_file}", *edits]
+            has_next_attempt = attempt < PROPOSAL_ATTEMPT_COUNT
+            if run_command("change", "propose", *options, may_fail=may_fail or has_next_attempt):
+                with self.network.home_lock:
+                    is_approved = run_command("change", "approve", change_file, "--home", *homes)
+                return is_approved and run_command(
+                    "change", "submit", network_option, change_file, may_fail=may_fail
+                )
+            time.sleep(3)
+        return False
 
-    def start_change(self) -> None:
+    def wait_for_change(self) -> None:
+        if self.change_thread:
+            self.change_thread.join()
+
+    def build_controller_edits(self) -> list[str]:
+        """Name a random account of the genesis in each shard."""
+        arguments = self.network.arguments
+        first_number = self.random.randrange(arguments.accounts - arguments.shards)
+        account_ids = map(format_account_id, range(first_number, first_number + arguments.shards))
+        delay_ms = self.random.choice([2, 4]) * arguments.block_interval_ms
+        return [f"--set-controllers={','.join(account_ids)}", f"--recovery-delay-ms={delay_ms}"]
+
+    def add_validator(self) -> Node | None:
+        node = self.network.create_validator_home()
+        if not self.make_change([f"--add-validator={REGIONS[0]}={node.home / 'descriptor.json'}"]):
+            return None
+        self.network.join_validator(node)
+        self.validators.append(node)
+        return node
+
+    def start_random_change(self) -> None:
+        if not (self.change_thread and self.change_thread.is_alive()):
+            self.start_change(self.random.choice(CHANGE_KINDS))
+
+    def start_change(self, kind: str) -> None:
         """Make a change in the background, so that the following faults overlap its activation."""
-        if self.change_thread and self.change_thread.is_alive():
-            return
-        self.change_count += 1
-        node = self.random.choice(
-            [node for node in self.validators if not node.is_retired and node.stake < 1_000_000]
-        )
-        stake, treasury = (
-            self.random.randint(node.stake // 2, node.stake),
-            self.network.fetch_json("/v1/currencies?min_height=1")["currencies"][0]["treasury"],
-        )
+        self.wait_for_change()
+        active = [node for node in self.validators if node.stake and not node.is_retired]
+        node = self.random.choice(sorted(active, key=lambda node: node.stake)[: len(active) // 2])
+        treasury = self.network.fetch_json("/v1/currencies?min_height=1")["currencies"][0][
+            "treasury"
+        ]
         edits = [f"--add-currency=NEW{self.change_count},2,1000000.00,{treasury}"]
-        kind = self.random.choice(["currency", "stake", "removal"])
-        edits += {
-            "currency": [],
-            "stake": [f"--set-stake={node.index}={stake}"],
-            "removal": [f"--remove-validator={node.index}"],
-        }[kind]
-        self.network.log_step(f"  change {edits}")
-        next_tables = [list(stakes) for stakes in self.network.stake_tables]
-        for stakes in next_tables:
-            stakes[node.index] = {"currency": stakes[node.index], "stake": stake, "removal": 0}[
-                kind
-            ]
+        new_stakes: dict[Node, int] = {}
+        if kind == "controllers":
+            edits = self.build_controller_edits()
+        elif kind == "stake":
+            new_stakes[node] = self.random.randint(node.stake // 2, node.stake)
+        elif kind == "removal":
+            new_stakes[node] = 0
+        elif kind == "replacement" and (successor := self.add_validator()):
+            new_stakes = {node: 0, successor: node.stake}
+        elif kind == "rotation":
+            self.network.run_command("validator", "rotate-keys", f"--home={node.home}")
+            self.restart_nodes([node], 0)
+            descriptor = max(node.home.glob("keys/rotation-*/descriptor.json"))
+            copy = shutil.copy(descriptor, self.network.directory / "rotated-descriptor.json")
+            edits = [f"--rotate-keys={node.validator_id}={copy}"]
+        edits += [
+            f"--set-stake={other.validator_id}={stake}"
+            if stake
+            else f"--remove-validator={other.validator_id}"
+            for other, stake in new_stakes.items()
+        ]
+        next_tables = [
+            [new_stakes.get(other, stakes[other.index]) for other in self.network.nodes]
+            for stakes in self.network.stake_tables
+        ]
         self.network.stake_tables = self.network.stake_tables + next_tables
 
         def apply_edits() -> None:
-            node.is_retired = kind == "removal"
-            self.network.stake_tables = next_tables
+            if self.make_change(edits):
+                for other, stake in new_stakes.items():
+                    other.is_retired, other.stake = not stake, stake or other.stake
+                self.network.stake_tables = next_tables
 
-        self.change_thread = threading.Thread(
-            target=self.make_change, args=(edits, apply_edits), daemon=True
-        )
+        self.change_thread = threading.Thread(target=apply_edits, daemon=True)
         self.change_thread.start()
 
     def restart_nodes(
@@ -642,6 +766,46 @@ class FaultInjector:
         self.network.stop_nodes(nodes, signal_number)
         time.sleep(down_seconds)
         self.network.start_nodes(nodes)
+
+    def restart_after_block(self) -> None:
+        """Kill all nodes as soon as a client has seen a new block, which may be on no disk yet."""
+        height = self.network.fetch_json("/v1/head")["height"]
+        self.network.fetch_json(f"/v1/head?min_height={height + 1}&timeout_ms=2500")
+        self.restart_nodes(self.network.nodes, 0)
+
+    def fill_disks(self, nodes: list[Node]) -> None:
+        """Leave less than the reserve, and record the time in which all report `disk_full`."""
+        record = {"type": "disk_full", "has_all_nodes": nodes == self.network.nodes}
+        if not (nodes := [node for node in nodes if node.disk]):
+            return
+        self.network.log_step("fill the disks of", nodes)
+        for node in nodes:
+            node.disk.fill_space(FULL_DISK_FREE_BYTES)
+        waiting, deadline = [node for node in nodes if not node.is_retired], time.monotonic() + 60
+        while waiting := [
+            node for node in waiting if self.network.fetch_phase(node) != "disk_full"
+        ]:
+            if time.monotonic() > deadline:
+                self.network.failures.append(f"node {waiting[0].index} did not report disk_full")
+                break
+            time.sleep(0.5)
+        record |= {"nodes": [node.index for node in nodes], "start": time.monotonic()}
+        time.sleep(14)
+        self.network.fault_records.append(record | {"end": time.monotonic()})
+        for node in nodes:
+            node.disk.free_space()
+
+    def exhaust_disks(self, nodes: list[Node]) -> None:
+        """Let the writes of `nodes` fail, then add space and restart them."""
+        nodes = [node for node in nodes if node.disk]
+        self.network.log_step("exhaust the disks of", nodes)
+        for node in nodes:
+            node.may_exit = True
+            node.disk.fill_space(0)
+        time.sleep(10 * bool(nodes))
+        for node in nodes:
+            node.disk.free_space()
+        self.restart_nodes(nodes, 0)
 
     def restart_repeatedly(
         self, select_nodes: Callable[[], list[Node]], max_uptime_seconds: float
@@ -718,15 +882,11 @@ class FaultInjector:
                 return
         if nodes and self.recorder:
             self.recorder.send_signal(signal.SIGUSR1)
-            self.change_count += 1
-            self.make_change(["--activate-version=5"], lambda: None, may_fail=False)
+            self.make_change(["--activate-version=5"], may_fail=False)
+            self.make_change(self.build_controller_edits(), may_fail=False)
 
     def export_backup(self) -> None:
-        """Export a backup under load, after any change, and leave later blocks for the restart to
-        undo.
-        """
-        if self.change_thread:
-            self.change_thread.join()
+        """Export a backup under load, and leave later blocks for the restart to undo."""
         backup_option = f"--dir={self.network.directory / 'restart-backup'}"
         self.network.run_command(
             "snapshot", "export", backup_option, self.network.get_network_option()
@@ -775,7 +935,9 @@ class FaultInjector:
         FINAL_FAULT.
         """
         default_names = [
-            name for name in self.tolerated_faults if name not in (FINAL_FAULT, "upgrade")
+            name
+            for name in self.tolerated_faults
+            if name not in (FINAL_FAULT, "upgrade") and not name.startswith("change-")
         ]
         default_names += [
             "change",
@@ -822,7 +984,8 @@ class FaultInjector:
             if not has_recovered and name in self.tolerated_faults:
                 self.network.failures.append(f"no recovery from the tolerated fault {name}")
             if not has_recovered:
-                break
+                return results
+        self.wait_for_change()
         return results
 
 
@@ -896,7 +1059,7 @@ def print_log_summary(network: LocalNetwork) -> None:
     """Print the number of each distinct warning and error in the nodes' logs."""
     counts: Counter[str] = Counter()
     for node in network.nodes:
-        for line in (node.home / "node.log").read_text(errors="replace").splitlines():
+        for line in network.get_log_file(node).read_text(errors="replace").splitlines():
             if match := re.search(r"(WARN|ERROR|panicked) .*?(?= \w+=|$)", line):
                 counts[re.sub(r"\d+", "N", match[0])[:150]] += 1
     print(
@@ -914,7 +1077,7 @@ def record_incarnation(
     """
     network, arguments = injector.network, injector.network.arguments
     history_path, network_option = directory / "history.jsonl", network.get_network_option()
-    client_seconds = f"--seconds={arguments.seconds + arguments.recovery_seconds + 180}"
+    client_seconds = f"--seconds={arguments.seconds + arguments.recovery_seconds + 900}"
     incarnation_options = (
         [f"--incarnation={settings['incarnation_id']}"] if "incarnation_id" in settings else []
     )
@@ -968,6 +1131,7 @@ def record_incarnation(
         )
         command += ["--lost-history"] * settings["has_lost_history"]
         command += ["--earlier-release"] * settings["has_earlier_release"]
+        command += [f"--access-file={network.directory / 'access.json'}"] * arguments.access_tokens
         clients.append(recorder := subprocess.Popen(command, stdout=subprocess.PIPE))
         injector.recorder = recorder
         if (
@@ -992,10 +1156,23 @@ def record_incarnation(
                 incarnation_options
             )
             clients.append(subprocess.Popen([*command, f"--output={directory / 'sdk.jsonl'}"]))
+        has_all_history = not settings["has_lost_history"] and (
+            arguments.archive or not arguments.retention_blocks
+        )
+        for name in ("webhooks", "payouts") if has_all_history else ():
+            command = [
+                sys.executable,
+                Path(__file__).with_name(f"record_{name}.py"),
+                network_option,
+            ]
+            command += [f"--binary={arguments.binary}", f"--output={directory / name}.jsonl"]
+            clients.append(subprocess.Popen(command))
         results = injector.run_faults(schedule)
         has_recovered = results[-1].has_recovered
         if arguments.restart_chain and has_recovered and not incarnation_options:
             injector.export_backup()
+        if exited := [client.args for client in clients if client.poll() is not None]:
+            network.failures.append(f"clients exited during the faults: {exited}")
         stop_event.set()
         load.kill()
         for client in clients[clients.index(recorder) :]:
@@ -1003,18 +1180,19 @@ def record_incarnation(
         recorder.wait()
         follower.terminate()
         follower.wait()
-        if (
-            has_recovered
-            and not settings["has_lost_history"]
-            and (arguments.archive or not arguments.retention_blocks)
-        ):
+        if has_recovered and has_all_history:
             network.run_command("audit", network_option)
     finally:
         stop_event.set()
         for client in clients:
+            client.terminate()  # Some have child processes to stop.
+        time.sleep(0.5)
+        for client in clients:
             client.kill()
             client.wait()
         network.stop_nodes(network.nodes)
+    records, network.fault_records = network.fault_records, []
+    (directory / "faults.jsonl").write_text("".join(json.dumps(item) + "\n" for item in records))
     checker = Checker(load_history(history_path))
     checker.run_checks(allow_incomplete=not has_recovered)
     print_unavailability(checker, results)
@@ -1104,7 +1282,10 @@ def run_test(arguments: argparse.Namespace, directory: Path, links: Links) -> in
             checkers.append(later)
     finally:
         network.stop_nodes(network.nodes)
+        for node in (node for node in network.nodes if node.disk):
+            node.disk.unmount_image()
     print_log_summary(network)
+    checkers[-1].statistics["bytes lost to power losses"] = network.lost_byte_count
     checkers[-1].expect_true(
         "Nodes keep running and recover", not network.failures, failures=network.failures
     )
@@ -1131,6 +1312,16 @@ def main() -> int:
         "--restart-chain",
         action="store_true",
         help="restart the chain after the faults, and run faults again",
+    )
+    parser.add_argument(
+        "--power-loss",
+        action="store_true",
+        help="put each home on a disk image, which can fill up and loses unsynced writes at a kill",
+    )
+    parser.add_argument(
+        "--access-tokens",
+        action="store_true",
+        help="all nodes require tokens; not with --upgrade-from",
     )
     parser.add_argument("--validators", type=int, default=16)
     parser.add_argument("--shards", type=int, default=4, help="at least 3")
@@ -1173,7 +1364,7 @@ def main() -> int:
         "--output-directory", type=Path, help="default: a temporary one, kept only after a failure"
     )
     arguments = parser.parse_args()
-    enter_private_namespace()
+    enter_private_namespace(has_private_mounts=arguments.power_loss)
     arguments.binary = str(Path(shutil.which(arguments.binary) or arguments.binary).absolute())
     arguments.faulty_binary = arguments.faulty_binary or str(
         Path(arguments.binary).with_name("basalt-faulty-node")
