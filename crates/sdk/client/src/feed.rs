@@ -131,15 +131,18 @@ impl Client {
             let (min_height, from_height, to_height) = (Some(height), Some(height), Some(height));
             let query =
                 AccountHistoryQuery { min_height, from_height, to_height, ..Default::default() };
-            let history = self.fetch_account_history(account, query).await?;
-            Ok::<_, ClientError>(((account, height), history.events.into_iter()))
+            Ok::<_, ClientError>(self.fetch_account_history(account, query).await?.events)
         }));
         let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REQUESTS);
-        let mut histories: BTreeMap<_, _> = reads.try_collect().await?;
-        // Both listings have all events of the account and height, in the same order.
+        let proved_events = reads.try_concat().await?;
+        // A shard lists the credits of one payment by leg, and an account lists them by currency.
+        let get_posting_key = |event: &AccountEvent| (event.id, event.posting_index);
+        let balances = BTreeMap::from_iter(
+            proved_events.iter().map(|one| (get_posting_key(one), one.balance)),
+        );
         for event in events {
-            if let Some(proved) = histories.get_mut(&get_key(event)).and_then(Iterator::next) {
-                event.balance = proved.balance;
+            if let Some(&balance) = balances.get(&get_posting_key(event)) {
+                event.balance = balance;
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::{
 
 use basalt_api::{EventKind, LedgerEvent, OperationJson};
 use basalt_client::{BlockEvents, Client, ClientError, ClientOptions, FeedQuery};
-use basalt_runtime::testing::TestConfig;
+use basalt_runtime::testing::{TestConfig, build_payment};
 use basalt_types::{AccountId, Amount, Height, Parameters, ProtocolVersion, ShardId};
 use basalt_verify::testing::TestChain;
 use futures::TryStreamExt;
@@ -132,6 +132,29 @@ async fn yields_a_credit_with_its_balance_although_no_chunk_applies_it() {
     assert_eq!(
         (height, balances),
         (Height(4), [1_000_005, 1_000_012].map(Amount).map(Some).to_vec())
+    );
+}
+
+#[tokio::test]
+async fn yields_each_unapplied_leg_with_the_balance_of_its_own_currency() {
+    let parameters =
+        Parameters { block_interval_ms: 200, endorsement_timeout_ms: 100, ..Parameters::default() };
+    let config = TestConfig { shard_count: 2, parameters, ..TestConfig::default() };
+    let mut chain = TestChain::new(&config, ProtocolVersion::V5);
+    (0..3).for_each(|_| chain.include_chunks(&chain.ledger.build_all_chunks(&[])));
+    let payment = build_payment(&[(2, 3, 1, 5), (2, 3, 0, 70), (2, 3, 1, 900)], None);
+    let transactions = [chain.ledger.sign_operation(AccountId(2), 0, payment)];
+    chain.include_chunks(&chain.ledger.build_all_chunks(&transactions));
+    let network = HistoryNetwork::new(chain);
+    let client = network.create_client(&[Fault::None]).await;
+
+    let shards = Some(vec![ShardId(1)]);
+    let query = FeedQuery { from_height: Height(4), shards, ..FeedQuery::default() };
+    let events = pin!(client.stream_events(query)).try_next().await.unwrap().unwrap().events;
+    let expected = [(0, 1_000_005), (1, 1_000_070), (2, 1_000_905)];
+    assert_eq!(
+        Vec::from_iter(events.iter().map(|event| (event.leg, event.balance))),
+        expected.map(|(leg, balance)| (Some(leg), Some(Amount(balance))))
     );
 }
 
