@@ -247,3 +247,8 @@ although the median machine is 60% busy. A fault takes the remaining margin: thi
 
 The other cases of 168064c9 are in the [manual](../docs/performance.md#reference-network). After a power loss, the p99 rose to 10 s for 25 s once the machines returned, and they needed 80 s or more to connect to all peers.
 Under overload, all shards still fall into one phase, with blocks of about 130,000 and 10,000 transfers in turn.
+
+## Questions for the seventh full run
+
+Only 64 shards on real machines show the tail, the reconnection of 800 validators and the drain of a backlog. Do returning validators still cost rounds, and does a backlog drain now that producers no longer check all of it?
+What do the cases measure that have never run there: five minutes of load, 40 million accounts, blocks of 500 ms, a hot receiver, a one-way cut, and slow validators beside a hot shard?
