@@ -1,7 +1,6 @@
 """Orders that wait until their payment ids have left the payment set."""
 
 import re
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -21,6 +20,8 @@ from basalt_ledger import (
 from basalt_ledger.payment_ids import get_created_ms
 
 SENDER, RECIPIENT = "BP98-0", "BP95-1"
+MAX_PRUNING_BLOCKS = 6000
+"""The second pruning of a payment set takes 1,026 chunks."""
 
 
 def is_pruned(localnet, created_ms):
@@ -58,9 +59,9 @@ def test_workers_pay_each_old_order_once(start_localnet):
     opening = client.submit_attempt(
         client.prepare_attempt(registrars[0], registrar_key, OpenAccount(key.public_key))
     )
-    deadline = time.monotonic() + 300
+    max_height = client.verified_height + MAX_PRUNING_BLOCKS
     while not is_pruned(localnet, get_created_ms(opening.payment_id) + 1000):
-        assert time.monotonic() < deadline
+        assert client.verified_height < max_height
         client.wait_for_height(client.verified_height + 1)
 
     for registrar in registrars:
