@@ -12,5 +12,6 @@ overflow by hand, which had hidden the defect.
 **Test.** `indexes_the_latest_chunk_of_a_burst_that_no_chunk_follows` in the gateway's `api` tests.
 
 **The same kind in other tests.** All `api` tests raced with the index thread, and with the gateway's timeouts of 0.4 to 2 s. The harness now indexes each
-chunk before it continues, and runs on a clock that stands still while a task or a blocking job runs. No assertion changed. Tokio's paused clock
+chunk before it continues, and runs on a clock that advances at most 10 ms in 100 while a task or a blocking job runs. No assertion changed. Tokio's paused clock
 alone was not used: it jumps to the next timeout while a socket's readiness is still undelivered.
+A first version stood still on a busy runtime. Two of the Rust SDK's tests, which now use the same clock, wait in busy loops and never ended with it.

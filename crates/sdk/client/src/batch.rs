@@ -139,7 +139,7 @@ impl Client {
         last_error: Option<&str>,
     ) -> Result<(), Interruption> {
         let (timeout, cause) = (self.options.transaction_timeout, last_error.unwrap_or("none"));
-        if progressed_at.elapsed() > timeout {
+        if progressed_at.elapsed() >= timeout {
             return Err(format!("no progress for {timeout:?}; last node error: {cause}").into());
         }
         Ok(())

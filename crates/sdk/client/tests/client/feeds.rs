@@ -1,10 +1,6 @@
 //! The feed of events.
 
-use std::{
-    collections::BTreeMap,
-    pin::pin,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use basalt_api::{EventKind, LedgerEvent, OperationJson};
 use basalt_client::{BlockEvents, Client, ClientError, ClientOptions, FeedQuery};
@@ -12,6 +8,7 @@ use basalt_runtime::testing::{TestConfig, build_payment};
 use basalt_types::{AccountId, Amount, Height, Parameters, ProtocolVersion, ShardId};
 use basalt_verify::testing::TestChain;
 use futures::TryStreamExt;
+use tokio::time::Instant;
 
 use crate::history_node::{Fault, HistoryNetwork};
 

@@ -1,7 +1,7 @@
 //! HTTP servers with scripted faults in front of a [`TestChain`].
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::{Json, Router, http::StatusCode, routing::get};
@@ -10,6 +10,7 @@ use basalt_client::{Client, ClientOptions};
 use basalt_types::{AccountId, Height, ShardId, encoding::encode};
 use basalt_verify::testing::TestChain;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::mock_node::start_server;
 

@@ -3,6 +3,9 @@
 mod addresses;
 mod batches;
 mod changes;
+#[allow(dead_code)]
+#[path = "../../../../node/gateway/tests/api/clock.rs"]
+mod clock;
 mod epochs;
 mod feeds;
 mod history_node;

@@ -1,9 +1,6 @@
 //! HTTP servers with scripted faults in front of one [`MockChain`].
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
@@ -21,7 +18,7 @@ use basalt_types::{
     encoding::{decode, encode},
 };
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::Instant};
 
 use crate::mock_chain::MockChain;
 
@@ -34,8 +31,9 @@ pub fn create_sender() -> Sender {
     Sender::new(SENDER, derive_account_key(SENDER))
 }
 
-/// Serves `router` on a free loopback port, and returns its URL.
+/// Serves `router` on a free loopback port, and returns its URL. The test continues in virtual time.
 pub async fn start_server(router: Router) -> String {
+    crate::clock::start_virtual_clock();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let api_url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, router).into_future());
