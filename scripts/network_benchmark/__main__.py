@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     init.add_argument("--validators", type=int, default=800)
     init.add_argument("--shards", type=int, default=64)
     init.add_argument("--accounts", type=int, default=200_000_000)
+    init.add_argument("--block-interval-ms", type=int, help="default: that of --genesis, or 1000")
     init.add_argument("--genesis", type=Path, help="genesis.json of an equal network; saves time")
     steps.add_parser("start", parents=[timed], help="start the nodes and time their start")
     run = steps.add_parser("run", parents=[timed], help="run the cases; repeat it after a boot")
@@ -72,6 +73,7 @@ def initialize_network(machine: Machine, arguments: argparse.Namespace) -> int:
     rows = [f"{host.name},{host.region}\n" for host in machine.hosts if host.role != LOAD_ROLE]
     hosts_path = machine.network_directory / "validator-hosts.csv"
     hosts_path.write_text("".join(["host,region\n", *rows]))
+    interval_ms = arguments.block_interval_ms
     return machine.spawn_command(
         "init",
         "basalt",
@@ -85,6 +87,7 @@ def initialize_network(machine: Machine, arguments: argparse.Namespace) -> int:
         f"--validators={arguments.validators}",
         f"--shards={arguments.shards}",
         f"--accounts={arguments.accounts}",
+        *([] if interval_ms is None else [f"--block-interval-ms={interval_ms}"]),
         *([f"--genesis={arguments.genesis}"] if arguments.genesis else []),
     ).wait()
 
