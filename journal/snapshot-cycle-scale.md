@@ -150,3 +150,16 @@ No slice was captured: that takes 37 seats.
 | **After the interval, start only every 32 blocks for each slice. A cycle whose clock reaches the interval before its last certificate loses the clock's lead** | Built for version 5. Without the second half, the certificate would select among the early starts. Cycles that finish in time are unchanged |
 
 A late certificate now offers at most one draw in 20 blocks. The cost is that a late cycle's successor waits up to 32 blocks for each slice.
+
+## The first snapshot under load
+
+Above 32,000 transfers/s the first certificates take 55 instead of 15 minutes. **The bottleneck is the CPU time of packets,** and not a rule that could simply be relaxed. All figures are calculated.
+
+| For each machine of the reference network | Needed for 15 minutes | Hardware limit |
+|---|---|---|
+| Snapshot parts in each direction: 433 GB in 576 blocks | 7.5 MB/s | About 100 MB/s for its tunnel |
+| CPU time to move them | 310 ms a second, at the measured 41 ms a megabyte | 105 ms with plain UDP |
+| CPU time to verify and store them | 90 ms a second | The same |
+
+A machine moves 24 MB/s at 50,000/s, so those parts cost as many bytes as 16,000 transfers/s. The last set of machines had timely chunks only up to [50,000/s](time-budget.md#sixth-full-run), which leaves 34,000/s.
+A higher threshold would therefore make chunks late, and so switch itself off again. Only fewer than 37 copies of a part would move it, and those [cannot be avoided](#second-design-a-clock-for-each-cycle).
