@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::simulation::{PACKET_BYTES, ROUND_TRIPS_MS, count_weighted_bytes};
-use crate::{Attack, FaultKind, Interceptor, LoadGenerator, Outage, Scenario};
+use crate::{Attack, Fault, FaultKind, Interceptor, LoadGenerator, Outage, Scenario, Simulation};
 
 /// A sender notices a loss this long after the round trip, on average.
 const LOSS_DETECTION_TIME: Duration = Duration::from_millis(15);
@@ -32,6 +32,8 @@ pub enum LoadCase {
     DelayedHosts,
     /// A fifth of the hosts are slow: by 300 ms of delay, 10% loss, CPU or disk, in rotation.
     Stragglers,
+    /// A fifth of the hosts are slow in the six ways of `scripts/network_benchmark`.
+    MixedStragglers,
     /// The first region is cut off.
     RegionLoss,
     /// The first region still receives, but what it sends to the others is lost.
@@ -62,11 +64,11 @@ fn list_host_nodes(scenario: &Scenario, first_index: usize, step: usize) -> Vec<
 /// packets that are lost with the second as their probability.
 fn build_lossy_links(
     scenario: Scenario,
-    get_link: impl Fn(&Scenario, PeerId, PeerId) -> (Duration, f64) + 'static,
+    get_link: impl Fn(&Scenario, PeerId, PeerId, &mut ChaCha8Rng) -> (Duration, f64) + 'static,
 ) -> Option<Interceptor> {
     let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
     Some(Box::new(move |from, to, message| {
-        let (mut delay, probability) = get_link(&scenario, from, to);
+        let (mut delay, probability) = get_link(&scenario, from, to, &mut rng);
         let [source, destination] = [from, to].map(|node| scenario.get_region_index(node));
         let byte_count =
             count_weighted_bytes(message) * scenario.hardware.transaction_weight as usize;
@@ -80,6 +82,56 @@ fn build_lossy_links(
                 Duration::from_millis(ROUND_TRIPS_MS[source][destination]) + LOSS_DETECTION_TIME;
         }
     }))
+}
+
+/// How a host of [`LoadCase::MixedStragglers`] is slow.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StragglerRole {
+    Delay,
+    Jitter,
+    Loss,
+    Disk,
+    Cpu,
+    Pause,
+}
+
+/// Every fifth host has a role. The first ten, and all twenty, have about the benchmark's shares.
+fn find_straggler_role(scenario: &Scenario, node: PeerId) -> Option<StragglerRole> {
+    use StragglerRole::{Cpu, Delay, Disk, Jitter, Loss, Pause};
+    const ROLES: [StragglerRole; 20] = [
+        Delay, Loss, Cpu, Disk, Jitter, Pause, Delay, Loss, Disk, Cpu, Jitter, Pause, Delay, Loss,
+        Cpu, Disk, Jitter, Pause, Loss, Delay,
+    ];
+    let host_index = scenario.get_host_index(node);
+    host_index.is_multiple_of(5).then_some(ROLES[host_index / 5 % ROLES.len()])
+}
+
+fn start_mixed_stragglers(simulation: &mut Simulation, duration: Duration) {
+    let (scenario, start) = (simulation.scenario().clone(), simulation.now());
+    let list_nodes = |role| {
+        let nodes = scenario.iter_nodes();
+        Vec::from_iter(nodes.filter(|&node| find_straggler_role(&scenario, node) == Some(role)))
+    };
+    let slow_disk = FaultKind::SlowDisk { latency: Duration::from_millis(450) };
+    simulation.inject_fault(slow_disk, list_nodes(StragglerRole::Disk), duration);
+    let slow_cpu = FaultKind::SlowCpu { factor: 5 };
+    simulation.inject_fault(slow_cpu, list_nodes(StragglerRole::Cpu), duration);
+    for offset_ms in (0..duration.as_millis() as u64).step_by(370) {
+        simulation.schedule_fault(Fault {
+            start: start + Duration::from_millis(offset_ms),
+            duration: Duration::from_millis(330),
+            nodes: list_nodes(StragglerRole::Pause),
+            kind: FaultKind::Pause,
+        });
+    }
+    simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _, rng| {
+        match find_straggler_role(scenario, from) {
+            Some(StragglerRole::Delay) => (Duration::from_millis(300), 0.0),
+            Some(StragglerRole::Jitter) => (Duration::from_millis(rng.random_range(0..300)), 0.0),
+            Some(StragglerRole::Loss) => (Duration::ZERO, 0.1),
+            _ => (Duration::ZERO, 0.0),
+        }
+    }));
 }
 
 impl Scenario {
@@ -137,7 +189,7 @@ impl LoadCase {
                 Self::Stragglers.start_fault(generator, duration);
             }
             Self::LossyRegions => {
-                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, to| {
+                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, to, _| {
                     let is_local = scenario.get_region_index(from) == scenario.get_region_index(to);
                     (Duration::ZERO, if is_local { 0.0 } else { 0.005 })
                 }))
@@ -166,7 +218,7 @@ impl LoadCase {
                 simulation.inject_fault(FaultKind::SlowCpu { factor: 2 }, validators, duration);
             }
             Self::DelayedHosts => {
-                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _| {
+                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _, _| {
                     match scenario.get_host_index(from) % 5 {
                         0 => (Duration::from_millis(300), 0.02),
                         _ => (Duration::ZERO, 0.0),
@@ -179,6 +231,7 @@ impl LoadCase {
                 let nodes = list_host_nodes(&scenario, 0, scenario.region_count);
                 simulation.inject_fault(kind, nodes, duration);
             }
+            Self::MixedStragglers => start_mixed_stragglers(simulation, duration),
             Self::Stragglers => {
                 let slow_disk = FaultKind::SlowDisk { latency: Duration::from_millis(450) };
                 for (first_index, kind) in [(10, FaultKind::SlowCpu { factor: 5 }), (15, slow_disk)]
@@ -189,7 +242,7 @@ impl LoadCase {
                         duration,
                     );
                 }
-                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _| {
+                simulation.set_interceptor(build_lossy_links(scenario, |scenario, from, _, _| {
                     match scenario.get_host_index(from) % 20 {
                         0 => (Duration::from_millis(300), 0.0),
                         5 => (Duration::ZERO, 0.1),

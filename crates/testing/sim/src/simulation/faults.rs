@@ -57,7 +57,7 @@ impl Simulation {
         self.machines[node.as_index()].disk = MemoryFileSystem::new();
     }
 
-    pub(super) fn schedule_fault(&mut self, fault: Fault) {
+    pub(crate) fn schedule_fault(&mut self, fault: Fault) {
         self.faults_end = self.faults_end.max(fault.start + fault.duration);
         self.schedule_task(fault.start, Task::StartFault(fault));
     }
