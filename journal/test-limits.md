@@ -276,3 +276,13 @@ Both tests still need a minimum of CPU time. Round timeouts restart at each heig
 
 `shards_leave_the_two_block_cycle…` failed on one seed before its fault: 12 s at 80,000/s left exactly the 75% of chunks below which it counts the cycle as entered. The load now lasts up to 24 s, and that seed needs 18. A model that did not write the
 change found it as strict, because the limits on the drain are unchanged. A first replacement raised the load to 110,000/s for the last 6 s. **That backlog did not drain within the test's 15 s,** and the cause was not examined.
+
+## Review of the tests that left real time
+
+A model that wrote neither change read their diffs. It did not run them.
+
+| Test | Verdict |
+|---|---|
+| `test_workers_pay_each_old_order_once` waits for 6,000 blocks instead of 300 s | As strict about pruning: 300 s had at most 6,000 blocks of 50 ms. **It no longer bounds the block rate,** which was not its subject. A halt still fails it, at the client's timeout |
+| The gateway's `api` tests and the Rust SDK's tests use a virtual clock | No assertion or timeout changed, and a wait for a timer or a silent node counts in full. **Weaker for computation,** which counts at a tenth at most, so they no longer notice a slow handler |
+| The `api` tests index each chunk before they continue | **Weaker for a read that races with the index thread,** which only the process tests now meet. The overflow that those races had found has its own test |
