@@ -79,3 +79,21 @@ The simulator's model reports the planted bug `ignored-region-stake` at the firs
 Another model rebuilt the tables from the rule in floating point, and summed the first captures of all five sequences by a forward recursion over the seats. It found 9.026 for the weight of a tree.
 For 64 shards at levels 0, 21 and 268, committees carry a yearly risk of 4.9e-7 to 6.0e-7 with four equal regions and replicas of 1.6% of stake. With replicas of an eighth and regions of 33.3, 33.3, 20 and 13.4%, it is at most 7.1e-7.
 The seeds at the highest level and the slice holders add at most 1.8e-7.
+
+## A trial on real nodes
+
+A model that wrote none of the code read the rule, and then ran 16 processes in four or six regions. Four or five validators with 32 to 33% of stake had patched aggregators, and accepted their own certificates.
+They forged when one of them was the base proposer. Each case ran once, for 50 blocks.
+
+| Certificates | Honest nodes |
+|---|---|
+| Control: 68 valid ones that skip a region | Accept them, and ban nobody |
+| 18 below the quorum, for the sequence and prefix that suit the signers best, also for a chunk that overpays a hold | Name the missing seats |
+| 37 unanimous ones of a prefix below the shortest, with and without a skipped region | Know no such committee |
+| 10 that skip a region, with quorums that ignore its stake | Name the missing seats |
+| 8 that skip a region with 35% of stake | Know no such committee |
+
+Honest nodes banned the senders. Each network then finalized a transfer and passed `audit`. A first patch also sent partial aggregates as certificates, which got the coalition banned too early, so its runs were repeated.
+
+A trial cannot test a bound of 10^-6. Reading found no further choice of a committee: every id names a prefix of a counted sequence, and a late chunk keeps the seed of its execution height.
+It did find that replicas could [choose among the draws of holders](snapshot-cycle-scale.md#replicas-that-choose-the-next-holders), which broke the allowance of rule 7.

@@ -20,3 +20,18 @@ A late commit now makes its round late, and keeps all steps.
 **Cost.** None in a healthy network, which has no steps. After a slow period, a proposer that fails unnoticed costs the remaining steps: five blocks after delays of 3 s, such a height took 2.1 s, and the next ones 1.3 s.
 A faulty proposer keeps the steps through its own heights only. A model that reviewed the design feared a ratchet, which `late_proposers_of_a_minority_do_not_keep_the_timeouts_long` checks.
 A restarted process starts without steps.
+
+## A trial on real nodes
+
+A model that wrote none of the code ran 10 processes on a busy machine, once. Two validators with 31% of stake performed `stalled-rounds` throughout. For 60 s, alternating halves of the honest ones were paused for 1.8 s each.
+
+| Period | Blocks | Longest intervals |
+|---|---|---|
+| The 50 s before the pauses | 40 | 4.5 and 4.3 s |
+| The first 40 s after them | 21 | **9.1 and 7.6 s,** both at the start |
+| The next 50 s | 43 | 4.3 s, twice |
+
+The attackers could not keep the growth. **They can use it while it decays,** so their rounds exceed 3 s for a few heights after a slow period, and consecutive ones could delay a block by over 10 s.
+
+All validators were then killed, and restarted without one that had 9% of stake. Two blocks were final after 7.8 s. No later interval exceeded 2 s, also when that validator returned. Peers that
+acknowledge blocks but refuse connections were not tried.

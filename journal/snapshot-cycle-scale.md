@@ -163,3 +163,4 @@ Above 32,000 transfers/s the first certificates take 55 instead of 15 minutes. *
 
 A machine moves 24 MB/s at 50,000/s, so those parts cost as many bytes as 16,000 transfers/s. The last set of machines had timely chunks only up to [50,000/s](time-budget.md#sixth-full-run), which leaves 34,000/s.
 A higher threshold would therefore make chunks late, and so switch itself off again. Only fewer than 37 copies of a part would move it, and those [cannot be avoided](#second-design-a-clock-for-each-cycle).
+With the rule, the same replicas got such a seed in 2 of 7 cycles, which fits the three or four starts that remain. Each figure is from one run of 500 blocks.
