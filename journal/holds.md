@@ -75,3 +75,75 @@ Plain transfers, in the benchmark `roles` with 20,000 accounts under callgrind, 
 
 The simulator finds `excess-settlement`, `altered-hold`, `early-void`, `late-settlement` and `early-release`. The last one first went undetected: 48 runs had 20 forged
 chunks with holds, and 3 with that defect. It is now half of the forgeries, in longer runs with fewer forged turns. A process run of 15 s missed `late-settlement`, which needs a settlement in the last five blocks before an expiry.
+
+## Held amounts at a past height
+
+**Problem.** A statement's opening and closing balances, and the SDKs' past reads, omitted held amounts.
+
+| Option | Assessment |
+|---|---|
+| Held totals in each record | A credit does not open the authority, so its record cannot have them. Opening it breaks the bound on mandatory witnesses. Not built |
+| Only the proved leaf at the height | A node runs one replay at a time, and a large shard has none at restored heights |
+| Only the later events, reverted from the current leaf | Unbounded for a busy account and an old period |
+| **One page of later events, then the leaf, then the remaining events** | Chosen for the SDK. No rule changed. Most accounts need two more requests. A period's opening continues from its closing |
+
+The HTTP statement takes them from the same code as `?height=`. If a later gap in the history hides them and no node has the state, they are absent and the available
+balances remain. Failing the statement would have lost what it could prove before. A model that read the code found a loop without an end if the current leaf is below the height. That is now an error.
+
+## The receipt of a recovery
+
+A completion is `applied` whether or not holds keep the account frozen. A further outcome would prove that offline too, but changes the outcome's encoding and every model.
+Instead the SDK reads the proved account, and sets `is_account_frozen`. It is the recent status, because a repeated order needs to know what remains to be done.
+A saved receipt and the event `recovered` still do not have it.
+
+## No event for the settler
+
+An account's events follow from its records, so an event for the settler needs its leaf in the witness and changes `records_root`. Anyone could also write into any
+account's history for the price of a hold. The settler gets the id from the sender, or from the shard's `hold_created` events, which have the terms.
+
+## A full shard
+
+One run on 4 validators and 2 shards, with the development profile on a machine at a load average of about 100. The Python SDK created 65,536 holds with one expiry:
+256 each for 128 accounts, and 16 each for 2,048.
+
+| Step | Result |
+|---|---|
+| Filling | 42 s: 23 s of signing, and 19 s in six calls of `submit_attempts`. A block took up to 10,240. The next hold got `too_many_holds` |
+| Release | The last was 16 blocks after the first block past the expiry. Each of 15 blocks had 1,438 to 6,689, and 4,369 on average |
+
+The slow filling of [the trial](operations-trial.md#remaining-limits) did not recur. A client that waits a block for each hold would explain it, but its script was not kept.
+
+The releases are limited by their quarter of the producer's budget. By the planner's rules, the next budget is the chunk's size times its ratio, so a chunk that fills a quarter raises it
+only at a ratio above 4. Where an idle shard's budget is 1 MiB, a full shard thus needs 48 blocks by calculation. Giving releases the unused budget was not built: full chunks
+aim at the second block, so a mass expiry would delay the shard's transfers, to return funds some seconds sooner after a hold of days.
+
+## Benchmarks in three runs
+
+All ran on an otherwise idle virtual machine with 32 AMD EPYC cores.
+
+**Plain transfers.** The benchmark `roles` with 625,000 accounts, at 56244733, before the operations, and at 9db51dbc, in five alternating runs. The 218 commits between them
+have other changes too. Witnesses have the same size.
+
+| Median and range, µs | Before | After | Change |
+|---|---|---|---|
+| `build_chunk` | 5,669 (5,558 to 6,256) | 5,843 (5,703 to 6,477) | +3.1% |
+| `validate_witness` | 24,624 (24,155 to 24,919) | 24,797 (24,290 to 25,089) | +0.7% |
+| `execute_certified` | 3,985 (3,710 to 4,237) | 4,202 (4,074 to 4,442) | +5.4% |
+| `commit` | 1,023 (960 to 1,082) | 994 (899 to 1,149) | -2.8% |
+| One of each | 35,301 | 35,836 | +1.5% |
+
+Each pair of ranges overlaps. These runs had `MALLOC_MMAP_THRESHOLD_=4194304 MALLOC_TRIM_THRESHOLD_=4000000000`. With glibc's defaults, three runs had +13% for `build_chunk`, +7% for
+`validate_witness` and +51% for `execute_certified`, and the last remained with a node's threshold of 8 MiB. So the later commit's heap is trimmed between the steps of this
+single-threaded benchmark. Whether a node's arenas are was not measured. Prefetching the leaves before `execute_certified` gained nothing (4,177 µs), and was dropped.
+
+**The mix.** `scripts/benchmark --accounts 1000000 --set network.transport=quic --seconds 15` at 9db51dbc, with the four cases in turn.
+
+| Workload | Offered | Finalized a second | Credit p99, s | Slowest operation's p99 less the transfers', ms |
+|---|---|---|---|---|
+| `skewed` | 60,000/s | 52,200, 54,700, 60,000 | 7.4, 5.3, 1.6 | |
+| `skewed` | 72,000/s | 66,000, 53,000, 42,500 | 6.6, 11.4, 14.9 | |
+| `wallet-mix` | 45,000/s | 44,900, 45,000, 43,700 | 2.1, 1.6, 1.7 | 11, 24, 42 |
+| `wallet-mix` | 58,000/s | 53,300, 57,900, 47,200 | 4.7, 3.3, 7.2 | 333, 144, 280 |
+
+The plain capacity is below 72,000/s in every run, so the mix reaches at least 62% of it at 45,000/s, with 95,600 open holds. In the first of those runs, 96% of the chunks were included,
+which is below the 99% of `--capacity`. At 58,000/s the mix is overloaded, and exchanges and settlements then miss the 100 ms.

@@ -9,8 +9,10 @@ from basalt_ledger import (
     Attempt,
     ChangeAccount,
     Client,
+    Hold,
     KeySet,
     KeySetSigner,
+    Leg,
     Proposal,
     RejectedError,
     SigningKey,
@@ -55,6 +57,25 @@ def test_refuses_a_malformed_change(create_value, cause):
         create_value()
 
 
+def test_the_receipt_of_a_recovery_says_that_a_hold_keeps_the_freeze(start_localnet):
+    localnet = start_localnet("--block-interval-ms=200", "--recovery-delay-ms=1000")
+    client, owner = Client.from_network_file(localnet.network_file), format_account_id(4)
+    controller = client.get_controller(owner), SigningKey.from_test_registrar_seed(1)
+    settler = format_account_id(6)
+    hold = Hold([Leg(owner, settler, "USD", 5)], settler, client.get_chain_time_ms() + 3_600_000)
+    execute(client, owner, SigningKey.from_test_seed(1, owner), hold)
+    execute(client, *controller, ChangeAccount(owner, "freeze"))
+    request = execute(client, *controller, ChangeAccount(owner, "request_recovery", KEY_SET))
+    assert request.is_account_frozen is None
+    assert client.wait_for_due_recovery(owner)
+
+    receipt = execute(client, *controller, ChangeAccount(owner, "complete_recovery", KEY_SET))
+    assert (receipt.state, receipt.is_account_frozen) == ("applied", True)
+    assert client.get_payment(controller[0], receipt.payment_id).receipt.is_account_frozen
+    execute(client, *controller, ChangeAccount(owner, "unfreeze"))
+    assert client.get_receipt(receipt.id).is_account_frozen is False
+
+
 def test_recovers_a_frozen_account_to_several_keys(start_localnet):
     localnet = start_localnet("--block-interval-ms=200", "--recovery-delay-ms=1000")
     client, seed = Client.from_network_file(localnet.network_file), 1
@@ -77,7 +98,7 @@ def test_recovers_a_frozen_account_to_several_keys(start_localnet):
     execute(client, *controller, ChangeAccount(owner, "request_recovery", KEY_SET))
     recovery = client.get_account(owner).recovery
     assert client.wait_for_due_recovery(owner)
-    execute(client, *controller, completion)
+    assert execute(client, *controller, completion).is_account_frozen is False
     assert not client.wait_for_due_recovery(owner)
     account = client.get_account(owner)
     assert (account.public_key, account.keys) == (recovery.public_key, KEY_SET)

@@ -85,12 +85,16 @@ def test_a_cosigner_reserves_its_amount_for_a_stored_order(client, derive_sender
     assert (account.held["USD"], account.holds) == (500, ())
 
 
-@pytest.mark.xfail(raises=AttributeError, strict=True, reason="known issue: records lack held sums")
 def test_a_period_has_the_held_amounts_at_its_ends(client, derive_sender):
     owner = derive_sender(780)
-    height = execute(client, owner, build_hold(client, 780)).debit_height
+    receipt = execute(client, owner, build_hold(client, 780))
+    height = receipt.debit_height
+    execute(client, derive_sender(782), Settlement(receipt.hold, [120]))
     period = client.get_period(owner[0], height, to_height=height)
     assert (period.opening_held["USD"], period.closing_held["USD"]) == (0, 500)
+    period = client.get_period(owner[0], height + 1)
+    assert (period.opening_held["USD"], period.closing_held["USD"]) == (500, 0)
+    assert client.get_account(owner[0], height).held["USD"] == 500
 
 
 def test_refuses_invalid_terms_before_signing(client, derive_sender):

@@ -237,7 +237,8 @@ export class Client {
   ): Promise<Period> {
     const page = await this.sendRequest<Period>("getPeriod", { accountId, bounds }, { signal });
     const { fromHeight, toHeight, isUnfinished, openingBalances, closingBalances } = page;
-    return { fromHeight, toHeight, isUnfinished, openingBalances, closingBalances };
+    const held = { openingHeld: page.openingHeld, closingHeld: page.closingHeld };
+    return { fromHeight, toHeight, isUnfinished, openingBalances, closingBalances, ...held };
   }
 
   /** Yields the verified entries, newest first. Throws `UnavailableError` where no node has them. */

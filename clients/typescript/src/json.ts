@@ -12,6 +12,8 @@ const AMOUNT_FIELDS = new Set([
   "held",
   "opening_balances",
   "closing_balances",
+  "opening_held",
+  "closing_held",
 ]);
 const MAX_AMOUNT = 2n ** 64n - 1n;
 /** The required or optional text of an order. The addon's errors about these name no field. */

@@ -94,6 +94,11 @@ export interface Receipt {
   openedAccount?: string;
   /** Whether another attempt with the payment id executed, and not this call's. */
   isRepeat: boolean;
+  /**
+   * After a completed recovery, whether the account is frozen now. Open holds keep it so. Absent in a
+   * saved receipt, and if the account could not be read.
+   */
+  isAccountFrozen?: boolean;
 }
 
 /**
@@ -112,6 +117,8 @@ export interface PastAccount {
   id: string;
   height: number;
   balances: Balances;
+  /** What open holds reserve, in addition to `balances`. A gap in the history can hide it. */
+  held?: Balances;
 }
 
 export interface Account extends PastAccount {
@@ -119,7 +126,6 @@ export interface Account extends PastAccount {
   /** The only key, or the hash of `keys`, in hexadecimal. */
   publicKey: string;
   keys?: KeySet;
-  /** What open holds reserve, in addition to `balances`. */
   held: Balances;
   /** The open holds that the account has sent. */
   holds?: OpenHold[];
@@ -143,6 +149,9 @@ export interface Period {
   isUnfinished: boolean;
   openingBalances: Balances;
   closingBalances: Balances;
+  /** What open holds reserve, in addition to the balances. A gap in the history can hide it. */
+  openingHeld?: Balances;
+  closingHeld?: Balances;
 }
 
 interface HistoryItem {

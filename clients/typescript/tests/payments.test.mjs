@@ -162,6 +162,9 @@ describe("payments", { concurrency: true }, () => {
     const receipt = await sendOrder(merchant, { type: "settle", hold, amounts: [300n] });
     assert.deepEqual(receipt.operation.amounts, [300n]);
     assert.equal(await client.findHold(id), undefined);
+    assert.equal((await client.getAccountAt(payer.id, account.height)).held.USD, 500n);
+    const period = await client.getPeriod(payer.id, { fromHeight: account.height + 1 });
+    assert.deepEqual([period.openingHeld.USD, period.closingHeld.USD], [500n, 0n]);
     assert.deepEqual(await client.getHoldTerms(id), hold);
     assert.equal(await client.getHoldTerms(receipt.id), undefined);
     assert.deepEqual(await Promise.all([payer, merchant].map(getBalanceChange)), [-300n, 300n]);

@@ -30,6 +30,11 @@ class Receipt:
     """Whether another attempt with the payment id executed, and not the submitted one."""
     declined_leg: int | None = None
     """The index of the leg that caused `decline_reason`."""
+    is_account_frozen: bool | None = None
+    """After a completed recovery, whether the account is frozen now. Open holds keep it so.
+
+    None for other operations, in a saved receipt, and if the account could not be read.
+    """
 
     @property
     def hold(self) -> OpenHold | None:
@@ -65,7 +70,10 @@ class Recovery:
 
 @dataclass(frozen=True)
 class Account:
-    """An account as of the finalized block at `height`. A past height has only `balances`."""
+    """An account as of the finalized block at `height`.
+
+    A past height has only `balances` and, unless a gap in the history hides it, `held`.
+    """
 
     height: int
     balances: dict[str, int]
@@ -92,7 +100,7 @@ class Account:
 
 @dataclass(frozen=True)
 class Period:
-    """The heights of a statement, with the balances in minor units before and after them."""
+    """The heights of a statement, with the available minor units before and after them."""
 
     from_height: int
     to_height: int
@@ -100,6 +108,9 @@ class Period:
     """Whether the period extends beyond the latest block, so that it may gain entries."""
     opening_balances: dict[str, int]
     closing_balances: dict[str, int]
+    opening_held: dict[str, int] | None = None
+    """What open holds reserve in addition. None if a gap in the history hides it."""
+    closing_held: dict[str, int] | None = None
 
 
 def parse_receipt(fields: Json, expected: Operation | None = None) -> Receipt:
@@ -118,6 +129,7 @@ def parse_receipt(fields: Json, expected: Operation | None = None) -> Receipt:
         opened_account=fields.get("opened_account"),
         is_repeat=fields["is_repeat"],
         declined_leg=fields.get("declined_leg"),
+        is_account_frozen=fields.get("is_account_frozen"),
     )
 
 
@@ -131,7 +143,7 @@ def parse_account(fields: Json | None) -> Account | None:
         return None
     height, balances = fields["height"], _parse_balances(fields["balances"])
     if "public_key" not in fields:
-        return Account(height, balances)
+        return Account(height, balances, held=_parse_held(fields["held"]))
     nonces = int(fields["next_nonce"]), int(fields["nonce_floor"])
     if recovery := fields.get("recovery"):
         recovery = Recovery(**recovery | {"public_key": bytes.fromhex(recovery["public_key"])})
@@ -151,8 +163,19 @@ def parse_account(fields: Json | None) -> Account | None:
 
 
 def parse_period(page: Json) -> Period:
-    balances = (_parse_balances(page[name]) for name in ("opening_balances", "closing_balances"))
-    return Period(page["from_height"], page["to_height"], page["is_unfinished"], *balances)
+    return Period(
+        page["from_height"],
+        page["to_height"],
+        page["is_unfinished"],
+        _parse_balances(page["opening_balances"]),
+        _parse_balances(page["closing_balances"]),
+        _parse_held(page.get("opening_held")),
+        _parse_held(page.get("closing_held")),
+    )
+
+
+def _parse_held(amounts: dict[str, str] | None) -> dict[str, int] | None:
+    return None if amounts is None else _parse_balances(amounts)
 
 
 def _parse_balances(amounts: dict[str, str]) -> dict[str, int]:

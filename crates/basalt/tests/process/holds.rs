@@ -1,6 +1,6 @@
 //! Holds through the wallet and the API of real nodes.
 
-use basalt_api::{AccountQuery, ErrorCode, ReadQuery};
+use basalt_api::{AccountQuery, ErrorCode, ReadQuery, StatementQuery};
 use basalt_runtime::testing::build_hold;
 use basalt_types::{AccountId, Amount, Height, MAX_HOLD_LIFETIME_MS, Settlement};
 use serde_json::{Value, json};
@@ -121,6 +121,16 @@ async fn settles_voids_and_releases_holds_once_and_passes_the_audit() {
             (Amount(1000), listing["holds"].clone())
         );
     }
+    let until_held = StatementQuery { to_height: Some(held_height), ..Default::default() };
+    let since_held = StatementQuery { from_height: Some(held_height.next()), ..Default::default() };
+    for node in &ledger.nodes {
+        for (query, expected) in [(until_held, [0, 1000]), (since_held, [1000, 0])] {
+            let query = StatementQuery { balances: Some(true), ..query };
+            let page = node.get_statement(OWNER, query).await.unwrap();
+            let actual = [page.opening_held, page.closing_held].map(|held| held.unwrap()["USD"].0);
+            assert_eq!(actual, expected, "{query:?}");
+        }
+    }
     let totals = workspace
         .run_command(&format!("trial-balance --height {held_height} --output trial.csv {NETWORK}"));
     assert!(totals.contains("in balances + 13.00 held + "), "{totals}");
@@ -172,5 +182,6 @@ async fn lists_each_open_hold_that_an_account_has_sent_or_cosigned_once() {
         .map(|name| Vec::from_iter(listing[name].as_array().unwrap().iter().map(|one| &one["id"])));
     assert_eq!(json!(ids), json!([[sent], [first, last]]));
     let statement = workspace.run_command(&format!("statement 4 {NETWORK}"));
-    assert!(statement.contains("held balance 15.00 USD"), "{statement}");
+    let closing_line = statement.lines().find(|line| line.starts_with("Closing balance"));
+    assert!(closing_line.unwrap().contains("available and 15.00 USD held"), "{statement}");
 }

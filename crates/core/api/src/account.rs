@@ -97,16 +97,12 @@ impl AccountResponse {
             due_time_ms: recovery.due_time.timestamp_ms,
         });
         let authority = &account.authority;
-        let currencies = spec.iter_currencies().take(spec.count_currencies(height)).zip(0..);
-        let held = currencies.map(|(currency, index)| {
-            (currency.code.clone(), authority.get_held_amount(CurrencyId(index)))
-        });
         let describe_hold =
             |hold| HoldJson::from_hold(hold, |currency| get_currency_code(spec, currency));
         Self {
             id,
             height,
-            held: held.collect(),
+            held: describe_held_amounts(spec, height, &authority.get_held_amounts()),
             holds: authority.get_open_holds().iter().map(describe_hold).collect(),
             shard: spec.get_shard(id),
             public_key: account.public_key(),
@@ -162,6 +158,18 @@ pub struct AccountFlagsResponse {
     /// In ascending order.
     #[schema(value_type = Vec<schema::AccountId>)]
     pub closed: Vec<AccountId>,
+}
+
+/// Returns the minor units of `held` by currency code, for every currency at `height`.
+pub fn describe_held_amounts(
+    spec: &ChainSpec,
+    height: Height,
+    held: &Balances,
+) -> BTreeMap<String, Amount> {
+    let currencies = spec.iter_currencies().take(spec.count_currencies(height)).zip(0..);
+    currencies
+        .map(|(currency, index)| (currency.code.clone(), held.get(CurrencyId(index))))
+        .collect()
 }
 
 /// Returns the minor units of `account` by currency code, for every currency at `height`.

@@ -140,14 +140,23 @@ pub struct StatementResponse {
     /// ended the period. It then lacks later entries, and `closing_balances` are not those at its end.
     #[serde(default)]
     pub is_unfinished: bool,
-    /// On request, minor units by currency code before `from_height`.
+    /// On request, the available minor units by currency code before `from_height`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, schema::Amount>>)]
     pub opening_balances: Option<BTreeMap<String, Amount>>,
-    /// On request, minor units by currency code after `to_height`.
+    /// On request, the available minor units by currency code after `to_height`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, schema::Amount>>)]
     pub closing_balances: Option<BTreeMap<String, Amount>>,
+    /// What open holds reserve in addition to `opening_balances`. Absent too if a gap in the retained
+    /// history hides it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, schema::Amount>>)]
+    pub opening_held: Option<BTreeMap<String, Amount>>,
+    /// The same for `closing_balances`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<BTreeMap<String, schema::Amount>>)]
+    pub closing_held: Option<BTreeMap<String, Amount>>,
     /// The entries. A page that is not the last may have fewer than `limit`.
     pub entries: Vec<StatementEntry>,
     /// The `cursor` of the next page. Absent on the last page.

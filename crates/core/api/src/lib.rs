@@ -31,6 +31,7 @@ mod transaction;
 
 pub use account::{
     AccountFlagsRequest, AccountFlagsResponse, AccountResponse, RecoveryJson, describe_balances,
+    describe_held_amounts,
 };
 pub use account_change::ChangeKind;
 pub use chain::{

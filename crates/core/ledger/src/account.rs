@@ -94,6 +94,11 @@ impl<Ranges: RangeList> Authority<Ranges> {
         self.extension().map_or(Amount(0), |extension| extension.held.get(currency))
     }
 
+    /// Returns [`Self::get_held_amount`] for all currencies.
+    pub fn get_held_amounts(&self) -> Balances {
+        self.extension().map(|extension| extension.held.clone()).unwrap_or_default()
+    }
+
     /// Writes the list of the open holds, if there are any. All other encodings have only its hash.
     #[inline]
     pub fn write_holds<W: Write>(&self, writer: &mut W) -> io::Result<()> {

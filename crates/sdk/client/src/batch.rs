@@ -125,7 +125,12 @@ impl Client {
             receipts: vec![None; entries.len()],
             progressed_at: Instant::now(),
         };
-        run.execute_entries().await.map_err(|cause| self.build_interruption(cause))
+        let mut receipts =
+            run.execute_entries().await.map_err(|cause| self.build_interruption(cause))?;
+        for receipt in &mut receipts {
+            self.add_account_status(receipt).await;
+        }
+        Ok(receipts)
     }
 
     fn build_interruption(&self, cause: Interruption) -> ClientError {

@@ -53,6 +53,7 @@ mod orders;
 mod outbox;
 mod outcomes;
 mod past_accounts;
+mod past_holds;
 mod proposal;
 mod proposal_submission;
 mod receipt;

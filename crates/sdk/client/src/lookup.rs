@@ -96,6 +96,11 @@ impl Client {
                 }
             }
         }
+        for status in &mut statuses {
+            if let PaymentStatus::Executed(receipt) = status {
+                self.add_account_status(receipt).await;
+            }
+        }
         Ok(statuses)
     }
 
@@ -127,13 +132,15 @@ impl Client {
             timeout_ms: None,
             proof: Some(true),
         };
-        self.call_any(Some(self.spec.get_shard(id.from)), |node| async move {
-            let response = node.get_transaction(&id, query).await?;
+        let request = |node| async move {
+            let response = NodeClient::get_transaction(node, &id, query).await?;
             let receipt = self.verify_transaction(node, &response, &id).await?;
             let error = NodeError::Transport("the credit is not final".to_owned());
             if receipt.status.state.is_final() { Ok(receipt) } else { Err(error) }
-        })
-        .await
+        };
+        let mut receipt = self.call_any(Some(self.spec.get_shard(id.from)), request).await?;
+        self.add_account_status(&mut receipt).await;
+        Ok(receipt)
     }
 
     async fn find_transaction(

@@ -181,6 +181,9 @@ impl Client {
             height = self.wait_for_height(height).await?.next();
             receipts.extend(open.poll_receipts(self).await?);
         }
+        for receipt in receipts.values_mut() {
+            self.add_account_status(receipt).await;
+        }
         let pairs = receipts.into_values().zip(attempts);
         Ok(pairs.map(|(receipt, one)| receipt.mark_conflict(&one.transaction.operation)).collect())
     }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use basalt_api::{AccountHistoryQuery, AccountResponse, StatementOrder, describe_balances};
+use basalt_api::{
+    AccountHistoryQuery, AccountResponse, StatementOrder, describe_balances, describe_held_amounts,
+};
 use basalt_types::{AccountId, Amount, Balances, Height};
 use basalt_verify::{AccountEvent, AccountHistory};
 use parking_lot::Mutex;
@@ -21,8 +23,11 @@ pub struct PastAccount {
     pub id: AccountId,
     /// The height of the block.
     pub height: Height,
-    /// Minor units by currency code, for every currency at `height`.
+    /// The available minor units by currency code, for every currency at `height`.
     pub balances: BTreeMap<String, Amount>,
+    /// The same for what open holds reserve. `None` if no node retains the account's state at `height`
+    /// or all its later events.
+    pub held: Option<BTreeMap<String, Amount>>,
 }
 
 /// The balances at the ends of recently scanned pages. A node replays chunks to prove such a balance.
@@ -61,8 +66,14 @@ impl Client {
             None if !self.is_account_open(account, height).await? => None,
             None => Some(self.fetch_scanned_balances(account, height).await?),
         };
-        let describe = |balances| describe_balances(&self.spec, account, height, &balances);
-        Ok(balances.map(describe).map(|balances| PastAccount { id: account, height, balances }))
+        let Some(balances) = balances else { return Ok(None) };
+        let held = self.fetch_held_amounts(account, height, None).await?;
+        Ok(Some(PastAccount {
+            id: account,
+            height,
+            balances: describe_balances(&self.spec, account, height, &balances),
+            held: held.map(|held| describe_held_amounts(&self.spec, height, &held.amounts)),
+        }))
     }
 
     /// Returns whether `account` is proved to exist at `height`, which must be retained.

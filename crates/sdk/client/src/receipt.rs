@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use basalt_api::{Encoded, TransactionResponse, TransactionState, TransactionStatus};
-use basalt_types::{ChainSpec, Operation, PaymentId, Transaction, TransactionId};
+use basalt_types::{AccountChange, ChainSpec, Operation, PaymentId, Transaction, TransactionId};
 use basalt_verify::{ProofVerifier, ReceiptError, SavedReceipt, verify_saved_receipt};
 use futures::TryFutureExt;
 use parking_lot::Mutex;
@@ -28,6 +28,10 @@ pub struct Receipt {
     /// Whether the outcome is that of another attempt with the same payment id. Concurrent attempts
     /// can be equal in every byte, and then neither is marked.
     pub is_repeat: bool,
+    /// After a completed recovery, whether the account is frozen in its recent proved state. Open holds
+    /// keep it so. `None` for other operations, in a saved receipt, and if the account cannot be read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub is_account_frozen: Option<bool>,
 }
 
 impl Receipt {
@@ -38,7 +42,7 @@ impl Receipt {
     ) -> Self {
         let (payment_id, operation) =
             (transaction.replay_key.get_payment_id(), transaction.operation.clone());
-        Self { id, payment_id, status, operation, is_repeat: false }
+        Self { id, payment_id, status, operation, is_repeat: false, is_account_frozen: None }
     }
 
     /// Converts the receipt of a payment id into that of `attempt`, whose transaction is `id`.
@@ -57,6 +61,17 @@ impl Receipt {
 }
 
 impl Client {
+    /// Sets [`Receipt::is_account_frozen`]. The outcome is proved, so a failed read is no error.
+    pub(crate) async fn add_account_status(&self, receipt: &mut Receipt) {
+        if let Operation::ChangeAccount { account, change: AccountChange::CompleteRecovery(_) } =
+            receipt.operation
+            && receipt.status.state == TransactionState::Applied
+        {
+            let state = Box::pin(self.get_recent_authority(account)).await;
+            receipt.is_account_frozen = state.ok().flatten().map(|state| state.is_frozen);
+        }
+    }
+
     /// Adds the epoch proofs and the descendants to a response of [`Self::get_transaction`]. It waits
     /// for the block after the credit, and omits that descendant if the chain is halted.
     pub async fn export_receipt(

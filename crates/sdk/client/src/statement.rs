@@ -2,11 +2,13 @@
 
 use basalt_api::{
     Cursor, ErrorCode, Problem, StatementEntry, StatementOrder, StatementQuery, StatementResponse,
-    describe_balances, limits::MAX_STATEMENT_ENTRIES,
+    describe_balances, describe_held_amounts, limits::MAX_STATEMENT_ENTRIES,
 };
 use basalt_types::{AccountId, Height};
 
-use crate::{Client, ClientError, NodeError, history::PageRequest, scan::Scanner};
+use crate::{
+    Client, ClientError, NodeError, history::PageRequest, past_holds::HeldAmounts, scan::Scanner,
+};
 
 fn build_error(code: ErrorCode, detail: String) -> ClientError {
     ClientError::from_several_nodes(NodeError::Problem(Problem::new(code, detail)))
@@ -53,6 +55,11 @@ impl Client {
             let describe = |balances| describe_balances(&self.spec, account, to_height, &balances);
             page.opening_balances = Some(describe(opening));
             page.closing_balances = Some(describe(closing));
+            let closing = self.fetch_held_amounts(account, to_height, None).await?;
+            let opening = self.fetch_held_amounts(account, opening_height, closing.clone()).await?;
+            let describe =
+                |held: HeldAmounts| describe_held_amounts(&self.spec, to_height, &held.amounts);
+            (page.opening_held, page.closing_held) = (opening.map(describe), closing.map(describe));
         }
         Ok(page)
     }
@@ -91,6 +98,8 @@ impl Client {
             is_unfinished: query.is_unfinished(height, is_future_time),
             opening_balances: None,
             closing_balances: None,
+            opening_held: None,
+            closing_held: None,
             entries: Vec::new(),
             next_cursor: None,
         })

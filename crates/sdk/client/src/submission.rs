@@ -216,7 +216,7 @@ impl Client {
     pub(crate) async fn interpret_receipt(
         &self,
         signed: &SignedAttempt,
-        receipt: Receipt,
+        mut receipt: Receipt,
         refusal: Option<NodeError>,
     ) -> SubmissionResult {
         let (Receipt { id, status, .. }, transaction) = (&receipt, &signed.attempt.transaction);
@@ -251,7 +251,10 @@ impl Client {
                 Some((reason, height)) => {
                     Rejection::Declined { id, height, reason, leg: status.declined_leg }
                 }
-                None => return Ok(receipt),
+                None => {
+                    self.add_account_status(&mut receipt).await;
+                    return Ok(receipt);
+                }
             },
         };
         Err(SubmissionError { error: rejection.into(), receipt: Some(receipt.into()) })

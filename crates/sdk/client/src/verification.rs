@@ -101,6 +101,7 @@ impl Verifier {
                         status,
                         operation,
                         is_repeat: false,
+                        is_account_frozen: None,
                     })
                 }
                 (None, TransactionState::Pending) => {

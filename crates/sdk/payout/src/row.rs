@@ -107,7 +107,14 @@ impl Outcome {
     /// Returns the outcome as the SDK reports it.
     pub fn to_receipt(&self) -> Receipt {
         let &Self { ref payment, id, payment_id, status } = self;
-        Receipt { id, payment_id, status, operation: payment.to_operation(), is_repeat: false }
+        Receipt {
+            id,
+            payment_id,
+            status,
+            operation: payment.to_operation(),
+            is_repeat: false,
+            is_account_frozen: None,
+        }
     }
 }
 

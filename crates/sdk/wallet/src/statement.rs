@@ -80,16 +80,24 @@ fn format_heights(from_height: Height, to_height: Height) -> String {
     }
 }
 
+/// Returns a line with the available amounts and any `held` ones.
 fn format_balances(
     wallet: &Wallet,
     name: &str,
-    balances: Option<&BTreeMap<String, Amount>>,
+    [balances, held]: [&Option<BTreeMap<String, Amount>>; 2],
 ) -> String {
     let Some(balances) = balances else { return String::new() };
-    let currencies = wallet.spec().iter_currencies();
-    let amounts = currencies
-        .filter_map(|currency| Some(format_money(*balances.get(&currency.code)?, currency)));
-    format!("{name} balance {}\n", Vec::from_iter(amounts).join(", "))
+    let amounts = wallet.spec().iter_currencies().filter_map(|currency| {
+        let available = format_money(*balances.get(&currency.code)?, currency);
+        Some(match held.as_ref().and_then(|held| held.get(&currency.code)) {
+            Some(&held) if held.0 > 0 => {
+                format!("{available} available and {} held", format_money(held, currency))
+            }
+            _ => available,
+        })
+    });
+    let notice = if held.is_none() { "; no node retains the held amounts" } else { "" };
+    format!("{name} balance {}{notice}\n", Vec::from_iter(amounts).join(", "))
 }
 
 fn add_history_advice(error: ClientError) -> anyhow::Error {
@@ -107,7 +115,7 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
     let wallet = Wallet::open(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
     let query = arguments.build_query()?;
-    let state = wallet.get_opened_account(account).await?;
+    wallet.get_opened_account(account).await?;
     let max_entry_count = arguments.last.unwrap_or(usize::MAX);
     let statement = fetch_pages(&wallet.client, account, query, max_entry_count).await;
     let mut statement = statement.map_err(add_history_advice)?;
@@ -185,14 +193,20 @@ pub async fn show_statement(arguments: StatementArguments) -> anyhow::Result<Out
         });
         let (notice, last_name) =
             if statement.is_unfinished { (&notice[..], "Current") } else { ("", "Closing") };
-        let held = state.held.values().any(|amount| amount.0 > 0).then_some(&state.held);
         format!(
-            "Account {account}, {}\n{notice}{}{}{}{}",
+            "Account {account}, {}\n{notice}{}{}{}",
             format_heights(statement.from_height, statement.to_height),
-            format_balances(&wallet, "Opening", statement.opening_balances.as_ref()),
+            format_balances(
+                &wallet,
+                "Opening",
+                [&statement.opening_balances, &statement.opening_held]
+            ),
             format_table(header, rows),
-            format_balances(&wallet, last_name, statement.closing_balances.as_ref()),
-            format_balances(&wallet, &format!("At height {}, further held", state.height), held),
+            format_balances(
+                &wallet,
+                last_name,
+                [&statement.closing_balances, &statement.closing_held]
+            ),
         )
     };
     Ok(Output::new(text, &statement))

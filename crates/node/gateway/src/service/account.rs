@@ -47,7 +47,7 @@ impl Gateway {
         }
     }
 
-    async fn read_past_account(
+    pub(super) async fn read_past_account(
         self: &Arc<Self>,
         id: AccountId,
         height: Height,

@@ -1,11 +1,14 @@
 //! Statements. A page has heights from one side of the start of the records: it follows either from
 //! an [account's history](super::account_history), or from the index or a [scan](super::chunk_scan).
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
-use basalt_api::{Cursor, Problem, StatementOrder, StatementResponse, describe_balances};
+use basalt_api::{
+    AccountQuery, Cursor, ErrorCode, Problem, StatementOrder, StatementResponse, describe_balances,
+    describe_held_amounts,
+};
 use basalt_runtime::Balances;
-use basalt_types::{AccountId, Height};
+use basalt_types::{AccountId, Amount, Height};
 use basalt_verify::AccountEvent;
 use futures::future::try_join_all;
 use tokio::time::Instant;
@@ -69,7 +72,7 @@ impl Gateway {
             Some(cursor) => self.select_head(Some(cursor.height)).await?.view,
             None => view,
         };
-        let _permit = self.limits.listings.acquire().await?;
+        let permit = self.limits.listings.acquire().await?;
         let (from_height, to_height) =
             Box::pin(self.resolve_period(account, &query, &view)).await?;
         let mut response = StatementResponse {
@@ -80,6 +83,8 @@ impl Gateway {
             is_unfinished: is_period_unfinished(&query, &view),
             opening_balances: None,
             closing_balances: None,
+            opening_held: None,
+            closing_held: None,
             entries: Vec::new(),
             next_cursor: None,
         };
@@ -110,8 +115,9 @@ impl Gateway {
             );
         }
         if query.balances == Some(true) {
+            let opening_height = from_height.saturating_sub(1).min(to_height);
             for (balances, height) in [
-                (&mut response.opening_balances, from_height.saturating_sub(1).min(to_height)),
+                (&mut response.opening_balances, opening_height),
                 (&mut response.closing_balances, to_height),
             ] {
                 let amounts = match known_balances.iter().find(|known| known.0 == height) {
@@ -120,8 +126,38 @@ impl Gateway {
                 };
                 *balances = Some(describe_balances(&self.spec, account, to_height, &amounts));
             }
+            // A past read takes its own permit.
+            drop(permit);
+            let read_held = |height| Box::pin(self.read_held_amounts(account, height, to_height));
+            (response.opening_held, response.closing_held) =
+                futures::try_join!(read_held(opening_height), read_held(to_height))?;
         }
         Ok(response)
+    }
+
+    /// Returns the held amounts of `account` after `height`, for every currency at `currency_height`.
+    /// Returns `None` if no node retains their evidence.
+    async fn read_held_amounts(
+        self: &Arc<Self>,
+        account: AccountId,
+        height: Height,
+        currency_height: Height,
+    ) -> Result<Option<BTreeMap<String, Amount>>, Problem> {
+        let mut held = describe_held_amounts(&self.spec, currency_height, &Balances::default());
+        // Holds start with the records.
+        if self.find_first_record_height().is_some_and(|first_height| first_height <= height) {
+            let query =
+                AccountQuery { height: Some(height), balances: Some(false), ..Default::default() };
+            match self.read_past_account(account, height, query).await {
+                Ok(state) => held.extend(state.held),
+                Err(problem) => match problem.code {
+                    ErrorCode::AccountNotFound => {}
+                    ErrorCode::NotRetained | ErrorCode::HistoryUnavailable => return Ok(None),
+                    _ => return Err(problem),
+                },
+            }
+        }
+        Ok(Some(held))
     }
 
     /// Returns at least the entries of one of `heights`, which are those after the cursor of `query`.

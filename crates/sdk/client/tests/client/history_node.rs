@@ -27,6 +27,8 @@ pub enum Fault {
     ForgesTimes,
     /// Has no state but the latest.
     LacksPastStates,
+    /// Also lacks the records of this height.
+    LacksPastStatesAndRecord(Height),
     /// Has no block, chunk or state below this height.
     PrunedBelow(Height),
     /// Cannot reach a shard's replicas before this time.
@@ -108,7 +110,8 @@ async fn get_account(
     let head = network.get_chain();
     let chain = head.clone_through(query.height.unwrap_or(head.height()));
     require_retained(fault, chain.height())?;
-    require(fault != Fault::LacksPastStates || query.height.is_none(), ErrorCode::NotRetained)?;
+    let lacks_state = matches!(fault, Fault::LacksPastStates | Fault::LacksPastStatesAndRecord(_));
+    require(!lacks_state || query.height.is_none(), ErrorCode::NotRetained)?;
     chain.prove_account(id).map(Json).ok_or_else(|| {
         let proof = Some(Box::new(chain.prove_shard(chain.spec().get_shard(id))));
         let problem = Problem::new(ErrorCode::AccountNotFound, "mock").with_height(chain.height());
@@ -172,6 +175,9 @@ async fn get_account_history(
 ) -> Reply<Vec<u8>> {
     let mut proof = network.get_chain().prove_account_history(account, &query);
     proof.records.iter().try_for_each(|record| require_retained(fault, record.entry.height))?;
+    let is_lost =
+        |record: &ProvedRecord| fault == Fault::LacksPastStatesAndRecord(record.entry.height);
+    require(!proof.records.iter().any(is_lost), ErrorCode::HistoryUnavailable)?;
     if fault == Fault::OmitsEntries && proof.records.len() > 2 {
         proof.records.remove(1);
     }

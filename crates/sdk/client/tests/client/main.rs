@@ -12,6 +12,7 @@ mod history_node;
 mod mock_chain;
 mod mock_node;
 mod openings;
+mod past_holds;
 mod payouts;
 mod reads;
 mod restarts;
