@@ -11,6 +11,12 @@ use crate::copies::TransactionCopy;
 use crate::policy::Policy;
 use crate::{AdmissionError, CheckedBatch, CopyBatch, Mempool, Origin};
 
+/// A producer checks this multiple of an origin's share of a chunk from the start of its queue. Small
+/// transactions fill the share with up to four times the typical number.
+const OLDEST_SHARE_COUNT: usize = 4;
+/// It checks this multiple from the end, so that older copies that rank low do not hide new ones.
+const NEWEST_SHARE_COUNT: usize = 2;
+
 impl Mempool {
     /// Stores `transactions` unverified, each with the key under which `origin` has verified it.
     pub fn store_copies(
@@ -56,7 +62,8 @@ impl Mempool {
     /// Returns the copies from `first_sequence_number` on for which `is_needed` holds.
     ///
     /// An origin's share of the chunk is proportional to its copies, so that all wait equally long. It
-    /// is at least an equal share, so that a flood of copies displaces no others.
+    /// is at least an equal share, so that a flood of copies displaces no others. The middle of a long queue
+    /// is omitted, so that the checks of a turn do not grow with the backlog.
     pub fn list_copy_batches(
         &self,
         first_sequence_number: u64,
@@ -71,9 +78,16 @@ impl Mempool {
         let total_count: usize = batches.iter().map(|batch| batch.copies.len()).sum();
         let (origin_count, limits) = (batches.len(), &self.policy.limits);
         for CopyBatch { copies, selection, .. } in &mut batches {
+            let copy_count = copies.len();
             let compute_share =
-                |total: usize| (total * copies.len() / total_count).max(total / origin_count);
-            if copies.len() > compute_share(limits.estimate_transaction_count()) {
+                |total: usize| (total * copy_count / total_count).max(total / origin_count);
+            let share = compute_share(limits.estimate_transaction_count());
+            let [oldest_count, newest_count] =
+                [OLDEST_SHARE_COUNT, NEWEST_SHARE_COUNT].map(|factor| factor * (share + 1));
+            if copy_count > oldest_count + newest_count {
+                copies.drain(oldest_count..copy_count - newest_count);
+            }
+            if copy_count > share {
                 let mut pool = Self::from_limits(self.spec.clone(), limits.clone());
                 pool.policy.decline_limit = self.policy.decline_limit;
                 pool.counted_credits = self.counted_credits.clone();

@@ -55,6 +55,20 @@ fn producer_verifies_little_more_than_a_chunk_of_the_oldest_copies() {
 }
 
 #[test]
+fn producer_checks_only_both_ends_of_a_long_queue() {
+    // A chunk has 27 typical transactions, so the ends have 112 and 56 copies.
+    for (copy_count, omitted) in [(168, 0..0), (169, 112..113), (390, 112..334)] {
+        let mut producer = Producer::new(400, 512, BYTE_BUDGET);
+        producer.store_copies(ORIGINS[0], (0..copy_count).map(|index| (10 + index, 0)));
+        let senders = (0..copy_count).filter(|index| !omitted.contains(index)).map(|one| 10 + one);
+        let expected = Vec::from_iter(
+            senders.map(|sender| producer.sign_transfer(sender, get_account(1, sender), 0).hash),
+        );
+        assert_eq!(producer.pool.list_copy_batches(0, |_| true)[0].list_hashes(), expected);
+    }
+}
+
+#[test]
 fn prefetched_transactions_precede_older_ones_and_follow_their_lower_nonces() {
     let mut producer = Producer::new(400, 512, BYTE_BUDGET);
     producer.store_copies(ORIGINS[0], [(10, 0), (11, 0), (12, 0), (13, 0), (13, 1)].into_iter());
@@ -198,7 +212,8 @@ fn large_copies_of_an_origin_are_limited_by_their_bytes() {
         });
         producer.pool.store_copies(ORIGINS[0], copies.collect());
         assert_eq!(producer.pool.count_copies(), max_count);
-        let hashes = producer.pool.list_copy_batches(0, |_| true)[0].list_hashes();
-        producer.pool.remove(&hashes);
+        while let Some(batch) = producer.pool.list_copy_batches(0, |_| true).pop() {
+            producer.pool.remove(&batch.list_hashes());
+        }
     }
 }
