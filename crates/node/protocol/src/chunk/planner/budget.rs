@@ -13,12 +13,15 @@
 //!   size or the mean of all shards. Its latency may then be that of a height in which few shards sent anything.
 //! - Blocks record the chunk's producer as late: The budget stays.
 //! - Every block that could include a chunk lacks it: The budget halves.
+//! - The chain has halted: At most 1.5 times that largest size. All shards then fill their budgets at once,
+//!   without segments, and the unused part of a budget is only an estimate.
 
 use std::collections::VecDeque;
 
 /// The bounds on the change of a budget after one chunk.
 const MIN_FACTOR: f64 = 0.7;
 const MAX_LOADED_FACTOR: f64 = 1.25;
+const MAX_HALT_FACTOR: f64 = 1.5;
 /// A decrease starts from the largest of this many chunks.
 const SIZE_MEMORY_CHUNKS: usize = 4;
 /// The lowest budget is the maximum divided by this.
@@ -80,6 +83,11 @@ impl Budget {
             false => rounded_size * ratio,
         };
         self.limit = Some(estimate.min(highest).max(lowest));
+    }
+
+    /// Records the first block after a halt.
+    pub fn record_halt(&mut self, max_size: f64) {
+        self.limit = Some(self.round_up_size(self.find_peak_size() * MAX_HALT_FACTOR, max_size));
     }
 
     /// Records a block after which a chunk of the shard can no longer be included.

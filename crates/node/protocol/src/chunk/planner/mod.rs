@@ -50,6 +50,8 @@ const CERTIFICATE_TARGET_MS: u32 = 1250;
 const LOADED_TARGET_MS: u32 = 1100;
 /// The network counts as congested for this many blocks after one that shows load.
 const CONGESTION_MEMORY_BLOCKS: u8 = 8;
+/// A longer time between two blocks is a halt.
+const MIN_HALT_MS: u32 = 5000;
 /// The time from sending to the certificate that a shard aims at while it stays in the one-block cycle.
 const SHORT_CYCLE_LATENCY_MS: u32 = 420;
 /// The ratio of a timely chunk whose producer has reported no latency. That of a late one is 1.
@@ -215,6 +217,8 @@ pub(crate) struct Planner {
     common_lead_time: Option<Duration>,
     /// The load latency of the shard's latest chunk.
     latency: Duration,
+    /// When the latest block was observed.
+    observed_at: Option<Duration>,
     plan: Plan,
 }
 
@@ -228,6 +232,7 @@ impl Planner {
             reported_operation_bytes: [None; 2],
             common_lead_time: None,
             latency: Duration::ZERO,
+            observed_at: None,
             plan: Plan {
                 byte_budget: config.max_chunk_bytes,
                 repair_delay: Duration::from_millis(MIN_REPAIR_DELAY_MS.into()),
@@ -283,6 +288,10 @@ impl Planner {
         let max_size =
             config.max_chunk_bytes.min(crate::MAX_MESSAGE_BYTES) as f64 / operation_bytes;
         self.update_budget(timers, observation, lead_time, max_size);
+        let previous_time = self.observed_at.replace(timers.now());
+        if previous_time.is_some_and(|time| timers.now() > time + timers.scale_ms(MIN_HALT_MS)) {
+            self.budget.record_halt(max_size);
+        }
         self.congested_blocks = match observation.is_loaded {
             true => CONGESTION_MEMORY_BLOCKS,
             false => self.congested_blocks.saturating_sub(1),

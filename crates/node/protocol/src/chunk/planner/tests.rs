@@ -13,6 +13,7 @@ struct TestPlanner {
     planner: Planner,
     config: ProtocolConfig,
     idle_ms: u64,
+    now: Duration,
 }
 
 /// Returns a block in which every shard has a timely chunk of `size`, with a load latency of `latency_ms`.
@@ -37,7 +38,7 @@ impl TestPlanner {
     /// Heights start as soon as their parents are final, so chunks have no lead.
     fn new() -> Self {
         let config = ProtocolConfig::default();
-        Self { planner: Planner::new(&config), config, idle_ms: 0 }
+        Self { planner: Planner::new(&config), config, idle_ms: 0, now: Duration::ZERO }
     }
 
     fn with_idle_time() -> Self {
@@ -45,7 +46,7 @@ impl TestPlanner {
     }
 
     fn observe_block(&mut self, observation: Observation) -> Plan {
-        let timers = Timers::new(Now { monotonic: Duration::ZERO, unix_ms: 0 }, 1000);
+        let timers = Timers::new(Now { monotonic: self.now, unix_ms: 0 }, 1000);
         let idle_time = Duration::from_millis(self.idle_ms);
         self.planner.update_plan(&timers, &self.config, observation, idle_time);
         self.planner.plan()
@@ -171,6 +172,18 @@ fn budget_halves_while_no_block_includes_a_chunk_and_recovers_quickly() {
         (build_omission(7), MIN_OPERATIONS),
         (build_block(MIN_OPERATIONS, 125), 1092),
     ]);
+}
+
+#[test]
+fn halt_limits_the_budget_to_a_multiple_of_the_largest_recent_chunk() {
+    for (size, interval_ms, expected) in
+        [(1000, 5000, 5000), (1000, 5001, 1500), (0, 5001, SMALL_OPERATIONS)]
+    {
+        let mut test = TestPlanner::new();
+        test.observe_block(build_block(size, 250));
+        test.now += Duration::from_millis(interval_ms);
+        test.check_budgets(&[(build_omission(1), expected)]);
+    }
 }
 
 #[test]
