@@ -177,7 +177,7 @@ async fn get_account_history(
     proof.records.iter().try_for_each(|record| require_retained(fault, record.entry.height))?;
     let is_lost =
         |record: &ProvedRecord| fault == Fault::LacksPastStatesAndRecord(record.entry.height);
-    require(!proof.records.iter().any(is_lost), ErrorCode::HistoryUnavailable)?;
+    require(!proof.records.iter().any(is_lost), ErrorCode::NotRetained)?;
     if fault == Fault::OmitsEntries && proof.records.len() > 2 {
         proof.records.remove(1);
     }
