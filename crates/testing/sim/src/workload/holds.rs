@@ -22,8 +22,13 @@ impl Wallets {
                 .iter()
                 .any(|leg| model.find_authority(leg.from).is_some_and(|one| one.is_frozen))
         };
-        let ended =
-            self.ended_holds.iter().filter(|hold| self.spec.get_shard(hold.id.from) == shard);
+        // A restart of the chain can undo the opening of an account that would sign.
+        let ended = self.ended_holds.iter().filter(|hold| {
+            self.spec.get_shard(hold.id.from) == shard
+                && [hold.id.from, hold.terms.settler]
+                    .into_iter()
+                    .all(|id| model.find_authority(id).is_some())
+        });
         let hold = match self.rng.random_range(0..20) {
             0 => ended.choose(&mut self.rng),
             1..5 => model.iter_open_holds(shard).filter(is_frozen).choose(&mut self.rng),
