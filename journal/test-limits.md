@@ -286,3 +286,5 @@ A model that wrote neither change read their diffs. It did not run them.
 | `test_workers_pay_each_old_order_once` waits for 6,000 blocks instead of 300 s | As strict about pruning: 300 s had at most 6,000 blocks of 50 ms. **It no longer bounds the block rate,** which was not its subject. A halt still fails it, at the client's timeout |
 | The gateway's `api` tests and the Rust SDK's tests use a virtual clock | No assertion or timeout changed, and a wait for a timer or a silent node counts in full. **Weaker for computation,** which counts at a tenth at most, so they no longer notice a slow handler |
 | The `api` tests index each chunk before they continue | **Weaker for a read that races with the index thread,** which only the process tests now meet. The overflow that those races had found has its own test |
+| `credits_every_transfer_after_two_of_three_replicas_fail` uses the virtual clock | As strict about faults, with the same assertions. It no longer depends on the generator's CPU time |
+| `reconnects_all_peers_after_partition…` counts resumptions from the end of the partition | As strict: the count is still exact. It no longer forbids a resumption before the partition, which was not its subject |
