@@ -5,7 +5,7 @@
 //! machine from a loaded network. Each therefore reports its average, and the proposer compares them.
 //!
 //! A false report moves its sender's duties, as silence would. Those of a third of stake can lower the
-//! median to the honest quartile, and [`MIN_TIMELY_SHARE`] still keeps its duties.
+//! median to the honest quartile, and [`MIN_TIMELY_SHARE`] still keeps its duties. Up to 47% of that is faulty.
 
 use std::time::Duration;
 
@@ -142,6 +142,24 @@ mod tests {
             let slow =
                 Vec::from_iter(list_slow_signers(&signers, &[50, 50]).into_iter().map(|id| id.0));
             assert_eq!(slow, expected, "latencies={latencies:?}");
+        }
+    }
+
+    /// The limit in the README: 33 of the 70 validators that keep their duties are faulty.
+    #[test]
+    fn false_reports_of_a_third_of_stake_leave_it_at_most_47_percent_of_the_timely_stake() {
+        for (honest_step, expected_slow_count) in [(0, 0), (3, 30)] {
+            let signers = Vec::from_iter((0..100u8).map(|id| Signer {
+                id: ValidatorId(id.into()),
+                stake: 1,
+                region_index: 0,
+                is_present: true,
+                report: SpeedReport(
+                    SpeedReport::FIRST_LATENCY
+                        + id.checked_sub(33).map_or(0, |index| 20 + honest_step * index),
+                ),
+            }));
+            assert_eq!(list_slow_signers(&signers, &[100]).len(), expected_slow_count);
         }
     }
 

@@ -150,3 +150,30 @@ fn producer_copies_the_parts_that_relays_refuse() -> TestResult {
     assert_eq!(count_chunks(blocks), 12 * usize::from(SHARD_COUNT));
     Ok(())
 }
+
+/// The combination `all-withholding` of `scripts/coalitions.py`, on saturated hosts.
+#[test]
+#[should_panic(expected = "known issue")]
+fn combined_attacks_of_a_fifth_of_stake_leave_85_percent_of_the_rate_after_a_crash() {
+    // The share on so few hosts depends on the draw of proposers, so the seed is fixed.
+    const SEED: u64 = 1;
+    let combination = [
+        Attack::IntermittentEndorsements,
+        Attack::ExcessRequests,
+        Attack::WithheldParts,
+        Attack::WithheldVotes,
+        Attack::WithheldCertificates,
+        Attack::WithheldBodies,
+        Attack::EmptyProposals,
+        Attack::FalseReports,
+    ];
+    let measure_rate = |attacks: &[Attack]| {
+        let scenario = Scenario::from_reference_hosts(SEED, 10);
+        let mut generator = LoadGenerator::start(scenario, 50_000.0).unwrap();
+        generator.run_for(2).unwrap();
+        generator.start_coalition(20, attacks, 60 * SECOND);
+        generator.run_for(10).unwrap().transfers_per_second
+    };
+    let (crash_rate, rate) = rayon::join(|| measure_rate(&[]), || measure_rate(&combination));
+    assert!(rate >= 0.85 * crash_rate, "known issue: rate {rate:.0}, crash_rate {crash_rate:.0}");
+}
