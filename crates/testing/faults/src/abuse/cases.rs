@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use basalt_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_BODY_BYTES};
 use basalt_api::{BlockRangeQuery, ReadQuery, routes};
 use basalt_files::TestAccounts;
@@ -12,6 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{interval, sleep, timeout};
 use tokio::{net::TcpStream, task::JoinSet};
 
+use super::largest::{Shape, execute_transaction, set_largest_key_sets};
 use super::{honest::FIRST_SENDER_INDEX, target::Target};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -43,6 +44,8 @@ pub(super) enum Case {
     InvalidSignatures,
     /// 16 connections send 4 MiB of valid payments with 16 legs and signers each
     LargestPayments,
+    /// The same with holds and payments of 17 signers, half of them with 8 of 8 keys each
+    LargestApprovals,
 }
 
 impl Case {
@@ -82,7 +85,22 @@ impl Case {
             Self::Declines => {
                 return Ok(JoinSet::from_iter([send_declines(target.clone(), 1000, 10)]));
             }
-            Self::LargestPayments => return send_largest_payments(target).await,
+            Self::LargestPayments => {
+                let shape =
+                    Shape { is_hold: false, has_separate_sender: false, has_key_sets: false };
+                return send_largest_batches(target, [shape; 4]).await;
+            }
+            Self::LargestApprovals => {
+                set_largest_key_sets(target).await?;
+                let shapes = [(false, true), (true, true), (true, false), (true, false)].map(
+                    |(is_hold, has_key_sets)| Shape {
+                        is_hold,
+                        has_separate_sender: true,
+                        has_key_sets,
+                    },
+                );
+                return send_largest_batches(target, shapes).await;
+            }
             Self::InvalidSignatures => return Ok(start_forgers(target, 48)),
         };
         let reads_response = !matches!(self, Self::UnreadDownloads | Self::UnreadStreams);
@@ -162,24 +180,25 @@ async fn send_declines(target: Arc<Target>, sender_count: u64, batches_per_secon
     }
 }
 
-/// Four connections repeat each of four batches.
-async fn send_largest_payments(target: &Arc<Target>) -> Result<JoinSet<()>> {
-    let payment_bytes = count_encoded_bytes(&target.sign_largest_payment(0, 0)?);
-    let batch_length = (MAX_BODY_BYTES / payment_bytes - 1) as u16;
-    let mut tasks = JoinSet::new();
-    for first_number in (0..4).map(|index| index * batch_length) {
-        let sign_payment = |number| target.sign_largest_payment(u64::from(number) % 900, number);
-        let numbers = first_number..first_number + batch_length;
-        let batch = numbers.map(sign_payment).collect::<Result<Vec<_>>>()?;
-        ensure!(
-            first_number > 0 || submit_batch(target, &batch[..1]).await,
-            "a payment is invalid"
+/// Four connections repeat a full batch of each of `shapes`, whose first transaction has executed.
+async fn send_largest_batches(target: &Arc<Target>, shapes: [Shape; 4]) -> Result<JoinSet<()>> {
+    let (mut batches, mut numbers) = (Vec::new(), 0..);
+    for shape in shapes {
+        let first =
+            shape.sign_transaction(target, numbers.next().expect("the range is endless"))?;
+        execute_transaction(target, &first, &[])
+            .await
+            .context("the largest transaction is invalid")?;
+        let batch_length = MAX_BODY_BYTES / count_encoded_bytes(&first) - 1;
+        let numbers = numbers.by_ref().take(batch_length);
+        batches.push(
+            numbers
+                .map(|number| shape.sign_transaction(target, number))
+                .collect::<Result<Vec<_>>>()?,
         );
-        for _ in 0..4 {
-            tasks.spawn(repeat_batch(target.clone(), batch.clone()));
-        }
     }
-    Ok(tasks)
+    let copies = batches.into_iter().flat_map(|batch| vec![batch; 4]);
+    Ok(copies.map(|batch| repeat_batch(target.clone(), batch)).collect())
 }
 
 async fn repeat_batch(target: Arc<Target>, batch: Vec<SignedTransaction>) {

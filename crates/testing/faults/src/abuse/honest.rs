@@ -82,6 +82,19 @@ pub(super) async fn measure_honest_client(
     })
 }
 
+/// Repeats `submit` until the state that it returns is final, and fails unless it has taken effect.
+pub(super) async fn retry_setup<F: Future<Output = Result<TransactionState>>>(
+    submit: impl Fn() -> F,
+) -> Result<()> {
+    let check_debit = || async {
+        match submit().await? {
+            TransactionState::Applied | TransactionState::Debited => Ok(()),
+            state => check_credit(state),
+        }
+    };
+    retry_request(Instant::now() + RETRY_TIMEOUT, check_debit).await.0
+}
+
 /// Returns the last result, and the errors before it.
 async fn retry_request<F: Future<Output = Result<()>>>(
     deadline: Instant,

@@ -2,6 +2,7 @@
 
 mod cases;
 mod honest;
+mod largest;
 mod target;
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};

@@ -4,16 +4,14 @@ use std::fs::{self, File};
 use std::process::{Child, Command};
 use std::{
     path::Path,
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use basalt_client::{NodeClient, build_http_client};
 use basalt_files::{DerivedKeys, NetworkFile};
-use basalt_runtime::TransactionRules;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Height, KeySignature, Leg, Legs, MAX_LEG_COUNT,
-    MAX_REFERENCE_BYTES, Nonce, Operation, Payment, PaymentId, Signatures, SignedTransaction,
+    AccountId, Amount, ChainSpec, CurrencyId, Height, Nonce, Operation, SignedTransaction,
     Transaction,
 };
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
@@ -52,7 +50,7 @@ pub(super) struct Target {
     pub spec: ChainSpec,
     pub is_light: bool,
     started_at: Instant,
-    keys: DerivedKeys,
+    pub keys: DerivedKeys,
     pid: u32,
 }
 
@@ -152,40 +150,7 @@ impl Target {
         transfers.into_iter().map(sign_transfer).collect()
     }
 
-    /// Signs a payment with the longest reference, whose legs debit the most accounts of shard 0 from
-    /// `first_index` on, and credit as many of shard 1.
-    pub fn sign_largest_payment(&self, first_index: u64, number: u16) -> Result<SignedTransaction> {
-        let build_leg = |index| Leg {
-            from: self.get_account(0, index),
-            to: self.get_account(1, index),
-            currency: CurrencyId(0),
-            amount: Amount(1),
-        };
-        let legs = Legs::new((first_index..first_index + MAX_LEG_COUNT as u64).map(build_leg));
-        let created_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
-        let payment = Payment {
-            legs: legs.expect("the leg count is valid"),
-            valid_until_ms: Some(u64::MAX / 2),
-            reference: "r".repeat(MAX_REFERENCE_BYTES).parse()?,
-        };
-        let random_bytes = std::array::from_fn(|index| number.to_le_bytes()[index % 2]);
-        let transaction = Transaction {
-            from: self.get_account(0, first_index),
-            replay_key: PaymentId::new(created_ms, random_bytes).into(),
-            expiry_height: self.estimate_expiry_height(),
-            operation: payment.into(),
-        };
-        let hash = transaction.compute_hash(self.spec.chain_id());
-        let mut signatures = Signatures::default();
-        for (signer_index, account) in (0..).zip(transaction.list_signers()) {
-            let digest = transaction.compute_digest(self.spec.signing_domain(), &hash, account);
-            let signature = self.keys.derive_account_key(account).sign(&digest);
-            signatures.insert(KeySignature { signer_index, key_index: 0, signature });
-        }
-        Ok(SignedTransaction { transaction, signatures })
-    }
-
-    fn get_account(&self, shard: u64, index: u64) -> AccountId {
+    pub fn get_account(&self, shard: u64, index: u64) -> AccountId {
         AccountId(2 * (index * ACCOUNT_STRIDE % self.scale_count(ACCOUNTS_PER_SHARD)) + shard)
     }
 }
