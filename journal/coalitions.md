@@ -266,3 +266,27 @@ So the fall from 8,400/s with 33% precedes those changes, and its cause is open.
 | Budgets fall only after a chunk that is two blocks late, and ignore the time of segments | 19,684 | 17.5 s |
 
 Two seeds of one build differ by 15%, so these single runs justify no change. The 700 ms row reproduces about three fifths of the earlier loss.
+
+## The largest term under version 5
+
+Before building a defense, we measured the most that it could gain, by taking its attack out of `all-withholding`. One run each of
+`basalt-sim --load healthy --hosts 20 --rate 40000 --seconds 20 --seed 1 --coalition 20`:
+
+| The coalition | Stands for | Transfers/s | Share |
+|---|---|---|---|
+| Crashes | | 34,400 | 100% |
+| Uses every attack | | 20,100 | 58% |
+| Withholds its proposals instead of falsifying them | Voters that reject every empty or false proposal | 20,300 | 59% |
+| Proposes honestly | Any defense against proposers | 19,900 | 58% |
+| Produces honestly | Any defense against withheld certificates and bodies | 26,200 | 76% |
+
+Empty proposals were the largest term of the [earlier trace](#causes-of-the-combinations-losses), so the plan was to reject them or to include chunks a block longer. Here even a perfect defense gains nothing, and neither was built.
+Faulty producers are now the largest term, and even honest ones would leave the coalition below 85%. The rest is from the members' attacks, which raise the bytes between regions from 5.4 to 12.8 kB a transfer.
+Passing over failed producers [gained nothing](#uneven-budgets-and-failed-producers). **The target stays missed.** Untried: a limit on what a member may pull from producers across all shards.
+`combined_attacks_of_a_fifth_of_stake_leave_85_percent_of_the_rate_after_a_crash` is the expected failure, at 50% on ten hosts.
+
+**False speed reports** are a limit by design. A third of stake that reports no latency lowers the median to the honest quartile, so up to 30% of stake loses its duties, and the third holds 33 of the remaining 70.
+That takes honest latencies that differ widely, and affects neither proposers nor committees. Comparing with the upper third instead of the median would resist it, but changes the thresholds that the reference network has measured. It was not tried.
+
+**A crash of 33% of stake** is a limit by design too. A certificate needs over two-thirds of its seats, so with 67% running only the longest committees certify: on those 20 hosts most had over 9,000 seats instead of about 60, which is
+every validator. Each survivor then validates every shard, and the network carried 19,000/s, as it does 6,600/s on 42 hosts. Drawing committees without absent validators would avoid that, but would let faulty proposers choose the members.

@@ -150,3 +150,32 @@ The simulated client used to wait 3 s at a paused replica, which alone gave 4.7 
 
 The wait has a known cost: it delays the replacement of members that withhold endorsements while the others are slow. Without the threshold, that failed a test with 350 ms of delay on all seeds, and longer delays still pay it.
 Without any wait, the overload test lost a shard for three blocks on one of five seeds, so it stays.
+
+## What each hedge costs a healthy network
+
+Rows marked *new* are from `basalt-sim --load healthy --cloud --hosts 20 --rate 50000 --seconds 10 --seed 1 --log warn`, one run each. With every hedge, that has a credit p99 of 1.70 s and sends 1,415 MB/s in 78,300 messages.
+The other rows quote their journals, and are of earlier builds.
+
+| Hedge | Against | Cost |
+|---|---|---|
+| All pings and their replies | The next four rows, and wrong clocks | New: 34% of the messages, and 0.2% of the bytes |
+| [Probes of regions](liveness.md) | A cut | 7.5 pings per validator and second |
+| Probes of members | Silent members | 60 pings a chunk |
+| [Pings of the next proposers](proposers.md) | A stopped proposer | 1,600 a height among 800 validators (calculated) |
+| [Watchers of the proposer](liveness.md#proposers) | One that stops after those | Up to 30 pings a height |
+| Spare seats | Slow members | New: 12% more bytes than with none, whose p99 was 1.75 s. Near capacity they [cost latency](#spare-seats) |
+| [Standby parts](regional-relays.md) | Failed relays | New: 29% more bytes between regions. Without them all bytes were 7% more, and the p99 was 1.73 s |
+| [Several collectors](consensus-traffic.md) | Failed collectors | New: all votes and certificates are 17% of the messages, and 0.2% of the bytes. One collector was not measured |
+| [Backup producers](distribution.md) | A silent producer | New: all progress reports are 0.9% of the messages |
+| Committee growth | Missing endorsements | 0.7 members a chunk, beside 42.5 |
+| [Speed reports](stalling-validators.md#slow-machines) | Slow machines | The others relay up to a quarter more. The p99 fell from 2.94 to 2.77 s |
+| [Requests for batches](credit-overlay.md) | Withheld credits | 0 to 4 requests in 20 blocks of 32 validators |
+| [Repair packets](repair-packets.md) | Packet loss | 11% of the bytes of a 58 kB part, at 1% loss. Messages of one packet are not repeated on a clean path |
+| [Probes by clients](failover-of-transfers.md) | A silent node | One request in 0.4 s for each client and node with a waiting request |
+| [Carried timeouts](round-timeouts.md), and [no duties while reconnecting](dials.md#the-return-after-a-power-loss) | Lasting delays, restarts | No message. Neither acts without a fault |
+
+## What remains of the paused quarter
+
+The worst second's p99 of 96 real validators is still that of [49e3af13](#adjacent-producers): 2.8 to 4.2 s against a target of 3.0 s. It was not measured again, because the machine lost about half of its CPU time to its host.
+The simulator shows one cause: on two of six seeds a shard's producer and backup are both paused, and it has no chunk for three heights, until the chain records the absences. With independent pauses that hits one shard in 16 (calculated),
+which exceeds the 1% that a p99 leaves out. A second backup would make it one in 64, and was not built.
