@@ -12,6 +12,8 @@ use crate::{AdmissionError, CheckedTransaction};
 /// Size of the first group of signatures. Each group is 4 times as large as the previous one, so
 /// the work that is lost on a failed group is proportional to the valid signatures before it.
 const FIRST_GROUP_COUNT: usize = 32;
+/// Bounds the working memory of a job. A batch of co-signed transactions can have 60,000 signatures.
+const MAX_GROUP_COUNT: usize = 8192;
 
 /// The result of each transaction of a submission, with the signatures that remain to be verified.
 #[derive(Clone, Debug)]
@@ -80,9 +82,9 @@ impl CheckedBatch {
         self.verify_groups(FIRST_GROUP_COUNT);
     }
 
-    /// Verifies all signatures or none. It is the cheapest method if they are valid.
+    /// The same with the largest groups. It is the cheapest method if the signatures are valid.
     pub fn verify_together(&mut self) {
-        self.verify_groups(usize::MAX);
+        self.verify_groups(MAX_GROUP_COUNT);
     }
 
     fn verify_groups(&mut self, mut group_count: usize) {
@@ -91,7 +93,7 @@ impl CheckedBatch {
             && verify_batch(&claims)
         {
             self.unverified_indexes.drain(..=last_position);
-            group_count = group_count.saturating_mul(4);
+            group_count = MAX_GROUP_COUNT.min(4 * group_count);
         }
     }
 

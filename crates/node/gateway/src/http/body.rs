@@ -16,8 +16,9 @@ use crate::concurrency::{Lease, LeasePool, get_size_class};
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The decoded items of a request, their copies and their errors, as a multiple of its body.
 const DECODED_SIZE_FACTOR: usize = 12;
-/// The limits on item counts bound that size.
+/// The limits on item counts bound that size, except for legs and signatures, which have their own factor.
 const MAX_DECODED_BYTES: usize = 4 << 20;
+const LARGE_ITEM_SIZE_FACTOR: usize = 6;
 /// A request body of at most this size, such as one transfer, counts as memory of its connection.
 const MAX_UNLEASED_BODY_BYTES: usize = 1 << 10;
 /// A response of at most this size needs no lease, and a larger one is sent in frames of this size.
@@ -61,7 +62,8 @@ pub(super) async fn receive_body(
     if buffer.len() <= MAX_UNLEASED_BODY_BYTES {
         return Ok((buffer.into(), None));
     }
-    let byte_count = (DECODED_SIZE_FACTOR * buffer.len()).min(MAX_DECODED_BYTES);
+    let max_bytes = MAX_DECODED_BYTES.max(LARGE_ITEM_SIZE_FACTOR * buffer.len());
+    let byte_count = (DECODED_SIZE_FACTOR * buffer.len()).min(max_bytes);
     let lease = pool.acquire(get_size_class(buffer.len()), byte_count).await;
     Ok((buffer.into(), Some(lease)))
 }

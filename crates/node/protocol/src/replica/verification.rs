@@ -18,6 +18,8 @@ use crate::{Action, Lane, RequestId, context::Context};
 /// Limit of the transactions under verification, for clients together and for each replica. A batch
 /// may take half of what is free, so large batches leave capacity for small ones.
 const MAX_VERIFYING_COUNT: usize = 32_768;
+/// A client's batch counts as at least one transaction for this many signatures, which bounds its memory.
+const SIGNATURES_PER_TRANSACTION: usize = 8;
 /// The same for the unverified transactions of batches with an invalid signature.
 const MAX_SEARCHED_COUNT: usize = 8192;
 /// The number of signatures of such a batch that one job decides.
@@ -112,7 +114,8 @@ pub(crate) struct Verification {
     pub(super) start_chunk_count: usize,
     /// Whether the mempool has screened the batch between its first two jobs.
     pub(super) is_screened: bool,
-    transaction_count: usize,
+    /// What the batch counts toward [`MAX_VERIFYING_COUNT`].
+    weight: usize,
     lane: Lane,
     step: Step,
 }
@@ -125,6 +128,15 @@ impl Verification {
         }
         Self { step: Step::VerifyPrefix, ..self }
     }
+}
+
+/// Returns what `transactions` count toward [`MAX_VERIFYING_COUNT`]. Any batch fits an idle verifier.
+fn compute_weight(transactions: &[SignedTransaction]) -> usize {
+    let signature_count: usize =
+        transactions.iter().map(|signed| signed.signatures.as_slice().len()).sum();
+    (signature_count / SIGNATURES_PER_TRANSACTION)
+        .min(MAX_VERIFYING_COUNT / 2)
+        .max(transactions.len())
 }
 
 pub(super) struct Verifier {
@@ -156,7 +168,8 @@ impl Verifier {
         if !has_recent_state(context, follower) {
             return Err(AdmissionError::Unavailable);
         }
-        if transactions.is_empty() || !self.has_capacity(Origin::Client, transactions.len()) {
+        let weight = compute_weight(&transactions);
+        if transactions.is_empty() || !self.has_capacity(Origin::Client, weight) {
             return Err(AdmissionError::Overloaded);
         }
         let (check, count) = (prepare_check(context, follower), transactions.len());
@@ -165,9 +178,14 @@ impl Verifier {
             && !mempool.has_refusals();
         self.elevated_count += usize::from(is_elevated);
         let lane = if is_elevated { Lane::Validation } else { Lane::Background };
-        self.spawn_check(context, mempool, (sender, lane), count, start_chunk_count, move || {
-            check(transactions)
-        });
+        self.spawn_check(
+            context,
+            mempool,
+            (sender, lane),
+            [count, weight],
+            start_chunk_count,
+            move || check(transactions),
+        );
         Ok(())
     }
 
@@ -188,16 +206,15 @@ impl Verifier {
                 context,
                 mempool,
                 (sender, lane),
-                count,
+                [count; 2],
                 start_chunk_count,
                 move || batch.check_copies(check),
             );
         }
     }
 
-    fn has_capacity(&self, origin: Origin, transaction_count: usize) -> bool {
-        self.verifying_counts.get(&origin).unwrap_or(&0) + 2 * transaction_count
-            <= MAX_VERIFYING_COUNT
+    fn has_capacity(&self, origin: Origin, weight: usize) -> bool {
+        self.verifying_counts.get(&origin).unwrap_or(&0) + 2 * weight <= MAX_VERIFYING_COUNT
     }
 
     fn spawn_check(
@@ -205,24 +222,17 @@ impl Verifier {
         context: &mut Context,
         mempool: &Mempool,
         (sender, lane): (Sender, Lane),
-        transaction_count: usize,
+        [transaction_count, weight]: [usize; 2],
         start_chunk_count: usize,
         check: impl FnOnce() -> CheckedBatch + Send + 'static,
     ) {
-        *self.verifying_counts.entry(sender.get_origin()).or_default() += transaction_count;
+        *self.verifying_counts.entry(sender.get_origin()).or_default() += weight;
         let is_screened = !mempool.has_spare_capacity(transaction_count);
         let name = if is_screened { "check_transactions" } else { "admit_transactions" };
         self.spawn_step(context, (lane, name), transaction_count, move || {
             let (batch, step) = (check(), Step::CheckState);
-            let checked = Verification {
-                sender,
-                batch,
-                start_chunk_count,
-                is_screened,
-                transaction_count,
-                lane,
-                step,
-            };
+            let checked =
+                Verification { sender, batch, start_chunk_count, is_screened, weight, lane, step };
             if is_screened { checked } else { checked.verify_signatures() }
         });
     }
@@ -253,7 +263,7 @@ impl Verifier {
                 return None;
             }
             Step::VerifyPrefix => {
-                *self.verifying_counts.entry(origin).or_default() -= verification.transaction_count;
+                *self.verifying_counts.entry(origin).or_default() -= verification.weight;
                 self.elevated_count -=
                     usize::from(origin == Origin::Client && verification.lane == Lane::Validation);
                 if verification.batch.count_unverified() == 0 {
