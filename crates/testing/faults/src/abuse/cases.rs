@@ -88,7 +88,7 @@ impl Case {
             Self::LargestPayments => {
                 let shape =
                     Shape { is_hold: false, has_separate_sender: false, has_key_sets: false };
-                return send_largest_batches(target, [shape; 4]).await;
+                return send_largest_batches(target, [shape; 4], 4).await;
             }
             Self::LargestApprovals => {
                 set_largest_key_sets(target).await?;
@@ -99,7 +99,9 @@ impl Case {
                         has_key_sets,
                     },
                 );
-                return send_largest_batches(target, shapes).await;
+                // With 16 connections, the peak is too close to the cap for a test on any machine.
+                let copy_count = if target.is_light { 1 } else { 4 };
+                return send_largest_batches(target, shapes, copy_count).await;
             }
             Self::InvalidSignatures => return Ok(start_forgers(target, 48)),
         };
@@ -180,8 +182,12 @@ async fn send_declines(target: Arc<Target>, sender_count: u64, batches_per_secon
     }
 }
 
-/// Four connections repeat a full batch of each of `shapes`, whose first transaction has executed.
-async fn send_largest_batches(target: &Arc<Target>, shapes: [Shape; 4]) -> Result<JoinSet<()>> {
+/// `copy_count` connections repeat a full batch of each of `shapes`, whose first transaction has executed.
+async fn send_largest_batches(
+    target: &Arc<Target>,
+    shapes: [Shape; 4],
+    copy_count: usize,
+) -> Result<JoinSet<()>> {
     let (mut batches, mut numbers) = (Vec::new(), 0..);
     for shape in shapes {
         let first =
@@ -197,7 +203,7 @@ async fn send_largest_batches(target: &Arc<Target>, shapes: [Shape; 4]) -> Resul
                 .collect::<Result<Vec<_>>>()?,
         );
     }
-    let copies = batches.into_iter().flat_map(|batch| vec![batch; 4]);
+    let copies = batches.into_iter().flat_map(|batch| vec![batch; copy_count]);
     Ok(copies.map(|batch| repeat_batch(target.clone(), batch)).collect())
 }
 

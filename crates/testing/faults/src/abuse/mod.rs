@@ -35,7 +35,7 @@ pub struct AbuseOptions {
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(2..=60))]
     seconds: u64,
     /// Check only what holds on any machine: the validator survives within its memory limit, and the
-    /// honest client succeeds with one retry per 10 requests. It uses fewer accounts and transfers, but all connections
+    /// honest client succeeds with one retry per 10 requests. It uses fewer accounts and transfers, and nearly all connections
     #[arg(long)]
     light: bool,
 }
