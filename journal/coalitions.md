@@ -290,3 +290,5 @@ That takes honest latencies that differ widely, and affects neither proposers no
 
 **A crash of 33% of stake** is a limit by design too. A certificate needs over two-thirds of its seats, so with 67% running only the longest committees certify: on those 20 hosts most had over 9,000 seats instead of about 60, which is
 every validator. Each survivor then validates every shard, and the network carried 19,000/s, as it does 6,600/s on 42 hosts. Drawing committees without absent validators would avoid that, but would let faulty proposers choose the members.
+
+With the documented command on b8ba027e and the carried timeouts, at 20% on seed 1, a crash left 19,400/s, `all-withholding` 8,700, `useless-endorsements` 20,100 and `withheld-certificates` 24,800. The other single attacks were not repeated.
