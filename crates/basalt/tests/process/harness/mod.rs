@@ -29,7 +29,8 @@ pub use webhook_receiver::{Reply, WebhookReceiver};
 /// Timeout of every wait. It detects a hang and is no assertion on speed.
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const CORES_PER_NETWORK: usize = 8;
+/// A network uses 0.4 cores on average, and several at its start or under load.
+const CORES_PER_NETWORK: usize = 4;
 const RESERVED_PORT_COUNT: u16 = 99;
 /// Below the ephemeral range, and above the ports that `localnet --base-port 0` selects.
 const BASE_PORTS: Range<u16> = 28_001..32_600;
