@@ -224,12 +224,14 @@ async fn reconnects_all_peers_after_partition_with_few_dials_and_no_handshake() 
     wait_until(|| node.network.count_connected_peers() == 0).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     let dial_count = get_metrics(&local).dials.get();
+    // A busy machine can suspend and resume a connection before the partition.
+    let expected_resumptions = get_metrics(&local).quic_resumptions.get() + u64::from(PEER_COUNT);
     hosts[0].run_script("ip link set eth0 up");
     let healed_at = Instant::now();
     wait_until(|| node.network.count_connected_peers() == PEER_COUNT.into()).await;
     println!("reconnected after {:?}", healed_at.elapsed());
     assert!(get_metrics(&local).dials.get() - dial_count <= 2 * u64::from(PEER_COUNT));
-    assert_eq!(get_metrics(&local).quic_resumptions.get(), PEER_COUNT.into());
+    assert_eq!(get_metrics(&local).quic_resumptions.get(), expected_resumptions);
     node.send_message(1, Priority::Consensus, "later vote");
     for expected in ["vote", "later vote"] {
         assert_eq!(remote.nodes[0].receive_message().await, (0, expected.into()));

@@ -1,5 +1,8 @@
 //! The load generator against mock nodes that fail or give wrong answers.
 
+#[allow(dead_code)]
+#[path = "../../../../node/gateway/tests/api/clock.rs"]
+mod clock;
 mod mock_ledger;
 mod mock_network;
 
@@ -35,6 +38,8 @@ fn inject_fault(fault: Fault, node_count: usize) -> impl FnOnce(&MockNetwork) {
 
 #[tokio::test]
 async fn credits_every_transfer_after_two_of_three_replicas_fail() {
+    // A stall of 150 ms would make the generator suspend the only healthy replica too.
+    clock::start_virtual_clock();
     let runs = [Fault::Silent, Fault::Slow, Fault::Partitioned].map(async |fault| {
         let (is_ok, report) = run_mock_load("--reads-per-second 50", inject_fault(fault, 8)).await;
         assert!(is_ok, "fault={fault:?}");
