@@ -111,3 +111,15 @@ The rest is the time that loaded machines take to handle a message. The gap to t
 | 500 ms | 10,000/s | 0.70, 1.01 s | |
 
 They did not keep up at 10,000/s before ([latency.md](latency.md)). Faults and real machines were not tried.
+
+## Blocks of 500 ms on cloud hosts
+
+With `--cloud`, the gain of the shorter interval disappears. One run each, at commit 9db51dbc:
+
+| Interval | Hosts, rate | Chunks | Credit p50, p99 |
+|---|---|---|---|
+| 1,000 ms | 30 with only independent seats, 5,000/s | 100% | 1.00 s, 1.52 s |
+| 500 ms | The same | 96% | 0.85 s, 2.09 s |
+| 500 ms | 50, 25,000/s | 54% | 1.75 s, 3.59 s |
+
+In the last run the median chunk was certified 300 ms after its close, and a proposal took 315 ms to become final. Together they exceed the interval.

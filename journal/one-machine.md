@@ -132,3 +132,17 @@ cf868ab1 65,299, 73,442 and 65,532/s. The ratio of the medians is 1.45, as befor
 | Idle | 2% |
 
 Keeping the hints from admission would save about 2% (estimated). The rest needs fewer members for each chunk.
+
+## Version 5 against 0.4.0 and the baseline
+
+`scripts/benchmark --accounts 1000000 --set network.transport=quic`, at 30,000/s for 15 s and at 120,000/s for 10 s, on 32 idle cores without IFMA. Each pair of commits alternated three times on its own machine, after one short run.
+Each commit used its own load generator. The baseline has neither QUIC nor an audit, and every other audit passed.
+
+| Commit | 30,000/s: credit p50 | p99 | 120,000/s: finalized a second | Credit p99 |
+|---|---|---|---|---|
+| fbcc1ba (0.4.0) | 1.01 to 1.03 s | 2.10 to 2.31 s | 48,660, 45,158, 45,032 | 18.4 to 19.8 s |
+| 8e9ea9f0 | 0.84 to 0.86 s | 1.34 to 1.35 s | 69,006, 77,536, 73,354 | 10.2 to 12.4 s |
+| c838e27 | 15.2 to 18.8 s | 41.7 to 46.1 s | 8,890, 9,737, 10,112 | 43 to 51% unfinished |
+| b281a711 | 0.85 to 0.86 s | 1.33 to 1.35 s | 65,338, 80,764, 78,287 | 9.5 to 12.7 s |
+
+The medians are 1.62 times those of 0.4.0 and 8.0 times the baseline's. The three pairs with 0.4.0 gave 1.42, 1.72 and 1.63, and the earlier series 1.45, so the target of 1.6 is within the noise, and not safely met.
