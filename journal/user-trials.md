@@ -512,3 +512,22 @@ It used 4 validators with 2 shards, an archive and a gateway, and a test network
 
 Not run: the systemd units, containers, Prometheus and Grafana, the status page in a browser, several machines and firewalls, a real full disk, a fork,
 `outdated_release`, clocks that are ahead, replica repair after 600 blocks, and `snapshot import` from a second archive.
+
+## Earlier bugs and a fresh clone, on 0.5.0
+
+The 96 scripts that reproduce bugs of 0.3.0 and 0.4.0 on real processes were taken up again with a development build of 9db51dbc, at load averages of 60 to 470 on 32 cores.
+None showed its bug: 77 passed unchanged, and 11 after a change of their set-up. Five need a removed command or option. Three gave no result on that machine: a chunk that credits
+116,000 transfers (two runs reached 109,000), a backup after 10 months of history, and the backlog after a halt.
+
+| Why a set-up failed | Scripts | Change |
+|---|---|---|
+| The busy machine missed a height or a deadline | 4 | A later height, a longer wait, longer blocks, or 300 instead of 400 distinct blocks |
+| A block now stays as long as its chunk, so the faulty state cannot arise | 1 | It reads routed statements throughout the pruning |
+| An unreadable file stays in place, and the script's own copy of it failed | 1 | No copy |
+| Version 5 has no `debited` block; peer protocol 4 is refused; a key needs its proof; a third of stake cannot rotate; the SDK of 0.2.0 lacked its dependencies | 5 | The present equivalent |
+
+`cargo install --locked --git` of dfa0fb31 gave a binary that ran the README's demo and walkthrough in a fresh clone. The walkthrough left two secret keys untracked in the checkout, which git
+now ignores. `scripts/test-wheel` passed on c771a327. `cargo package` verified six crates in eight minutes before it was stopped; the 28 archives of `--no-verify` then passed one `cargo check` of `basalt` together.
+
+A wrong guess: the first install shared its target directory with a build of an older commit, and compiled only 6 of the project's crates. Cargo apparently does not compare the modification times of
+a git checkout. Install from git with an empty target directory, which is the default.
