@@ -14,7 +14,7 @@
 
 The three were not measured apart. A batch of plain transfers below 700 kB is unaffected.
 
-**Test.** `basalt-faults abuse --light --cases largest-approvals`. With 16 connections the peak is now 336 to 385 MB in three runs, against a cap of about 480 MB. A light run uses four connections, which peak at 147 to 187 MB,
+**Test.** `basalt-faults abuse --light --cases largest-approvals`. With 16 connections the peak is now 336 to 385 MB in three runs, against a cap of about 480 MB. A light run uses four connections, which peaked at 147 to 280 MB in eight runs,
 and was not tried on the old code.
 
 **What remains.** On a saturated machine, that flood raised the honest credit p99 to between 6 and 7.3 s, and over 20 s, 22 of 300 honest requests needed a retry. The case has not run without `--light`.
