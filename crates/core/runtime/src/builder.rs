@@ -83,7 +83,19 @@ pub fn build_chunk(
     has_hints: bool,
 ) -> Result<BuiltChunk, BuildError> {
     validate_previous(state.last_chunk, context.ledger.find_summary(state.shard)?)?;
-    let state = &ParentState::new(state, None);
+    let state = ParentState::new(state, None);
+    build_next_chunk(context, &state, batches, candidates, byte_budget, has_hints)
+}
+
+/// Like [`build_chunk`]. The caller must have checked [`ParentState::has_summary`] for `context`.
+pub fn build_next_chunk(
+    context: &ChunkContext,
+    state: &ParentState,
+    batches: &[Arc<VerifiedBatch>],
+    candidates: &[Arc<VerifiedTransaction>],
+    byte_budget: usize,
+    has_hints: bool,
+) -> Result<BuiltChunk, BuildError> {
     let (spec, shard) = (context.spec.as_ref(), state.shard());
     let max_witness_bytes = spec.parameters().max_witness_bytes as usize;
     let byte_budget = byte_budget.min(max_witness_bytes);

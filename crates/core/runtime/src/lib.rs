@@ -57,7 +57,9 @@ pub use basalt_types::Balances;
 pub use block_history::{
     HistoryFrontier, build_block_history, build_chunks_trie, hash_history_nodes,
 };
-pub use builder::{BuildError, BuiltChunk, TRANSACTION_RESERVE_DIVISOR, build_chunk};
+pub use builder::{
+    BuildError, BuiltChunk, TRANSACTION_RESERVE_DIVISOR, build_chunk, build_next_chunk,
+};
 pub use counting::build_shards_trie;
 pub use credit_limits::CreditLimits;
 pub use execution::{ChunkContext, ExecutionError};
@@ -66,7 +68,7 @@ pub use inbox_proof::{BatchProof, InboxProof};
 pub use ledger::{
     InboxEntry, LedgerState, MAX_CREDIT_DELAY_BLOCKS, OVERDUE_AGE_BLOCKS, STALL_BLOCKS,
 };
-use parent_state::ParentState;
+pub use parent_state::ParentState;
 pub use payments::{
     MAX_PAYMENT_ID_LEAD_MS, MAX_PAYMENT_PATH_BYTES, PageWriter, PaymentPart, PaymentRecord,
     PaymentSet, PaymentSetError, ProofEstimate, StoredPage, SubtreeDescriptor,

@@ -1,4 +1,4 @@
-//! The state that a producer reads: a final one, or for segments the result of a chunk that is not final yet.
+//! The state that a producer builds on: a final one, or the result of a chunk that is not final yet.
 
 use std::hint::black_box;
 
@@ -10,7 +10,7 @@ use crate::partial_state::{AccessDepth, LeafAccess, PartialState, find_leaf_inde
 use crate::{Account, Authority, PaymentSet, ShardState, StateUpdate};
 
 /// A [`ShardState`] as if a [`StateUpdate`] were committed, without a copy of it.
-pub(crate) struct ParentState<'a> {
+pub struct ParentState<'a> {
     base: &'a ShardState,
     update: Option<&'a StateUpdate>,
     summary: ShardSummary,
@@ -23,7 +23,7 @@ impl<'a> ParentState<'a> {
     ///
     /// # Panics
     /// If `update` was not computed from `base`.
-    pub(crate) fn new(base: &'a ShardState, update: Option<&'a StateUpdate>) -> Self {
+    pub fn new(base: &'a ShardState, update: Option<&'a StateUpdate>) -> Self {
         let mut state =
             Self { base, update, summary: base.summary(), accounts: HashMap::default() };
         let Some(update) = update else { return state };
@@ -38,6 +38,13 @@ impl<'a> ParentState<'a> {
         });
         (state.summary, state.accounts) = (update.after, accounts.collect());
         state
+    }
+
+    /// Returns whether this is the state of `expected`. The pointer to a pending chunk is not compared,
+    /// because it depends on the block that includes the chunk.
+    pub fn has_summary(&self, expected: &ShardSummary) -> bool {
+        let last_chunk = self.update.map_or(self.summary.last_chunk, |_| expected.last_chunk);
+        ShardSummary { last_chunk, ..self.summary } == *expected
     }
 
     pub(crate) fn shard(&self) -> ShardId {

@@ -117,8 +117,6 @@ pub(crate) struct Backlog {
     pub transaction_count: usize,
     /// The number of those that will probably be declined.
     pub decline_count: usize,
-    /// The number of those that clients have submitted here.
-    pub client_count: usize,
     pub bytes: ByteTotals,
     senders: HashMap<AccountId, SenderBacklog>,
     debits: HashMap<(AccountId, CurrencyId), u64>,
@@ -153,7 +151,6 @@ impl Backlog {
 
     pub fn add_entry(&mut self, entry: &Entry) {
         self.transaction_count += 1;
-        self.client_count += usize::from(entry.origin == Origin::Client);
         self.decline_count += usize::from(entry.expects_decline());
         *self.expiry_counts.entry(entry.expiry_height).or_default() += 1;
         let sender = self.senders.entry(entry.get_sender()).or_default();
@@ -186,7 +183,6 @@ impl Backlog {
 
     pub fn remove_entry(&mut self, entry: &Entry) {
         self.transaction_count -= 1;
-        self.client_count -= usize::from(entry.origin == Origin::Client);
         self.decline_count -= usize::from(entry.expects_decline());
         subtract_total(&mut self.expiry_counts, entry.expiry_height, 1);
         self.bytes.remove_charge((entry.origin, entry.class, entry.byte_count));

@@ -125,6 +125,14 @@ impl Copies {
         self.queues.values().map(|queue| queue.copies.len().min(max_count)).sum()
     }
 
+    /// Returns the lengths of the two longest queues, the longer first.
+    pub fn find_longest_queues(&self) -> [usize; 2] {
+        let lengths = self.queues.values().map(|queue| queue.copies.len());
+        lengths.fold([0; 2], |[first, second], length| {
+            [first.max(length), second.max(first.min(length))]
+        })
+    }
+
     /// Iterates over the origins, each with its copies from `first_sequence_number` on, oldest first.
     pub fn iter_origins(
         &self,

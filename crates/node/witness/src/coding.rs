@@ -76,6 +76,9 @@ pub struct DeltaHeader {
     pub segments_hash: Hash,
     /// Size of the whole witness.
     pub witness_bytes: u32,
+    /// For an *early* delta, the proposal that its chunk follows. Members ignore the delta if another
+    /// block becomes final, and the producer then sends an ordinary one.
+    pub proposed_parent: Option<Hash>,
 }
 
 /// Commits to the `parts_root` of each segment.
@@ -122,11 +125,13 @@ pub fn get_max_segment_bytes(spec: &ChainSpec) -> usize {
 pub struct PayloadId {
     pub shard: ShardId,
     pub is_backup: bool,
-    /// 0 for the first witness, 1 for the delta, from 2 on for growth, and from 128 on for segments.
+    /// 0 for the first witness, 1 for the delta, from 2 on for growth, 127 for the early delta, and
+    /// from 128 on for segments.
     pub index: u8,
 }
 
 impl PayloadId {
+    const EARLY_DELTA_INDEX: u8 = 127;
     const FIRST_SEGMENT_INDEX: u8 = 128;
 
     pub(crate) fn from_segment(shard: ShardId, segment_index: u8) -> Self {
@@ -134,7 +139,12 @@ impl PayloadId {
         Self { shard, is_backup: false, index }
     }
 
-    /// Returns whether the payload is a prefetch segment, which may precede the parent of its height.
+    /// Returns whether the payload may be sent before the parent of its height is final.
+    pub fn may_precede_parent(self) -> bool {
+        self.index >= Self::EARLY_DELTA_INDEX
+    }
+
+    /// Returns whether the payload is a prefetch segment.
     pub fn is_segment(self) -> bool {
         self.index >= Self::FIRST_SEGMENT_INDEX
     }
@@ -143,7 +153,7 @@ impl PayloadId {
     pub(crate) fn is_valid(self) -> bool {
         match self.index.checked_sub(Self::FIRST_SEGMENT_INDEX) {
             Some(segment_index) => usize::from(segment_index) < MAX_SEGMENT_COUNT,
-            None => self.index <= MAX_GROWTH_COUNT + 1,
+            None => self.index <= MAX_GROWTH_COUNT + 1 || self.index == Self::EARLY_DELTA_INDEX,
         }
     }
 }
@@ -196,7 +206,8 @@ impl Manifest {
     pub fn get_payload_id(&self) -> PayloadId {
         let index = match (self.format, self.growth_index) {
             (PayloadFormat::Segment(index), _) => PayloadId::from_segment(self.shard, index).index,
-            (PayloadFormat::Delta(_), _) => 1,
+            (PayloadFormat::Delta(DeltaHeader { proposed_parent: None, .. }), _) => 1,
+            (PayloadFormat::Delta(_), _) => PayloadId::EARLY_DELTA_INDEX,
             (PayloadFormat::Witness, 0) => 0,
             (PayloadFormat::Witness, growth_index) => growth_index.min(MAX_GROWTH_COUNT + 1) + 1,
         };

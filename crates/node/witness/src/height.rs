@@ -27,7 +27,8 @@ impl ChunkHeight {
         Self { duties: parent.duties().clone(), parent, recent_blocks, start, is_open }
     }
 
-    /// Returns the height after this one. Until [`Self::set_parent`], it serves only for segments.
+    /// Returns the height after this one. Until [`Self::set_parent`], it serves only for the payloads
+    /// that may precede the parent.
     pub fn predict_next(&self) -> Self {
         let interval_ms = self.parent.spec().parameters().block_interval_ms;
         let start = self.start + Duration::from_millis(interval_ms.into());
@@ -38,6 +39,11 @@ impl ChunkHeight {
     /// Replaces a prediction by the `actual` height, which must have the same duties.
     pub fn set_parent(&mut self, actual: Self) {
         *self = Self { is_open: self.is_open.clone(), ..actual };
+    }
+
+    /// Returns whether [`Self::parent`] is the parent block.
+    pub fn is_parent_final(&self) -> bool {
+        self.parent.height().next() == self.height()
     }
 
     /// The execution height.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use basalt_runtime::testing::{TestConfig, TestLedger, derive_account_key};
 use basalt_runtime::{
-    ExecutionError, SegmentBuilder, SegmentInput, VerifiedSegment, VerifiedTransaction,
-    WitnessError, build_chunk, validate_prefetched_witness, validate_witness,
+    ExecutionError, ParentState, SegmentBuilder, SegmentInput, VerifiedSegment,
+    VerifiedTransaction, WitnessError, build_chunk, build_next_chunk, validate_prefetched_witness,
+    validate_witness,
 };
-use basalt_types::{AccountId, Height, ShardId};
+use basalt_types::{AccountId, Height, Operation, ShardId};
 use basalt_witness::{decode_delta, encode_delta};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -95,6 +96,30 @@ fn segments_before_the_parent_block_leave_a_tenth_of_the_witness_to_the_delta() 
         let result = validate_prefetched_witness(&ledger.context, &built.witness, &verified);
         assert_eq!(result, Ok(built.chunk));
     }
+}
+
+#[test]
+fn chunk_on_a_pending_update_equals_the_one_on_the_committed_state() {
+    let mut ledger = create_ledger();
+    let mut previous = [0, 1].map(|shard| sign_transfers(&ledger, shard, 0)).concat();
+    // The opening adds a level to the trie.
+    let opened = AccountId::from_leaf_index(SHARD, ACCOUNT_COUNT, 2);
+    let public_key = derive_account_key(opened).get_public_key();
+    previous.push(ledger.sign_operation(AccountId(0), 1000, Operation::OpenAccount { public_key }));
+    let (base, previous_chunks) = (ledger.states[0].clone(), ledger.build_all_chunks(&previous));
+    let update = base.execute_certified(ledger.spec(), &previous_chunks[0].chunk).unwrap();
+    ledger.include_chunks(&previous_chunks);
+
+    let mut candidates = [&previous[..40], &sign_transfers(&ledger, 0, 1)].concat();
+    candidates.push(ledger.sign_transfer(previous[0].signed.transaction.from, opened, 1, 999));
+    let expected = ledger.build_chunk(SHARD, &candidates, usize::MAX);
+    assert_eq!((expected.chunk.body.transactions.len(), expected.invalid.len()), (41, 40));
+    let (summary, state) = (ledger.ledger().shards()[0], ParentState::new(&base, Some(&update)));
+    assert_eq!(summary.account_count, ACCOUNT_COUNT + 1);
+    assert!(state.has_summary(&summary) && !ParentState::new(&base, None).has_summary(&summary));
+    let batches = Vec::from_iter(ledger.batches.values().cloned());
+    let built = build_next_chunk(&ledger.context, &state, &batches, &candidates, usize::MAX, false);
+    assert_eq!(built, Ok(expected));
 }
 
 #[test]

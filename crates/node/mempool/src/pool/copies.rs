@@ -47,10 +47,11 @@ impl Mempool {
     }
 
     /// Returns whether the copies alone fill more than the next chunk. They may be forged, so no origin
-    /// counts with more than this replica's own clients have pending.
+    /// counts with more than another one has.
     pub fn has_copy_backlog(&self) -> bool {
-        let Policy { backlog, copies, limits, .. } = &self.policy;
-        copies.count_copies(backlog.client_count) > limits.estimate_transaction_count()
+        let copies = &self.policy.copies;
+        copies.count_copies(copies.find_longest_queues()[1])
+            > self.policy.limits.estimate_transaction_count()
     }
 
     /// Returns a number above those of all transactions and copies so far.

@@ -38,7 +38,7 @@ const FINAL_MARGIN_MS: u32 = 170;
 /// meanwhile and have priority.
 pub(super) const CLOSING_DIVISOR: usize = 8;
 /// In units of `part_bytes`. Every payload costs each member at least four messages.
-const MIN_SEGMENT_PARTS: usize = 3;
+pub(super) const MIN_SEGMENT_PARTS: usize = 3;
 
 /// The segments that a producer has sent.
 #[derive(Clone, Default)]
@@ -70,11 +70,16 @@ impl SentSegments {
     }
 
     /// Returns the format and the bytes of the delta of `witness`. There must be a segment.
-    pub fn encode_delta(&self, witness: &[u8]) -> (PayloadFormat, Bytes) {
+    pub fn encode_delta(
+        &self,
+        witness: &[u8],
+        proposed_parent: Option<Hash>,
+    ) -> (PayloadFormat, Bytes) {
         let header = DeltaHeader {
             segment_count: self.segments.len() as u8,
             segments_hash: hash_segment_roots(self.segments.iter().map(|&(root, _)| root)),
             witness_bytes: witness.len() as u32,
+            proposed_parent,
         };
         let sources = Vec::from_iter(self.segments.iter().map(|(_, bytes)| &bytes[..]));
         (PayloadFormat::Delta(header), encode_delta(witness, &sources).into())
@@ -93,6 +98,8 @@ pub(super) struct Prefetcher {
     shard: ShardId,
     /// Whether a job is running, or a limit has ended the segments.
     is_blocked: bool,
+    /// Whether the budget or the relay allowance has left out any pending work.
+    is_limited: bool,
     /// When the latest job started.
     started_at: Option<Duration>,
     is_closed: bool,
@@ -102,7 +109,25 @@ pub(super) struct Prefetcher {
 impl Prefetcher {
     pub fn new(shard: ShardId) -> Self {
         let sent = SentSegments::default();
-        Self { shard, is_blocked: false, started_at: None, is_closed: false, sent }
+        Self {
+            shard,
+            is_blocked: false,
+            is_limited: false,
+            started_at: None,
+            is_closed: false,
+            sent,
+        }
+    }
+
+    /// Returns whether the chunk may close before its parent is final. One that needs more space waits
+    /// for that block's budget and allowance.
+    pub fn permits_early_chunk(&self) -> bool {
+        !self.sent.segments.is_empty() && !self.is_limited
+    }
+
+    /// Leaves the relays before `relay_index` to an early delta.
+    pub fn skip_relays(&mut self, relay_index: u16) {
+        self.sent.next_relay_index = relay_index;
     }
 
     /// Sends no further segment, and returns the earlier ones.
@@ -147,6 +172,7 @@ impl Prefetcher {
         let byte_budget = plan.byte_budget - plan.byte_budget / (CLOSING_DIVISOR + 1);
         let mut input =
             source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
+        self.is_limited = input.is_full;
         if plan.is_congested && !context.chain.config.prefetch_under_congestion {
             if input.is_full || source.has_copy_backlog() {
                 return;
@@ -188,6 +214,7 @@ impl Prefetcher {
         encoder.next_relay_index = self.sent.next_relay_index;
         let mut audience = encoder.build_audience(height, recipients);
         let Some(allowance) = audience.allowance.limit_to_segment(encoder.next_relay_index) else {
+            self.is_limited = true;
             return;
         };
         audience.allowance = allowance;

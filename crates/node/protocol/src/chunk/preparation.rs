@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use basalt_chain::ChainHead;
 use basalt_kernel::HeightJob;
-use basalt_runtime::{BuiltChunk, VerifiedBatch, build_chunk};
-use basalt_types::ShardId;
+use basalt_runtime::{BuiltChunk, ParentState, VerifiedBatch, build_next_chunk};
+use basalt_types::{Hash, ShardId};
 use basalt_witness::{ChunkHeight, Recipients};
 use bytes::Bytes;
 
@@ -13,7 +14,7 @@ use super::prefetcher::{CLOSING_DIVISOR, SentSegments};
 use super::recipients::choose_recipients;
 use super::{BuildInput, ChunkJobResult, ChunkSource};
 use crate::context::Context;
-use crate::{Manifest, PayloadFormat, WitnessPart};
+use crate::{Lane, Manifest, PayloadFormat, WitnessPart};
 
 /// What is fixed when a producer starts to build.
 pub(super) struct ChunkSetup {
@@ -21,6 +22,10 @@ pub(super) struct ChunkSetup {
     pub encoder: PayloadEncoder,
     /// When the first segment was sent, if there is any.
     pub prefetched_at: Option<Duration>,
+    /// The parent of an early chunk.
+    proposed_parent: Option<Hash>,
+    /// When its delta was sent.
+    pub early_sent_at: Option<Duration>,
 }
 
 /// A chunk with what its producer has yet to send.
@@ -77,7 +82,8 @@ impl ChunkSetup {
         [prefetched, others]: [Option<Audience>; 2],
     ) -> Box<PreparedChunk> {
         let witness = Bytes::from(std::mem::take(&mut built.witness));
-        let delta = prefetched.map(|audience| (audience, segments.encode_delta(&witness)));
+        let delta = prefetched
+            .map(|audience| (audience, segments.encode_delta(&witness, self.proposed_parent)));
         let whole = others.map(|audience| (audience, (PayloadFormat::Witness, witness.clone())));
         let payloads = delta.into_iter().chain(whole).map(|(audience, (format, bytes))| {
             let manifest = self.encoder.build_manifest(&audience, format, bytes.len());
@@ -88,10 +94,11 @@ impl ChunkSetup {
     }
 }
 
-/// Starts the job that applies the inbox and the transactions of `shard`.
+/// Starts the job that applies the inbox and the transactions of `shard`. `parent` is that of
+/// `height`, or a proposal for it.
 pub(super) fn start_build(
     context: &mut Context,
-    height: &ChunkHeight,
+    (height, parent): (&ChunkHeight, &ChainHead),
     source: &mut impl ChunkSource,
     shard: ShardId,
     budget_divisor: usize,
@@ -107,8 +114,9 @@ pub(super) fn start_build(
     let Audience { recipients, allowance } = encoder.build_audience(height, recipients);
     let remaining_bytes = allowance.skip_relays(segments.next_relay_index).get_max_witness_bytes();
     let max_bytes = allowance.get_max_witness_bytes().min(segments.count_bytes() + remaining_bytes);
-    let BuildInput { view, batches, mut candidates, min_budget } =
-        source.select_input(plan.byte_budget.min(max_bytes), &segments.builder);
+    let (parent_hash, is_early) = (parent.hash(), !height.is_parent_final());
+    let BuildInput { view, update, batches, mut candidates, min_budget } =
+        source.select_input(plan.byte_budget.min(max_bytes), &segments.builder, is_early);
     // A smaller chunk would waste bytes that the members already have.
     let min_budget = min_budget.max(segments.count_bytes());
     let byte_budget =
@@ -116,18 +124,28 @@ pub(super) fn start_build(
     if context.refuses_transactions() {
         candidates.clear();
     }
-    let setup = ChunkSetup { recipients, encoder, prefetched_at: segments.started_at };
+    let setup = ChunkSetup {
+        recipients,
+        encoder,
+        prefetched_at: segments.started_at,
+        proposed_parent: is_early.then_some(parent_hash),
+        early_sent_at: None,
+    };
     let audiences = setup.split_recipients(height, &segments);
-    let (parent, has_hints) =
-        (height.parent.get_chunk_context(), context.chain.config.signature_hints);
-    context.spawn_chunk_job(height, shard, HeightJob::new_urgent("build_chunk"), move || {
-        let result = {
-            let (guard, summary) = (view.read(), parent.ledger.shards()[shard.as_index()]);
+    let (parent, has_hints) = (parent.get_chunk_context(), context.chain.config.signature_hints);
+    let lane = if is_early { Lane::ShardExecution } else { Lane::Urgent };
+    let job = HeightJob { lane, ..HeightJob::new_urgent("build_chunk") };
+    context.spawn_chunk_job(height, shard, job, move || {
+        let result = view.read().as_ref().and_then(|view| {
+            let update = update.lock();
+            let state = ParentState::new(&view.state, update.as_ref());
             // The state has moved on if a block has included another chunk.
-            let state = &guard.as_ref().filter(|view| view.state.summary() == summary)?.state;
-            build_chunk(&parent, state, &batches, &candidates, byte_budget, has_hints)
-        };
-        let result = result.map(|built| setup.prepare_chunk(built, batches, &segments, audiences));
-        Some(ChunkJobResult::ChunkBuilt(result))
+            state.has_summary(&parent.ledger.shards()[shard.as_index()]).then(|| {
+                build_next_chunk(&parent, &state, &batches, &candidates, byte_budget, has_hints)
+            })
+        });
+        let prepare_chunk = |built| setup.prepare_chunk(built, batches, &segments, audiences);
+        let result = result.map(|result| result.map(prepare_chunk));
+        Some(ChunkJobResult::ChunkBuilt { parent_hash, result })
     });
 }

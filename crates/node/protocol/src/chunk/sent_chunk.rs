@@ -25,6 +25,9 @@ const BODY_DELAY_MS: u32 = 450;
 /// producer would otherwise have the block first, and build.
 const NOTICE_MARGIN_MS: u32 = 80;
 
+/// An early delta is in transit for about this long. Any further time is a wait for its parent.
+const EARLY_TRANSFER_MS: u32 = 200;
+
 /// The most that the shard's replicas have been sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reported {
@@ -96,9 +99,13 @@ impl SentChunk {
             witness_bytes,
             transaction_count,
         });
+        let now = context.timers.now();
+        let sent_at = setup.early_sent_at.map_or(now, |time| {
+            time.max(now.saturating_sub(context.timers.scale_ms(EARLY_TRANSFER_MS)))
+        });
         Self {
             shard,
-            growth: Growth::new(&setup.recipients, setup.prefetched_at, context.timers.now()),
+            growth: Growth::new(&setup.recipients, setup.prefetched_at, sent_at),
             first_committee: setup.recipients.committee.clone(),
             setup,
             witness,

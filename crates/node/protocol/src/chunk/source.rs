@@ -14,6 +14,8 @@ use crate::context::{Context, height_context::HeightContext};
 /// The material of one chunk.
 pub(crate) struct BuildInput {
     pub view: SharedShardView,
+    /// For an early chunk, the same as [`PrefetchInput::update`].
+    pub update: Arc<Mutex<Option<StateUpdate>>>,
     /// The available batches of the inbox.
     pub batches: Vec<Arc<VerifiedBatch>>,
     /// The prefetched ones first.
@@ -53,13 +55,22 @@ pub(crate) trait ChunkSource {
     /// Starts to collect the batches of `proposal`.
     fn observe_proposal(&mut self, chain: &HeightContext, proposal: &Proposal);
 
-    /// Returns the material for a witness of about `byte_budget`, which follows `segments`.
-    fn select_input(&self, byte_budget: usize, segments: &SegmentBuilder) -> BuildInput;
+    /// Returns whether the whole inbox after that proposal is available.
+    fn has_all_batches(&self) -> bool;
+
+    /// Returns the material for a witness of about `byte_budget`, which follows `segments`. With
+    /// `is_early`, it also follows that proposal and the chunk of [`Self::find_prepared_header`].
+    fn select_input(
+        &self,
+        byte_budget: usize,
+        segments: &SegmentBuilder,
+        is_early: bool,
+    ) -> BuildInput;
 
     /// Awaits the verification of the forwarded transactions that the previous chunk has left.
     fn poll_early_candidates(&mut self, timers: &mut Timers) -> Poll<()>;
 
-    /// Returns whether the forwarded transactions exceed a chunk.
+    /// Returns whether the forwarded transactions exceed a chunk. Faulty replicas can feign that.
     fn has_copy_backlog(&self) -> bool;
 
     /// Returns the header of the includable chunk that [`PrefetchInput::update`] is for.

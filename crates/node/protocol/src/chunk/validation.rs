@@ -21,6 +21,8 @@ struct PendingChunk {
     /// Each with its `parts_root`.
     segments: BTreeMap<u8, (Hash, Segment)>,
     delta: Option<Payload>,
+    /// A delta on a proposal, until the parent block is final.
+    early_delta: Option<Payload>,
     /// The jobs for the segments expire when this is dropped.
     job_token: Arc<()>,
 }
@@ -58,11 +60,37 @@ impl WitnessValidator {
                 let input_bytes = layout.witness_bytes as usize;
                 return self.start_validation(context, height, payload, Vec::new(), input_bytes);
             }
+            PayloadFormat::Delta(header) if header.proposed_parent.is_some() => {
+                pending.early_delta = Some(payload)
+            }
             PayloadFormat::Delta(_) => pending.delta = Some(payload),
             PayloadFormat::Segment(index) => {
                 pending.start_verification(context, height, index, payload.clone());
                 pending.segments.insert(index, (payload.parts_root, Segment::Received(payload)));
             }
+        }
+        self.start_delta(context, height, shard);
+    }
+
+    /// Starts the validations that have waited for the parent of `height`, which is now final.
+    pub fn observe_parent(&mut self, context: &mut Context, height: &ChunkHeight) {
+        for shard in Vec::from_iter(self.pending.keys().copied()) {
+            self.start_delta(context, height, shard);
+        }
+    }
+
+    fn start_delta(&mut self, context: &mut Context, height: &ChunkHeight, shard: ShardId) {
+        let parent = &height.parent;
+        let Some(pending) = self.pending.get_mut(&shard).filter(|_| height.is_parent_final())
+        else {
+            return;
+        };
+        if let Some(early) = pending.early_delta.take()
+            && let PayloadFormat::Delta(header) = early.manifest.format
+            && header.proposed_parent == Some(parent.hash())
+            && parent.state().check_replication(parent.spec(), shard).is_ok()
+        {
+            pending.delta = Some(early);
         }
         if let Some((delta, segments, input_bytes)) = pending.take_delta() {
             self.start_validation(context, height, delta, segments, input_bytes);

@@ -202,8 +202,14 @@ impl Consensus {
     /// Returns the block on which the next chunks are prepared.
     pub fn find_latest_proposal(&self) -> Option<crate::chunk::Proposal> {
         let candidate = self.candidates.find_latest()?;
-        let (block, received_at) = (candidate.block.clone(), candidate.received_at);
-        Some(crate::chunk::Proposal { block, received_at })
+        let prevotes = self.prevote_certificates.get(&self.round());
+        Some(crate::chunk::Proposal {
+            block: candidate.block.clone(),
+            head: candidate.head.clone(),
+            received_at: candidate.received_at,
+            is_prevoted: prevotes.and_then(|one| one.vote.kind.get_block_hash())
+                == Some(candidate.head.hash()),
+        })
     }
 
     /// The certificate with which this node entered the current round.

@@ -113,10 +113,10 @@ impl HeightMessage {
     pub fn may_precede_parent(&self) -> bool {
         match self {
             Self::WitnessPart { part, .. } | Self::RelayPart { part, .. } => {
-                part.manifest.get_payload_id().is_segment()
+                part.manifest.get_payload_id().may_precede_parent()
             }
             Self::RelayRefusal { payload_id, .. } | Self::PartRequest { payload_id, .. } => {
-                payload_id.is_segment()
+                payload_id.may_precede_parent()
             }
             _ => false,
         }

@@ -60,7 +60,7 @@ impl Slot {
         // The nodes that handle one segment have different heads.
         let is_valid = manifest.height == height.height()
             && is_format_active
-            && (manifest.get_payload_id().is_segment()
+            && (manifest.get_payload_id().may_precede_parent()
                 || height
                     .parent
                     .state()

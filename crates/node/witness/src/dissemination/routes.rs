@@ -68,9 +68,11 @@ impl PartRoles {
 
     fn compute_digest(&self, height: &ChunkHeight, manifest: &Manifest, region_index: u16) -> Hash {
         let id = manifest.get_payload_id();
-        // A segment precedes the parent block.
-        let anchor =
-            if id.is_segment() { height.duties().get_seed().hash } else { height.parent.hash() };
+        let anchor = if id.may_precede_parent() {
+            height.duties().get_seed().hash
+        } else {
+            height.parent.hash()
+        };
         let payload = (anchor, id, region_index);
         Hash::from_value(HashDomain::PartRoles, &(payload, &self.active, &self.standby))
     }
