@@ -69,7 +69,7 @@ Segments gain a tenth there, with a large spread, and [lost a fifth](prefetch.md
 **Forged copies** are no backlog if each origin counts with at most the pending transactions of the replica's own clients. That passes `forged_copies_of_two_origins_are_no_backlog`.
 
 With the deletion and that rule together, `overload_gives_steady_blocks` failed on seed 2, and `chunk_budgets_do_not_overshoot_together` failed. With the deletion, and with segments that ignore the copies, the former failed on seeds 1 and 2. Neither change
-was tested alone. Both are in the commits before "Restore early chunks and the former backlog rule".
+was tested alone. Both are in the commit before "Restore early chunks and the former backlog rule".
 
 **Those two tests are marginal.** The failures are lost or replaced chunks, and any change of the runs can probably cause one. The rules that made losses rarer cost rate, so none is kept:
 
