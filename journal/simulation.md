@@ -176,3 +176,9 @@ they resume. Byzantine timeout votes meanwhile advance it to round 5, where time
 has an honest proposer, but resumed validators abstain from it. Rounds 6, 7 and 8 have Byzantine proposers, and the
 first two took 4.2 s each. The check counts Byzantine proposers from round 0, whose proposer was honest, so it allowed
 nothing for these rounds. Its 3 s for each would also be less than they take.
+
+## Seeds with holds, regional committees, cycle clocks and prefetch
+
+A seed now takes about 2.8 s of CPU time (the mean of 24), so 10,000 need eight core-hours. All 925 that ran on 9db51dbc passed, and 2,848 of 2,850 on 6b775175.
+
+**Seeds 6502 and 6944** panicked in the workload. It settled a hold of replaced blocks again, and a restart of the chain had undone the opening of the account that had to sign. It now skips such holds. No node was at fault.
