@@ -289,7 +289,6 @@ A model that wrote neither change read their diffs. It did not run them.
 | `credits_every_transfer_after_two_of_three_replicas_fail` uses the virtual clock | As strict about faults, with the same assertions. It no longer depends on the generator's CPU time |
 | `reconnects_all_peers_after_partition…` counts resumptions from the end of the partition | As strict: the count is still exact. It no longer forbids a resumption before the partition, which was not its subject |
 
-
 ## Tests on a starved machine, and the time of CI again
 
 Every test binary and the Python tests ran at load averages of 100 to 500 on 32 virtual cores. Those with short timeouts also ran on one shared core, and suspended for 1.5 s at a time.
@@ -301,6 +300,7 @@ Every test binary and the Python tests ran at load averages of 100 to 500 on 32 
 | `reconnects_all_peers_after_partition…` | 41 and 46 resumptions instead of 40, in two copies of the crate's tests on one shared core | It counts from the end of the partition, as it did for dials. That the others came before the partition is inferred |
 | `test_workers_pay_each_old_order_once` | Its wait of 300 s | It waits for 6,000 blocks, and passed in 418 s |
 | `loses_no_multicast_when_all_peers_dial_at_once` over QUIC | A message was missing in one of those two copies | **Unchanged.** Probably a stall exceeded the transport's acknowledgement timeout of 4 s; that was not traced |
+| The status page's tests with a scripted node | One `Page.reload` was aborted. The page that was still open takes scripted blocks for another chain, and then reloads itself | That page is closed before the script starts. The assertions are unchanged |
 | `test_pays_each_row_once_or_refuses_under_faults` | None: it passed in 251 s | Unchanged. A step must still fit into an id window of 8 s |
 
 The process tests took 620 s of CI's 857, with four networks at a time. One by one they take 3,390 s and only 1,360 s of CPU time, so eight now run at a time: 407 s on the loaded machine (one run).

@@ -74,7 +74,7 @@ class ScriptedNode:
     """Answers the page's polls from its attributes. Block `h` has the Unix time `h` seconds."""
 
     def __init__(self, page):
-        self.page, self.is_reachable = page, True
+        self.page, self.url, self.is_reachable = page, page.url, True
         self.height = self.time_seconds = 100
         # The height from which each validator no longer acknowledges.
         self.absence_heights = {}
@@ -85,13 +85,15 @@ class ScriptedNode:
         self.status |= {"phase": "voting", "unreachable_validators": []}
         self.status |= {"has_probed_validators": False}
         self.shards = shard_list["shards"]
+        # The open page would take the scripted blocks for another chain, and reload itself.
+        page.goto("about:blank")
         page.route(re.compile(r"/v1/(head|status|shards|blocks)(/\d+)?\?"), self.handle_route)
         page.add_init_script("""window.shownTexts = new Set();
             const addText = () => shownTexts.add(document.body?.textContent ?? "");
             new MutationObserver(addText).observe(document, {childList: true, subtree: true});""")
 
     def load_page(self):
-        self.page.reload()
+        self.page.goto(self.url)
         return self.page.get_by_role("status"), self.page.get_by_label("Problems")
 
     def has_shown(self, text):
