@@ -90,3 +90,43 @@ completed none. Of the 107 earlier ones it missed one, which gave an `expired` p
 transfer when a chunk applied it, as version 4 does. With version 5's counting and no other change, the same seed has none.
 
 Not run with the new operations: power loss, an upgrade from 0.4.0, 64 shards, a change of controllers, and the limits on holds.
+
+## Power losses, tokens, webhooks, payouts and the whole matrix
+
+A third model that wrote none of the product extended the check from the docs, `--help` and `/openapi.json`: power losses and full disks on ext4
+images, tokens, webhooks, payouts, roles, a sender's limit on holds, and changes of controllers, keys and validators. Every run now has every operation, also after an
+upgrade. It read source only afterwards, to fix the [one wrong answer](bug-feed-balance-of-another-currency.md) that it found.
+
+| Gap in the docs | Observed |
+|---|---|
+| A node with a full disk "takes no transactions" | It forwards them and answers `accepted`. If all replicas are full, the answer is `shard_unavailable` |
+| A cancelled recovery | The leaf keeps it, and the account's JSON omits it |
+
+The runs have 3 observers and `--repair-after-blocks 25`, and unless stated 10 validators, 4 shards, 1 s blocks and 100 operations/s of `wallet-mix`
+with bursts of 600/s. Upgrades have `skewed` load. The load average was up to 580 on 32 shared cores, so many blocks were late.
+
+| Seed | Commit | Configuration | Faults | Requests | Result |
+|---|---|---|---|---|---|
+| 600 | 8e9ea9f0, release | 132 validators, 64 shards, 3 s blocks, 60/s; two added currencies, kills, cuts, pauses, wiped disks | 12 | 33,502 | Pass |
+| 601 | The same | Tokens; kills, pauses, cuts, wiped and old disks, slow links, wrong clocks, attackers | 20 | 44,434 | Pass |
+| 602 | The same | Power losses that discarded 78 MB; full and exhausted disks. It had only 141 blocks, no repair and no paying settlement | 9 | 55,880 | Pass |
+| 603 | The same | A replaced validator, new controllers, rotated keys, a new stake; 5 changes of replicas | 12 | 39,689 | Pass |
+| 604 | The same | A restart of the chain, with tokens, power losses (211 MB) and new controllers; 9 changes of replicas | 17 | 33,080 + 17,993 | Pass |
+| 605 | The same | A rolling upgrade from fbcc1ba, then controllers, wiped disks, kills, a cut and a pause; 3 changes of replicas | 8 | 34,418 | Pass |
+| 704 | 8adbbd5d, dev | Tokens, power losses, a cut, wiped disks, pauses | 7 | 17,947 | Pass |
+| 402 | 2cd942f9, dev | 1.5 s blocks; power losses (184 MB), all disks full; 2 changes of replicas | | 38,941 | Pass |
+| 403 | The same | 1.5 s blocks; two replaced validators, new controllers, rotated keys | | 35,772 | Pass |
+| 203 | 9db51dbc, dev | 6 validators, 2 s blocks; power losses, full disks, tokens, a restart | | 18,829 + 32,895 | False alarms from the two gaps. The first record's reads pass the corrected check |
+| 202 | The same | 8 validators; an upgrade and a replaced validator | | 15,729 | **A wrong balance in the SDK's feed** |
+| 201 | The same | 8 validators; a power loss | | 6,371 | No recovery within 120 s at a load average of 330, and an exception in the recorder |
+
+Seeds 600 to 605 used the Python SDK of f2ff725e and the attackers of 61bf260f. Only seed 704 has the later bound on the memory of admission.
+
+**Three large runs with dev builds failed without a fault** (seeds 101, 300 and 500). The first never became ready, and the others always had a stalled shard or
+an unready node. The record of seed 300 had no wrong answer in 16,357 requests, and that of seed 500 was not checked. In seed 500 one height took 49 rounds and 95 s, many of them of 140 ms. The
+kernel divided the CPU equally between scheduler autogroups, so the 135 nodes together got 3 to 5 cores, and `nice` had no effect. Seed 600 started each node with `setsid`, and used a release build.
+
+`check_mutations.py` detected all 12 new alterations. The earlier ones were not all run again.
+
+Not checked: TLS, rate limits, a shard's limits on holds, pruned payment ids, a restart after a fork, and the API of an added validator. A revocation gets 20 s
+instead of the documented second, because nodes are paused.
