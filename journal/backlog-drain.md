@@ -55,7 +55,7 @@ The budgets of equally loaded shards drift apart, to between 22 and 120 transfer
 | A loaded target of 1,400 instead of 1,100 ms | | 133 | |
 | Segments under congestion | 131, 129, 155 | 150 | 75 to 80% |
 
-Segments gain a tenth there, with a large spread, and [lost a fifth](prefetch.md#full-work-conservation-failed) on saturated hosts. So they are the setting `protocol.prefetch_under_congestion`, which is off. It was not simulated without a region.
+Segments gain a tenth there, with a large spread, and [lost a fifth](prefetch.md#full-work-conservation-failed) on saturated hosts. Commit 8e9ea9f0 made them a setting, to compare them on the full network. There they finalized 98,400 instead of 104,500/s under overload, and raised the p99 without a region from 6.8 to 10 s (one run each), so the setting is removed.
 
 ## Two changes that are not in the product
 

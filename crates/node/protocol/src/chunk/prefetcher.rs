@@ -173,7 +173,7 @@ impl Prefetcher {
         let mut input =
             source.select_prefetch_input(&context.chain, byte_budget, &self.sent.builder);
         self.is_limited = input.is_full;
-        if plan.is_congested && !context.chain.config.prefetch_under_congestion {
+        if plan.is_congested {
             if input.is_full || source.has_copy_backlog() {
                 return;
             }

@@ -32,7 +32,7 @@ const VOTING_TIMEOUT_MS: u32 = 900;
 const TIMEOUT_STEP_MS: u32 = 250;
 /// Number of rounds after which timeouts grow even without a proposal.
 const ROUNDS_PER_TIMEOUT_STEP: u32 = 4;
-/// Limits the growth that faulty proposers can cause, so that their rounds take at most 3 s.
+/// Limits the growth that faulty proposers can cause. Without carried steps, their rounds take at most 3 s.
 const MAX_INITIAL_STEPS: u32 = 2;
 /// This many proposers presumably include an honest one, even if they have under a third of stake.
 const MIN_LATE_PROPOSER_COUNT: usize = 8;

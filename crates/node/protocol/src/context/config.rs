@@ -53,10 +53,6 @@ pub struct ProtocolConfig {
     /// Sends the committee most of a large witness before its chunk closes. Members accept that
     /// whatever their own setting. See `journal/prefetch.md`.
     pub prefetch: bool,
-    /// Also prefetches full chunks while many shards miss blocks. That gained a tenth of the rate under
-    /// overload on simulated hosts with idle cores, but lost a fifth on saturated ones, so it is off by
-    /// default. Turn it on if all machines stay below 70% of their CPU time in a backlog. See `journal/backlog-drain.md`.
-    pub prefetch_under_congestion: bool,
     /// Typical size of a witness part. A payload has as few parts of up to twice this size as it can.
     pub part_bytes: usize,
     /// Recovery parts that relays copy to the committee at once, as a percentage of the parts that
@@ -109,7 +105,6 @@ impl Default for ProtocolConfig {
             same_block_credits: None,
             min_pipelined_bytes: None,
             prefetch: true,
-            prefetch_under_congestion: false,
             part_bytes: 60_000,
             spare_part_percent: 0,
             standby_part_percent: 40,
