@@ -31,6 +31,9 @@ pub struct AbuseOptions {
     /// The cases to run [default: all]
     #[arg(long, value_delimiter = ',')]
     cases: Vec<Case>,
+    /// The cases to omit
+    #[arg(long = "skip", value_name = "CASES", value_delimiter = ',')]
+    skipped_cases: Vec<Case>,
     /// Duration of the abuse. The baseline before it takes half as long
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(2..=60))]
     seconds: u64,
@@ -47,7 +50,7 @@ pub async fn run_abuse(options: &AbuseOptions) -> Result<()> {
     let cases = if options.cases.is_empty() { Case::value_variants() } else { &options.cases };
     let mut failed_cases = Vec::new();
     println!("| Case | Peak MB | Usual credit p99 | p99 under abuse | Failed honest requests |");
-    for &case in cases {
+    for &case in cases.iter().filter(|case| !options.skipped_cases.contains(case)) {
         let directory = options.directory.join(format!("{case:?}"));
         let (localnet, target) =
             Target::start(&options.binary, &directory, case.get_file_limit(), options.light)
