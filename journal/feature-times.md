@@ -28,3 +28,12 @@ An empty cell was not measured.
 | | `snapshot export` / `verify` / `restore` | 0.43 / 1.2 / 0.19 s | |
 | Node | First start | 1.1 s | 1.3 s |
 | | Restart / sync from an empty disk | 1.7 / 1.4 s | |
+
+## Pages of history
+
+Serving and verifying a page of 1,000 entries takes up to 9 ms if they are in 4 chunks, 21 ms in 200, and 60 ms in 1,000, from the page cache. With ten runnable threads for each core, the
+last took up to 188 ms (`cargo bench -p basalt-gateway --bench past_balances`, on the same machine under other load). A credit from another shard takes 33 bytes for each transfer of its batch,
+so with batches of 1,560 a page ends after 81 entries.
+
+A client verifies a page of 1,000 credits at 1,000 heights in 8.4 ms, and 620,000 events a second
+(`cargo test -p basalt-verify --bench history`, the dev profile on the same machine under other load).

@@ -182,3 +182,5 @@ nothing for these rounds. Its 3 s for each would also be less than they take.
 A seed now takes about 2.8 s of CPU time (the mean of 24), so 10,000 need eight core-hours. All 925 that ran on 9db51dbc passed, and 2,848 of 2,850 on 6b775175.
 
 **Seeds 6502 and 6944** panicked in the workload. It settled a hold of replaced blocks again, and a restart of the chain had undone the opening of the account that had to sign. It now skips such holds. No node was at fault.
+
+All 10,000 seeds then passed on 8e9ea9f0 with that fix. The limits of 020b25ed on admission came later.

@@ -252,3 +252,49 @@ Under overload, all shards still fall into one phase, with blocks of about 130,0
 
 Only 64 shards on real machines show the tail, the reconnection of 800 validators and the drain of a backlog. Do returning validators still cost rounds, and does a backlog drain now that producers no longer check all of it?
 What do the cases measure that have never run there: five minutes of load, 40 million accounts, blocks of 500 ms, a hot receiver, a one-way cut, and slow validators beside a hot shard?
+
+## Seventh full run (commit 8e9ea9f0)
+
+One set of machines for 45 minutes. It lost 3 to 6% of its CPU time in most cases and up to 10% in three, against 10 to 17% before. **No earlier commit ran on it, so the set and the code cannot be told apart.** The healthy path has hardly changed
+since the sixth run, so the step from 76,000 to over 100,000/s is probably the set's. The [manual](../docs/performance.md#reference-network) has each case. These are the steps of the first 68 heights of the five-minute runs, in ms after the chunks close,
+when half, 90% and all of the machines had finished.
+
+| Step | 50,000/s | 100,000/s | 100,000/s, cold | Limit |
+|---|---|---|---|---|
+| Chunk closed | 0, 2, 4 | 0, 3, 12 | 0, 34, 96 | |
+| Chunk built | 22, 24, 33 | 39, 42, 84 | 28, 96, 322 | |
+| Witnesses received | 167, 201, 268 | 273, 355, 481 | 650, 902, 1,126 | About 100 |
+| Witnesses validated | 179, 216, 390 | 292, 385, 805 | 684, 944, 1,260 | |
+| Chunks certified | 253, 277, 303 | 359, 411, 484 | 472, 656, 865 | |
+| Block proposed | 300 | 482 | 685 | |
+| Proposal received | 390, 427, 525 | 576, 608, 781 | 757, 787, 1,129 | |
+| Block verified | 473, 542, 600 | 654, 770, 878 | 835, 925, 1,084 | |
+| Final | 597, 614, 688 | 809, 849, 1,042 | 988, 1,032, 1,416 | 385 |
+| Busy and stolen ms of a machine's 4,000 | 1,977 and 183 | 2,598 and 216 | 2,628 and 233 | 1,370 at 100,000/s |
+| Of those, the network threads | 575 | 753 | 799 | |
+| Credit p50, p99 | 1.21 s, 1.75 s | 1.58 s, 3.76 s | 2.1 s, 4.9 s | 0.93 s, 1.42 s |
+
+**What stands in the way of 1.7 s at 100,000/s.**
+
+1. Even a timely block is final 809 ms after its chunks close, and the target leaves about 660. Witnesses take 273 to 481 ms against a limit of 100, because the network threads need 18 ms for each megabyte, against 2.8 in the kernel alone.
+   From the proposal to finality takes 327 ms against 215. So a typical second has a p99 of 2.1 s, and the best one 1.85 s.
+2. One block in six lacks a chunk, and 2.6% of the chunks are late. That sets the p99. Three machines that lost 30 to 39% of their time were last in 38 of 68 heights. The median of the seconds' p99 was 2.05 to 2.2 s in eight of the ten half minutes,
+   and 3.2 to 3.4 s in two. We have no trace of those two, because steps are recorded for 70 s.
+
+The first second after the step from idle had a p99 of 2.05 s, the same as the later ones. A run of 20 s on an older chain began with 2.9 to 3.5 s and ended at 1.8 s.
+
+**Faults at 50,000/s.**
+
+| Fault | What happened | What remains |
+|---|---|---|
+| A region is cut off | The network kept up, with a p99 of 5 to 8 s in each second. Two thirds of the blocks lacked a chunk, and the slowest transfer took 10.1 s | [More members](committees-without-a-region.md) on three quarters of the machines: 64% busy, as at 100,000/s when healthy, so 30% of the chunks are late |
+| The same in one direction | 5.2 s. The onset had 4.6 s, and the p99 fell to 2.1 s after seven seconds before it rose again | The same |
+| Power loss | The ten machines were ready 30 s after their start, and connected to all peers after 34 s instead of over 80. After their return the worst second had 3.1 s instead of 10, as seen by one of four load machines | The onset had 3.7 s, and seconds 33 to 46 of the run 3.0 to 5.0 s |
+| A halt of 30 s | The first block came 4 s after the halt. The backlog of 1.5 million was gone 36 s after it, where a capacity of 104,500/s allows 27.5 s | Those 4 s, and seven seconds with small budgets. 80% of the capacity was not run |
+| Slow stake beside a hot shard | Unrelated transfers had 4.5 s | One shard does not carry 15,000/s more, with or without the fault: 453,000 transfers were unfinished |
+
+Under overload, blocks of about 230,000 and 20,000 transfers still alternate, with the median machine 60% busy. [Prefetch under congestion](backlog-drain.md) made them steadier, but finalized less.
+Blocks of 500 ms came every 530 to 550 ms. A certificate and the votes take longer than that interval, so 7% of the chunks were late at 5,000/s, and 44% at 25,000/s.
+
+**What was checked.** The load generator's own model found no mismatch in any run that finished its report. The histories of earlier cases filled the load machines' disks during the power loss, so its history check and its merged report are missing,
+and its figures are from the logs of three partitions. Its audit passed, with 4.6 million transactions. The history check passed for the cold case. Neither ran on the five-minute runs, which would have cost more machine time than was left.
