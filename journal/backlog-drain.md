@@ -81,3 +81,8 @@ was tested alone. Both are in the commit before "Restore early chunks and the fo
 | A load latency of up to 1.9 instead of 1.4 times the majority's | 63.3 | 2.5 | 2 |
 
 A lower target that applies only after any shard's chunk was two blocks late is untried.
+
+## Open: real nodes on saturated cores do not drain
+
+Eight validators with two shards shared two cores, with a release build of 8e9ea9f0. They carried 6,000/s on 1.5 cores. After a halt of 30 s they used both cores, finalized 3,260/s, refused 30,600/s and had 510,000 transfers pending two minutes later (one run).
+Without any halt, 10,000/s offered gave 4,200/s, while 8,000/s was carried. So overload still halves the rate where CPU time is the limit. The cause was not examined, and the expected failure in the simulator shows only a slow drain.

@@ -130,3 +130,5 @@ kernel divided the CPU equally between scheduler autogroups, so the 135 nodes to
 
 Not checked: TLS, rate limits, a shard's limits on holds, pruned payment ids, a restart after a fork, and the API of an added validator. A revocation gets 20 s
 instead of the documented second, because nodes are paused.
+
+The five runs with 10 validators passed again with new seeds on a development build of bde42edc, with 270,629 requests. The run with 132 validators was not repeated.
