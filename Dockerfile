@@ -1,4 +1,4 @@
-# Build with: docker build --tag basalt:0.5.0 .
+# Build with: docker build --tag basalt:0.6.0 .
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

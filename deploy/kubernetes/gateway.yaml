@@ -40,7 +40,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: init
-          image: basalt:0.5.0
+          image: basalt:0.6.0
           command:
             - sh
             - -euc
@@ -68,7 +68,7 @@ spec:
             - {name: bundle, mountPath: /etc/basalt/bundle, readOnly: true}
       containers:
         - name: node
-          image: basalt:0.5.0
+          image: basalt:0.6.0
           args:
             - node
             - --home=/var/lib/basalt/home

@@ -55,7 +55,7 @@ spec:
     seccompProfile: {type: RuntimeDefault}
   containers:
     - name: setup
-      image: basalt:0.5.0
+      image: basalt:0.6.0
       command: [sleep, infinity]
       resources:
         requests: {cpu: 100m, memory: 256Mi}

@@ -28,7 +28,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: join
-          image: basalt:0.5.0
+          image: basalt:0.6.0
           command:
             - sh
             - -euc
@@ -60,7 +60,7 @@ spec:
             - {name: keys, mountPath: /etc/basalt/keys, readOnly: true}
       containers:
         - name: node
-          image: basalt:0.5.0
+          image: basalt:0.6.0
           args:
             - node
             - --home=/var/lib/basalt/home
