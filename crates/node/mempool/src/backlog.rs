@@ -9,6 +9,7 @@ use foldhash::HashMap;
 
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin};
 use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
+use crate::units::{CreditCount, Quantity, WitnessBytes};
 
 /// The amount of queued work from each origin.
 #[derive(Clone, Debug, Default)]
@@ -94,8 +95,10 @@ pub(crate) struct DestinationBacklog {
     /// Further transfers, which need a grant only if their funds arrive in time.
     pub decline_count: usize,
     grant: u16,
-    /// The estimated number of `transfers` whose credits exceed `grant`.
-    ungranted_count: usize,
+    /// The bytes of `transfers`. Each transaction's are divided among its credits.
+    byte_count: WitnessBytes,
+    /// The part of `byte_count` whose credits probably exceed `grant`.
+    ungranted_bytes: WitnessBytes,
 }
 
 impl DestinationBacklog {
@@ -103,11 +106,12 @@ impl DestinationBacklog {
         self.credit_count * self.transfers.count_competing(origin) / self.transfers.total.max(1)
     }
 
-    /// Updates `ungranted_count`, and the `sum` of that of all destinations.
-    fn update_ungranted_count(&mut self, sum: &mut usize) {
-        let ungranted_credits = self.credit_count.saturating_sub(self.grant.into());
-        let count = self.transfers.total * ungranted_credits / self.credit_count.max(1);
-        *sum = *sum + count - std::mem::replace(&mut self.ungranted_count, count);
+    /// Updates `ungranted_bytes`, and the `sum` of that of all destinations.
+    fn update_ungranted_bytes(&mut self, sum: &mut WitnessBytes) {
+        let ungranted_credits = CreditCount(self.credit_count.saturating_sub(self.grant.into()));
+        let byte_count =
+            self.byte_count.scale_by(ungranted_credits, CreditCount(self.credit_count));
+        *sum = *sum + byte_count - std::mem::replace(&mut self.ungranted_bytes, byte_count);
     }
 }
 
@@ -122,7 +126,10 @@ pub(crate) struct Backlog {
     debits: HashMap<(AccountId, CurrencyId), u64>,
     transfer_counts: HashMap<CreditKey, u64>,
     destinations: Vec<DestinationBacklog>,
-    ungranted_count: usize,
+    /// The bytes of the entries, without their senders' leaves.
+    entry_bytes: WitnessBytes,
+    /// The part of `entry_bytes` that probably waits for a grant.
+    ungranted_bytes: WitnessBytes,
     /// The number of entries with each expiry height.
     expiry_counts: HashMap<Height, u64>,
 }
@@ -145,12 +152,13 @@ impl Backlog {
     pub fn set_grants(&mut self, grants: &[u16]) {
         for (destination, &grant) in self.destinations.iter_mut().zip(grants) {
             destination.grant = grant;
-            destination.update_ungranted_count(&mut self.ungranted_count);
+            destination.update_ungranted_bytes(&mut self.ungranted_bytes);
         }
     }
 
     pub fn add_entry(&mut self, entry: &Entry) {
         self.transaction_count += 1;
+        self.entry_bytes += WitnessBytes(entry.byte_count);
         self.decline_count += usize::from(entry.expects_decline());
         *self.expiry_counts.entry(entry.expiry_height).or_default() += 1;
         let sender = self.senders.entry(entry.get_sender()).or_default();
@@ -171,9 +179,10 @@ impl Backlog {
             let transfer_count = self.transfer_counts.entry(credit).or_default();
             let destination = &mut self.destinations[credit.destination.as_index()];
             destination.transfers.add_amount(entry.origin, 1);
+            destination.byte_count += WitnessBytes(entry.byte_count / entry.credits.len());
             destination.light_transfer_count += usize::from(entry.has_light_sender);
             destination.credit_count += usize::from(*transfer_count == 0);
-            destination.update_ungranted_count(&mut self.ungranted_count);
+            destination.update_ungranted_bytes(&mut self.ungranted_bytes);
             *transfer_count += 1;
         }
         for credit in entry.credits.iter().filter(|_| entry.expects_decline()) {
@@ -183,6 +192,7 @@ impl Backlog {
 
     pub fn remove_entry(&mut self, entry: &Entry) {
         self.transaction_count -= 1;
+        self.entry_bytes -= WitnessBytes(entry.byte_count);
         self.decline_count -= usize::from(entry.expects_decline());
         subtract_total(&mut self.expiry_counts, entry.expiry_height, 1);
         self.bytes.remove_charge((entry.origin, entry.class, entry.byte_count));
@@ -203,9 +213,10 @@ impl Backlog {
             let is_last = subtract_total(&mut self.transfer_counts, credit, 1);
             let destination = &mut self.destinations[credit.destination.as_index()];
             destination.transfers.subtract_amount(entry.origin, 1);
+            destination.byte_count -= WitnessBytes(entry.byte_count / entry.credits.len());
             destination.light_transfer_count -= usize::from(entry.has_light_sender);
             destination.credit_count -= usize::from(is_last);
-            destination.update_ungranted_count(&mut self.ungranted_count);
+            destination.update_ungranted_bytes(&mut self.ungranted_bytes);
         }
         for credit in entry.credits.iter().filter(|_| entry.expects_decline()) {
             self.destinations[credit.destination.as_index()].decline_count -= 1;
@@ -244,7 +255,7 @@ impl Backlog {
         if self.bytes.usage.total < limits.byte_budget {
             return limits.byte_budget.min(max_bytes);
         }
-        let granted_count = (self.transaction_count - self.ungranted_count).max(1);
-        (limits.byte_budget * self.transaction_count / granted_count).min(max_bytes)
+        let granted_bytes = self.entry_bytes - self.ungranted_bytes;
+        WitnessBytes(limits.byte_budget).scale_by(self.entry_bytes, granted_bytes).0.min(max_bytes)
     }
 }

@@ -24,6 +24,7 @@ mod policy;
 mod pool;
 mod refusals;
 mod selection;
+mod units;
 
 pub use admission::{AdmissionError, CheckedTransaction, check_transactions};
 pub use basalt_runtime::{NonceError, TransactionError};

@@ -250,6 +250,21 @@ fn transfers_without_a_grant_do_not_use_the_byte_budget() {
 }
 
 #[test]
+fn keeps_the_byte_limit_while_credits_without_a_grant_outnumber_the_transactions() {
+    let mut producer = Producer::new(512, 64, 1000);
+    let results = (0..32).map(|sender| {
+        let from = get_account(0, sender);
+        let legs = (0..16).map(|leg| (from.0, get_account(1, 16 * sender + leg).0, 0, 1));
+        let operation = basalt_runtime::testing::build_payment(&Vec::from_iter(legs), None);
+        producer.admit_transaction(producer.fixture.sign_operation(from, 0, operation), FORWARDER)
+    });
+    assert_eq!(Vec::from_iter(results), vec![Ok(()); 32]);
+    let errors =
+        (32..512).filter_map(|sender| producer.submit_transfer(sender, AccountId(0), 0).err());
+    assert!(errors.count() > 300, "transactions that need no grant are still limited in bytes");
+}
+
+#[test]
 fn reserves_the_grants_of_the_oldest_payment_that_needs_them_whole() {
     let mut producer = Producer::new(512, 4, 6000);
     let from = get_account(0, 500);
