@@ -2,8 +2,8 @@
 //!
 //! A credit is an event of the height from which it counts, although a later chunk may apply it. A
 //! height has the credits that its own chunk applied, then its transactions, then its other credits.
-//! Credits are ordered by batch, and then as in their source chunk. A cursor's index counts the
-//! listing's events of its height from 1, so every proof of a height yields the same cursors.
+//! Credits are ordered by their [`CreditOrder`]. A cursor's index counts the listing's events of its
+//! height from 1, so every proof of a height yields the same cursors.
 //!
 //! Balances follow backward from each account's newest leaf. All sums wrap, because only the final
 //! ones are balances.
@@ -83,12 +83,23 @@ pub(crate) struct CountedCredits<'a> {
     pub applied_height: Option<Height>,
 }
 
+/// The sort key of a credit. It is unique, because a divided batch yields the credits of one
+/// transfer from several chunks and the inbox, in an order that depends on the proof.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct CreditOrder {
+    batch: BatchId,
+    transfer_index: u32,
+    /// Present only in the listing of one account.
+    currency: Option<CurrencyId>,
+    leg: Option<u8>,
+}
+
 /// The derived order is that of the events of one height.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Position {
-    AppliedCredit(BatchId, u32),
+    AppliedCredit(CreditOrder),
     Transaction,
-    OtherCredit(BatchId, u32),
+    OtherCredit(CreditOrder),
 }
 
 /// The events of a range of heights. The caller adds everything from `from_height` through the
@@ -169,10 +180,13 @@ impl<'a> Listing<'a> {
         let transfers = transfers.borrow();
         check_field("details_hash", transfers.details_hash == details_hash)?;
         let cursor = Cursor::from_height_start(credit_height);
-        for (&(index, hash, transfer), posting) in transfers.split_credits(credits)? {
+        for (&(transfer_index, hash, transfer), posting) in transfers.split_credits(credits)? {
+            let change = self.scope.account.and(posting.1.effect.get_balance_change());
+            let currency = change.map(|(currency, _)| currency);
+            let order = CreditOrder { batch, transfer_index, currency, leg: posting.1.leg };
             let position = match applied_height == Some(credit_height) {
-                true => Position::AppliedCredit(batch, index),
-                false => Position::OtherCredit(batch, index),
+                true => Position::AppliedCredit(order),
+                false => Position::OtherCredit(order),
             };
             let event =
                 AccountEvent::new(cursor, (hash, transfer), Outcome::Applied, Some(posting));

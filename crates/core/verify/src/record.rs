@@ -59,7 +59,7 @@ pub fn build_record_evidence(
 }
 
 /// Checks that `evidence` is the record of `account` under the trusted `records_root`, with all
-/// its transactions. A credit's details may be absent, but otherwise must list all its transfers.
+/// its transactions. A credit's details may be absent, but each copy must list all its transfers.
 pub fn check_record_evidence(
     spec: &ChainSpec,
     account: AccountId,
@@ -71,8 +71,11 @@ pub fn check_record_evidence(
     evidence.proof.record.items.iter().try_for_each(|item| match *item {
         RecordItem::Transaction { .. } => Ok(()),
         RecordItem::Credit { currency, amount, details_hash, .. } => {
-            let Some(transfers) = find_transfers(&batches, details_hash) else { return Ok(()) };
-            transfers.split_credits(&[Credit { account, currency, amount }]).map(drop)
+            // Copies with one hash can omit different transfers, and the caller may keep any.
+            let start = batches.partition_point(|batch| batch.details_hash < details_hash);
+            let credits = [Credit { account, currency, amount }];
+            (batches[start..].iter().take_while(|batch| batch.details_hash == details_hash))
+                .try_for_each(|transfers| transfers.split_credits(&credits).map(drop))
         }
     })
 }

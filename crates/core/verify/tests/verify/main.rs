@@ -1,6 +1,7 @@
 //! Honest proofs yield what an independent model has, and altered ones yield that or an error.
 
 mod alterations;
+mod divided_batches;
 mod honest_proofs;
 
 use basalt_types::Height;
