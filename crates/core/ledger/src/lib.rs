@@ -18,6 +18,7 @@ pub mod hashing;
 mod hold_list;
 mod nonces;
 mod operations;
+mod permanence;
 mod posting;
 mod record;
 mod status;
@@ -38,6 +39,7 @@ pub use authorization::{
 pub use hold_list::HoldList;
 pub use nonces::{HeapRanges, InlineRanges, MAX_NONCE_RANGES, NonceError, NonceSet, RangeList};
 pub use operations::{AccountAccess, LOCK_LEAF_INDEX, LedgerView, TransactionRules};
+pub use permanence::Permanence;
 pub use posting::{Debit, Effect, Posting};
 pub use record::{
     ChunkItems, ChunkRecords, ItemOrigin, Record, RecordError, RecordItem, RecordProof,

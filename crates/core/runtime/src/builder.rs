@@ -26,7 +26,7 @@ use crate::witness::{apply_proved_chunk, prepend_hints, validate_witness_bytes, 
 use crate::witness_size::{HASH_BYTES, WitnessSizeCounter, estimate_credit_bytes};
 use crate::{
     ChunkContext, CreditLimits, ExecutionError, HeaderError, InboxEntry, NonceError, ParentState,
-    ShardState, TransactionError, TransactionRules, VerifiedBatch, VerifiedTransaction,
+    Permanence, ShardState, TransactionRules, VerifiedBatch, VerifiedTransaction,
 };
 
 /// Batches leave up to `byte_budget / TRANSACTION_RESERVE_DIVISOR` to transactions, so that a flood
@@ -484,14 +484,7 @@ impl<'a> Selector<'a> {
                 Err(NonceError::Used { .. } | NonceError::SequenceUsed { .. })
             )
             || payment_key.is_some_and(|key| self.payments.has_unpacked_record(&key))
-            || !matches!(
-                self.input.validate_transaction(transaction),
-                Ok(())
-                    | Err(TransactionError::ExpiryTooFar { .. }
-                        | TransactionError::PaymentTooEarly { .. }
-                        | TransactionError::ApprovalTooLong { .. }
-                        | TransactionError::HoldTooLong { .. }
-                        | TransactionError::Restricted { .. })
-            )
+            || (self.input.validate_transaction(transaction))
+                .is_err_and(|error| error.get_permanence() != Permanence::Temporary)
     }
 }

@@ -7,7 +7,7 @@ use basalt_ledger::{
     validate_sender, validate_sender_status, validate_sequence_time,
 };
 use basalt_runtime::{
-    MAX_NONCE_RANGES, NonceError, NonceSet, PaymentRecord, PaymentSetError, ProofEstimate,
+    MAX_NONCE_RANGES, NonceSet, PaymentRecord, PaymentSetError, Permanence, ProofEstimate,
     ShardState, TransactionError, VerifiedTransaction, validate_expiry, validate_payment_time,
     validate_transaction,
 };
@@ -54,18 +54,9 @@ impl AdmissionError {
     /// Returns whether the client should submit the same bytes again after a delay.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Transaction(error) => {
-                matches!(
-                    error,
-                    TransactionError::Nonce(
-                        NonceError::TooManyGaps { .. } | NonceError::SequenceAhead { .. }
-                    ) | TransactionError::ApprovalTooLong { .. }
-                        | TransactionError::HoldTooLong { .. }
-                        | TransactionError::PaymentTooEarly { .. }
-                        | TransactionError::Restricted { .. }
-                        | TransactionError::InactiveFeature { .. }
-                )
-            }
+            // The gateway reports this one under its own code, after it has looked for an outcome.
+            Self::Transaction(TransactionError::ExpiryTooFar { .. }) => false,
+            Self::Transaction(error) => error.get_permanence() == Permanence::Temporary,
             _ => true,
         }
     }

@@ -65,7 +65,8 @@ impl Admission {
 pub(crate) struct SubmitQuery {
     /// A replica whose state is below this height refuses the query.
     pub min_height: Height,
-    pub transactions: Vec<SignedTransaction>,
+    /// Shared with the request, so that only the replica that checks them makes a copy.
+    pub transactions: Vec<Arc<SignedTransaction>>,
 }
 
 impl Query for SubmitQuery {
@@ -96,7 +97,8 @@ impl Query for SubmitQuery {
             }
             sleep(STATE_POLL_INTERVAL).await;
         }
-        let results = gateway.backend.submit_transactions(replica.shard, self.transactions).await;
+        let transactions = self.transactions.into_iter().map(Arc::unwrap_or_clone).collect();
+        let results = gateway.backend.submit_transactions(replica.shard, transactions).await;
         let results = results.ok_or_else(|| build_unavailable_problem(replica.shard))?;
         let head = gateway.chain.wait_for_head(Height(0), Duration::ZERO).await;
         let version = head.map_or(gateway.spec.genesis().version, |head| {

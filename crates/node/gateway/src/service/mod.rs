@@ -11,6 +11,7 @@ mod history_paths;
 mod idle_streams;
 mod inbox;
 mod lookup;
+mod new_recipients;
 mod openings;
 mod past_account;
 mod payment_set;

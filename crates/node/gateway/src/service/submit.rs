@@ -4,8 +4,8 @@
 //! random second replica, a refusal as invalid is examined, and a refusal as congested moves the
 //! replica behind the others.
 
-use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
+use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_api::limits::MAX_BATCH_TRANSACTIONS;
 use basalt_api::{
@@ -13,7 +13,7 @@ use basalt_api::{
     TransactionState, TransactionStatus, list_new_keys, may_be_suspended, requires_key_proofs,
 };
 use basalt_runtime::{
-    MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_expiry, validate_feature,
+    MAX_PAYMENT_ID_LEAD_MS, Permanence, TransactionError, validate_expiry, validate_feature,
     validate_hold_lifetime, validate_payment_time, validate_transaction,
 };
 use basalt_types::{
@@ -47,15 +47,26 @@ pub(crate) enum Verdict {
 pub(crate) struct Submission {
     /// Position in the request.
     index: usize,
-    signed: SignedTransaction,
+    signed: Arc<SignedTransaction>,
     verdict: Verdict,
     /// Whether some node may hold the transaction, whatever it answered.
     may_be_held: bool,
 }
 
-/// The transactions of one shard, and the replicas that they have not been sent to.
+/// The transactions of a shard are sent in one query for each class, so that none waits for another's.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SubmissionClass {
+    /// A replica has reserved capacity for a small query that has only freezes.
+    Urgent,
+    Ordinary,
+    /// See [`super::new_recipients`].
+    NewRecipient,
+}
+
+/// The transactions of one shard and class, and the replicas that they have not been sent to.
 struct ShardSubmission<'a> {
     route: Route<'a>,
+    class: SubmissionClass,
     submissions: Vec<Submission>,
 }
 
@@ -65,7 +76,7 @@ pub(crate) struct SubmissionBatch(ShardId);
 
 impl Batch for SubmissionBatch {
     /// With the height that its replica needs.
-    type Item = (SignedTransaction, Height);
+    type Item = (Arc<SignedTransaction>, Height);
     type Output = Submission;
 
     const MIN_INTERVAL: Duration = Duration::from_millis(15);
@@ -84,9 +95,9 @@ impl Batch for SubmissionBatch {
             verdict: Verdict::Undecided,
             may_be_held: false,
         });
-        let route = Route::new(&gateway, self.0);
-        let mut shard = ShardSubmission { route, submissions: submissions.collect() };
-        shard.send_undecided(min_height).await;
+        let (route, class) = (Route::new(&gateway, self.0), SubmissionClass::Ordinary);
+        let mut shard = ShardSubmission { route, class, submissions: submissions.collect() };
+        shard.send_undecided(&gateway, min_height).await;
         for (mut submission, sender) in shard.submissions.into_iter().zip(senders) {
             if matches!(submission.verdict, Verdict::Undecided) {
                 submission.verdict = Verdict::Refused(shard.route.build_problem());
@@ -111,15 +122,31 @@ fn check_version(signed: &SignedTransaction, version: ProtocolVersion) -> Result
         .map_err(|error| Problem::new(ErrorCode::NodeBehind, error))
 }
 
+/// Returns the problem of an `error` that was found without the state. It rejects the transaction only if
+/// the same bytes can never execute.
+fn build_stateless_problem(error: TransactionError) -> Problem {
+    let code = match error.get_permanence() {
+        Permanence::Permanent => ErrorCode::InvalidTransaction,
+        Permanence::StateDependent | Permanence::Temporary => ErrorCode::MalformedRequest,
+    };
+    Problem::new(code, error)
+}
+
 impl ShardSubmission<'_> {
     /// Sends the undecided transactions to further replicas.
-    async fn send_undecided(&mut self, min_height: Height) {
-        let Self { route, submissions } = self;
+    async fn send_undecided(&mut self, gateway: &Arc<Gateway>, min_height: Height) {
+        let Self { route, class, submissions } = self;
         let mut open = Vec::from_iter(
             submissions
                 .iter_mut()
                 .filter(|submission| matches!(submission.verdict, Verdict::Undecided)),
         );
+        if *class == SubmissionClass::NewRecipient && !open.is_empty() {
+            let transactions = Vec::from_iter(open.iter().map(|one| &one.signed.transaction));
+            if let Err(problem) = Box::pin(gateway.wait_for_recipients(&transactions)).await {
+                open.drain(..).for_each(|one| one.verdict = Verdict::Refused(problem.clone()));
+            }
+        }
         let (mut accepted_by_peer, mut is_congested) = (Vec::new(), false);
         while !open.is_empty() {
             let reply = route.fetch_next_reply(&build_query(min_height, &open)).await;
@@ -272,10 +299,9 @@ impl Gateway {
         let mut charges = Vec::from_iter(charges.map(|result| result.map_err(Box::new)));
         let is_suspect = charges.first().is_some_and(Result::is_ok)
             && Box::pin(self.is_sender_suspect(&transactions)).await;
-        let groups = self
-            .group_by_shard(transactions.iter().map(|signed| signed.transaction.from).enumerate());
-        let mut prepare_submission = |index: usize| {
-            let signed = transactions[index].clone();
+        let common_view = head.as_ref().ok().and_then(|head| self.find_common_view(&head.view));
+        let (transaction_count, mut groups) = (transactions.len(), BTreeMap::<_, Vec<_>>::new());
+        for (index, signed) in transactions.into_iter().map(Arc::new).enumerate() {
             let verdict = match std::mem::replace(&mut charges[index], Ok(()))
                 .map_err(|problem| *problem)
                 .and_then(|()| check_version(&signed, version))
@@ -294,15 +320,23 @@ impl Gateway {
                 }
                 Ok(()) => Verdict::Undecided,
             };
-            Submission { index, signed, verdict, may_be_held: false }
-        };
-        let mut shards =
-            Vec::from_iter(groups.into_iter().map(|(shard, indexes)| ShardSubmission {
-                route: Route::new(self, shard),
-                submissions: indexes.into_iter().map(&mut prepare_submission).collect(),
-            }));
+            let transaction = &signed.transaction;
+            let class = if transaction.operation.is_urgent() {
+                SubmissionClass::Urgent
+            } else if self.iter_new_recipients(transaction, common_view.as_deref()).count() > 0 {
+                SubmissionClass::NewRecipient
+            } else {
+                SubmissionClass::Ordinary
+            };
+            let group = groups.entry((class, self.spec.get_shard(transaction.from))).or_default();
+            group.push(Submission { index, signed, verdict, may_be_held: false });
+        }
+        let mut shards = Vec::from_iter(groups.into_iter().map(|((class, shard), submissions)| {
+            ShardSubmission { route: Route::new(self, shard), class, submissions }
+        }));
 
-        if let [ShardSubmission { route, submissions }] = &mut shards[..]
+        if let [ShardSubmission { route, class: SubmissionClass::Ordinary, submissions }] =
+            &mut shards[..]
             && let [submission @ Submission { verdict: Verdict::Undecided, .. }] =
                 &mut submissions[..]
         {
@@ -314,15 +348,16 @@ impl Gateway {
         // Each further pass uses up an attempt of some route.
         let mut height = None;
         loop {
-            join_all(shards.iter_mut().map(|shard| shard.send_undecided(admission_height))).await;
+            join_all(shards.iter_mut().map(|shard| shard.send_undecided(self, admission_height)))
+                .await;
             match Box::pin(self.examine_suspects(&mut shards, min_height)).await {
                 Some(examined_height) => height = examined_height,
                 None => break,
             }
         }
 
-        let mut results = vec![None; transactions.len()];
-        for ShardSubmission { route, submissions } in shards {
+        let mut results = vec![None; transaction_count];
+        for ShardSubmission { route, submissions, .. } in shards {
             for Submission { index, signed, verdict, may_be_held } in submissions {
                 let result = match verdict {
                     Verdict::Accepted => Ok(TransactionState::Accepted.into()),
@@ -352,14 +387,7 @@ impl Gateway {
         known_height: Height,
         timestamp_ms: Option<u64>,
     ) -> Result<(), Problem> {
-        validate_transaction(&self.spec, &signed.transaction).map_err(|error| {
-            // A later change may add the currency.
-            let code = match error {
-                TransactionError::UnknownCurrency { .. } => ErrorCode::MalformedRequest,
-                _ => ErrorCode::InvalidTransaction,
-            };
-            Problem::new(code, error)
-        })?;
+        validate_transaction(&self.spec, &signed.transaction).map_err(build_stateless_problem)?;
         if let Some((payment_id, timestamp_ms)) =
             signed.transaction.replay_key.get_payment_id().zip(timestamp_ms)
             && let Err(TransactionError::PaymentTooEarly { created_ms, .. }) =
@@ -372,8 +400,7 @@ impl Gateway {
         let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let max_time_ms = timestamp_ms.unwrap_or(0).max(local_ms) + MAX_PAYMENT_ID_LEAD_MS;
         validate_hold_lifetime(&signed.transaction.operation, max_time_ms)
-            .map_err(|error| Problem::new(ErrorCode::InvalidTransaction, error))?;
-        Ok(())
+            .map_err(build_stateless_problem)
     }
 
     /// Fails if the expiry of `transaction` is too far for the block after `head_height`.
@@ -428,7 +455,7 @@ impl Gateway {
             matches!(submission.verdict, Verdict::Suspect | Verdict::Examined(_))
         });
         selected.iter().find(|submission| matches!(submission.verdict, Verdict::Suspect))?;
-        let transactions = Vec::from_iter(selected.iter().map(|submission| &submission.signed));
+        let transactions = Vec::from_iter(selected.iter().map(|submission| &*submission.signed));
         let (height, explanations) = self.explain_refusals(&transactions, min_height).await;
         for (submission, explanation) in selected.into_iter().zip(explanations) {
             submission.verdict = match explanation {

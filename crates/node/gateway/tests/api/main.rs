@@ -32,6 +32,7 @@ mod slow_peers;
 mod small_clients;
 mod sources;
 mod stream_timeouts;
+mod submissions;
 mod transactions;
 
 use basalt_api::{ErrorCode, Problem, SubmitRequest, TransactionJson, TransactionResponse, routes};
