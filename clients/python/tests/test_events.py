@@ -1,5 +1,6 @@
 """The feed of all shards. Each block reaches its caller once, wherever an exception occurs."""
 
+import asyncio
 import pickle
 import signal
 import sys
@@ -9,7 +10,15 @@ from itertools import count, islice
 
 import pytest
 
-from basalt_ledger import Client, Transfer, UnavailableError, format_account_id
+from basalt_ledger import (
+    AsyncClient,
+    Client,
+    Leg,
+    Payment,
+    Transfer,
+    UnavailableError,
+    format_account_id,
+)
 
 SENDER, RECIPIENT = format_account_id(660), format_account_id(661)
 
@@ -123,6 +132,32 @@ def test_events_survive_exceptions_from_frequent_signals(client, heights):
     for call_index in range(40):
         blocks = client.iter_events(heights[0], SENDER)
         assert [read_block(blocks, call_index).height for _ in heights] == heights
+
+
+def test_discarded_block_is_not_repeated(client, localnet, blocks, heights):
+    next(blocks)
+    assert [block.height for block in islice(blocks, 1, 3)] == heights[2:]
+
+    async def skip_first_block():
+        async with AsyncClient(client.genesis, localnet.api_urls) as async_client:
+            async_blocks = async_client.iter_events(heights[0], SENDER)
+            await anext(async_blocks)
+            return (await anext(async_blocks)).height
+
+    assert asyncio.run(skip_first_block()) == heights[1]
+
+
+def test_events_of_one_payment_share_its_legs(client, derive_sender):
+    sender, key = derive_sender(662)
+    payment = Payment([Leg(sender, RECIPIENT, "USD", amount) for amount in (1, 2, 3)])
+    height = client.submit_attempt(client.prepare_attempt(sender, key, payment)).debit_height
+    first, *others = [
+        event["operation"] for event in next(client.iter_events(height, sender)).events
+    ]
+    assert [int(leg["amount"]) for leg in first["legs"]] == [1, 2, 3]
+    assert [(other == first, other["legs"] is first["legs"]) for other in others] == [
+        (True, True)
+    ] * 2
 
 
 def test_block_that_was_kept_or_copied_is_not_repeated(blocks, heights):

@@ -278,6 +278,13 @@ export class Client {
         );
         const [block, events] = await parseInSlices<BlockEvents | undefined, LedgerEvent>(text);
         if (!block) return;
+        // The addon replaces a repeat of the preceding event's operation by one without legs.
+        events.forEach((event, index) => {
+          const previous = events[index - 1];
+          if (previous && event.operation.type === "payment" && event.operation.legs.length === 0) {
+            event.operation = { ...previous.operation };
+          }
+        });
         checkSignal(signal);
         fromHeight = block.height + 1;
         yield { height: block.height, events };

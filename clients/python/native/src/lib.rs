@@ -5,6 +5,7 @@
 
 mod call;
 mod client;
+mod delivery;
 mod error;
 mod genesis;
 mod ids;
@@ -25,6 +26,7 @@ mod native {
     use crate::{
         call::{Call, Notifier, create_panicking_call, pause_runtime, resume_runtime},
         client::{Client, Feed, Statement},
+        delivery::{Delivery, DeliveryGuard},
         genesis::{Genesis, read_network_file},
         ids::{
             create_payment_id, format_account_id, format_payment_id, get_created_ms,

@@ -3,6 +3,7 @@
 import weakref
 from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Any
 
 from . import _native
@@ -10,9 +11,21 @@ from .calls import Call
 from .transactions import Json
 
 
+class _Guarded:
+    """Keeps the guard out of the fields, and so out of copies."""
+
+    __slots__ = ("_guard",)
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self)
+
+
 @dataclass(frozen=True)
-class BlockEvents:
-    """The selected events of the finalized block at `height`, by shard and in execution order."""
+class BlockEvents(_Guarded):
+    """The selected events of the finalized block at `height`, by shard and in execution order.
+
+    The events of one transaction share the lists in their `operation`, such as `legs`.
+    """
 
     height: int
     events: list[Json]
@@ -28,13 +41,23 @@ class _Delivery(weakref.ref[BlockEvents]):
     """Shows whether the caller of `next` has received a block.
 
     A signal handler can raise after `next` has returned and before the caller stores the result.
-    The interpreter then frees the block, and nothing has read it.
+    That exception then frees the block, and nothing has read it. A caller that discards the block
+    frees it without an exception.
     """
 
     is_read = False
+    state: _native.Delivery
 
     def is_received(self) -> bool:
-        return self() is not None or self.is_read
+        return self.is_read or not self.state.is_interrupted
+
+
+def _restore_operations(block: Json | None) -> Json | None:
+    """The extension replaces a repeat of the preceding event's operation by one without legs."""
+    for previous, event in pairwise(block["events"] if block else []):
+        if event["operation"].get("legs") == []:
+            event["operation"] = dict(previous["operation"])
+    return block
 
 
 class _FeedPosition:
@@ -52,11 +75,14 @@ class _FeedPosition:
 
     def _read_block(self) -> Call[Json | None]:
         """The feed keeps its last block, so a canceled read loses nothing."""
-        return Call(self._feed.read_block(self._from_height), lambda block: block)
+        return Call(self._feed.read_block(self._from_height), _restore_operations)
 
     def _deliver_block(self, fields: Json) -> BlockEvents:
         block = BlockEvents(fields["height"], fields["events"])
-        self._delivery = _Delivery(block)
+        delivery = _Delivery(block)
+        delivery.state = _native.Delivery()
+        object.__setattr__(block, "_guard", delivery.state.create_guard())
+        self._delivery = delivery
         return block
 
 

@@ -224,7 +224,8 @@ impl ProofVerifier {
                     && height >= from_height
                 {
                     let cursor = Cursor { height, index: index as u32 + 1 };
-                    let event = AccountEvent::new(cursor, (hash, transaction), *outcome, None);
+                    let hashed = (hash, transaction.clone().into());
+                    let event = AccountEvent::new(cursor, hashed, *outcome, None);
                     locks.push(AccountEvent { timestamp_ms, ..event });
                 }
             }

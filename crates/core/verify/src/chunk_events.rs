@@ -46,7 +46,7 @@ pub fn list_chunk_events(
 ) -> Vec<AccountEvent> {
     let (height, scope) = (chunk.header.height, Scope { shard: chunk.header.shard, account });
     let build_event = |index, transaction: &Transaction, outcome, posting| {
-        let hashed = (transaction.compute_hash(spec.chain_id()), transaction);
+        let hashed = (transaction.compute_hash(spec.chain_id()), transaction.clone().into());
         AccountEvent::new(Cursor { height, index }, hashed, outcome, posting)
     };
     let list_credits = |first_index, batches: &[ReceiptBatch], skipped_count| {

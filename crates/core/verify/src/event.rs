@@ -1,5 +1,7 @@
 //! What one transaction did to one account, and its forms in statements and event streams.
 
+use std::sync::Arc;
+
 use basalt_api::{
     Cursor, Direction, EventKind, HoldEffect, LedgerEvent, OperationJson, StatementEntry,
     get_currency_code,
@@ -26,8 +28,8 @@ pub struct AccountEvent {
     pub posting_index: Option<u8>,
     /// The id of `transaction`.
     pub id: TransactionId,
-    /// The signed fields.
-    pub transaction: Transaction,
+    /// The signed fields, which the events of one transaction share.
+    pub transaction: Arc<Transaction>,
     /// The recorded outcome.
     pub outcome: Outcome,
     /// The account's balance after a debit or a credit, in its currency, if the proof shows it.
@@ -41,7 +43,7 @@ impl AccountEvent {
     /// Returns the event of `posting`, or of the sender, without a time and a balance.
     pub(crate) fn new(
         cursor: Cursor,
-        (hash, transaction): (Hash, &Transaction),
+        (hash, transaction): (Hash, Arc<Transaction>),
         outcome: Outcome,
         posting: Option<IndexedPosting>,
     ) -> Self {
@@ -54,7 +56,7 @@ impl AccountEvent {
             is_credit: posting.is_some_and(|posting| matches!(posting.effect, Effect::Credit(..))),
             posting_index,
             id: TransactionId { expiry_height, from, hash },
-            transaction: transaction.clone(),
+            transaction,
             outcome,
             balance: None,
         }
@@ -104,7 +106,7 @@ impl AccountEvent {
 
     /// Returns the event as a stream delivers it.
     pub fn to_ledger_event(&self, spec: &ChainSpec) -> LedgerEvent {
-        let Transaction { from, replay_key, ref operation, .. } = self.transaction;
+        let Transaction { from, replay_key, ref operation, .. } = *self.transaction;
         let posting = self.get_posting();
         let (kind, opened_account) = match (self.outcome, posting.map(|posting| posting.effect)) {
             (Outcome::Declined(_) | Outcome::LegDeclined { .. }, _) => (EventKind::Declined, None),
@@ -160,6 +162,21 @@ fn get_change_kind(change: &AccountChange) -> EventKind {
         AccountChange::Close => EventKind::Closed,
         AccountChange::Reopen => EventKind::Reopened,
     }
+}
+
+/// Returns an upper bound on the events that a chunk yields for its `transaction`.
+pub fn count_max_transaction_events(transaction: &Transaction, outcome: Outcome) -> usize {
+    let (mut posting_count, mut has_debit) = (0, false);
+    transaction.visit_postings(outcome, |Posting { account, effect, .. }| {
+        posting_count += 1;
+        has_debit |= account == transaction.from && matches!(effect, Effect::Debit(..));
+    });
+    posting_count + usize::from(!has_debit)
+}
+
+/// Returns an upper bound on the events that `transfers` yield on a recipient's shard.
+pub fn count_max_credit_events<'a>(transfers: impl IntoIterator<Item = &'a Transaction>) -> usize {
+    transfers.into_iter().map(|transfer| transfer.list_credits().len()).sum()
 }
 
 /// Iterates over the credits of the applied `transaction`.

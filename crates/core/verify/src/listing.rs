@@ -8,7 +8,7 @@
 //! Balances follow backward from each account's newest leaf. All sums wrap, because only the final
 //! ones are balances.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use basalt_api::{BatchDetails, BatchTransfer, Cursor, HistoryProof};
 use basalt_ledger::{TransactionRules, hashing::hash_transactions};
@@ -102,6 +102,19 @@ enum Position {
     OtherCredit(CreditOrder),
 }
 
+/// A transaction with all its events, or one credit.
+struct Entry<'a> {
+    height: Height,
+    position: Position,
+    hash: Hash,
+    transaction: &'a Transaction,
+    outcome: Outcome,
+    credit: Option<IndexedPosting>,
+}
+
+/// The memory that reading a proof takes for each event, apart from one copy of its transaction.
+pub const MAX_LISTING_EVENT_BYTES: usize = size_of::<AccountEvent>() + size_of::<Entry>();
+
 /// The events of a range of heights. The caller adds everything from `from_height` through the
 /// newest leaves, and every credit that counts through `to_height`.
 pub(crate) struct Listing<'a> {
@@ -109,7 +122,8 @@ pub(crate) struct Listing<'a> {
     scope: Scope,
     from_height: Height,
     to_height: Height,
-    events: Vec<(Position, AccountEvent)>,
+    entries: Vec<Entry<'a>>,
+    event_count: usize,
     leaves: HashMap<AccountId, &'a Balances>,
     /// Each balance after `to_height` minus that of the account's leaf.
     offsets: HashMap<(AccountId, CurrencyId), u64>,
@@ -117,8 +131,8 @@ pub(crate) struct Listing<'a> {
 
 impl<'a> Listing<'a> {
     pub fn new(spec: &'a ChainSpec, scope: Scope, from_height: Height, to_height: Height) -> Self {
-        let (events, leaves, offsets) = Default::default();
-        Self { spec, scope, from_height, to_height, events, leaves, offsets }
+        let (entries, event_count, leaves, offsets) = Default::default();
+        Self { spec, scope, from_height, to_height, entries, event_count, leaves, offsets }
     }
 
     /// Adds the balances of a leaf or a record, unless a newer one of `account` has been added.
@@ -139,16 +153,14 @@ impl<'a> Listing<'a> {
     pub fn add_transaction(
         &mut self,
         height: Height,
-        (hash, transaction): (Hash, &Transaction),
+        (hash, transaction): (Hash, &'a Transaction),
         outcome: Outcome,
     ) {
         if self.contains(height) {
-            let cursor = Cursor::from_height_start(height);
-            let postings = self.scope.iter_event_postings(self.spec, transaction, outcome);
-            self.events.extend(postings.map(|posting| {
-                let event = AccountEvent::new(cursor, (hash, transaction), outcome, posting);
-                (Position::Transaction, event)
-            }));
+            let (position, credit) = (Position::Transaction, None);
+            self.entries.push(Entry { height, position, hash, transaction, outcome, credit });
+            self.event_count +=
+                self.scope.iter_event_postings(self.spec, transaction, outcome).count();
         } else if height > self.to_height {
             for posting in transaction.list_postings(outcome) {
                 if let Some((currency, change)) = posting.effect.get_balance_change()
@@ -161,7 +173,7 @@ impl<'a> Listing<'a> {
     }
 
     /// Adds `counted`. `find_transfers` is called only if the credits count within the range.
-    pub fn add_credits<'b, T: std::borrow::Borrow<HashedTransfers<'b>>>(
+    pub fn add_credits<T: std::borrow::Borrow<HashedTransfers<'a>>>(
         &mut self,
         counted: CountedCredits<'_>,
         find_transfers: impl FnOnce() -> Option<T>,
@@ -179,7 +191,6 @@ impl<'a> Listing<'a> {
         let transfers = find_transfers().ok_or(ProofError::Missing)?;
         let transfers = transfers.borrow();
         check_field("details_hash", transfers.details_hash == details_hash)?;
-        let cursor = Cursor::from_height_start(credit_height);
         for (&(transfer_index, hash, transfer), posting) in transfers.split_credits(credits)? {
             let change = self.scope.account.and(posting.1.effect.get_balance_change());
             let currency = change.map(|(currency, _)| currency);
@@ -188,9 +199,10 @@ impl<'a> Listing<'a> {
                 true => Position::AppliedCredit(order),
                 false => Position::OtherCredit(order),
             };
-            let event =
-                AccountEvent::new(cursor, (hash, transfer), Outcome::Applied, Some(posting));
-            self.events.push((position, event));
+            let (outcome, credit) = (Outcome::Applied, Some(posting));
+            let (height, transaction) = (credit_height, transfer);
+            self.entries.push(Entry { height, position, hash, transaction, outcome, credit });
+            self.event_count += 1;
         }
         Ok(())
     }
@@ -209,8 +221,27 @@ impl<'a> Listing<'a> {
     /// Returns the events in ascending order. Those of an account without a leaf have no balance.
     pub fn take_events(&mut self, history: &HistoryProof) -> Result<Vec<AccountEvent>, ProofError> {
         // The sort is stable, which keeps the order of the transactions.
-        self.events.sort_by_cached_key(|(position, event)| (event.cursor.height, *position));
-        let mut events = Vec::from_iter(self.events.drain(..).map(|(_, event)| event));
+        self.entries.sort_by_key(|entry| (entry.height, entry.position));
+        let mut events = Vec::<AccountEvent>::with_capacity(self.event_count);
+        for Entry { height, hash, transaction, outcome, credit, .. } in
+            std::mem::take(&mut self.entries)
+        {
+            // The credits of one transfer are adjacent.
+            let previous = events.last().filter(|previous| previous.id.hash == hash);
+            let shared = previous
+                .map_or_else(|| Arc::new(transaction.clone()), |one| one.transaction.clone());
+            let cursor = Cursor::from_height_start(height);
+            let build_event =
+                |posting| AccountEvent::new(cursor, (hash, shared.clone()), outcome, posting);
+            match credit {
+                Some(_) => events.push(build_event(credit)),
+                None => events.extend(
+                    self.scope
+                        .iter_event_postings(self.spec, transaction, outcome)
+                        .map(build_event),
+                ),
+            }
+        }
         for group in events.chunk_by_mut(|left, right| left.cursor.height == right.cursor.height) {
             let timestamp_ms = find_block(history, group[0].cursor.height)?.timestamp_ms;
             for (index, event) in (1..).zip(group) {

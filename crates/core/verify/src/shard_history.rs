@@ -10,10 +10,14 @@ use basalt_types::{ChainSpec, Chunk, CreditDetails, Height, ShardId};
 
 use crate::account::check_inbox;
 use crate::error::{ProofError, check_field};
-use crate::event::{AccountEvent, Scope};
+use crate::event::{AccountEvent, Scope, count_max_credit_events, count_max_transaction_events};
 use crate::history::{check_entry, check_history};
 use crate::listing::{CountedCredits, HashedTransfers, Listing};
 use crate::{ProofVerifier, check_chunk};
+
+/// A page ends with the chunk at which the sum of [`count_max_events`] reaches this. Its events then
+/// take about 4 MiB.
+pub const TARGET_SHARD_PAGE_EVENTS: usize = 1 << 15;
 
 /// Everything that happened to a shard's accounts from a requested height through `to_height`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +27,14 @@ pub struct ShardHistory {
     /// In ascending order, each with its time. A debit or a credit has its balance, unless it is
     /// in the inbox and no listed chunk changes its account.
     pub events: Vec<AccountEvent>,
+}
+
+/// Returns an upper bound on the events of `chunk`, whose credits have `details`.
+pub fn count_max_events(Chunk { body, .. }: &Chunk, details: &CreditDetails) -> usize {
+    let executions = body.transactions.iter().zip(&body.outcomes);
+    let counts =
+        executions.map(|(one, &outcome)| count_max_transaction_events(&one.transaction, outcome));
+    counts.sum::<usize>() + count_max_credit_events(details.batches.iter().flatten())
 }
 
 /// Returns what `proof` shows from `from_height` on, given that its anchor, its chunks and
@@ -89,7 +101,7 @@ fn add_chunk<'a>(
     spec: &ChainSpec,
     listing: &mut Listing<'a>,
     Chunk { header, body }: &'a Chunk,
-    details: &CreditDetails,
+    details: &'a CreditDetails,
 ) -> Result<(), ProofError> {
     let height = header.height;
     // The accounts of the records need no outcome hashes.

@@ -6,8 +6,8 @@
 //! node if it stores the shard and otherwise on a peer.
 //!
 //! Clients take turns in the queues for 8 concurrent downloads, 512 statements and block ranges,
-//! 8 disk reads, 1 replay and 1,024 queries to peers. A request that has waited for 2 s, or 8 s in
-//! the first two queues, gets `overloaded`.
+//! 128 MiB of decoded data, 8 disk reads, 1 replay and 1,024 queries to peers. A request that has
+//! waited for 2 s, or 8 s in the first three queues, gets `overloaded`.
 
 mod access;
 mod backend;
@@ -15,6 +15,7 @@ mod barrier;
 mod batch_cache;
 mod chain_view;
 mod concurrency;
+mod decoded_size;
 mod gateway;
 mod http;
 mod indexer;
@@ -24,6 +25,7 @@ mod replica;
 mod routing;
 mod service;
 mod silent_peers;
+mod sized_cache;
 mod sources;
 mod validator_probe;
 

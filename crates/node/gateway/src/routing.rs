@@ -106,7 +106,31 @@ impl<'a> Route<'a> {
     }
 
     /// Returns the reply of the next replica that answers, or `None` once no attempt remains.
+    /// The current scope keeps the reservation of a large reply.
     pub async fn fetch_next_reply<Q: Query>(&mut self, query: &Q) -> Option<Q::Reply> {
+        let Some(expected_bytes) = query.get_expected_bytes() else {
+            return self.query_next_sources(query).await;
+        };
+        let load = || {
+            let mut route = self.clone();
+            async move { Ok((route.query_next_sources(query).await, route)) }
+        };
+        let count_bytes =
+            |(reply, _): &(Option<_>, _)| reply.as_ref().map_or(0, Q::count_reply_bytes);
+        let memory = &self.gateway.limits.read_memory;
+        match Box::pin(memory.load_value(expected_bytes, load, count_bytes)).await {
+            Ok((reply, route)) => {
+                *self = route;
+                reply
+            }
+            Err(problem) => {
+                self.record_problem(problem);
+                None
+            }
+        }
+    }
+
+    async fn query_next_sources<Q: Query>(&mut self, query: &Q) -> Option<Q::Reply> {
         let (gateway, shard, mut request) = (self.gateway, self.shard, None);
         while self.attempt_count < MAX_PEER_ATTEMPTS
             && let Some(source) = self.select_next_source(query.get_audience()).await

@@ -8,7 +8,8 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use basalt_client::{Client, FeedQuery};
+use basalt_api::OperationJson;
+use basalt_client::{BlockEvents, Client, FeedQuery};
 use basalt_types::Height;
 use futures::{FutureExt, StreamExt};
 use serde_json::value::{RawValue, to_raw_value};
@@ -57,7 +58,8 @@ impl Feed {
     }
 
     /// Returns the first block from `from_height` on, or `None` at the end of the feed.
-    /// `from_height` must never decrease.
+    /// `from_height` must never decrease. An operation with empty `legs` stands for that of the
+    /// preceding event, because a payment of 16 legs would otherwise be decoded 32 times.
     pub fn read_block(&self, from_height: Option<u64>) -> Result<Call> {
         let (reader, query) = (self.get_reader(), self.query.clone());
         create_call(&self.connection, async move |client, _| {
@@ -89,6 +91,18 @@ impl Feed {
     }
 }
 
+fn encode_block(mut block: BlockEvents) -> Result<Box<RawValue>> {
+    for events in block.events.chunk_by_mut(|left, right| left.id == right.id) {
+        for event in &mut events[1..] {
+            if !matches!(event.operation, OperationJson::Transfer { .. }) {
+                let (legs, valid_until_ms, reference) = Default::default();
+                event.operation = OperationJson::Payment { legs, valid_until_ms, reference };
+            }
+        }
+    }
+    Ok(to_raw_value(&block)?)
+}
+
 /// Starts a task that ends with the feed, after an error, or when the receiver is dropped.
 fn spawn_reader(client: Arc<Client>, query: FeedQuery) -> mpsc::Receiver<Result<EncodedBlock>> {
     let (sender, receiver) = mpsc::channel(1);
@@ -97,7 +111,8 @@ fn spawn_reader(client: Arc<Client>, query: FeedQuery) -> mpsc::Receiver<Result<
             let mut blocks = pin!(client.stream_events(query));
             while let Some(block) = blocks.next().await {
                 let block = block.map_err(|error| Failure::from_client(client.spec(), error))?;
-                let _ = sender.send(Ok((block.height, to_raw_value(&block)?))).await;
+                let encoded = (block.height, encode_block(block)?);
+                let _ = sender.send(Ok(encoded)).await;
             }
             Ok(())
         };

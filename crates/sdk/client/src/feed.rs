@@ -1,13 +1,14 @@
 //! One verified feed of the events of all shards, of some shards or of one account.
 //!
 //! The feed reads in rounds. Each round fetches a page for every shard that has no unread height, and
-//! then yields the heights that all shards have completed. It holds at most one page of each shard.
+//! then yields the heights that all shards have completed. It holds at most one page of each shard,
+//! which ends with the height that reaches [`TARGET_SHARD_PAGE_EVENTS`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use basalt_api::{AccountHistoryQuery, LedgerEvent, ShardHistoryQuery};
+use basalt_api::{AccountHistoryQuery, LedgerEvent, ShardHistoryProof, ShardHistoryQuery};
 use basalt_types::{AccountId, Height, ShardId};
-use basalt_verify::{AccountEvent, ShardHistory};
+use basalt_verify::{AccountEvent, ShardHistory, TARGET_SHARD_PAGE_EVENTS, count_max_events};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
@@ -110,6 +111,9 @@ impl Client {
             query.inbox = (block_count == MAX_AWAITED_BLOCKS).then_some(true);
             let request = |node| async move {
                 let proof = NodeClient::get_shard_history(node, shard, query).await?;
+                let to_height = find_page_end(&proof)
+                    .map_or(to_height, |end| end.clamp(from_height, to_height));
+                let query = ShardHistoryQuery { to_height: Some(to_height), ..query };
                 let verify = || self.verifier.proofs.verify_shard_history(shard, &query, &proof);
                 self.verify_response(node, verify).await
             };
@@ -147,6 +151,17 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// Returns the height at which the events of `proof` fill a page. A node may send more, which the feed
+/// then requests again instead of keeping them.
+fn find_page_end(proof: &ShardHistoryProof) -> Option<Height> {
+    let mut event_count = 0;
+    let (chunk, _) = proof.chunks.iter().find(|(chunk, details)| {
+        event_count += count_max_events(chunk, details);
+        event_count >= TARGET_SHARD_PAGE_EVENTS
+    })?;
+    Some(chunk.header.height)
 }
 
 impl<'a> Feed<'a> {

@@ -191,7 +191,7 @@ impl Client {
                     .get_sequence()
                     .is_some_and(|one| one.number == sequence)
             }) {
-                return Ok((event.id, event.transaction));
+                return Ok((event.id, (*event.transaction).clone()));
             }
             let middle = Height(request.from_height.0.midpoint(request.to_height.0));
             let read = self.call_any(Some(self.spec.get_shard(from)), |node| {

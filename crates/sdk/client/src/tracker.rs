@@ -50,7 +50,10 @@ async fn fetch_sent_transactions(
         Err(error) if error.is_forbidden() => {
             let pages = client.stream_sent_transactions(sender, header.height, header.height);
             let events = Box::pin(pages.try_concat()).await?;
-            Ok(events.into_iter().map(|event| (event.transaction, event.outcome)).collect())
+            Ok(events
+                .into_iter()
+                .map(|event| ((*event.transaction).clone(), event.outcome))
+                .collect())
         }
         Err(error) => Err(error),
     }

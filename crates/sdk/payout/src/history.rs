@@ -121,7 +121,7 @@ impl Payout<'_> {
             windows.insert(ids.compute_window_start_ms(block.header.timestamp_ms), window);
         }
         for event in client.list_locks(self.sender, from_height, to_height).await? {
-            let Transaction { replay_key, operation, .. } = &event.transaction;
+            let Transaction { replay_key, operation, .. } = &*event.transaction;
             if let Some(id) = replay_key.get_payment_id().filter(|&id| ids.has_prefix(id)) {
                 let window =
                     LockedWindow { from_height: event.cursor.height, max_payment_count: 0 };

@@ -33,7 +33,15 @@ impl ModelEvent {
                 *event;
             let (height, transaction) = (cursor.height, transaction.clone());
             let leg = event.get_posting().and_then(|posting| posting.leg);
-            Self { height, account, is_credit, leg, id, transaction, outcome }
+            Self {
+                height,
+                account,
+                is_credit,
+                leg,
+                id,
+                transaction: (*transaction).clone(),
+                outcome,
+            }
         })))
     }
 

@@ -6,6 +6,7 @@ use std::{hash::Hash, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::run_in_memory_scope;
 use crate::Gateway;
 
 /// An item with the channel for its result. The channel is closed once its request has ended.
@@ -90,9 +91,9 @@ impl Gateway {
             };
             while members.len() > B::MAX_ITEM_COUNT {
                 let excess = members.split_off(members.len() - B::MAX_ITEM_COUNT);
-                tokio::spawn(batch.process_members(self.clone(), excess));
+                tokio::spawn(run_in_memory_scope(batch.process_members(self.clone(), excess)));
             }
-            tokio::spawn(batch.process_members(self.clone(), members));
+            tokio::spawn(run_in_memory_scope(batch.process_members(self.clone(), members)));
             tokio::time::sleep(B::MIN_INTERVAL).await;
         }
     }

@@ -6,6 +6,7 @@ mod cpu;
 mod lease;
 mod queue;
 mod rate;
+mod read_memory;
 mod requester;
 
 use std::time::Duration;
@@ -16,9 +17,11 @@ use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use batcher::{Batch, Batcher, Member};
 pub(crate) use connections::{ConnectionLease, ConnectionPool};
+pub(crate) use cpu::PollThrottle;
 pub(crate) use lease::{Lease, LeasePool, compute_class_id, get_size_class};
 pub(crate) use queue::Limit;
 pub(crate) use rate::RateLimit;
+pub(crate) use read_memory::{ReadMemory, run_in_memory_scope};
 pub(crate) use requester::{ClientId, Requester};
 
 use crate::metrics::Metrics;
@@ -30,22 +33,24 @@ const DOWNLOAD_QUEUE_TIMEOUT: Duration = Duration::from_secs(8);
 pub(crate) struct Limits {
     pub request_bytes: LeasePool,
     pub response_bytes: LeasePool,
+    pub read_memory: ReadMemory,
     /// Each stream of a shard holds at most one page of events.
     pub shard_streams: LeasePool,
-    pub expensive_polls: Limit,
+    pub expensive_polls: PollThrottle,
     /// Requests whose response can have megabytes: chunks, snapshot parts and checkpoints.
     pub downloads: Limit,
+    /// Encodings of chunks, and expansions of chunks or records into events.
     pub chunk_encodings: Limit,
     /// Chunks that are fetched from peers to verify their claims.
     remote_chunks: Limit,
     /// The share of `remote_chunks` for each shard, so that one slow replica cannot hold them all.
     shard_remote_chunks: Vec<Limit>,
-    /// Requests that collect a page of up to 500 KB: statements and block ranges. A request first
+    /// Requests that collect a page: statements and block ranges. A request first
     /// waits for its body and its heights, because the client chooses how long those take.
     pub listings: Limit,
     /// Reads of a page for an account stream.
     pub stream_pages: Limit,
-    /// Reads of a page for shard streams. Each holds several copies of a chunk.
+    /// Reads of a page for shard streams.
     pub shard_pages: Limit,
     pub disk_reads: Limit,
     pub state_replays: Limit,
@@ -66,10 +71,11 @@ impl Limits {
         Self {
             request_bytes: create_pool("request_bytes", 256 << 20),
             response_bytes: create_pool("response_bytes", 128 << 20),
+            read_memory: ReadMemory::new(128 << 20),
             shard_streams: create_pool("streams", 512),
-            expensive_polls: Limit::new("threads", thread_count, Duration::MAX),
+            expensive_polls: PollThrottle::new(thread_count),
             downloads: Limit::new("concurrent downloads", 8, DOWNLOAD_QUEUE_TIMEOUT),
-            chunk_encodings: Limit::new("concurrent chunk encodings", 3, QUEUE_TIMEOUT),
+            chunk_encodings: Limit::new("concurrent chunk encodings", 3, DOWNLOAD_QUEUE_TIMEOUT),
             remote_chunks: Limit::new("chunks from peers", 32, DOWNLOAD_QUEUE_TIMEOUT),
             shard_remote_chunks: (0..shard_count)
                 .map(|_| Limit::new("chunks of one shard from peers", 8, DOWNLOAD_QUEUE_TIMEOUT))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use basalt_api::{ErrorCode, Problem};
 use parking_lot::Mutex;
-use tokio::sync::{Mutex as AsyncMutex, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
 
 use super::{ClientId, Requester, report_internal_error};
 
@@ -15,6 +15,8 @@ enum QueueKey {
     Requester(u64),
     Route(ClientKey, u64),
     Client(ClientKey),
+    /// Independent of the wait for a permit.
+    Separate(ClientId, u64),
 }
 
 /// Expensive requesters are polled late, so the client's other ones do not queue behind them.
@@ -75,6 +77,12 @@ impl Limit {
         let _route_guard = self.get_queue(QueueKey::Route(client, route_id)).lock_owned().await;
         let _client_guard = self.get_queue(QueueKey::Client(client)).lock_owned().await;
         self.semaphore.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    /// Passes a FIFO queue of the current client's route, which does not lead to a permit.
+    pub(super) async fn lock_route_queue(&self) -> OwnedMutexGuard<()> {
+        let Requester { client, route_id, .. } = Requester::get_current();
+        self.get_queue(QueueKey::Separate(client, route_id)).lock_owned().await
     }
 
     fn get_queue(&self, key: QueueKey) -> Arc<AsyncMutex<()>> {

@@ -88,7 +88,7 @@ pub(super) async fn get_chunk_credits(
     // The wait for a future block, or the search for a pruned one, must not hold a permit.
     gateway.load_block(height).await?;
     let _permit = gateway.limits.downloads.acquire().await?;
-    Ok(encode(&gateway.load_credit_details(shard, height).await?))
+    Ok(gateway.encode_credit_details(shard, height).await?)
 }
 
 #[cfg(test)]

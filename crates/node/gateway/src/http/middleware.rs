@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep};
 use super::codec::{ApiError, ApiResult};
 use super::isolation::wait_for_isolation;
 use super::{GatewayState, authorization, body, connection::ActivityGuard, incarnation};
-use crate::{Gateway, concurrency::wait_for_eviction};
+use crate::Gateway;
+use crate::concurrency::{run_in_memory_scope, wait_for_eviction};
 
 /// Limit on the time to a response. It exceeds the longest wait that a client can request.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64 + 15_000);
@@ -94,7 +95,7 @@ pub(super) async fn guard_request(
     };
     tokio::select! {
         biased;
-        result = respond => result,
+        result = run_in_memory_scope(respond) => result,
         problem = wait_for_eviction() => Ok(build_closing_response(problem)),
         () = sleep(REQUEST_TIMEOUT) => {
             let detail = format!("the request did not finish within {REQUEST_TIMEOUT:?}");

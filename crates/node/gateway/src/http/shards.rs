@@ -12,6 +12,7 @@ use basalt_types::{ChainSpec, Chunk, Height, ShardId, ShardSummary};
 
 use super::GatewayState;
 use super::codec::{ApiError, ApiResult, Format, Path, Query};
+use crate::decoded_size::DecodedSize;
 use crate::replica::{
     MAX_PAGE_BYTES, SnapshotListQuery, SnapshotPageQuery, SnapshotPartQuery, SnapshotRangeQuery,
 };
@@ -83,6 +84,9 @@ pub(super) async fn get_chunk(
     for batch in chunk.body.incoming.iter().filter(|_| format == Format::Json) {
         debit_heights.push(gateway.find_debit_height(batch.id, &chunk.header).await?);
     }
+    // Its JSON form exists as values and as text, and has each signature in hexadecimal.
+    let size_factor = if format == Format::Json { 8 } else { 1 };
+    gateway.limits.read_memory.reserve_bytes(size_factor * chunk.count_heap_bytes()).await?;
     // Encoding megabytes would delay the other tasks of the runtime.
     let encode_chunk = move || {
         Ok(format.build_response(chunk, |chunk| describe_chunk(&spec, &chunk, debit_heights)))

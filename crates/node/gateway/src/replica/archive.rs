@@ -7,7 +7,7 @@ use basalt_store::ShardStore;
 use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Height, ShardSummary};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{BULK_QUERY_TIMEOUT, Query, QueryKind, Replica};
+use super::{BULK_QUERY_TIMEOUT, EXPECTED_PAGE_BYTES, Query, QueryKind, Replica};
 use crate::{Gateway, concurrency::report_internal_error};
 
 /// Maximum size of the data in one reply. Larger data takes further queries. A shorter page ends a
@@ -209,6 +209,14 @@ impl Query for SnapshotPartQuery {
     const KIND: QueryKind = QueryKind::SnapshotPart;
     type Reply = Vec<u8>;
 
+    fn get_expected_bytes(&self) -> Option<usize> {
+        Some(EXPECTED_PAGE_BYTES)
+    }
+
+    fn count_reply_bytes(reply: &Self::Reply) -> usize {
+        reply.len()
+    }
+
     fn get_timeout(&self) -> Duration {
         BULK_QUERY_TIMEOUT
     }
@@ -232,6 +240,14 @@ pub(crate) struct SnapshotRangeQuery {
 impl Query for SnapshotRangeQuery {
     const KIND: QueryKind = QueryKind::SnapshotRange;
     type Reply = Vec<u8>;
+
+    fn get_expected_bytes(&self) -> Option<usize> {
+        Some(EXPECTED_PAGE_BYTES)
+    }
+
+    fn count_reply_bytes(reply: &Self::Reply) -> usize {
+        reply.len()
+    }
 
     fn get_timeout(&self) -> Duration {
         BULK_QUERY_TIMEOUT

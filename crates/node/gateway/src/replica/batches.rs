@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::timeout;
 
 use super::{Audience, CATCH_UP_TIMEOUT, MAX_PAGE_BYTES, Query, QueryKind, Replica};
-use crate::Gateway;
+use crate::{Gateway, decoded_size::DecodedSize};
+
+const EXPECTED_BATCHES_BYTES: usize = 64 << 10;
 
 /// The reply has at least the first of these batches, and the following ones that have arrived and fit.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -18,6 +20,14 @@ pub(crate) struct BatchesQuery(pub Vec<BatchId>);
 impl Query for BatchesQuery {
     const KIND: QueryKind = QueryKind::Batches;
     type Reply = Vec<ReceiptDelivery>;
+
+    fn get_expected_bytes(&self) -> Option<usize> {
+        Some(EXPECTED_BATCHES_BYTES)
+    }
+
+    fn count_reply_bytes(reply: &Self::Reply) -> usize {
+        reply.count_heap_bytes()
+    }
 
     fn get_audience(&self) -> Audience {
         Audience::Replicas

@@ -9,12 +9,14 @@ use basalt_types::{AccountId, ChainSpec, Chunk, CreditDetails, Height, Outcome, 
 use basalt_verify::{AccountEvent, list_chunk_events};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{CachedChunk, Query, QueryKind, Replica};
+use super::{CachedChunk, EXPECTED_PAGE_BYTES, Query, QueryKind, Replica};
 use crate::{Gateway, concurrency::report_internal_error};
 
 /// Limits on the work of one reply.
 pub(super) const MAX_PAGE_CHUNKS: usize = 128;
 pub(crate) const MAX_PAGE_EVENTS: usize = 4096;
+/// The memory of a [`ChunkEvent`] with the longest reference, and of its [`AccountEvent`].
+pub(super) const CHUNK_EVENT_BYTES: usize = 512;
 
 /// An [`AccountEvent`] in a reply.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,7 +33,7 @@ impl From<AccountEvent> for ChunkEvent {
     fn from(
         AccountEvent { cursor, account, is_credit, transaction, outcome, .. }: AccountEvent,
     ) -> Self {
-        Self { cursor, account, is_credit, transaction, outcome }
+        Self { cursor, account, is_credit, transaction: Arc::unwrap_or_clone(transaction), outcome }
     }
 }
 
@@ -48,7 +50,7 @@ impl ChunkEvent {
             is_credit,
             posting_index,
             id,
-            transaction,
+            transaction: transaction.into(),
             outcome,
             balance,
         }
@@ -73,6 +75,14 @@ pub(crate) struct EventsReply {
 impl Query for EventsQuery {
     const KIND: QueryKind = QueryKind::Events;
     type Reply = EventsReply;
+
+    fn get_expected_bytes(&self) -> Option<usize> {
+        Some(EXPECTED_PAGE_BYTES)
+    }
+
+    fn count_reply_bytes(reply: &Self::Reply) -> usize {
+        reply.events.len() * CHUNK_EVENT_BYTES
+    }
 
     async fn answer(
         self,
@@ -200,6 +210,7 @@ impl Replica {
         if cached.lacks_credit_details(filter) {
             let details = self.read_credit_details(&cached.chunk)?;
             cached.credit_details.get_or_init(|| details);
+            self.cache_chunk(cached.clone());
         }
         Ok(cached)
     }

@@ -31,7 +31,6 @@ use basalt_store::{DiskFileSystem, ShardStore, Store};
 use basalt_trie::Trie;
 use basalt_types::{ChainSpec, Chunk, CreditDetails, Hash, Height, ShardId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -61,7 +60,8 @@ use table::Assignment;
 pub(crate) use table::ReplicaTable;
 
 use crate::concurrency::report_internal_error;
-use crate::{Backend, Gateway, batch_cache::BatchCache};
+use crate::decoded_size::DecodedSize;
+use crate::{Backend, Gateway, batch_cache::BatchCache, sized_cache::SizedCache};
 
 /// Time that a replica waits for a chunk that is finalized and not yet applied.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(1000);
@@ -71,6 +71,11 @@ const DEFAULT_QUERY_TIMEOUT: Duration = Duration::from_millis(2000);
 const BULK_QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_QUEUED_CHUNKS: usize = 32;
 const CACHED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(6).unwrap();
+const MAX_CACHED_CHUNK_BYTES: usize = 32 << 20;
+/// The reservation for a page of records, events or a snapshot, until its size is known.
+const EXPECTED_PAGE_BYTES: usize = 512 << 10;
+/// The hash, the nodes of the tries and the items of records that a transaction or a credit adds.
+const DERIVED_ITEM_BYTES: usize = 192;
 
 /// Identifies the type of a query on the wire.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -135,6 +140,16 @@ pub(crate) trait Query: Clone + Send + Sync + BorshSerialize + BorshDeserialize 
         None
     }
 
+    /// Returns the memory to reserve before the query, if its reply can be large.
+    fn get_expected_bytes(&self) -> Option<usize> {
+        None
+    }
+
+    /// Returns the memory of such a reply, and of what its reader derives from it without a reservation.
+    fn count_reply_bytes(_reply: &Self::Reply) -> usize {
+        0
+    }
+
     fn get_audience(&self) -> Audience {
         Audience::Archives
     }
@@ -167,6 +182,15 @@ impl CachedChunk {
             credit_details: OnceLock::new(),
             downloaded_details: Default::default(),
         })
+    }
+
+    /// Returns the memory of the chunk and its loaded details, once its other values are derived.
+    pub fn count_bytes(&self) -> usize {
+        let body = &self.chunk.body;
+        let credit_count: usize = body.incoming.iter().map(|batch| batch.credits.len()).sum();
+        self.chunk.count_heap_bytes()
+            + self.credit_details.get().map_or(0, CreditDetails::count_heap_bytes)
+            + (body.transactions.len() + body.records.len() + credit_count) * DERIVED_ITEM_BYTES
     }
 
     pub fn get_transaction_hashes(&self, chain_id: &Hash) -> &[Hash] {
@@ -204,7 +228,7 @@ pub(crate) struct Replica {
     backend: Arc<dyn Backend>,
     store: Arc<Store>,
     batches: Arc<BatchCache>,
-    chunk_cache: Mutex<LruCache<Height, Arc<CachedChunk>>>,
+    chunk_cache: Mutex<SizedCache<Height, Arc<CachedChunk>>>,
 }
 
 impl Replica {
@@ -233,7 +257,7 @@ impl Replica {
             backend: table.backend.clone(),
             store: table.store.clone(),
             batches: table.batches.clone(),
-            chunk_cache: Mutex::new(LruCache::new(CACHED_CHUNK_COUNT)),
+            chunk_cache: Mutex::new(SizedCache::new(CACHED_CHUNK_COUNT, MAX_CACHED_CHUNK_BYTES)),
         })
     }
 
@@ -313,8 +337,8 @@ impl Replica {
 
     /// Returns the finalized chunk at `height`. May read a file.
     fn load_chunk(&self, height: Height) -> Result<Arc<CachedChunk>, Problem> {
-        if let Some(cached) = self.chunk_cache.lock().get(&height) {
-            return Ok(cached.clone());
+        if let Some(cached) = self.chunk_cache.lock().find_value(&height) {
+            return Ok(cached);
         }
         let revision = self.index.get_revision();
         let chunk = self.get_store().chunks().get(&height).map_err(report_internal_error)?;
@@ -325,8 +349,8 @@ impl Replica {
     }
 
     fn cache_chunk(&self, cached: Arc<CachedChunk>) {
-        // The evicted chunk is freed after the lock is released.
-        let _evicted = self.chunk_cache.lock().push(cached.chunk.header.height, cached);
+        let (height, byte_count) = (cached.chunk.header.height, cached.count_bytes());
+        let _evicted = self.chunk_cache.lock().insert_value(height, cached, byte_count);
     }
 
     fn build_behind_problem(&self, height: Height) -> Problem {

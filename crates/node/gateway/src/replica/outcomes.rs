@@ -11,12 +11,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BULK_QUERY_TIMEOUT, CachedChunk, DEFAULT_QUERY_TIMEOUT, Query, QueryKind, Replica};
 use crate::Gateway;
-use crate::concurrency::check_item_count;
+use crate::{concurrency::check_item_count, decoded_size::DecodedSize};
 
 /// A reply stops adding chunks once it has hashed this many outcomes, counting each chunk as at
 /// least [`MIN_CHUNK_COST`]. The remaining ids are unknown until the next query.
 const MAX_HASHED_OUTCOMES: usize = 500_000;
 const MIN_CHUNK_COST: usize = 500;
+/// A smaller look-up counts as memory of its connection, because it may then wait for a block.
+const MIN_RESERVED_ITEMS: usize = 16;
+/// A transaction also appears in a status and in a proof, each as a value and as JSON.
+const RESPONSE_SIZE_FACTOR: usize = 6;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutcomesQuery {
@@ -44,9 +48,33 @@ pub(crate) struct OutcomesReply {
     pub problem: Option<Problem>,
 }
 
+impl OutcomesReply {
+    fn count_bytes(&self) -> usize {
+        let count_chunk_bytes = |ProvedChunk { transactions, proof, .. }: &ProvedChunk| {
+            let heap_bytes = transactions.iter().map(|(_, one, _)| one.count_heap_bytes());
+            (size_of_val(&transactions[..]) + heap_bytes.sum::<usize>()) * RESPONSE_SIZE_FACTOR
+                + 3 * size_of_val(&proof[..])
+        };
+        self.chunks.iter().map(count_chunk_bytes).sum()
+    }
+}
+
+fn get_expected_bytes(item_count: usize) -> Option<usize> {
+    (item_count >= MIN_RESERVED_ITEMS)
+        .then_some(item_count * size_of::<Transaction>() * RESPONSE_SIZE_FACTOR)
+}
+
 impl Query for OutcomesQuery {
     const KIND: QueryKind = QueryKind::Outcomes;
     type Reply = OutcomesReply;
+
+    fn get_expected_bytes(&self) -> Option<usize> {
+        get_expected_bytes(self.ids.len())
+    }
+
+    fn count_reply_bytes(reply: &Self::Reply) -> usize {
+        reply.count_bytes()
+    }
 
     async fn answer(
         self,
@@ -82,6 +110,14 @@ pub(crate) struct PaymentOutcomesQuery {
 impl Query for PaymentOutcomesQuery {
     const KIND: QueryKind = QueryKind::PaymentOutcomes;
     type Reply = OutcomesReply;
+
+    fn get_expected_bytes(&self) -> Option<usize> {
+        get_expected_bytes(self.keys.len())
+    }
+
+    fn count_reply_bytes(reply: &Self::Reply) -> usize {
+        reply.count_bytes()
+    }
 
     fn get_timeout(&self) -> Duration {
         if self.keys.len() == 1 { DEFAULT_QUERY_TIMEOUT } else { BULK_QUERY_TIMEOUT }

@@ -11,11 +11,14 @@ use basalt_verify::build_record_evidence;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::events::MAX_PAGE_CHUNKS;
-use super::{BULK_QUERY_TIMEOUT, CachedChunk, MAX_PAGE_BYTES, Query, QueryKind, Replica};
-use crate::{Gateway, concurrency::report_internal_error};
+use super::{
+    BULK_QUERY_TIMEOUT, CachedChunk, EXPECTED_PAGE_BYTES, MAX_PAGE_BYTES, Query, QueryKind, Replica,
+};
+use crate::{Gateway, concurrency::report_internal_error, decoded_size::DecodedSize};
 
 /// A reply ends with the record that reaches this size.
 const TARGET_REPLY_BYTES: usize = 1 << 20;
+const RECORD_OVERHEAD_BYTES: usize = 2 << 10;
 
 /// The way from one record to the next.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -87,6 +90,16 @@ pub(crate) fn count_items(
 impl Query for RecordsQuery {
     const KIND: QueryKind = QueryKind::Records;
     type Reply = RecordsReply;
+
+    fn get_expected_bytes(&self) -> Option<usize> {
+        Some(EXPECTED_PAGE_BYTES)
+    }
+
+    fn count_reply_bytes(reply: &Self::Reply) -> usize {
+        let records = reply.records.iter().map(|(_, evidence)| evidence.count_heap_bytes());
+        // Each record gets its chunk's entry, and both have a path.
+        records.sum::<usize>() + reply.records.len() * RECORD_OVERHEAD_BYTES
+    }
 
     fn get_timeout(&self) -> Duration {
         BULK_QUERY_TIMEOUT

@@ -87,6 +87,14 @@ impl Query for StatementQuery {
     const KIND: QueryKind = QueryKind::Statement;
     type Reply = StatementReply;
 
+    fn get_expected_bytes(&self) -> Option<usize> {
+        Some(self.limit as usize * super::events::CHUNK_EVENT_BYTES)
+    }
+
+    fn count_reply_bytes(reply: &Self::Reply) -> usize {
+        reply.entries.len() * super::events::CHUNK_EVENT_BYTES
+    }
+
     fn get_timeout(&self) -> Duration {
         BULK_QUERY_TIMEOUT
     }

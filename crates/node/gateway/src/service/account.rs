@@ -56,7 +56,7 @@ impl Gateway {
         let head = self.select_head(Some(height)).await?.view;
         if query.proof != Some(true)
             && self.find_first_record_height().is_some_and(|first_height| first_height <= height)
-            && let Some(account) = self.derive_past_account(id, height, head).await
+            && let Some(account) = self.derive_past_account(id, height, head).await?
         {
             let mut response = AccountResponse::from_account(&self.spec, id, height, &account);
             response.balances.retain(|_, _| query.balances != Some(false));
@@ -89,11 +89,12 @@ impl Gateway {
             let head = self.select_head(Some(height)).await?.view;
             let mut proof =
                 Box::pin(self.fetch_history_page(PageRequest { account: id, query }, head)).await?;
-            account.balances = self.read_history_proof(id, &proof)?.closing_balances;
             if includes_proof {
                 Box::pin(self.add_history_path(&mut proof.history)).await?;
-                history = Some(Encoded(proof));
             }
+            let proof = Arc::new(proof);
+            account.balances = self.read_history_proof(id, proof.clone()).await?.closing_balances;
+            history = includes_proof.then(|| Encoded(Arc::unwrap_or_clone(proof)));
         } else if needs_credits {
             let loaded = self.load_inbox(shard, &view).await?;
             account.balances = sum_balances(&self.spec, id, &leaf, &loaded.proof);

@@ -19,6 +19,7 @@ use basalt_verify::{AccountHistory, build_batch_details, read_account_history};
 use tokio::time::Instant;
 
 use super::records::{Link, RecordReader, get_last_inclusion_height};
+use crate::decoded_size::estimate_listing_bytes;
 use crate::replica::{Traversal, count_items, iter_credits};
 use crate::routing::{Route, build_unavailable_problem};
 use crate::{Gateway, chain_view::BlockView, concurrency::report_internal_error, sources::Source};
@@ -35,6 +36,8 @@ const MAX_OMITTED_BYTES: usize = 4 * TARGET_PAGE_BYTES;
 const MAX_SHORT_INDEX_QUERIES: usize = 16;
 /// A read of the current state starts again at a newer head this often, if a batch has expired.
 pub(super) const MAX_READ_ATTEMPTS: usize = 3;
+/// A larger listing takes over a millisecond, and runs on a blocking thread.
+const MAX_INLINE_LISTING_BYTES: usize = 1 << 20;
 
 /// The part of an account's history that a request asks for. An empty range proves only the balances
 /// at `to_height`.
@@ -415,16 +418,24 @@ impl Gateway {
             limit: Some(limit),
         };
         let proof = Box::pin(self.fetch_history_page(PageRequest { account, query }, view)).await?;
-        self.read_history_proof(account, &proof)
+        self.read_history_proof(account, proof.into()).await
     }
 
-    pub(super) fn read_history_proof(
+    /// The current scope keeps the reservation of the events.
+    pub(super) async fn read_history_proof(
         &self,
         account: AccountId,
-        proof: &AccountHistoryProof,
+        proof: Arc<AccountHistoryProof>,
     ) -> Result<AccountHistory, Problem> {
+        let (byte_count, spec) = (estimate_listing_bytes(&proof), self.spec.clone());
         // Each part is verified, so a failure is a defect of this node or its store.
-        read_account_history(&self.spec, account, proof).map_err(report_internal_error)
+        let read_history =
+            move || read_account_history(&spec, account, &proof).map_err(report_internal_error);
+        self.limits.read_memory.reserve_bytes(byte_count).await?;
+        match byte_count <= MAX_INLINE_LISTING_BYTES {
+            true => read_history(),
+            false => self.limits.chunk_encodings.run_blocking(read_history).await,
+        }
     }
 
     pub(crate) async fn prove_account_history(

@@ -8,11 +8,13 @@ use basalt_types::{
     BatchId, Block, ChainSpec, Chunk, ChunkHeader, CreditKey, FinalizedBlock, Height,
     IncludedChunk, MAX_CREDIT_KEY, ShardId,
 };
-use basalt_verify::{ProofVerifier, ShardHistory, check_chunk};
+use basalt_verify::{ProofVerifier, check_chunk};
 use lru::LruCache;
 use parking_lot::Mutex;
 
+use super::shard_pages::ShardPageCache;
 use super::{block_search::MissingRanges, inbox::Inbox, remote_chunks::RemoteChunks};
+use crate::decoded_size::DecodedSize;
 use crate::replica::{BlockReply, ChunkQuery, read_block};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
@@ -21,9 +23,10 @@ const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 const CACHED_TIMESTAMP_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 /// Holds the blocks of a page with its path. Each has about 100 bytes for each shard.
 const CACHED_DIGEST_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-/// The streams of one shard read the same page at about the same time.
-const CACHED_SHARD_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 const CACHED_VIEW_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// A chunk's header has neither the size of its transactions nor the number of its applied credits.
+const EXPECTED_TRANSACTION_BYTES: usize = 1 << 10;
+const EXPECTED_CREDITS_BYTES: usize = 128 << 10;
 
 /// Recently requested blocks that are older than those of the chain view.
 pub(crate) struct BlockCache {
@@ -37,8 +40,7 @@ pub(crate) struct BlockCache {
     pub(super) digests: Mutex<LruCache<Height, Arc<BlockDigest>>>,
     /// The latest requested inbox of each shard, with the height of its chunk.
     pub(super) inboxes: Mutex<BTreeMap<ShardId, (Height, Arc<Inbox>)>>,
-    /// By their first heights.
-    pub(super) shard_pages: Mutex<LruCache<(ShardId, Height), Arc<ShardHistory>>>,
+    pub(super) shard_pages: ShardPageCache,
 }
 
 impl BlockCache {
@@ -52,7 +54,7 @@ impl BlockCache {
             remote_chunks: RemoteChunks::default(),
             digests: Mutex::new(LruCache::new(CACHED_DIGEST_COUNT)),
             inboxes: Mutex::default(),
-            shard_pages: Mutex::new(LruCache::new(CACHED_SHARD_PAGE_COUNT)),
+            shard_pages: ShardPageCache::default(),
         }
     }
 }
@@ -143,13 +145,33 @@ impl Gateway {
         Box::pin(self.load_view(state_height)).await
     }
 
-    /// Returns the chunk of `shard` that the block at `height` includes.
+    /// Returns the chunk of `shard` that the block at `height` includes. The current scope keeps its
+    /// reservation.
     pub(crate) async fn load_chunk(
         self: &Arc<Self>,
         shard: ShardId,
         height: Height,
     ) -> Result<Arc<Chunk>, Problem> {
-        self.fetch_chunk(Route::new(self, shard), height).await
+        let load = || async {
+            let _permit = self.limits.acquire_remote_chunk(shard).await?;
+            self.fetch_chunk(Route::new(self, shard), height).await
+        };
+        let expected_bytes = self.estimate_chunk_bytes(shard, height).await?;
+        self.limits
+            .read_memory
+            .load_value(expected_bytes, load, |chunk| chunk.count_heap_bytes())
+            .await
+    }
+
+    /// Returns the memory to reserve for a chunk until its size is known.
+    pub(super) async fn estimate_chunk_bytes(
+        self: &Arc<Self>,
+        shard: ShardId,
+        height: Height,
+    ) -> Result<usize, Problem> {
+        let block = self.load_block(height).await?.block;
+        let transaction_count = find_chunk_header(&block, shard)?.transaction_count as usize;
+        Ok(EXPECTED_CREDITS_BYTES + transaction_count * EXPECTED_TRANSACTION_BYTES)
     }
 
     pub(super) async fn fetch_chunk(

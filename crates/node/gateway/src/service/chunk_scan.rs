@@ -12,6 +12,8 @@ use tokio::time::Instant;
 
 use super::account::describe_current_state_error;
 use super::{events::describe_gap, remote_chunks::MAX_CONCURRENT_CHUNKS_PER_REQUEST};
+use crate::concurrency::run_in_memory_scope;
+use crate::decoded_size::count_event_bytes;
 use crate::replica::{AccountQuery, Query};
 use crate::routing::{Route, SLOW_PEER_DURATION};
 use crate::{Gateway, chain_view::BlockView};
@@ -36,7 +38,10 @@ impl Gateway {
         shard: ShardId,
         query: Q,
     ) -> Option<Q::Reply> {
-        query.answer(self, self.replicas.get(&shard)?).await.ok()
+        let (replica, expected_bytes) = (self.replicas.get(&shard)?, query.get_expected_bytes());
+        let load = || query.clone().answer(self, replica);
+        let memory = &self.limits.read_memory;
+        memory.load_value(expected_bytes.unwrap_or(0), load, Q::count_reply_bytes).await.ok()
     }
 
     /// Scans `heights`, which must not be empty, in `order`. It stops after the height that reaches
@@ -105,9 +110,15 @@ impl Gateway {
         {
             return Ok(Vec::new());
         }
-        let cached =
-            self.fetch_event_chunk(&Route::new_for_scan(self, shard), height, account).await?;
-        let mut events = cached.list_events(&self.spec, account);
+        let route = Route::new_for_scan(self, shard);
+        let list_events = || {
+            run_in_memory_scope(async {
+                let cached = self.fetch_event_chunk(&route, height, account).await?;
+                Ok(cached.list_events(&self.spec, account))
+            })
+        };
+        let count_bytes = |events: &Vec<_>| count_event_bytes(events);
+        let mut events = self.limits.read_memory.load_value(0, list_events, count_bytes).await?;
         events.iter_mut().for_each(|event| event.timestamp_ms = Some(block.header.timestamp_ms));
         Ok(events)
     }

@@ -10,7 +10,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::idle_streams::{IdleResult, StreamBatch};
 use super::statement::EventPage;
-use crate::concurrency::{Lease, get_size_class};
+use crate::concurrency::{Lease, get_size_class, run_in_memory_scope};
+use crate::decoded_size::count_event_bytes;
 use crate::replica::{EventsQuery, MAX_PAGE_EVENTS, get_resume_height};
 use crate::{Gateway, chain_view::BlockView, routing::remove_unconfirmed_gap};
 
@@ -69,16 +70,13 @@ impl EventSource {
                     sleep(STREAM_RETRY_INTERVAL).await
                 }
                 Err(problem) => return Err(remove_unconfirmed_gap(problem)),
-                Ok(events) => {
-                    self.reserve_page(events.len()).await;
-                    return Ok((events, self.page_lease.take()));
-                }
+                Ok(events) => return Ok((events, self.page_lease.take())),
             }
         }
     }
 
-    async fn reserve_page(&mut self, event_count: usize) {
-        let byte_count = event_count * size_of::<AccountEvent>();
+    async fn reserve_page(&mut self, events: &[AccountEvent]) {
+        let byte_count = count_event_bytes(events);
         if self.page_lease.is_none() && byte_count > MAX_UNLEASED_PAGE_BYTES {
             let (pool, class) = (&self.gateway.limits.response_bytes, get_size_class(byte_count));
             self.page_lease = Some(pool.acquire(("events", class), byte_count).await);
@@ -137,12 +135,16 @@ impl EventSource {
             Some(_) => Some(gateway.limits.stream_pages.acquire().await?),
             None => None,
         };
-        let mut page = Box::pin(self.read_page(&view)).await?;
-        page.events.retain(|event| event.cursor > self.cursor);
-        page.truncate(MAX_PAGE_EVENTS);
-        page.events.shrink_to_fit();
-        self.cursor = page.end;
-        Ok(page.events)
+        run_in_memory_scope(async {
+            let mut page = Box::pin(self.read_page(&view)).await?;
+            page.events.retain(|event| event.cursor > self.cursor);
+            page.truncate(MAX_PAGE_EVENTS);
+            page.events.shrink_to_fit();
+            self.reserve_page(&page.events).await;
+            self.cursor = page.end;
+            Ok(page.events)
+        })
+        .await
     }
 
     /// Returns a page that starts at the cursor's height or, if that is complete, at the next one.
@@ -182,14 +184,13 @@ impl EventSource {
                 .await;
         }
         let history = gateway.read_shard_page(shard, from_height, view.clone()).await?;
-        let events = history.events.iter().filter(|event| event.cursor > cursor);
+        let events = &history.events[history.events.partition_point(|one| one.cursor <= cursor)..];
         let is_busy = gateway.limits.response_bytes.is_busy();
         let max_count = if is_busy { BUSY_PAGE_EVENTS } else { MAX_PAGE_EVENTS };
-        let events = Vec::from_iter(events.take(max_count + 1));
+        let events = &events[..events.len().min(max_count + 1)];
         // The streams of a shard share `history`, so those that wait for memory hold no copy.
-        self.reserve_page(events.len()).await;
-        let events = events.into_iter().cloned().collect();
-        let mut page = EventPage::new(from_height..=history.to_height, events, order);
+        self.reserve_page(events).await;
+        let mut page = EventPage::new(from_height..=history.to_height, events.to_vec(), order);
         page.truncate(max_count);
         Ok(page)
     }

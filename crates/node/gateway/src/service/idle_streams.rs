@@ -41,7 +41,8 @@ impl StreamBatch {
             return Ok((view.height(), HashSet::new()));
         }
         let page = Box::pin(gateway.read_shard_page(self.shard, self.from_height, view)).await?;
-        Ok((page.to_height, page.events.iter().map(|event| event.account).collect()))
+        let events = page.events.iter().filter(|event| event.cursor.height >= self.from_height);
+        Ok((page.to_height, events.map(|event| event.account).collect()))
     }
 }
 

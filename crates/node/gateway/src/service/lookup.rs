@@ -68,13 +68,14 @@ impl ShardLookups {
 
 impl Gateway {
     /// Returns a lookup for each of `ids`, without the cost of proofs if the local index has them.
+    /// The chunks have the transactions that it lacks.
     pub(super) async fn find_transactions(
         self: &Arc<Self>,
         shard: ShardId,
         ids: Arc<[TransactionId]>,
         view: &BlockView,
         confirmation: Confirmation,
-    ) -> Vec<Result<Option<Execution>, Problem>> {
+    ) -> (Vec<Result<Option<Execution>, Problem>>, Vec<ProvedChunk>) {
         let local = self.search_local_index(shard, ids.clone(), view.get_chunk_height(shard)).await;
         let mut route = Route::new(self, shard);
         let lookups = local.unwrap_or_else(|problem| {
@@ -89,7 +90,7 @@ impl Gateway {
             Lookup::Absent => Ok(None),
             Lookup::Unknown => found.get_execution(id),
         });
-        results.collect()
+        (results.collect(), found.proved_chunks)
     }
 
     /// Asks one replica after another until each of `ids` is proved or absent.

@@ -22,6 +22,7 @@ mod refusal;
 mod remote_chunks;
 mod repeats;
 mod shard_history;
+mod shard_pages;
 mod statement;
 mod status;
 mod submit;

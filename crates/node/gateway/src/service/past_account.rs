@@ -6,33 +6,38 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use basalt_api::{AccountHistoryProof, AccountHistoryQuery, ProvedRecord, StatementOrder};
+use basalt_api::{
+    AccountHistoryProof, AccountHistoryQuery, ErrorCode, Problem, ProvedRecord, StatementOrder,
+};
 use basalt_ledger::{
     Account, Authority, Effect, ExecutionTime, Posting, TransactionRules, change_authority,
     change_holds, use_replay_key,
 };
-use basalt_types::{AccountChange, AccountId, ChainSpec, Height, Operation};
+use basalt_types::{AccountChange, AccountId, ChainSpec, Height, Operation, Outcome, Transaction};
 use basalt_verify::check_leaf;
 
 use super::account_history::PageRequest;
 use super::blocks::find_chunk_header;
 use super::records::{Link, RecordReader, get_last_inclusion_height};
 use crate::replica::{SnapshotAccountQuery, SnapshotAccountReply, Traversal};
-use crate::{Gateway, chain_view::BlockView, routing::Route};
+use crate::{Gateway, chain_view::BlockView, concurrency::run_in_memory_scope, routing::Route};
 
-/// With more items since the snapshot, the account's subtree is replayed, which bounds the memory.
+/// With more items since the snapshot, the account's subtree is replayed, which takes less time.
 const MAX_APPLIED_ITEMS: usize = 1 << 16;
 
-/// Applies the transactions of a `record` of `id` to its `authority`, which is absent before its
-/// opening. Returns `None` if they contradict it, or do not determine it.
-fn apply_record(
+/// The transactions of one record that can change an authority, with their execution height.
+type AuthorityChanges = (Height, Vec<(Transaction, Outcome)>);
+
+/// Applies `changes` of `id` to its `authority`, which is absent before its opening. Returns `None`
+/// if they contradict it, or do not determine it.
+fn apply_changes(
     spec: &ChainSpec,
     id: AccountId,
     authority: &mut Option<Authority>,
-    ProvedRecord { entry, evidence }: &ProvedRecord,
+    (execution_height, transactions): &AuthorityChanges,
 ) -> Option<()> {
-    let nonce_height = get_last_inclusion_height(entry.chunk.execution_height);
-    for (transaction, outcome) in &evidence.transactions {
+    let nonce_height = get_last_inclusion_height(*execution_height);
+    for (transaction, outcome) in transactions {
         if transaction.from == id {
             use_replay_key(authority.as_mut()?, transaction, nonce_height, spec.parameters())
                 .ok()?;
@@ -66,20 +71,32 @@ fn apply_record(
     Some(())
 }
 
+/// Returns whether `transaction` can change the authority of `id`, other than by its opening.
+fn changes_authority(id: AccountId, (transaction, outcome): &(Transaction, Outcome)) -> bool {
+    let is_change = |posting: Posting| {
+        posting.account == id
+            && !matches!(
+                posting.effect,
+                Effect::Debit(..) | Effect::Credit(..) | Effect::Opening(_)
+            )
+    };
+    (transaction.from == id && transaction.replay_key.get_payment_id().is_none())
+        || transaction.list_postings(*outcome).any(is_change)
+}
+
 /// Returns whether a record of `proof` above `height` can have changed the authority of `id`.
 fn has_later_change(id: AccountId, height: Height, proof: &AccountHistoryProof) -> bool {
     let records = proof.records.iter().filter(|record| record.entry.height > height);
-    records.flat_map(|record| &record.evidence.transactions).any(|(transaction, outcome)| {
-        let changes_authority = |posting: Posting| {
-            posting.account == id
-                && !matches!(
-                    posting.effect,
-                    Effect::Debit(..) | Effect::Credit(..) | Effect::Opening(_)
-                )
-        };
-        (transaction.from == id && transaction.replay_key.get_payment_id().is_none())
-            || transaction.list_postings(*outcome).any(changes_authority)
-    })
+    records.flat_map(|record| &record.evidence.transactions).any(|one| changes_authority(id, one))
+}
+
+/// Makes an unavailable part `None`, for which the caller has another source. That source may give a
+/// final error, so an overload must not lead there.
+fn skip_unavailable<T>(result: Result<T, Problem>) -> Result<Option<T>, Problem> {
+    match result {
+        Err(problem) if problem.code == ErrorCode::Overloaded => Err(problem),
+        result => Ok(result.ok()),
+    }
 }
 
 /// Returns the execution height of the latest record through the last height of `proof`, or 0.
@@ -101,25 +118,43 @@ impl Gateway {
         id: AccountId,
         height: Height,
         head: Arc<BlockView>,
-    ) -> Option<Account> {
-        let _permit = self.limits.listings.acquire().await.ok()?;
+    ) -> Result<Option<Account>, Problem> {
+        let _permit = self.limits.listings.acquire().await?;
+        let account = run_in_memory_scope(self.build_past_account(id, height, head)).await;
+        Ok(skip_unavailable(account)?.flatten())
+    }
+
+    async fn build_past_account(
+        self: &Arc<Self>,
+        id: AccountId,
+        height: Height,
+        head: Arc<BlockView>,
+    ) -> Result<Option<Account>, Problem> {
         let (from_height, to_height) = (Some(height.next()), Some(height));
         let query = AccountHistoryQuery { from_height, to_height, ..Default::default() };
         let request = PageRequest { account: id, query };
-        let proof = Box::pin(self.fetch_history_page(request, head)).await.ok()?;
-        let history = self.read_history_proof(id, &proof).ok().filter(|one| one.is_open)?;
-        let authority = match &proof.leaf {
-            Some(leaf) if !has_later_change(id, height, &proof) => {
-                leaf.proof.account.authority.clone()
-            }
-            _ => match Box::pin(self.derive_authority(id, height, find_last_pointer(&proof))).await
-            {
-                Some(authority) => authority,
-                None => Box::pin(self.search_unchanged_authority(id, height)).await?,
-            },
-        };
+        let proof = Arc::new(Box::pin(self.fetch_history_page(request, head)).await?);
+        let history = self.read_history_proof(id, proof.clone()).await?;
+        if !history.is_open {
+            return Ok(None);
+        }
+        let leaf = proof.leaf.as_ref().filter(|_| !has_later_change(id, height, &proof));
+        let mut authority = leaf.map(|leaf| leaf.proof.account.authority.clone());
+        let pointer = find_last_pointer(&proof);
+        drop(proof);
+        if authority.is_none() {
+            let derived = Box::pin(self.derive_authority(id, height, pointer)).await;
+            authority = skip_unavailable(derived)?.flatten();
+        }
+        if authority.is_none() {
+            authority = Box::pin(self.search_unchanged_authority(id, height)).await?;
+        }
         let balances = history.closing_balances;
-        Some(Account { authority, balances, last_record_height: Height(0) })
+        Ok(authority.map(|authority| Account {
+            authority,
+            balances,
+            last_record_height: Height(0),
+        }))
     }
 
     /// Returns the current authority of `id` if its events after `height` are few and leave it
@@ -128,17 +163,17 @@ impl Gateway {
         self: &Arc<Self>,
         id: AccountId,
         height: Height,
-    ) -> Option<Authority> {
+    ) -> Result<Option<Authority>, Problem> {
         let query = AccountHistoryQuery {
             from_height: Some(height.next()),
             order: Some(StatementOrder::Descending),
             ..Default::default()
         };
-        let head = self.chain.get_head()?.view;
-        let (view, leaf) = self.fetch_account(id, head, true).await.ok()?;
-        let proof = self.fetch_history_page(PageRequest { account: id, query }, view).await.ok()?;
+        let Some(head) = self.chain.get_head() else { return Ok(None) };
+        let (view, leaf) = self.fetch_account(id, head.view, true).await?;
+        let proof = self.fetch_history_page(PageRequest { account: id, query }, view).await?;
         let is_known = proof.from_height == height.next() && !has_later_change(id, height, &proof);
-        is_known.then_some(leaf.account.authority)
+        Ok(is_known.then_some(leaf.account.authority))
     }
 
     /// Returns the authority of `id` after `height`, where `pointer` names its latest record.
@@ -147,12 +182,12 @@ impl Gateway {
         id: AccountId,
         height: Height,
         mut pointer: Height,
-    ) -> Option<Authority> {
+    ) -> Result<Option<Authority>, Problem> {
         let SnapshotAccountReply { summary, proof } =
             self.fetch_snapshot_account(id, height).await?;
         let from_height = summary.last_chunk.height.next();
-        if from_height < self.find_first_record_height()? {
-            return None;
+        if self.find_first_record_height().is_none_or(|first_height| from_height < first_height) {
+            return Ok(None);
         }
         let snapshot_pointer =
             proof.as_ref().map_or(Height(0), |one| one.account.last_record_height);
@@ -163,37 +198,45 @@ impl Gateway {
             listed_heights: Height(1)..=Height(0),
             fetched: BTreeMap::new(),
         };
-        let (mut records, mut item_count) = (Vec::new(), MAX_APPLIED_ITEMS);
+        let (mut changes, mut item_count) = (Vec::new(), MAX_APPLIED_ITEMS);
         while pointer != snapshot_pointer {
-            let link = reader.follow_pointer(pointer, from_height, item_count.max(1)).await;
-            let Link::Record(record) = link else { return None };
-            pointer = record.evidence.proof.record.previous_record_height;
-            item_count = item_count.checked_sub(record.evidence.proof.record.items.len())?;
-            records.push(*record);
+            let ProvedRecord { entry, evidence } =
+                match reader.follow_pointer(pointer, from_height, item_count.max(1)).await {
+                    Link::Record(record) => *record,
+                    Link::End(_) => return Ok(None),
+                    Link::Missing(_, problem) => return Err(problem),
+                };
+            let (record, mut transactions) = (evidence.proof.record, evidence.transactions);
+            let Some(remaining_count) = item_count.checked_sub(record.items.len()) else {
+                return Ok(None);
+            };
+            (pointer, item_count) = (record.previous_record_height, remaining_count);
+            transactions.retain(|one| one.1 == Outcome::Opened(id) || changes_authority(id, one));
+            transactions.shrink_to_fit();
+            changes.push((entry.chunk.execution_height, transactions));
         }
         let mut authority = proof.map(|proof| proof.account.authority);
-        let apply_next = |record| apply_record(&self.spec, id, &mut authority, record);
-        records.iter().rev().try_for_each(apply_next)?;
-        authority
+        let apply_next = |changes| apply_changes(&self.spec, id, &mut authority, changes);
+        Ok(changes.iter().rev().try_for_each(apply_next).and(authority))
     }
 
     async fn fetch_snapshot_account(
         self: &Arc<Self>,
         id: AccountId,
         height: Height,
-    ) -> Option<SnapshotAccountReply> {
+    ) -> Result<SnapshotAccountReply, Problem> {
         let query = SnapshotAccountQuery { id, height };
         let mut route = Route::new(self, self.spec.get_shard(id));
         while let Some(reply) = route.fetch_next_reply(&query).await {
             if route.is_local() {
-                return Some(reply);
+                return Ok(reply);
             }
             let result = self.verify_snapshot_account(&query, &reply).await;
             if route.record_verification(result.map(|is_valid| is_valid.then_some(()))).is_some() {
-                return Some(reply);
+                return Ok(reply);
             }
         }
-        None
+        Err(route.build_problem())
     }
 
     /// Checks the snapshot's height and the account against this node's own blocks.
@@ -201,7 +244,7 @@ impl Gateway {
         self: &Arc<Self>,
         &SnapshotAccountQuery { id, height }: &SnapshotAccountQuery,
         SnapshotAccountReply { summary, proof }: &SnapshotAccountReply,
-    ) -> Result<bool, basalt_api::Problem> {
+    ) -> Result<bool, Problem> {
         let (shard, snapshot_height) = (self.spec.get_shard(id), summary.last_chunk.height);
         let expected = match snapshot_height {
             Height(0) => {

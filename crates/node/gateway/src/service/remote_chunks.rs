@@ -9,17 +9,17 @@ use basalt_api::{ErrorCode, Problem};
 use basalt_types::{AccountId, CreditDetails, Hash, Height, ShardId, TransactionId};
 use basalt_verify::check_transfers;
 use futures::{StreamExt, stream};
-use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::replica::{CachedChunk, CreditDetailsPageQuery, ProvedChunk};
-use crate::{Gateway, routing::Route};
+use crate::{Gateway, concurrency::run_in_memory_scope, routing::Route, sized_cache::SizedCache};
 
 /// Number of chunks that one request downloads and examines at once.
 pub(super) const MAX_CONCURRENT_CHUNKS_PER_REQUEST: usize = 8;
 /// The streams of one shard read the same chunks at about the same time.
 const CACHED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+const MAX_CACHED_CHUNK_BYTES: usize = 32 << 20;
 /// Holds about 75 default validity windows at 400 transactions per chunk.
 const MAX_FINGERPRINT_BYTES: usize = 16 << 20;
 /// Limits of one scan. It leaves its fingerprints in the cache, so a retry gets further.
@@ -33,40 +33,39 @@ fn get_fingerprint(hash: &Hash) -> Fingerprint {
     *hash.0.first_chunk().expect("a hash is longer than a fingerprint")
 }
 
-/// The fingerprints of all transactions of recently scanned chunks.
-struct FingerprintCache {
-    chunks: LruCache<(ShardId, Height), Arc<[Fingerprint]>>,
-    byte_count: usize,
-}
-
-impl FingerprintCache {
-    fn insert_chunk(&mut self, key: (ShardId, Height), fingerprints: Arc<[Fingerprint]>) {
-        const ENTRY_OVERHEAD_BYTES: usize = 96;
-        let count_bytes = |list: &[Fingerprint]| size_of_val(list) + ENTRY_OVERHEAD_BYTES;
-        self.byte_count += count_bytes(&fingerprints);
-        self.byte_count -= self.chunks.put(key, fingerprints).map_or(0, |old| count_bytes(&old));
-        while self.byte_count > MAX_FINGERPRINT_BYTES
-            && let Some((_, evicted)) = self.chunks.pop_lru()
-        {
-            self.byte_count -= count_bytes(&evicted);
-        }
-    }
-}
+type ChunkKey = (ShardId, Height);
 
 pub(super) struct RemoteChunks {
-    chunks: Mutex<LruCache<(ShardId, Height), Arc<CachedChunk>>>,
-    fingerprints: Mutex<FingerprintCache>,
+    chunks: Mutex<SizedCache<ChunkKey, Arc<CachedChunk>>>,
+    /// The fingerprints of all transactions of recently scanned chunks.
+    fingerprints: Mutex<SizedCache<ChunkKey, Arc<[Fingerprint]>>>,
 }
 
 impl Default for RemoteChunks {
     fn default() -> Self {
         Self {
-            chunks: Mutex::new(LruCache::new(CACHED_CHUNK_COUNT)),
-            fingerprints: Mutex::new(FingerprintCache {
-                chunks: LruCache::unbounded(),
-                byte_count: 0,
-            }),
+            chunks: Mutex::new(SizedCache::new(CACHED_CHUNK_COUNT, MAX_CACHED_CHUNK_BYTES)),
+            fingerprints: Mutex::new(SizedCache::new(NonZeroUsize::MAX, MAX_FINGERPRINT_BYTES)),
         }
+    }
+}
+
+impl RemoteChunks {
+    fn insert_fingerprints(&self, key: ChunkKey, fingerprints: Arc<[Fingerprint]>) {
+        const ENTRY_OVERHEAD_BYTES: usize = 96;
+        let byte_count = size_of_val(&*fingerprints) + ENTRY_OVERHEAD_BYTES;
+        self.fingerprints.lock().insert_value(key, fingerprints, byte_count);
+    }
+
+    /// Returns the cached chunk with `key`, which is `cached` unless there is another.
+    fn insert_chunk(&self, key: ChunkKey, cached: Arc<CachedChunk>) -> Arc<CachedChunk> {
+        let (byte_count, mut chunks) = (cached.count_bytes(), self.chunks.lock());
+        if let Some(other) = chunks.find_value(&key).filter(|other| !Arc::ptr_eq(other, &cached)) {
+            return other;
+        }
+        let _evicted = chunks.insert_value(key, cached.clone(), byte_count);
+        drop(chunks);
+        cached
     }
 }
 
@@ -95,7 +94,8 @@ impl Gateway {
         let hashes = &HashSet::from_iter(ids.iter().map(|id| id.hash));
         let mut scans = stream::iter(heights)
             .map(|height| async move {
-                (height, self.scan_chunk(shard, height, hashes, fingerprints).await)
+                let scan = self.scan_chunk(shard, height, hashes, fingerprints);
+                (height, run_in_memory_scope(scan).await)
             })
             .buffer_unordered(MAX_CONCURRENT_CHUNKS_PER_REQUEST);
         let (mut chunks, mut unretained_heights) = (Vec::new(), BTreeSet::new());
@@ -129,30 +129,41 @@ impl Gateway {
         fingerprints: &HashSet<Fingerprint>,
     ) -> Result<Option<ProvedChunk>, Problem> {
         let (cache, chain_id) = (&self.block_cache.remote_chunks, self.spec.chain_id());
-        let known = cache.fingerprints.lock().chunks.get(&(shard, height)).cloned();
+        let known = cache.fingerprints.lock().find_value(&(shard, height));
         if known.is_some_and(|known| !known.iter().any(|entry| fingerprints.contains(entry))) {
             return Ok(None);
         }
-        let _permit = self.limits.acquire_remote_chunk(shard).await?;
         let cached = match self.load_chunk(shard, height).await {
             Err(problem) if problem.code == ErrorCode::ChunkOmitted => {
-                cache.fingerprints.lock().insert_chunk((shard, height), Arc::default());
+                cache.insert_fingerprints((shard, height), Arc::default());
                 return Ok(None);
             }
             result => CachedChunk::new(result?, OnceLock::new()),
         };
         let executed = cached.get_transaction_hashes(chain_id);
-        cache
-            .fingerprints
-            .lock()
-            .insert_chunk((shard, height), executed.iter().map(get_fingerprint).collect());
+        cache.insert_fingerprints((shard, height), executed.iter().map(get_fingerprint).collect());
         let matches = (0..).zip(executed).filter(|(_, hash)| hashes.contains(*hash));
         let indexes = Vec::from_iter(matches.map(|(index, _)| index));
         Ok((!indexes.is_empty()).then(|| cached.prove_outcomes(chain_id, &indexes)))
     }
 
-    /// Downloads a chunk and its credit details from the sources of `route`.
+    /// Downloads a chunk and its credit details from the sources of `route`. The current scope keeps
+    /// their reservation.
     pub(super) async fn fetch_event_chunk(
+        self: &Arc<Self>,
+        route: &Route<'_>,
+        height: Height,
+        filter: Option<AccountId>,
+    ) -> Result<Arc<CachedChunk>, Problem> {
+        let expected_bytes = self.estimate_chunk_bytes(route.shard, height).await?;
+        let load = || self.download_event_chunk(route, height, filter);
+        self.limits
+            .read_memory
+            .load_value(expected_bytes, load, |cached| cached.count_bytes())
+            .await
+    }
+
+    async fn download_event_chunk(
         self: &Arc<Self>,
         route: &Route<'_>,
         height: Height,
@@ -160,20 +171,18 @@ impl Gateway {
     ) -> Result<Arc<CachedChunk>, Problem> {
         let (cache, key) = (&self.block_cache.remote_chunks, (route.shard, height));
         let _permit = self.limits.acquire_remote_chunk(route.shard).await?;
-        let known = cache.chunks.lock().get(&key).cloned();
+        let known = cache.chunks.lock().find_value(&key);
         let cached = match known {
             Some(cached) => cached,
             None => {
                 let chunk = self.fetch_chunk(route.clone(), height).await?;
-                cache
-                    .chunks
-                    .lock()
-                    .get_or_insert(key, || CachedChunk::new(chunk, OnceLock::new()))
-                    .clone()
+                cache.insert_chunk(key, CachedChunk::new(chunk, OnceLock::new()))
             }
         };
         while cached.lacks_credit_details(filter) {
             self.fetch_details_page(route.clone(), &cached).await?;
+            // The details have changed its size.
+            cache.insert_chunk(key, cached.clone());
         }
         Ok(cached)
     }

@@ -3,22 +3,22 @@
 use std::sync::Arc;
 
 use basalt_api::{ErrorCode, InboxEvidence, Problem, ShardHistoryProof, ShardHistoryQuery};
-use basalt_types::encoding::count_encoded_bytes;
+use basalt_types::encoding::{count_encoded_bytes, encode};
 use basalt_types::{CreditDetails, Height, ShardId};
-use basalt_verify::{ShardHistory, read_shard_history};
+use basalt_verify::{TARGET_SHARD_PAGE_EVENTS, count_max_events};
 use tokio::time::Instant;
 
 use super::events::describe_gap;
 use crate::routing::{Route, SLOW_PEER_DURATION};
-use crate::{Gateway, chain_view::BlockView, concurrency::report_internal_error};
+use crate::{Gateway, chain_view::BlockView};
 
-/// A page ends at either limit, as soon as it is complete through some height.
+/// A page ends at either limit or at [`TARGET_SHARD_PAGE_EVENTS`], as soon as it is complete through some height.
 const TARGET_PAGE_BYTES: usize = 4 << 20;
 const TARGET_PAGE_HEIGHTS: u64 = 128;
 
 impl Gateway {
     /// Returns the page without its history path.
-    async fn build_shard_page(
+    pub(super) async fn build_shard_page(
         self: &Arc<Self>,
         shard: ShardId,
         query: ShardHistoryQuery,
@@ -26,6 +26,7 @@ impl Gateway {
     ) -> Result<ShardHistoryProof, Problem> {
         let (from_height, last_height) = (query.from_height, view.get_chunk_height(shard));
         let (mut chunks, mut last_entry, mut byte_count) = (Vec::new(), None, 0);
+        let mut event_count = 0;
         // The page is complete below this height.
         let (mut watermark, started_at) = (from_height, Instant::now());
         for height in (from_height.0..=last_height.0).map(Height) {
@@ -35,11 +36,14 @@ impl Gateway {
                 };
                 let route = Route::new_for_scan(self, shard);
                 let cached = self.fetch_event_chunk(&route, height, None).await?;
+                // The page has a copy, which is then encoded.
+                self.limits.read_memory.reserve_bytes(cached.count_bytes()).await?;
                 Ok(Some((entry, cached)))
             };
             match fetch_chunk.await {
                 Ok(Some((entry, cached))) => {
                     let details = cached.credit_details.get().cloned().unwrap_or_default();
+                    event_count += count_max_events(&cached.chunk, &details);
                     byte_count +=
                         count_encoded_bytes(chunks.push_mut(((*cached.chunk).clone(), details)));
                     (watermark, last_entry) = (entry.chunk.inbox.watermark, Some(entry));
@@ -56,6 +60,7 @@ impl Gateway {
                 }
             }
             let is_full = byte_count >= TARGET_PAGE_BYTES
+                || event_count >= TARGET_SHARD_PAGE_EVENTS
                 || height.count_blocks_since(from_height) >= TARGET_PAGE_HEIGHTS
                 || started_at.elapsed() > SLOW_PEER_DURATION;
             let is_complete = query.to_height.is_some_and(|to_height| watermark > to_height);
@@ -95,34 +100,6 @@ impl Gateway {
         })
     }
 
-    /// Returns the events of `shard` from `from_height` on, through at least that height.
-    pub(super) async fn read_shard_page(
-        self: &Arc<Self>,
-        shard: ShardId,
-        from_height: Height,
-        view: Arc<BlockView>,
-    ) -> Result<Arc<ShardHistory>, Problem> {
-        let cache = &self.block_cache.shard_pages;
-        let find_cached = || cache.lock().get(&(shard, from_height)).cloned();
-        if let Some(page) = find_cached() {
-            return Ok(page);
-        }
-        let _permit = self.limits.shard_pages.acquire().await?;
-        // Another stream may have read the page meanwhile.
-        if let Some(page) = find_cached() {
-            return Ok(page);
-        }
-        let query =
-            ShardHistoryQuery { min_height: None, from_height, to_height: None, inbox: Some(true) };
-        let (proof, spec) = (self.build_shard_page(shard, query, view).await?, self.spec.clone());
-        let read_page = move || {
-            read_shard_history(&spec, shard, from_height, &proof).map_err(report_internal_error)
-        };
-        let page = Arc::new(self.limits.chunk_encodings.run_blocking(read_page).await?);
-        let _evicted = cache.lock().push((shard, from_height), page.clone());
-        Ok(page)
-    }
-
     pub(crate) async fn prove_shard_history(
         self: &Arc<Self>,
         shard: ShardId,
@@ -143,13 +120,13 @@ impl Gateway {
         Ok(proof)
     }
 
-    /// Returns the transfers behind the credits that the chunk of `shard` at `height` applies.
-    pub(crate) async fn load_credit_details(
+    /// Encodes the transfers behind the credits that the chunk of `shard` at `height` applies.
+    pub(crate) async fn encode_credit_details(
         self: &Arc<Self>,
         shard: ShardId,
         height: Height,
-    ) -> Result<CreditDetails, Problem> {
+    ) -> Result<Vec<u8>, Problem> {
         let cached = self.fetch_event_chunk(&Route::new(self, shard), height, None).await?;
-        Ok(cached.credit_details.get().cloned().unwrap_or_default())
+        Ok(encode(cached.credit_details.get().unwrap_or(&CreditDetails::default())))
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::period::is_period_unfinished;
 use crate::replica::{BlockReply, StatementQuery, get_resume_height, read_block};
-use crate::{Gateway, chain_view::BlockView};
+use crate::{Gateway, chain_view::BlockView, concurrency::run_in_memory_scope};
 
 pub(super) const MAX_CONCURRENT_BLOCKS: usize = 8;
 /// Time after which a page ends before a block that only a peer can supply.
@@ -72,7 +72,27 @@ impl Gateway {
             Some(cursor) => self.select_head(Some(cursor.height)).await?.view,
             None => view,
         };
-        let permit = self.limits.listings.acquire().await?;
+        let mut response =
+            run_in_memory_scope(self.list_statement_entries(account, query, view)).await?;
+        // A past read takes its own permit, for which it must hold no reservation.
+        if query.balances == Some(true) {
+            let StatementResponse { from_height, to_height, .. } = response;
+            let opening_height = from_height.saturating_sub(1).min(to_height);
+            let read_held = |height| Box::pin(self.read_held_amounts(account, height, to_height));
+            (response.opening_held, response.closing_held) =
+                futures::try_join!(read_held(opening_height), read_held(to_height))?;
+        }
+        Ok(response)
+    }
+
+    /// Returns a statement without its held amounts.
+    async fn list_statement_entries(
+        self: &Arc<Self>,
+        account: AccountId,
+        query: basalt_api::StatementQuery,
+        view: Arc<BlockView>,
+    ) -> Result<StatementResponse, Problem> {
+        let _permit = self.limits.listings.acquire().await?;
         let (from_height, to_height) =
             Box::pin(self.resolve_period(account, &query, &view)).await?;
         let mut response = StatementResponse {
@@ -126,11 +146,6 @@ impl Gateway {
                 };
                 *balances = Some(describe_balances(&self.spec, account, to_height, &amounts));
             }
-            // A past read takes its own permit.
-            drop(permit);
-            let read_held = |height| Box::pin(self.read_held_amounts(account, height, to_height));
-            (response.opening_held, response.closing_held) =
-                futures::try_join!(read_held(opening_height), read_held(to_height))?;
         }
         Ok(response)
     }
@@ -148,7 +163,7 @@ impl Gateway {
         if self.find_first_record_height().is_some_and(|first_height| first_height <= height) {
             let query =
                 AccountQuery { height: Some(height), balances: Some(false), ..Default::default() };
-            match self.read_past_account(account, height, query).await {
+            match run_in_memory_scope(self.read_past_account(account, height, query)).await {
                 Ok(state) => held.extend(state.held),
                 Err(problem) => match problem.code {
                     ErrorCode::AccountNotFound => {}

@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 
 use super::Confirmation;
 use super::wait::{Subject, Wait};
+use crate::concurrency::run_in_memory_scope;
 use crate::{Gateway, chain_view::BlockView, replica::ProvedChunk, routing::Route};
 
 type ChunkKey = (ShardId, Height);
@@ -32,16 +33,16 @@ pub(super) struct StatusBuilder<'a> {
     view: &'a BlockView,
     /// By the debits' chunk and the destination.
     credit_steps: HashMap<(ChunkKey, ShardId), Result<CreditSteps, Problem>>,
-    /// The chunks with a batch that applies in parts, or a payment to several shards. The index lacks
-    /// their recipients.
-    debit_chunks: HashMap<ChunkKey, Result<Arc<Chunk>, Problem>>,
+    /// The latest chunk with a batch that applies in parts, or a payment to several shards. The index
+    /// lacks their recipients.
+    debit_chunk: Option<(ChunkKey, Result<Arc<Chunk>, Problem>)>,
     timestamps: HashMap<Height, Option<u64>>,
 }
 
 impl<'a> StatusBuilder<'a> {
     pub fn new(gateway: &'a Arc<Gateway>, view: &'a BlockView) -> Self {
-        let (credit_steps, debit_chunks, timestamps) = Default::default();
-        Self { gateway, view, credit_steps, debit_chunks, timestamps }
+        let (credit_steps, debit_chunk, timestamps) = Default::default();
+        Self { gateway, view, credit_steps, debit_chunk, timestamps }
     }
 
     async fn list_steps(
@@ -74,12 +75,11 @@ impl<'a> StatusBuilder<'a> {
         let credits = match transaction {
             Some(transaction) => Some(transaction.list_credits()),
             None => {
-                let chunk = match self.debit_chunks.entry(debit) {
-                    Entry::Occupied(entry) => entry.get().clone()?,
-                    Entry::Vacant(entry) => {
-                        entry.insert(self.gateway.load_chunk(debit.0, debit.1).await).clone()?
-                    }
+                let chunk = match self.debit_chunk.take().filter(|(key, _)| *key == debit) {
+                    Some((_, chunk)) => chunk,
+                    None => self.gateway.load_chunk(debit.0, debit.1).await,
                 };
+                let chunk = self.debit_chunk.insert((debit, chunk)).1.clone()?;
                 chunk
                     .body
                     .transactions
@@ -143,22 +143,36 @@ impl Gateway {
             let shard_ids = indexes.iter().map(|&index| ids[index]).collect();
             self.find_transactions(shard, shard_ids, view, confirmation)
         }));
-        let mut lookups = vec![Ok(None); ids.len()];
-        let results = results.await;
-        for (&index, lookup) in groups.values().flatten().zip(results.into_iter().flatten()) {
-            lookups[index] = lookup;
-        }
+        let mut statuses =
+            Vec::from_iter(ids.iter().map(|id| Ok(get_absent_status(id.expiry_height, view))));
         let mut builder = StatusBuilder::new(self, view);
-        let mut statuses = Vec::with_capacity(ids.len());
-        for (id, lookup) in ids.iter().zip(lookups) {
-            statuses.push(match lookup {
-                Ok(Some(execution)) => builder
-                    .build_status(self.spec.get_shard(id.from), execution, None)
-                    .await
-                    .map(|(status, _)| status),
-                Ok(None) => Ok(get_absent_status(id.expiry_height, view)),
-                Err(problem) => Err(problem),
-            });
+        for ((&shard, indexes), (lookups, proved_chunks)) in groups.iter().zip(results.await) {
+            let mut transactions = HashMap::new();
+            for ProvedChunk { height, transactions: proved, .. } in &proved_chunks {
+                transactions.extend(proved.iter().map(|(index, one, _)| ((*height, *index), one)));
+            }
+            let mut executions = Vec::new();
+            for (&index, lookup) in indexes.iter().zip(lookups) {
+                match lookup {
+                    Ok(execution) => executions.extend(execution.map(|one| (index, one))),
+                    Err(problem) => statuses[index] = Err(problem),
+                }
+            }
+            // In this order, each chunk is loaded at most once, and only one is kept.
+            executions.sort_by_key(|(_, execution)| execution.height);
+            for group in
+                Vec::from_iter(executions.chunk_by(|left, right| left.1.height == right.1.height))
+            {
+                run_in_memory_scope(async {
+                    for &(index, execution) in group {
+                        let transaction = transactions.get(&(execution.height, execution.index));
+                        let status = builder.build_status(shard, execution, transaction.copied());
+                        statuses[index] = status.await.map(|(status, _)| status);
+                    }
+                    builder.debit_chunk = None;
+                })
+                .await;
+            }
         }
         statuses
     }

@@ -102,6 +102,8 @@ async fn assert_joined_ranges(version: ProtocolVersion) {
     for node in [0, OBSERVER, archive] {
         cluster.read_chunks(node, 14..=21).await;
     }
+    // The cached pages of events expire.
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
     for node in [0, OBSERVER, archive] {
         // Only a record shows that the account has no entry at height 1.
         let actual = get_statement(&cluster, node, "").await.map(|page| page.entries);
@@ -118,7 +120,6 @@ async fn assert_joined_ranges(version: ProtocolVersion) {
             let problem = get_statement(&cluster, node, query).await.unwrap_err();
             assert_eq!(get_gap(problem), (ErrorCode::NotRetained, 7..=8));
         }
-        // The node has cached the page from height 2.
         for filter in
             &filters.clone().map(|filter| filter.replace("from_height=2", "from_height=3"))
         {

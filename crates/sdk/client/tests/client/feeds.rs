@@ -165,3 +165,30 @@ async fn waits_through_an_outage_that_outlasts_a_read() {
     let events = list_events(&client, FeedQuery::default()).await.unwrap();
     check_events(&network.get_chain(), &events, Height(1));
 }
+
+/// The node sends all requested heights, as release 0.5.0 does up to 4 MiB of encoded chunks.
+#[tokio::test]
+async fn keeps_only_one_page_of_the_events_that_a_node_sends() {
+    const BLOCK_PAYMENTS: u64 = 600;
+    let config = TestConfig { shard_count: 2, ..TestConfig::default() };
+    let mut chain = TestChain::new(&config, ProtocolVersion::V5);
+    let payment = build_payment(&[(2, 4, 0, 1); 16], None);
+    // The rounds double to heights 7 through 14, of which two fill a page.
+    for height in 1..=20 {
+        let first_nonce = height * BLOCK_PAYMENTS;
+        let nonces =
+            (first_nonce..first_nonce + BLOCK_PAYMENTS).filter(|_| (7..=12).contains(&height));
+        let sign_payment =
+            |nonce| chain.ledger.sign_operation(AccountId(2), nonce, payment.clone());
+        let payments = Vec::from_iter(nonces.map(sign_payment));
+        chain.include_chunks(&chain.ledger.build_all_chunks(&payments));
+    }
+    let network = HistoryNetwork::new(chain);
+    let client = network.create_client(&[Fault::None]).await;
+    let (to_height, shards) = (Some(Height(12)), Some(vec![ShardId(0)]));
+    let blocks = client.stream_events(FeedQuery { to_height, shards, ..FeedQuery::default() });
+    let counts = blocks.map_ok(|block| (block.height.0, block.events.len() as u64));
+    let expected = Vec::from_iter((7..=12).map(|height| (height, 32 * BLOCK_PAYMENTS)));
+    assert_eq!(counts.try_collect::<Vec<_>>().await.unwrap(), expected);
+    assert_eq!(*network.page_heights.lock(), [1, 3, 7, 9, 11].map(Height));
+}

@@ -41,6 +41,8 @@ pub struct HistoryNetwork {
     pub chain: Mutex<TestChain>,
     /// The height of every request for a chunk.
     pub chunk_heights: Mutex<Vec<Height>>,
+    /// The `from_height` of every request for a shard's history.
+    pub page_heights: Mutex<Vec<Height>>,
 }
 
 type Node = State<(Arc<HistoryNetwork>, Fault)>;
@@ -48,7 +50,8 @@ type Reply<T> = Result<T, (StatusCode, Json<Box<Problem>>)>;
 
 impl HistoryNetwork {
     pub fn new(chain: TestChain) -> Arc<Self> {
-        Arc::new(Self { chain: Mutex::new(chain), chunk_heights: Mutex::default() })
+        let (chunk_heights, page_heights) = Default::default();
+        Arc::new(Self { chain: Mutex::new(chain), chunk_heights, page_heights })
     }
 
     pub fn get_chain(&self) -> TestChain {
@@ -212,6 +215,7 @@ async fn get_shard_history(
 ) -> Reply<Vec<u8>> {
     let is_outage = matches!(fault, Fault::LacksReplicasUntil(time) if Instant::now() < time);
     require(!is_outage, ErrorCode::ShardUnavailable)?;
+    network.page_heights.lock().push(query.from_height);
     let mut proof = network.get_chain().prove_shard_history(shard, &query);
     if fault == Fault::OmitsEntries && !proof.chunks.is_empty() {
         proof.chunks.remove(0);

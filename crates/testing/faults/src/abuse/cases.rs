@@ -15,8 +15,8 @@ use tokio::{net::TcpStream, task::JoinSet};
 use super::largest::{Shape, execute_transaction, set_largest_key_sets};
 use super::{honest::FIRST_SENDER_INDEX, target::Target};
 
-const SECOND: Duration = Duration::from_secs(1);
-const SETUP_TIMEOUT: Duration = Duration::from_secs(100);
+pub(super) const SECOND: Duration = Duration::from_secs(1);
+pub(super) const SETUP_TIMEOUT: Duration = Duration::from_secs(100);
 const NONCE_RANGE_COUNT: u64 = 1020;
 const UNFUNDED_AMOUNT: Amount = Amount(2 * TestAccounts::OPENING_BALANCE.0);
 
@@ -26,6 +26,8 @@ pub(super) enum Case {
     UnreadDownloads,
     /// 256 event streams over large chunks are never read
     UnreadStreams,
+    /// 32 connections for each of 19 reads over 18,000 payments with 16 legs
+    LargestReads,
     /// 16 connections declare a body of 4 MiB and send none
     DeclaredBodies,
     /// 4,100 long polls
@@ -70,6 +72,7 @@ impl Case {
                 let height = fill_nonce_ranges(target, 200).await?;
                 (256, format_get(&format!("/v1/events?shard=0&from_height={height}")))
             }
+            Self::LargestReads => return super::reads::start_readers(target).await,
             Self::DeclaredBodies => (16, post_header),
             Self::LongPolls => (4100, format_get("/v1/head?min_height=999999&timeout_ms=30000")),
             Self::IdleSockets | Self::FewDescriptors => (8200, String::new()),
@@ -129,7 +132,7 @@ async fn repeat_request(target: Arc<Target>, request: Arc<str>, reads_response: 
 }
 
 /// Returns whether no transaction of `batch` was refused.
-async fn submit_batch(target: &Target, batch: &[SignedTransaction]) -> bool {
+pub(super) async fn submit_batch(target: &Target, batch: &[SignedTransaction]) -> bool {
     let query = ReadQuery { min_height: Some(Height(1)) };
     let result = target.client.submit_batch(target.spec.chain_id(), batch, query).await;
     result.is_ok_and(|response| response.results.iter().all(|item| item.error.is_none()))

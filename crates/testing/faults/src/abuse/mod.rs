@@ -3,6 +3,7 @@
 mod cases;
 mod honest;
 mod largest;
+mod reads;
 mod target;
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};

@@ -1,0 +1,30 @@
+# One budget for the memory of reads
+
+**Problem.** The gateway limited reads by count: 512 listings, 4 cached pages, 6 cached chunks. Each count assumed a size from the time of plain
+transfers. With payments of 16 legs, three different routes aborted a validator ([the bugs](bug-reads-exceed-memory.md)). Removing the copies
+lowers the factor, but 512 reads of a record of 3,000 payments would still take over 1 GB.
+
+**Difficulties.** A read learns the size of a record only after it has loaded it. It holds earlier records while it waits for more, so
+reservations can deadlock. And one height can be larger than any sensible budget, but must be readable.
+
+| Option | Why not, or why |
+|---|---|
+| Reserve the worst case once | A record can have 30 MB decoded, so 128 MiB would admit four reads. With a round trip of 160 ms that is 25 statements a second |
+| Load first and charge afterwards, as a debt | All reads that were admitted before the first charge still load. That is the reported failure |
+| Evict the largest holder, as for responses | A flood of equal reads evicts each before it ends, and closes connections whose requests would succeed in turn |
+| Ask the replica for the size first | It needs a new query, and a peer can lie |
+| **Reserve an estimate, then the real size; drop and reload a value that does not fit** | Chosen. A small read pays one lock, and a large one under pressure a second load |
+
+Deadlock and the largest height have one answer: one scope at a time has an *overdraft*, and never waits for memory. The peak is therefore the
+budget plus one read. Reservations belong to a scope instead of to values, so every route is covered without a change, and errs on the high
+side. A loop that drops what it has loaded opens an inner scope.
+
+A client may hold as much as it leaves free, and a route as much as its client could still add. Unlike a fixed share, that needs no guess at the
+number of clients.
+
+**Wrong guesses.** The first draft woke every waiter at each release, which is quadratic in a flood; now one read of each route listens. It also
+reserved while holding the permit for a peer's chunk, which the overdraft's holder needs for its next chunk. That permit now follows the reservation.
+
+**Not reserved.** A value between its load and its measurement: at most 8 disk reads, and about 85 replies of peers for each route of a client.
+The caches have their own limits in decoded bytes: 48 MiB of event pages, 32 MiB of peers' chunks, and 32 MiB of chunks for each stored shard. Each
+keeps its newest value, whatever its size. A height is expanded whole, at 136 bytes an event, because cursors and balances depend on all of it.
