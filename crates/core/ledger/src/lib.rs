@@ -43,7 +43,7 @@ pub use permanence::Permanence;
 pub use posting::{Debit, Effect, Posting};
 pub use record::{
     ChunkItems, ChunkRecords, ItemOrigin, Record, RecordError, RecordItem, RecordProof,
-    compute_records_root, derive_records,
+    compute_records_root, derive_records, visit_record_accounts,
 };
 pub use status::{
     AccountStatus, AuthorityExtension, ExecutionTime, PendingRecovery, RecoveryRequest,

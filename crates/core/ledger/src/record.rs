@@ -14,7 +14,7 @@ use std::borrow::Cow;
 use basalt_trie::{LeafHasher, ProofError, Trie, compute_root};
 use basalt_types::{
     AccountId, Amount, Balances, ChainSpec, Chunk, Credit, CurrencyId, Feature, Hash, HashDomain,
-    Height, Outcome, ReceiptBatch, ShardId, SignedTransaction, StoredRecord,
+    Height, Outcome, ReceiptBatch, ShardId, SignedTransaction, StoredRecord, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -123,6 +123,24 @@ fn validate_length(list: &'static str, actual: usize, expected: usize) -> Result
     }
 }
 
+/// Visits the accounts whose records list `transaction`, which a chunk of `shard` has executed. An
+/// account can repeat.
+#[inline]
+pub fn visit_record_accounts(
+    transaction: &Transaction,
+    outcome: Outcome,
+    (shard, shard_count): (ShardId, u16),
+    mut visit: impl FnMut(AccountId),
+) {
+    let from = transaction.from;
+    visit(from);
+    transaction.visit_postings(outcome, |posting| {
+        if posting.account != from && posting.account.get_shard(shard_count) == shard {
+            visit(posting.account);
+        }
+    });
+}
+
 /// The items of one chunk, grouped by account.
 #[derive(Debug)]
 pub struct ChunkItems<'a> {
@@ -146,6 +164,7 @@ impl<'a> ChunkItems<'a> {
     ) -> Result<Self, RecordError> {
         validate_length("credit_heights", credit_heights.len(), incoming.len())?;
         validate_length("outcomes", outcomes.len(), transactions.len())?;
+        let shard_count = spec.shard_count();
         let credit_count: usize = incoming.iter().map(|batch| batch.credits.len()).sum();
         let mut entries = Vec::with_capacity(credit_count + 2 * transactions.len());
         for (batch_index, batch) in (0..).zip(incoming) {
@@ -154,17 +173,11 @@ impl<'a> ChunkItems<'a> {
             }));
         }
         for ((index, signed), &outcome) in (0..).zip(transactions).zip(outcomes) {
-            let (from, origin) = (signed.transaction.from, ItemOrigin::Transaction { index });
-            entries.push((from, origin));
-            signed.transaction.visit_postings(outcome, |posting| {
-                if posting.account != from && spec.get_shard(posting.account) == shard {
-                    entries.push((posting.account, origin));
-                }
-            });
+            let add_entry = |account| entries.push((account, ItemOrigin::Transaction { index }));
+            visit_record_accounts(&signed.transaction, outcome, (shard, shard_count), add_entry);
         }
         entries.sort_by_key(|&(account, _)| account);
         entries.dedup();
-        let shard_count = spec.shard_count();
         Ok(Self { incoming, credit_heights, transactions, outcome_hashes, shard_count, entries })
     }
 

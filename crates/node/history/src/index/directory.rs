@@ -42,11 +42,16 @@ impl Directory {
         self.file_system.open_file(&self.build_path(first_height))
     }
 
-    /// Creates or replaces a file, without a sync.
+    /// Creates or replaces a file, without a sync. A concurrent reader gets either one whole.
     pub fn write_file(&self, first_height: Height, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
         self.file_system.create_directory(&self.path)?;
-        let file = self.file_system.create_file(&self.build_path(first_height))?;
-        file.write_bytes(0, bytes).map(|()| file)
+        // The next write for `first_height` replaces a file that a crash has left.
+        let path = self.build_path(first_height);
+        let temporary_path = format!("{path}.tmp");
+        let file = self.file_system.create_file(&temporary_path)?;
+        let result = file.write_bytes(0, bytes);
+        let result = result.and_then(|()| self.file_system.rename_file(&temporary_path, &path));
+        result.map(|()| file).inspect_err(|_| _ = self.file_system.remove_file(&temporary_path))
     }
 
     pub fn remove_file(&self, first_height: Height) -> io::Result<()> {

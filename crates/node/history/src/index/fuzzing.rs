@@ -14,8 +14,8 @@ use super::segment::OpenSegment;
 use super::table::{CHECKSUM_BYTES, append_page};
 use super::{Lookup, ShardIndex, compute_transaction_hashes};
 
-/// One segment leaves at most two gaps, and a third call finds none.
-const MAX_SYNCHRONIZE_CALLS: usize = 3;
+/// One segment leaves at most two gaps and one rewrite, and a fourth call finds none.
+const MAX_SYNCHRONIZE_CALLS: usize = 4;
 
 /// Returns the segment of `chunks` as pages and as a file. Each table must have exactly one page.
 pub fn build_index_seeds(spec: &ChainSpec, chunks: &[Chunk]) -> Vec<Vec<u8>> {

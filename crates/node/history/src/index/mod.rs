@@ -55,6 +55,8 @@ struct Segments {
     sealed: SpanList,
     /// The first heights of the files that are not in `sealed` yet, in ascending order.
     unloaded: Vec<Height>,
+    /// The heights of the loaded segments with an older format. They serve until they are rewritten.
+    outdated: Vec<RangeInclusive<Height>>,
     open: OpenSegment,
     revision: Revision,
 }
@@ -67,7 +69,11 @@ impl Segments {
     /// Adds a segment that was loaded or rebuilt, and returns true, unless it overlaps another.
     fn insert_repaired(&mut self, segment: &SealedSegment) -> bool {
         self.revision.0 += 1;
-        self.sealed.insert(Span::new(segment))
+        let is_inserted = self.sealed.insert(Span::new(segment));
+        if is_inserted && segment.header.is_outdated() {
+            self.outdated.push(segment.header.get_heights());
+        }
+        is_inserted
     }
 }
 
@@ -166,6 +172,7 @@ impl ShardIndex {
         let segments = RwLock::new(Segments {
             sealed: SpanList::default(),
             unloaded,
+            outdated: Vec::new(),
             open,
             revision: Revision::default(),
         });
@@ -418,8 +425,8 @@ impl ShardIndex {
     }
 
     /// Deletes the segments whose chunks were pruned. Then loads one batch of files, or indexes one
-    /// batch of stored chunks that no segment covers, newest first. Returns whether it found any.
-    /// Only one thread may call this.
+    /// batch of stored chunks that no segment covers, newest first, or rewrites one outdated segment.
+    /// Returns whether it found any. Only one thread may call this.
     pub fn synchronize(&self, chunks: &RecordLog<Height, Chunk>) -> io::Result<bool> {
         let eviction_height = self.last_height.lock().saturating_sub(CACHED_BLOCK_COUNT);
         // The tables are freed after the lock is released.
@@ -444,7 +451,34 @@ impl ShardIndex {
                 return Ok(true);
             }
         }
-        Ok(false)
+        let Some(heights) = self.segments.write().outdated.pop() else { return Ok(false) };
+        self.rewrite_segment(chunks, heights).map(|()| true)
+    }
+
+    /// Replaces the file of the segment with `heights`, unless one of its chunks is not stored.
+    fn rewrite_segment(
+        &self,
+        chunks: &RecordLog<Height, Chunk>,
+        heights: RangeInclusive<Height>,
+    ) -> io::Result<()> {
+        let chain_id = *self.spec.chain_id();
+        let mut open = OpenSegment::new(chain_id, heights.start().saturating_sub(1));
+        for height in chunks.list_keys(heights.clone()) {
+            let chunk = chunks.get(&height).map_err(io::Error::other)?;
+            let last_height = *open.header.get_heights().end();
+            let Some(chunk) = chunk.filter(|chunk| chunk.header.previous.height == last_height)
+            else {
+                return Ok(());
+            };
+            let transaction_hashes = compute_transaction_hashes(&chunk, &chain_id);
+            open.append_chunk(&chunk, &transaction_hashes, self.spec.shard_count());
+        }
+        // After a read error, the file may belong to a rebuilt segment with other heights.
+        let current = SealedSegment::open(&self.directory, *heights.start(), &chain_id);
+        if current.is_ok_and(|current| current.header.get_heights() == open.header.get_heights()) {
+            open.write_file(&self.directory)?;
+        }
+        Ok(())
     }
 
     fn index_stored_chunks(

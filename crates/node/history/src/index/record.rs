@@ -1,5 +1,6 @@
 //! The fixed-size records of the history index, and their derivation from a chunk.
 
+use basalt_ledger::visit_record_accounts;
 use basalt_runtime::{Effect, Posting, TransactionRules};
 use basalt_types::{
     AccountId, Chunk, CurrencyId, DeclineReason, Height, Outcome, PaymentId, ShardId, Transaction,
@@ -195,8 +196,8 @@ impl Record for PaymentRecord {
     }
 }
 
-/// The net effect of one chunk on one balance. A transaction that moves no money has a record with
-/// a `change` of 0, so that the records locate every event of the account.
+/// The net effect of one chunk on one balance. An account whose balances a transaction leaves
+/// unchanged has a `change` of 0, so that the index locates each of its ledger records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ActivityRecord {
     /// The account's leaf index in the upper 24 bits and the currency in the lower 8.
@@ -241,26 +242,28 @@ pub(super) fn derive_activity(
     shard_count: u16,
 ) -> Vec<ActivityRecord> {
     let mut records = Vec::with_capacity(2 * chunk.body.transactions.len());
-    let mut add_record = |account: AccountId, currency: CurrencyId, change: i64| {
+    let build_record = |account: AccountId, currency: CurrencyId, change: i64| {
         let balance_key = (account.get_leaf_index(shard_count) as u32) << 8 | u32::from(currency.0);
-        records.push(ActivityRecord { balance_key, height_offset, change });
+        ActivityRecord { balance_key, height_offset, change }
     };
     for credit in chunk.body.incoming.iter().flat_map(|batch| &batch.credits) {
-        add_record(credit.account, credit.currency, credit.amount.0.cast_signed());
+        records.push(build_record(credit.account, credit.currency, credit.amount.0.cast_signed()));
     }
-    for (signed, outcome) in chunk.body.transactions.iter().zip(&chunk.body.outcomes) {
-        let mut has_sender_record = false;
-        for Posting { account, effect, .. } in signed.transaction.list_postings(*outcome) {
+    for (signed, &outcome) in chunk.body.transactions.iter().zip(&chunk.body.outcomes) {
+        let (transaction, shard, start) = (&signed.transaction, chunk.header.shard, records.len());
+        transaction.visit_postings(outcome, |Posting { account, effect, .. }| {
             if let Some((currency, change)) = effect.get_balance_change()
-                && account.get_shard(shard_count) == chunk.header.shard
+                && account.get_shard(shard_count) == shard
             {
-                add_record(account, currency, change);
-                has_sender_record |= account == signed.transaction.from;
+                records.push(build_record(account, currency, change));
             }
-        }
-        if !has_sender_record {
-            add_record(signed.transaction.from, CurrencyId(0), 0);
-        }
+        });
+        visit_record_accounts(transaction, outcome, (shard, shard_count), |account| {
+            let record = build_record(account, CurrencyId(0), 0);
+            if records[start..].iter().all(|other| other.key() != record.key()) {
+                records.push(record);
+            }
+        });
     }
     records.sort_unstable_by_key(|record| record.balance_key);
     // Partial sums may wrap in this order, but a net change is below the supply, which fits in i64.

@@ -2,7 +2,8 @@
 //!
 //! A sealed segment is a file with a header page, the transaction table and the activity table. It
 //! is not synced, because a damaged segment fails its checksums and is rebuilt from the store.
-//! A segment with payment ids has format version 2, which appends a payment summary and table.
+//! A segment with payment ids has an even format version, which appends a payment summary and table.
+//! Versions 1 and 2 lack the activity of an account that is no sender and keeps its balances.
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
@@ -20,8 +21,8 @@ use super::record::{
 };
 use super::table::{CHECKSUM_BYTES, Table, append_page, append_table, read_page};
 
-const FORMAT_VERSION: u32 = 1;
-const PAYMENTS_FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+const PAYMENTS_FORMAT_VERSION: u32 = 4;
 const HEADER_BYTES: usize = 84;
 /// A segment is sealed at any of these sizes. They bound its memory and the work after a restart.
 const MAX_TRANSACTION_RECORDS: u32 = 100_000;
@@ -44,6 +45,11 @@ impl SegmentHeader {
     /// Returns the range in which the segment has every chunk of the shard.
     pub fn get_heights(&self) -> RangeInclusive<Height> {
         Height(self.first_height)..=Height(self.last_height)
+    }
+
+    /// Returns whether the activity table may be incomplete.
+    pub fn is_outdated(&self) -> bool {
+        self.format_version < FORMAT_VERSION
     }
 
     /// Converts a height offset and a position to a height and that position.
@@ -194,7 +200,7 @@ impl SealedSegment {
     pub fn open(directory: &Directory, first_height: Height, chain_id: &Hash) -> io::Result<Self> {
         let file = directory.open_file(first_height)?;
         let header = SegmentHeader::try_from_slice(&read_page(&*file, 0, HEADER_BYTES)?)?;
-        if ![FORMAT_VERSION, PAYMENTS_FORMAT_VERSION].contains(&header.format_version)
+        if !(1..=PAYMENTS_FORMAT_VERSION).contains(&header.format_version)
             || header.chain_id != *chain_id
         {
             let SegmentHeader { format_version, chain_id, .. } = header;
@@ -210,8 +216,7 @@ impl SealedSegment {
         }
         let read_summary =
             || PaymentSummary::read(&*file, header.get_activity_table().get_end_offset());
-        let payments =
-            (header.format_version == PAYMENTS_FORMAT_VERSION).then(read_summary).transpose()?;
+        let payments = header.format_version.is_multiple_of(2).then(read_summary).transpose()?;
         Ok(Self { header, payments, file, cached_transactions: None })
     }
 

@@ -2,7 +2,7 @@ use std::{fs, path::PathBuf};
 
 use basalt_runtime::testing::{TestConfig, TestLedger};
 use basalt_store::{DiskFileSystem, MemoryFileSystem, Store, StoreOptions};
-use basalt_types::{AccountId, CurrencyId, Outcome, Parameters, PaymentId};
+use basalt_types::{AccountId, CurrencyId, Operation, Outcome, Parameters, PaymentId, SecretKey};
 use tempfile::TempDir;
 
 use super::*;
@@ -273,7 +273,7 @@ fn deletes_segments_whose_chunks_were_pruned() {
 fn finds_payments_in_open_sealed_and_reopened_segments() {
     let fixture = Fixture::new();
     let build_key = |height: u64| (AccountId(2), PaymentId::new(1000 * height, [7; 10]));
-    // The first segment has no payment ids, and so keeps format version 1.
+    // The first segment has no payment ids, and so no payment table.
     for height in (300..=LAST_HEIGHT.0).map(Height) {
         let mut chunk = fixture.chunks().get(&height).unwrap().unwrap();
         let mut payment = chunk.body.transactions[0].clone();
@@ -292,4 +292,54 @@ fn finds_payments_in_open_sealed_and_reopened_segments() {
     assert_eq!(index.find_payments(&keys[1..], Height(599)), expected[1..]);
     fixture.assert_rebuilds(&index);
     assert_eq!(index.find_payments(&keys, Height(599)), expected);
+}
+
+/// Makes the transaction at `height` the opening of a new account, and returns its leaf index.
+fn add_opening(fixture: &Fixture, height: Height) -> u64 {
+    let mut chunk = fixture.chunks().get(&height).unwrap().unwrap();
+    let public_key = SecretKey::from_seed(&[1; 32]).get_public_key();
+    chunk.body.transactions[0].transaction.operation = Operation::OpenAccount { public_key };
+    chunk.body.outcomes[0] = Outcome::Opened(AccountId(2000));
+    fixture.chunks().put(height, &chunk).unwrap();
+    1000
+}
+
+#[test]
+fn rewrites_outdated_segments_while_they_keep_serving() {
+    let fixture = Fixture::new();
+    drop(fixture.build_index(&[]));
+    let directory = Directory::new(fixture.open_files(), "shard", ShardId(0));
+    for first_height in [Height(1), Height(257)] {
+        let path = fixture.get_shard_path().join(format!("{:020}.index", first_height.0));
+        let (old_bytes, mut bytes) = (fs::read(&path).unwrap(), Vec::new());
+        table::append_page(&mut bytes, &[&1_u32.to_le_bytes(), &old_bytes[4..84]].concat());
+        bytes.extend(&old_bytes[bytes.len()..]);
+        directory.write_file(first_height, &bytes).unwrap();
+    }
+    // The files lack this account, like those of format version 1.
+    let leaf_index = add_opening(&fixture, Height(100));
+    let (index, heights) = (fixture.open_index(LAST_HEIGHT), Height(1)..=Height(512));
+    assert_eq!(list_activity(&index, leaf_index, heights.clone()), Some(Vec::new()));
+    while index.synchronize(fixture.chunks()).unwrap() {
+        assert_eq!(index.list_covered_ranges(), [Height(1)..=LAST_HEIGHT]);
+    }
+    let expected = Activity { height: Height(100), currency: CurrencyId(0), change: 0 };
+    assert_eq!(list_activity(&index, leaf_index, heights), Some(vec![expected]));
+    assert!(!fixture.open_index(LAST_HEIGHT).synchronize(fixture.chunks()).unwrap());
+}
+
+#[test]
+fn activity_has_exactly_the_accounts_with_records() {
+    for seed in 0..8 {
+        let chain = basalt_verify::testing::TestChain::generate(seed, Height(1), 24);
+        let (spec, shard_count) = (chain.spec(), chain.spec().shard_count());
+        for (chunk, _) in chain.blocks.iter().flat_map(|block| block.chunks.values()) {
+            let items = basalt_ledger::ChunkItems::from_chunk(spec, chunk).unwrap();
+            let expected = items.iter_accounts().map(|(id, _)| id.get_leaf_index(shard_count));
+            let activity = record::derive_activity(chunk, 0, shard_count);
+            let mut actual = Vec::from_iter(activity.iter().map(record::Record::key));
+            actual.dedup();
+            assert_eq!(actual, Vec::from_iter(expected), "seed={seed}");
+        }
+    }
 }
