@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use basalt_chain::ChainHead;
-use basalt_runtime::LedgerState;
+use basalt_runtime::{LedgerState, derive_deliveries};
 use basalt_store::{RecordLog, Result, ShardStore, Store};
 use basalt_types::{
-    Chunk, ChunkPointer, CreditDetails, Feature, FinalizedBlock, Height, PeerId, ShardSummary,
+    ChainSpec, Chunk, ChunkPointer, CreditDetails, Feature, FinalizedBlock, Height, PeerId,
+    ReceiptBatch, ShardSummary, Transaction, iter_inclusion_heights,
 };
-use basalt_verify::check_credit_details;
+use basalt_verify::{check_credit_details, check_transfers};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::scan::{Scan, Scope};
@@ -76,7 +77,7 @@ impl Step {
             if let Some(stored) = stored
                 && (request.kind, result.stored_count) == (HistoryKind::CreditDetails, 0)
             {
-                result.inspect_chunks(&scope, stored)?;
+                result.inspect_chunks(&scope, store, stored)?;
             }
         }
         // No acknowledgement waits for credit details, so they become durable here.
@@ -99,27 +100,56 @@ impl Step {
 }
 
 impl StepResult {
-    /// Reads the next chunks that lack credit details. A chunk without incoming batches needs only
-    /// an empty record, and the details of the others can be derived from their source shards.
-    fn inspect_chunks(&mut self, scope: &Scope, stored: &ShardStore) -> Result<()> {
+    /// Reads the next chunks that lack credit details, and derives those from the source chunks in
+    /// `store`. The remaining ones need the source chunks of peers.
+    fn inspect_chunks(&mut self, scope: &Scope, store: &Store, stored: &ShardStore) -> Result<()> {
         let end = self.inspected_height.unwrap_or(Height(u64::MAX));
         let gaps = scope.list_detail_gaps(stored).into_iter();
         let heights = gaps.flat_map(|gap| gap.start().0..gap.end().next().min(end).0).map(Height);
         let heights: Vec<_> = heights.rev().take(MAX_HISTORY_RECORDS).collect();
         self.inspected_height = heights.get(MAX_HISTORY_RECORDS - 1).copied();
-        let mut empty_details = BTreeMap::new();
+        let mut derived = BTreeMap::new();
         for height in heights {
             let Some(mut chunk) = stored.chunks().get(&height)? else { continue };
-            if chunk.body.incoming.is_empty() {
-                empty_details.insert(height, CreditDetails::default());
+            if let Some(details) = derive_credit_details(scope.head.spec(), store, &chunk)? {
+                derived.insert(height, details);
             } else {
                 chunk.body.transactions = Vec::new();
                 self.incomplete_chunks.push(chunk);
             }
         }
-        self.stored_count = stored.credit_details().backfill_records(empty_details)?;
+        self.stored_count = stored.credit_details().backfill_records(derived)?;
         Ok(())
     }
+}
+
+/// Returns the transfers of `batch`, if `source_chunk` emits it.
+pub fn derive_transfers(
+    spec: &ChainSpec,
+    source_chunk: &Chunk,
+    batch: &ReceiptBatch,
+) -> Option<Vec<Transaction>> {
+    let delivery = derive_deliveries(spec, source_chunk).into_iter().find(|one| one.id == batch.id);
+    delivery.map(|one| one.transfers).filter(|all| check_transfers(spec, batch, all).is_ok())
+}
+
+/// Returns the credit details of `chunk`, if `store` has the source chunk of each of its batches.
+fn derive_credit_details(
+    spec: &ChainSpec,
+    store: &Store,
+    chunk: &Chunk,
+) -> Result<Option<CreditDetails>> {
+    let mut batches = Vec::new();
+    for batch in &chunk.body.incoming {
+        let Some(source) = store.get_shard(batch.id.source) else { return Ok(None) };
+        let mut heights = iter_inclusion_heights(batch.id.height);
+        let source_chunk = heights.find_map(|height| source.chunks().get(&height).transpose());
+        match source_chunk.transpose()?.and_then(|one| derive_transfers(spec, &one, batch)) {
+            Some(transfers) => batches.push(transfers),
+            None => return Ok(None),
+        }
+    }
+    Ok(Some(CreditDetails { batches }))
 }
 
 /// Authenticates and stores the answer to `request`.
@@ -247,5 +277,36 @@ impl Verifier<'_> {
             let included = finalized.block.body.find_chunk(stored.shard());
             included.is_some_and(|chunk| chunk.header.compute_summary() == *summary)
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use basalt_store::MemoryFileSystem;
+    use basalt_verify::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn derives_credit_details_from_the_stored_source_chunks() {
+        let chain = TestChain::generate(1, Height(1), 24);
+        let (spec, shards) = (chain.spec(), Vec::from_iter(chain.spec().iter_shards()));
+        let file_system = Arc::new(MemoryFileSystem::new());
+        let store = Store::open(file_system, spec.chain_id(), &shards, <_>::default()).unwrap();
+        let chunks = Vec::from_iter(chain.blocks.iter().flat_map(|block| block.chunks.values()));
+        let (credited, _) = chunks.iter().find(|one| !one.0.body.incoming.is_empty()).unwrap();
+        assert_eq!(derive_credit_details(spec, &store, credited).unwrap(), None);
+        for (chunk, _) in &chunks {
+            let stored = store.get_shard(chunk.header.shard).unwrap();
+            stored.chunks().put(chunk.header.height, chunk).unwrap();
+        }
+        for (chunk, expected) in chunks {
+            assert_eq!(
+                derive_credit_details(spec, &store, chunk).unwrap().as_ref(),
+                Some(expected)
+            );
+        }
     }
 }
