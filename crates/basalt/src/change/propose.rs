@@ -28,7 +28,7 @@ pub struct ProposeArguments {
     /// Number of blocks after which no block may include the change
     #[arg(long, value_name = "N", default_value_t = 604_800)]
     expiry_blocks: u64,
-    /// Rotate keys although that validator may have the only copy of some history
+    /// Rekey or remove a validator although it may have the only copy of some history
     #[arg(long)]
     abandon_history: bool,
     #[command(flatten)]

@@ -24,7 +24,7 @@ pub struct SubmitArguments {
     /// Stop waiting after this many seconds. Repeating the command is safe
     #[arg(long, value_name = "SECONDS", default_value_t = 1800)]
     timeout: u32,
-    /// Rotate keys although that validator may have the only copy of some history
+    /// Rekey or remove a validator although it may have the only copy of some history
     #[arg(long)]
     abandon_history: bool,
 }

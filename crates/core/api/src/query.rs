@@ -28,7 +28,7 @@ pub struct ChangeQuery {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<u64>)]
     pub min_height: Option<Height>,
-    /// Accept a rotation of keys although the validator may have the only copy of some history.
+    /// Accept a rotation of keys or a removal although the validator may have the only copy of some history.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub abandon_history: bool,
 }

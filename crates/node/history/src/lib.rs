@@ -21,7 +21,7 @@ pub use backfill::records::{
     is_full_answer, read_history,
 };
 pub use backfill::scan::{HistoryStatus, Scan, Scope};
-pub use backfill::step::{Step, StepResult};
+pub use backfill::step::{Step, StepResult, derive_transfers};
 pub use coverage::{AccountRange, Coverage, list_shard_gaps};
 pub use departure::{Confirmations, HistoryCopy, Inquiry};
 #[cfg(feature = "fuzzing")]
@@ -35,4 +35,4 @@ pub use pruning::{MIN_ENDORSED_RETENTION_BLOCKS, list_followed_shards};
 #[cfg(feature = "fuzzing")]
 pub use record_tables::fuzzing::{build_table_seeds, check_record_table};
 pub use record_tables::{RecordLookup, RecordTables};
-pub use retention::RetentionPolicy;
+pub use retention::{RetentionPolicy, keeps_copy};

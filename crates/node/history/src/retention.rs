@@ -20,6 +20,12 @@ pub struct RetentionPolicy {
     pub is_archive: bool,
 }
 
+/// Returns whether a node with `retention_blocks` can take over the history of one with
+/// `copy_retention_blocks`. Otherwise it would delete heights that the other keeps.
+pub fn keeps_copy(retention_blocks: u64, copy_retention_blocks: u64) -> bool {
+    retention_blocks >= copy_retention_blocks
+}
+
 impl RetentionPolicy {
     /// Returns the first height that a node with the head `head_height` must have.
     pub fn get_first_height(&self, head_height: Height) -> Height {

@@ -140,7 +140,7 @@ pub(super) async fn submit_change(
     };
     let (response, signed) = gateway.limits.change_checks.run_blocking(handle_request).await?;
     if response.state < ChangeState::Pending && !abandon_history {
-        gateway.check_rekeyed_history(&head, &change).await?;
+        gateway.check_departing_history(&head, &change).await?;
     }
     signed.into_iter().for_each(|signed| gateway.backend.submit_change(signed));
     Ok(format.build_response(response, |response| response))

@@ -1,8 +1,11 @@
-//! Keeps a rotation of keys from cutting off the only copy of some history.
+//! Keeps a rotation of keys or a removal from cutting off the only copy of some history.
 //!
 //! New keys may be those of an empty machine. The chain does not know who has which blocks or chunks,
 //! so the node compares what the rekeyed validators store with what the staying ones store. A rekeyed
 //! validator that does not answer may have everything that the staying ones retain.
+//!
+//! A removed validator stays until the others have backfilled their retention windows, so for it
+//! those windows count as complete.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
 
@@ -29,6 +32,13 @@ const MAX_GAP_COUNT: usize = 1024;
 /// Number of staying validators that are asked for the blocks, or for one shard.
 const MAX_STAYING_COUNT: usize = 32;
 const ALL_HEIGHTS: Heights = Height(1)..=Height(u64::MAX);
+
+/// How a change ends the use of a validator's present keys.
+#[derive(Clone, Copy)]
+enum Departure {
+    Rotation,
+    Removal,
+}
 
 /// Asks a validator what it lacks of a shard, or of the blocks. The reply is `None` while it does not know.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -139,14 +149,14 @@ impl Gateway {
         reply.filter(MissingHistory::is_valid).ok_or(None)
     }
 
-    /// Checks that `staying` have all that `rekeyed` have of `shard`, or of the blocks.
+    /// Checks that `staying` have, or will backfill, all that `leaving` have of `shard` or of the blocks.
     async fn compare_histories(
         &self,
         shard: Option<ShardId>,
-        rekeyed: Vec<ValidatorId>,
+        leaving: Vec<(ValidatorId, Departure)>,
         mut staying: Vec<ValidatorId>,
     ) -> Result<(), Problem> {
-        let Some(head) = self.chain.get_head().filter(|_| !rekeyed.is_empty()) else {
+        let Some(head) = self.chain.get_head().filter(|_| !leaving.is_empty()) else {
             return Ok(());
         };
         let last_height = shard
@@ -157,13 +167,32 @@ impl Gateway {
         let fetch_replies = |ids: &[ValidatorId]| {
             join_all(Vec::from_iter(ids.iter().map(|&id| self.fetch_missing_history(id, query))))
         };
+        let leaving_ids = Vec::from_iter(leaving.iter().map(|&(id, _)| id));
         let (staying_replies, replies) =
-            tokio::join!(fetch_replies(&staying), fetch_replies(&rekeyed));
+            tokio::join!(fetch_replies(&staying), fetch_replies(&leaving_ids));
         let known = Vec::from_iter(staying_replies.into_iter().flatten());
         let subject = shard.map_or("the chain".to_owned(), |shard| format!("shard {shard}"));
-        for (validator, reply) in rekeyed.into_iter().zip(replies) {
+        let backfilled = Vec::from_iter(known.iter().map(|one| MissingHistory {
+            retention_start: one.retention_start,
+            ..MissingHistory::default()
+        }));
+        for ((validator, departure), reply) in leaving.into_iter().zip(replies) {
+            let (keepers, state, remedy) = match departure {
+                Departure::Rotation => (
+                    &known,
+                    "rekeyed",
+                    "keep it running until another validator retains them and lists nothing as missing in /v1/status",
+                ),
+                // The release compares the retentions of the successors, or of a validator that returns.
+                Departure::Removal if reply.is_err() || staying.is_empty() => continue,
+                Departure::Removal => (
+                    &backfilled,
+                    "removed",
+                    "first give another validator that stores them as long a retention",
+                ),
+            };
             let Some((kind, heights)) =
-                query.find_stranded_range(&known, reply.as_ref().ok(), last_height)
+                query.find_stranded_range(keepers, reply.as_ref().ok(), last_height)
             else {
                 continue;
             };
@@ -174,31 +203,29 @@ impl Gateway {
             let (first, last) = heights.into_inner();
             let predicate = if reply.is_ok() { "has" } else { "reports no history, but may have" };
             let detail = format!(
-                "the rekeyed validator {validator} {predicate} the only copy of the {kind} of {subject} at heights {first} through {last}; \
-                 keep it running until another validator retains them and lists nothing as missing in /v1/status, or give them up with --abandon-history"
+                "the {state} validator {validator} {predicate} the only copy of the {kind} of {subject} at heights {first} through {last}; \
+                 {remedy}, or give them up with --abandon-history"
             );
             return Err(Problem::new(ErrorCode::InvalidChange, detail));
         }
         Ok(())
     }
 
-    /// Checks that no validator that `change` rekeys has history that the staying ones all lack: blocks,
+    /// Checks that no validator that `change` rekeys or removes has history that the staying ones all lack: blocks,
     /// or a shard of which it is a replica, a learner or a former replica.
-    pub(crate) async fn check_rekeyed_history(
+    pub(crate) async fn check_departing_history(
         &self,
         head: &ChainHead,
         change: &Change,
     ) -> Result<(), Problem> {
         let mut staying = BTreeSet::from_iter(head.validators().iter_validators());
         staying.retain(|&id| head.state().is_online(id));
-        let mut rekeyed = Vec::new();
-        for edit in &change.edits {
-            if let Edit::RotateKeys { validator, .. } | Edit::RemoveValidator { validator } = *edit
-            {
-                staying.remove(&validator);
-                rekeyed.extend(matches!(edit, Edit::RotateKeys { .. }).then_some(validator));
-            }
-        }
+        let leaving = Vec::from_iter(change.edits.iter().filter_map(|edit| match *edit {
+            Edit::RotateKeys { validator, .. } => Some((validator, Departure::Rotation)),
+            Edit::RemoveValidator { validator } => Some((validator, Departure::Removal)),
+            _ => None,
+        }));
+        staying.retain(|id| leaving.iter().all(|(other, _)| other != id));
         let (placement, departures) =
             (self.replicas.get_placement(), self.departures.lock().clone());
         let compare_shard = |shard| {
@@ -207,12 +234,12 @@ impl Gateway {
             let holders = [replicas, placement.get_learners(shard), former_replicas].concat();
             self.compare_histories(
                 Some(shard),
-                rekeyed.iter().copied().filter(|id| holders.contains(id)).collect(),
+                leaving.iter().copied().filter(|(id, _)| holders.contains(id)).collect(),
                 replicas.iter().copied().filter(|id| staying.contains(id)).collect(),
             )
         };
         let mut comparisons = Vec::from_iter(self.spec.iter_shards().map(compare_shard));
-        comparisons.push(self.compare_histories(None, rekeyed, staying.into_iter().collect()));
+        comparisons.push(self.compare_histories(None, leaving, staying.into_iter().collect()));
         join_all(comparisons).await.into_iter().collect()
     }
 }

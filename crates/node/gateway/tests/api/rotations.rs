@@ -1,4 +1,4 @@
-//! The check of the validators' history before a rotation of keys.
+//! The check of the validators' history before a rotation of keys or a removal.
 
 use std::sync::Arc;
 
@@ -70,6 +70,15 @@ async fn check_rotation(
 ) -> Result<ChangeResponse, Problem> {
     let validator = ValidatorId(0);
     let edits = vec![Edit::RotateKeys { validator, keys: derive_later_keys(validator) }];
+    check_change(cluster, node, query, edits).await
+}
+
+async fn check_change(
+    cluster: &Cluster,
+    node: usize,
+    query: &str,
+    edits: Vec<Edit>,
+) -> Result<ChangeResponse, Problem> {
     let change = Change { epoch: 1, expiry_height: Height(900), edits };
     let request = ChangeRequest { chain_id: *cluster.spec().chain_id(), change, approvals: None };
     let url = cluster.format_url(node, &format!("{}?{query}", routes::CHANGES));
@@ -168,4 +177,20 @@ async fn calls_no_validator_stopped_before_the_first_acknowledgements() {
     cluster.nodes[0].gateway.report_chain_head(head.apply_block(&block.unwrap()).unwrap().into());
     let problem = check_rotation(&cluster, 0, "").await.unwrap_err();
     assert_eq!((problem.code, problem.retryable), (ErrorCode::NodeBehind, true), "{problem:?}");
+}
+
+#[tokio::test]
+async fn refuses_to_remove_only_a_replica_whose_history_no_other_would_backfill() {
+    let cluster = start_online_gateways(&[]);
+    let edits = vec![Edit::RemoveValidator { validator: ValidatorId(0) }];
+    let check_removal = |query| check_change(&cluster, OBSERVER, query, edits.clone());
+    delete_first_chunks(&cluster, &[2, 4]);
+    report_window(&cluster, 2, 70);
+    check_removal("").await.unwrap();
+    report_window(&cluster, 4, 70);
+    let problem = check_removal("").await.unwrap_err();
+    let expected =
+        "the removed validator 0 has the only copy of the chunks of shard 0 at heights 1";
+    assert!(problem.detail.starts_with(expected), "{problem:?}");
+    check_removal("abandon_history=true").await.unwrap();
 }

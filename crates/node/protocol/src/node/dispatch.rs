@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use basalt_history::keeps_copy;
 use basalt_mempool::AdmissionError;
 use basalt_types::{Block, Height, PeerId, ShardConfirmation, ShardId, ValidatorId};
 
@@ -80,13 +81,17 @@ impl Node {
             (Message::EpochProofs(proofs), _) => context.handle_epoch_proofs(peer, proofs),
             // A replica that will delete the history sooner than the former one confirms nothing.
             (Message::Request(Request::HistoryCopy(copy)), _)
-                if context.chain.config.get_retention().get_retention_blocks()
-                    < copy.retention_blocks => {}
+                if !keeps_copy(
+                    context.chain.config.get_retention().get_retention_blocks(),
+                    copy.retention_blocks,
+                ) => {}
             (Message::Request(Request::HistoryReports), _) => {
                 if context.peers.quotas.admit_request(&context.timers, peer, 1) {
                     let released = context.retirements.iter_released().collect();
                     let answer =
                         crate::HistoryReports { reports: self.backfill.list_reports(), released };
+                    let block_count = context.chain.config.get_retention().get_retention_blocks();
+                    context.send_answer(peer, Message::RetentionBlocks(block_count));
                     context.send_answer(peer, Message::HistoryReports(answer));
                 }
             }
@@ -221,6 +226,9 @@ impl Node {
             }
             (Message::HistoryReports(reports), Some(from)) => {
                 self.handover.handle_reports(&context.chain.head, from, reports)
+            }
+            (Message::RetentionBlocks(block_count), Some(from)) => {
+                self.handover.handle_retention(from, block_count)
             }
             (Message::HistoryKept(copy), Some(from)) => {
                 self.retention.handle_confirmation(context, from, copy)

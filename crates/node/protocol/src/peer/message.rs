@@ -294,6 +294,8 @@ pub enum Message {
     },
     /// Answers a [`Request::HistoryReports`].
     HistoryReports(crate::HistoryReports),
+    /// Also answers a [`Request::HistoryReports`]: the number of recent heights that the sender keeps.
+    RetentionBlocks(u64),
 }
 
 impl Message {
@@ -317,6 +319,7 @@ impl Message {
                 | Self::Blocks(_)
                 | Self::Checkpoint { .. }
                 | Self::Inventory { .. }
+                | Self::RetentionBlocks(_)
                 | Self::Transactions { .. }
         )
     }
@@ -361,6 +364,7 @@ impl Message {
             | Self::History { .. }
             | Self::HistoryKept(_)
             | Self::HistoryReports(_)
+            | Self::RetentionBlocks(_)
             | Self::Inventory { .. }
             | Self::SnapshotOffer { .. }
             | Self::SnapshotPart { .. }

@@ -7,6 +7,10 @@
 //! is stored, so it outlasts a restart and any later loss of history. A node that cannot reach every
 //! replica follows the releases of validators with over a third of stake.
 //!
+//! A report covers only its sender's retention window. While the retired validator's own window has a
+//! height from before its removal, one of the confirming validators must therefore [keep](keeps_copy)
+//! as much. A retired validator that does not state its retention is assumed to have theirs.
+//!
 //! A retired validator that never answers may be gone, or may be offline with the only copy. It is not
 //! released, but *restricted*: it is sent nothing but requests, and only a node that lacks some history
 //! admits it. So is one on which the chain had ceased to depend before the node first stored its releases,
@@ -16,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use basalt_chain::{Access, ChainHead, Dependencies, Retirements};
+use basalt_history::keeps_copy;
 use basalt_store::{Store, StoreError};
 use basalt_types::{Height, PeerId, ShardId, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,6 +35,8 @@ const UPDATES_PER_REQUEST: u32 = 4;
 const REQUESTS_PER_REFRESH: u32 = 8;
 /// Number of updates that wait for a retired validator's handover before it can be restricted.
 const MIN_UPDATES_BEFORE_RESTRICTION: u32 = 300;
+/// Number of updates that wait for a retired validator to state its retention.
+const MIN_UPDATES_WITHOUT_RETENTION: u32 = 32;
 
 /// What a node has of the blocks or of one shard, within its retention window.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,9 +60,22 @@ pub struct HistoryReports {
     pub released: BTreeSet<ValidatorId>,
 }
 
+/// What the remaining validators must confirm.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Demand {
+    /// Their retention windows are complete, and include that of the retired validator.
+    Everything,
+    /// Their retention windows are complete.
+    Windows,
+    /// Their retention windows are complete, or their backfills have stalled.
+    Progress,
+}
+
 #[derive(Default)]
 pub(crate) struct Handover {
     answers: BTreeMap<ValidatorId, HistoryReports>,
+    /// The latest [`Message::RetentionBlocks`] of each validator, retired or not.
+    retention_blocks: BTreeMap<ValidatorId, u64>,
     next_update_at: Duration,
     /// Number of consecutive updates that have waited for reports.
     update_count: u32,
@@ -82,7 +102,8 @@ impl Handover {
         let handover = Self { restricted, ..Self::default() };
         let mut entries = BTreeMap::from_iter(released.iter().map(|&id| (id, Default::default())));
         for &id in handover.restricted.difference(&released) {
-            let unconfirmed_history = handover.list_unconfirmed_history(&head, id, |_| false);
+            let unconfirmed_history =
+                handover.list_unconfirmed_history(&head, id, Demand::Everything);
             let access = Access::Refused;
             entries.insert(id, Dependencies { unconfirmed_history, access, ..Default::default() });
         }
@@ -110,6 +131,33 @@ impl Handover {
         self.answers.insert(from, answer);
     }
 
+    pub fn handle_retention(&mut self, from: ValidatorId, block_count: u64) {
+        // An earlier report describes another window.
+        if self.retention_blocks.insert(from, block_count).is_some_and(|old| old != block_count) {
+            self.answers.remove(&from);
+        }
+    }
+
+    /// Returns whether one of `confirming` keeps every height that `retired` does.
+    fn is_retained_by(
+        &self,
+        head: &ChainHead,
+        retired: ValidatorId,
+        confirming: &[ValidatorId],
+    ) -> bool {
+        let mut block_counts = confirming.iter().filter_map(|id| self.retention_blocks.get(id));
+        match self.retention_blocks.get(&retired) {
+            Some(&copy_blocks) => {
+                head.height().saturating_sub(copy_blocks) > head.find_retirement_height(retired)
+                    || block_counts.any(|&block_count| keeps_copy(block_count, copy_blocks))
+            }
+            None => {
+                self.wait_counts.get(&retired) >= Some(&MIN_UPDATES_WITHOUT_RETENTION)
+                    || block_counts.any(|&block_count| keeps_copy(block_count, u64::MAX))
+            }
+        }
+    }
+
     /// `lacks_history` is whether this node's backfill has anything to request.
     pub fn poll(&mut self, context: &mut Context, is_caught_up: bool, lacks_history: bool) {
         let head = context.chain.head.clone();
@@ -124,12 +172,18 @@ impl Handover {
             let mut dependencies = Dependencies { unrenewed_shards, ..Dependencies::default() };
             if dependencies.is_empty() && !context.retirements.is_released(validator) {
                 dependencies.unconfirmed_history =
-                    self.list_unconfirmed_history(&head, validator, |_| false);
+                    self.list_unconfirmed_history(&head, validator, Demand::Everything);
+                let wait_count = self.wait_counts.entry(validator).or_default();
+                *wait_count = wait_count.saturating_add(1);
                 if Some(validator) != context.chain.find_own_id()
                     && self.update_restriction(&head, validator)
                 {
+                    // Requests for heights below the others' windows need its connection.
+                    let is_source = lacks_history
+                        || dependencies.unconfirmed_history
+                            != self.list_unconfirmed_history(&head, validator, Demand::Windows);
                     dependencies.access =
-                        if lacks_history { Access::SupplyOnly } else { Access::Refused };
+                        if is_source { Access::SupplyOnly } else { Access::Refused };
                 }
             }
             (validator, dependencies)
@@ -146,7 +200,11 @@ impl Handover {
                 let validators = head.validators().iter_validators();
                 let refreshed =
                     validators.filter(|id| u32::from(id.0) % REQUESTS_PER_REFRESH == turn);
-                let recipients = BTreeSet::from_iter(histories.flatten().copied().chain(refreshed));
+                let mut recipients =
+                    BTreeSet::from_iter(histories.flatten().copied().chain(refreshed));
+                let entries = retirements.0.iter();
+                let awaited = entries.filter(|(_, one)| !one.unconfirmed_history.is_empty());
+                recipients.extend(awaited.map(|(&id, _)| id));
                 context.send(recipients, Message::Request(Request::HistoryReports));
             }
             self.update_count += 1;
@@ -172,25 +230,23 @@ impl Handover {
     /// Restricts `retired` once its handover has long waited only for stalled backfills, and until
     /// it supplies one. Returns whether it is restricted.
     fn update_restriction(&mut self, head: &ChainHead, retired: ValidatorId) -> bool {
-        let wait_count = self.wait_counts.entry(retired).or_default();
-        *wait_count = wait_count.saturating_add(1);
         let mut reports = self.answers.values().flat_map(|answer| answer.reports.values());
         if reports.any(|report| report.suppliers.contains(&retired)) {
             self.restricted.remove(&retired);
-        } else if *wait_count >= MIN_UPDATES_BEFORE_RESTRICTION
-            && self.list_unconfirmed_history(head, retired, |report| report.is_stalled).is_empty()
+        } else if self.wait_counts[&retired] >= MIN_UPDATES_BEFORE_RESTRICTION
+            && self.list_unconfirmed_history(head, retired, Demand::Progress).is_empty()
         {
             self.restricted.insert(retired);
         }
         self.restricted.contains(&retired)
     }
 
-    /// See [`Dependencies::unconfirmed_history`]. A report for which `is_exempt` holds confirms too.
+    /// See [`Dependencies::unconfirmed_history`].
     fn list_unconfirmed_history(
         &self,
         head: &ChainHead,
         retired: ValidatorId,
-        is_exempt: fn(&HistoryReport) -> bool,
+        demand: Demand,
     ) -> BTreeMap<Option<ShardId>, Vec<ValidatorId>> {
         let (validators, state) = (head.validators(), head.state());
         let sum_stake = |ids: &[ValidatorId]| -> u128 {
@@ -214,8 +270,12 @@ impl Handover {
                 || report.is_some_and(|report| {
                     report.complete_height >= retirement_height.min(last_height)
                         || report.exhausted_sources.contains(&retired)
-                        || is_exempt(report)
+                        || (demand == Demand::Progress && report.is_stalled)
                 })
+        };
+        // Without one that keeps enough, the confirming validators are listed, and so asked again.
+        let is_retained = |confirming: &[ValidatorId]| {
+            demand != Demand::Everything || self.is_retained_by(head, retired, confirming)
         };
         let mut unconfirmed = BTreeMap::new();
         let (confirming, others): (Vec<_>, Vec<_>) =
@@ -223,6 +283,8 @@ impl Handover {
         if 3 * sum_stake(&confirming) <= 2 * total_stake {
             unconfirmed
                 .insert(None, others.into_iter().filter(|&id| state.is_online(id)).collect());
+        } else if !is_retained(&confirming) {
+            unconfirmed.insert(None, confirming);
         }
         for shard in head.spec().iter_shards() {
             let replicas = head.placement().get_replicas(shard);
@@ -239,6 +301,8 @@ impl Handover {
                 .partition(|&id| has_confirmed(id, Some(shard)));
             if confirming.is_empty() || !others.is_empty() {
                 unconfirmed.insert(Some(shard), others);
+            } else if !is_retained(&confirming) {
+                unconfirmed.insert(Some(shard), confirming);
             }
         }
         unconfirmed

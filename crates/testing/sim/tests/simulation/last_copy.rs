@@ -511,3 +511,33 @@ fn removed_validator_is_not_released_while_its_only_copy_is_unreadable() -> Test
     assert!(replicas.all(|node| has_state(&simulation, node, Height(2))));
     Ok(())
 }
+
+#[test]
+fn removed_validator_with_the_longest_retention_is_released_only_once_another_has_it() -> TestResult
+{
+    let mut scenario = build_scenario(8, 2);
+    let mut config = scenario.config.clone();
+    scenario.config.retention_blocks = Some(40);
+    let mut simulation = start_simulation(scenario)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    config.retention_blocks = None;
+    simulation.set_config(config);
+    simulation.inject_fault(POWER_LOSS, [replicas[0]], SECOND);
+    finalize_blocks(&mut simulation, 100)?;
+    assert!(!has_chunk(&simulation, replicas[1], 2));
+    let validator = ValidatorId(replicas[0].0);
+    simulation.apply_change(vec![Edit::RemoveValidator { validator }])?;
+    // Its key loses the access to new blocks, and its history stays available.
+    simulation.run_until(600 * SECOND, |state| {
+        let retirements = state.get_retirements(replicas[1]);
+        retirements.is_some_and(|one| one.get_access(validator) != Access::Full)
+    })?;
+    assert_eq!(get_access(&simulation, replicas[1], validator), Access::SupplyOnly);
+    assert_eq!(count_releases(&simulation, validator), 0);
+
+    simulation.inject_fault(POWER_LOSS, [replicas[1]], SECOND);
+    simulation.run_until(400 * SECOND, |state| count_releases(state, validator) > 0)?;
+    assert!(has_state(&simulation, replicas[1], Height(2)));
+    assert!(simulation.copy_store(replicas[1]).blocks().contains(&Height(1)));
+    Ok(())
+}
