@@ -19,6 +19,7 @@ mod gateway;
 mod gateway_fixture;
 mod history_proofs;
 mod ledger;
+mod mempool;
 mod messages;
 mod payments;
 mod prefetch;
@@ -36,6 +37,8 @@ mod test_chain;
 #[allow(dead_code)]
 #[path = "../../crates/node/gateway/tests/api/cluster.rs"]
 mod test_cluster;
+#[path = "../../crates/node/mempool/tests/pool/scenario.rs"]
+mod test_scenario;
 
 use basalt_network::fuzzing as frames;
 pub use target::Target;
@@ -50,6 +53,7 @@ pub const TARGETS: &[Target] = &[
     Target::new("delta", prefetch::build_delta_seeds, prefetch::check_delta),
     Target::new("signatures", signatures::build_batch_seeds, signatures::check_batch),
     Target::new("chunk", ledger::build_chunk_seeds, ledger::check_chunk),
+    Target::new("mempool", mempool::build_scenario_seeds, mempool::check_scenario),
     Target::new("record", ledger::build_record_seeds, ledger::check_record),
     Target::new("receipts", ledger::build_receipt_seeds, ledger::check_receipts),
     Target::new("inbox-proof", ledger::build_inbox_seeds, ledger::check_inbox_proof),

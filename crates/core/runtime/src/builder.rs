@@ -4,10 +4,11 @@
 //! A transfer that will be declined is valid, and needs no grant. From version 5 on, one that lacks
 //! funds waits while the chunk leaves a counted batch unapplied.
 
+mod releases;
+
 use std::sync::Arc;
 
 use basalt_ledger::{apply_posting, use_replay_key, validate_sender_status};
-use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
     BatchId, Chunk, CreditKey, DeclineReason, Hash, Outcome, ReceiptDelivery, SignedTransaction,
     Transaction,
@@ -16,6 +17,7 @@ use foldhash::{HashMap, HashMapExt, HashSet};
 use smallvec::SmallVec;
 
 use crate::batch_selection::{SelectedBatch, select_batches};
+use crate::cost::count_copied_bytes;
 use crate::draft_state::DraftState;
 use crate::execution::ChunkInput;
 use crate::header_rules::validate_previous;
@@ -182,6 +184,8 @@ struct Selector<'a> {
     remaining_grants: Vec<u16>,
     /// The distinct credits of all candidates, which predict those of the next chunk.
     demands: Vec<u16>,
+    /// See [`count_copied_bytes`].
+    copied_bytes: usize,
 }
 
 impl<'a> Selector<'a> {
@@ -209,6 +213,7 @@ impl<'a> Selector<'a> {
             credit_limits: context.ledger.get_credit_limits(&context.spec),
             remaining_grants: context.ledger.get_grants(&context.spec, state.shard()),
             demands: vec![0; context.spec.shard_count().into()],
+            copied_bytes: 0,
         }
     }
 
@@ -273,33 +278,6 @@ impl<'a> Selector<'a> {
         })
     }
 
-    /// Returns releases of expired holds, by account and the earliest first, that add at most `byte_budget`.
-    fn select_releases(&mut self, byte_budget: usize) -> Vec<SignedTransaction> {
-        let (state, input) = (self.state, self.input);
-        let max_witness_bytes = input.spec.parameters().max_witness_bytes as usize;
-        let max_bytes = max_witness_bytes.min(self.size.byte_count() + byte_budget);
-        let leaves = state.iter_expired_leaves(input.parent_timestamp_ms);
-        let holds = leaves.flat_map(|index| state.get_leaf(index).authority.get_open_holds());
-        let mut releases = Vec::new();
-        for hold in holds.filter(|hold| hold.terms.expires_at_ms < input.parent_timestamp_ms) {
-            let release = hold.clone().into_release(input.get_last_inclusion_height());
-            let max_bytes = if releases.is_empty() { max_witness_bytes } else { max_bytes };
-            let has_access = |index, depth| self.draft.has_access(index, depth);
-            if input.validate_transaction(&release.transaction).is_err()
-                || !self.size.try_add_transaction(&release, has_access, 0, max_bytes)
-            {
-                break;
-            }
-            let transaction = &release.transaction;
-            self.draft.load_authorities(transaction);
-            transaction.visit_postings(Outcome::Applied, |posting| {
-                self.draft.apply_posting(posting, transaction)
-            });
-            releases.push(release);
-        }
-        releases
-    }
-
     /// Returns the selected transactions and the hashes of the invalid candidates.
     fn select_transactions(
         &mut self,
@@ -361,17 +339,6 @@ impl<'a> Selector<'a> {
         keys
     }
 
-    /// Returns the bytes of the copies of `transaction` that the deliveries of `keys` have beyond the
-    /// first. They count toward the budget, which keeps the deliveries within their limit.
-    fn count_copied_bytes(&self, transaction: &Transaction, keys: &[CreditKey]) -> usize {
-        if keys.len() < 2 {
-            return 0;
-        }
-        let destinations =
-            HashSet::from_iter(keys.iter().map(|key| self.input.spec.get_shard(key.0)));
-        (destinations.len() - 1) * count_encoded_bytes(transaction)
-    }
-
     /// Returns whether the remaining grants cover those of `keys` that occupy none yet.
     fn has_grants(&self, keys: &[CreditKey]) -> bool {
         let get_destination = |key: &CreditKey| self.input.spec.get_shard(key.0).as_index();
@@ -390,7 +357,7 @@ impl<'a> Selector<'a> {
         let destination = self.input.spec.get_shard(key.0).as_index();
         let is_granted = self.credits.entry(key).or_insert_with(|| {
             let demand = &mut self.demands[destination];
-            *demand = (*demand + 1).min(self.credit_limits.max_batch_credits);
+            *demand = demand.saturating_add(1).min(self.credit_limits.max_batch_credits);
             false
         });
         if is_selected && !std::mem::replace(is_granted, true) {
@@ -440,18 +407,29 @@ impl<'a> Selector<'a> {
         let payment_key = payment_key.filter(|_| has_grants);
         let proof_bytes = payment_key.map_or(Some(0), |key| self.measure_payment(&key))?;
 
+        let copied_bytes = self.copied_bytes
+            + if credit_keys.len() > 1 { count_copied_bytes(spec, transaction) } else { 0 };
+        let max_bytes =
+            max_bytes.min((parameters.max_witness_bytes as usize).saturating_sub(copied_bytes));
         let is_selected = has_grants
             && self.size.try_add_transaction(
                 &candidate.signed,
                 |index, depth| self.draft.has_access(index, depth),
-                proof_bytes + self.count_copied_bytes(transaction, &credit_keys),
+                proof_bytes,
                 max_bytes,
             );
-        credit_keys.into_iter().for_each(|key| self.record_credit(key, is_selected));
+        // A payment that waits for a stalled shard must not take the grants of other sources elsewhere.
+        let ledger = &self.context.ledger;
+        let is_stalled = |key: &CreditKey| ledger.is_stalled(spec.get_shard(key.0));
+        let is_blocked = !has_grants && credit_keys.iter().any(is_stalled);
+        for key in credit_keys.into_iter().filter(|key| !is_blocked || is_stalled(key)) {
+            self.record_credit(key, is_selected);
+        }
         if !is_selected {
             return None;
         }
 
+        self.copied_bytes = copied_bytes;
         let authority = self.draft.load_authorities(transaction);
         use_replay_key(authority, transaction, height, parameters)
             .expect("the replay key is valid");

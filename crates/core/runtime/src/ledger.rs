@@ -348,7 +348,8 @@ impl LedgerState {
         sources.map(|source| (source, CreditCounts(self.get_grants(spec, source)))).collect()
     }
 
-    pub(crate) fn get_demand(&self, source: ShardId, destination: ShardId) -> u16 {
+    /// Returns the credits that `source` has declared for `destination`, or its credit window if they are equal.
+    pub fn get_demand(&self, source: ShardId, destination: ShardId) -> u16 {
         if self.is_stalled(source) {
             return 0;
         }

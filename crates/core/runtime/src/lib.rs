@@ -18,6 +18,7 @@ pub mod benchmarking;
 mod block_history;
 mod builder;
 mod chunk_forms;
+mod cost;
 mod counting;
 mod credit_limits;
 mod draft_state;
@@ -40,6 +41,7 @@ mod snapshot;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod units;
 mod witness;
 mod witness_reader;
 mod witness_size;
@@ -59,6 +61,10 @@ pub use block_history::{
 };
 pub use builder::{
     BuildError, BuiltChunk, TRANSACTION_RESERVE_DIVISOR, build_chunk, build_next_chunk,
+};
+pub use cost::{
+    CostEstimator, RECIPIENT_LEAF_BYTES, SharedKey, TRANSFER_MEMORY_BYTES, TransactionCost,
+    count_heap_bytes, estimate_memory_bytes,
 };
 pub use counting::build_shards_trie;
 pub use credit_limits::CreditLimits;
@@ -86,6 +92,7 @@ pub use snapshot::{
     get_account_part_index, prove_snapshot_account, verify_snapshot_part,
 };
 pub use state::{ShardState, StateUpdate};
+pub use units::{CreditCount, MemoryBytes, Quantity, TransactionCount, WitnessBytes};
 pub use witness::{WITNESS_VERSION, WitnessError, validate_prefetched_witness, validate_witness};
 pub use witness_size::{
     WitnessLimitError, compute_max_mandatory_witness_bytes, get_max_witness_bytes,

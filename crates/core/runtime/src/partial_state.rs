@@ -30,7 +30,7 @@ pub(crate) struct LeafAccess {
 }
 
 /// How much of a leaf a witness has. Each variant includes the earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum AccessDepth {
     Balances,
     Authority,

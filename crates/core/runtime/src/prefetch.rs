@@ -21,6 +21,7 @@ use basalt_types::{
 };
 use foldhash::{HashMap, HashSet};
 
+use crate::cost::count_access_bytes;
 use crate::hashing::hash_transactions;
 use crate::partial_state::{AccessDepth, LeafAccess};
 use crate::receipts::sum_delivery;
@@ -119,9 +120,9 @@ impl SegmentBuilder {
                     selection.estimated_bytes += if is_sent { 0 } else { leaf_bytes };
                     AccessDepth::Balances
                 });
-                if depth == AccessDepth::Holds && *selected_depth < depth {
-                    let holds = state.get_leaf(index).authority.find_holds();
-                    selection.estimated_bytes += holds.map_or(0, |holds| holds.byte_count());
+                if *selected_depth < depth {
+                    selection.estimated_bytes +=
+                        count_access_bytes(state.get_leaf(index), depth, true);
                 }
                 *selected_depth = depth.max(*selected_depth);
             }

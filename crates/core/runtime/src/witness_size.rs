@@ -1,6 +1,6 @@
 //! Upper bounds on witness size: while a chunk is built, and for the mandatory credits of a genesis.
 
-use basalt_ledger::{AccountAccess, HoldList, TransactionRules};
+use basalt_ledger::TransactionRules;
 use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
@@ -10,6 +10,7 @@ use basalt_types::{
 };
 use smallvec::SmallVec;
 
+use crate::cost::count_access_bytes;
 use crate::partial_state::AccessDepth;
 use crate::segments::{SEGMENT_CREDITS, count_max_part_bytes};
 use crate::witness::{count_receipt_proof_hashes, pack_credit, pack_pointer};
@@ -140,33 +141,18 @@ impl<'a> WitnessSizeCounter<'a> {
         let hint_bytes = self.hint_bytes * signed.signatures.as_slice().len();
         let mut item_bytes = count_encoded_bytes(signed) + hint_bytes + payment_proof_bytes;
         let (spec, state, mut indexes) = (self.spec, self.state, SmallVec::<[u32; 2]>::new());
-        signed.transaction.visit_accesses(|access| match access {
-            AccountAccess::Sender(account)
-            | AccountAccess::CoSigner(account)
-            | AccountAccess::Target(account) => {
-                let index = state.find_leaf_index(spec, account);
-                let Some(index) = index.filter(|&index| !has_access(index, AccessDepth::Authority))
-                else {
-                    return;
-                };
-                // The full authority replaces its hash.
-                item_bytes += state
-                    .get_leaf(index)
-                    .authority
-                    .count_packed_bytes(self.record_height.is_some());
-                item_bytes -= HASH_BYTES;
+        signed.transaction.visit_accesses(|access| {
+            let Some((account, depth)) = AccessDepth::from_access(access) else {
+                return indexes.push(state.leaf_count() - 1);
+            };
+            let Some(index) = state.find_leaf_index(spec, account) else { return };
+            if depth == AccessDepth::Balances {
+                indexes.push(index);
+            } else if !has_access(index, depth) {
+                let has_records = self.record_height.is_some();
+                item_bytes += count_access_bytes(state.get_leaf(index), depth, has_records);
                 indexes.push(index);
             }
-            AccountAccess::Holds(account) => {
-                let index = state.find_leaf_index(spec, account);
-                let index = index.filter(|&index| !has_access(index, AccessDepth::Holds));
-                let holds = index.and_then(|index| state.get_leaf(index).authority.find_holds());
-                item_bytes += holds.map_or(0, HoldList::count_content_bytes);
-            }
-            AccountAccess::Recipient(account) => {
-                indexes.extend(state.find_leaf_index(spec, account))
-            }
-            AccountAccess::LastAccount => indexes.push(state.leaf_count() - 1),
         });
         self.try_add_item(item_bytes, indexes.into_iter(), max_bytes)
     }
@@ -186,8 +172,7 @@ impl<'a> WitnessSizeCounter<'a> {
             let account = self.state.get_leaf(index);
             let pointer =
                 self.record_height.map(|height| pack_pointer(height, account.last_record_height));
-            item_bytes += HASH_BYTES
-                + count_encoded_bytes(&account.balances)
+            item_bytes += count_access_bytes(account, AccessDepth::Balances, pointer.is_some())
                 + pointer.map_or(0, |pointer| count_encoded_bytes(&pointer));
         }
         if self.byte_count() + item_bytes > max_bytes {

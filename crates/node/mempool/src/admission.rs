@@ -3,18 +3,17 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{
-    Debit, HoldList, TransactionRules, resolve_signing_keys, validate_hold_lifetime,
-    validate_sender, validate_sender_status, validate_sequence_time,
+    Debit, TransactionRules, resolve_signing_keys, validate_hold_lifetime, validate_sender,
+    validate_sender_status, validate_sequence_time,
 };
 use basalt_runtime::{
-    MAX_NONCE_RANGES, NonceSet, PaymentRecord, PaymentSetError, Permanence, ProofEstimate,
-    ShardState, TransactionError, VerifiedTransaction, validate_expiry, validate_payment_time,
-    validate_transaction,
+    CostEstimator, MAX_NONCE_RANGES, NonceSet, ParentState, PaymentRecord, PaymentSetError,
+    Permanence, ProofEstimate, ShardState, TransactionCost, TransactionError, VerifiedTransaction,
+    validate_expiry, validate_payment_time, validate_transaction,
 };
-use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, Height, Operation, PaymentId, ProtocolVersion, ShardId,
-    SignedTransaction, Transaction,
+    AccountId, Amount, ChainSpec, Height, PaymentId, ProtocolVersion, ShardId, SignedTransaction,
+    Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -62,17 +61,15 @@ impl AdmissionError {
     }
 }
 
-/// A transaction with what the pool needs to know about its sender.
+/// A transaction with what the pool needs to know about its accounts.
 #[derive(Clone, Debug)]
 pub struct CheckedTransaction {
     /// Its signatures are valid once it has left its [`CheckedBatch`].
     pub transaction: Arc<VerifiedTransaction>,
-    /// The witness bytes of the transaction and its payment id's proof, without the leaves of its accounts.
-    pub witness_bytes: usize,
-    /// The size of that proof, which shrinks if other ids have the same creation time.
+    /// Its cost on the state that it was checked against.
+    pub cost: TransactionCost,
+    /// The size of its payment id's proof, which shrinks if other ids have the same creation time.
     pub proof: ProofEstimate,
-    /// The witness bytes of the sender's leaf, which grows with its nonce ranges.
-    pub leaf_bytes: usize,
     /// For each debit, the balance in the leaf of its account.
     pub balances: SmallVec<[Amount; 1]>,
 }
@@ -87,7 +84,8 @@ pub fn check_transactions(
 ) -> CheckedBatch {
     let (height, max_expiry_blocks) = (head.next(), spec.parameters().max_expiry_blocks);
     let mut full_nonce_sets: BTreeMap<AccountId, NonceSet> = BTreeMap::new();
-    let mut leaf_sizes = foldhash::HashMap::default();
+    let parent_state = ParentState::new(state, None);
+    let mut estimator = CostEstimator::new(spec, &parent_state);
     let payments = transactions.iter().filter_map(|SignedTransaction { transaction, .. }| {
         Some((transaction.from, transaction.replay_key.get_payment_id()?))
     });
@@ -138,23 +136,9 @@ pub fn check_transactions(
             });
         let hash = signed.transaction.compute_hash(spec.chain_id());
         let keys = resolve_signing_keys(&signed, |id| state.find_authority(spec, id))?;
-        let count_hold_bytes = |id| {
-            let holds = state.find_authority(spec, id).and_then(|one| one.find_holds());
-            holds.map_or(0, HoldList::count_content_bytes)
-        };
-        // Only an operation on a hold puts the list of its sender's holds in the witness.
-        let operation = &signed.transaction.operation;
-        let ended_bytes =
-            operation.find_ended_hold().map_or(0, |hold| count_hold_bytes(hold.id.from));
-        let unused_bytes = match operation {
-            Operation::Hold(_) => 0,
-            _ => account.authority.find_holds().map_or(0, HoldList::count_content_bytes),
-        };
         Ok(CheckedTransaction {
-            witness_bytes: count_encoded_bytes(&signed) + proof.count_bytes(0) + ended_bytes,
+            cost: estimator.estimate_cost(&signed),
             proof,
-            leaf_bytes: *leaf_sizes.entry(from).or_insert_with(|| count_encoded_bytes(account))
-                - unused_bytes,
             balances: balances.collect(),
             transaction: Arc::new(VerifiedTransaction { signed, hash, keys }),
         })

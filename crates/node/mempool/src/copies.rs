@@ -6,9 +6,11 @@
 //!
 //! Each origin has its own queue, limit and batches, so forged copies affect no other origin's.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::sync::Arc;
 
-use basalt_types::{Hash, PublicKey, SignedTransaction, ValidatorId};
+use basalt_runtime::{MemoryBytes, WitnessBytes};
+use basalt_types::{AccountId, Hash, PublicKey, SignedTransaction, ValidatorId};
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
@@ -17,32 +19,83 @@ use crate::{AdmissionError, CheckedBatch, MAX_SENDER_TRANSACTIONS, Mempool, Orig
 
 /// The limit for one origin. Further copies are dropped, and their origin resends them.
 pub const MAX_ORIGIN_COPIES: usize = MAX_SENDER_TRANSACTIONS + 8192;
-/// The same for their encoded size. Both limits together allow about 35 MB of memory.
+/// The same for their heap memory, of which a plain transfer has none. Both limits together allow about 40 MB.
 pub const MAX_ORIGIN_BYTES: usize = 16 << 20;
+/// One sender's part of that.
+pub const MAX_SENDER_COPY_BYTES: usize = MAX_ORIGIN_BYTES / 4 * 3;
 
 #[derive(Debug)]
 pub(crate) struct TransactionCopy {
     pub signed: SignedTransaction,
     pub hash: Hash,
-    /// The encoded size of `signed`.
-    pub byte_count: usize,
+    /// The heap memory of `signed`.
+    pub byte_count: MemoryBytes,
     /// The key under which the origin claims to have verified it.
     pub public_key: PublicKey,
     pub arrival: Arrival,
 }
 
 #[derive(Clone, Debug, Default)]
-struct OriginQueue {
+pub(crate) struct OriginQueue {
     /// By sequence number.
     copies: BTreeMap<u64, Arc<TransactionCopy>>,
-    byte_count: usize,
+    /// The sequence numbers of the freezes.
+    urgent_numbers: BTreeSet<u64>,
+    byte_count: MemoryBytes,
+    /// The senders that have a part of `byte_count`. The map is never iterated.
+    sender_bytes: HashMap<AccountId, MemoryBytes>,
 }
 
 impl OriginQueue {
-    fn remove_copy(&mut self, sequence_number: u64) {
-        if let Some(copy) = self.copies.remove(&sequence_number) {
-            self.byte_count -= copy.byte_count;
+    fn has_capacity(&self, copy: &TransactionCopy) -> bool {
+        let count_sender_bytes =
+            || self.sender_bytes.get(&copy.signed.transaction.from).copied().unwrap_or_default();
+        self.copies.len() < MAX_ORIGIN_COPIES
+            && self.byte_count + copy.byte_count <= MemoryBytes(MAX_ORIGIN_BYTES)
+            && count_sender_bytes() + copy.byte_count <= MemoryBytes(MAX_SENDER_COPY_BYTES)
+    }
+
+    fn insert_copy(&mut self, copy: TransactionCopy) {
+        let (transaction, number) = (&copy.signed.transaction, copy.arrival.sequence_number);
+        if copy.byte_count.0 > 0 {
+            self.byte_count += copy.byte_count;
+            *self.sender_bytes.entry(transaction.from).or_default() += copy.byte_count;
+            self.urgent_numbers.extend(transaction.operation.is_urgent().then_some(number));
         }
+        self.copies.insert(number, copy.into());
+    }
+
+    fn remove_copy(&mut self, sequence_number: u64) {
+        let Some(copy) = self.copies.remove(&sequence_number).filter(|copy| copy.byte_count.0 > 0)
+        else {
+            return;
+        };
+        let from = copy.signed.transaction.from;
+        self.byte_count -= copy.byte_count;
+        self.urgent_numbers.remove(&sequence_number);
+        let sender_bytes = self.sender_bytes.get_mut(&from).expect("the copy was inserted");
+        *sender_bytes -= copy.byte_count;
+        if sender_bytes.0 == 0 {
+            self.sender_bytes.remove(&from);
+        }
+    }
+
+    /// Returns the copies from `first_number` on, oldest first.
+    pub fn get_range(&self, first_number: u64) -> btree_map::Range<'_, u64, Arc<TransactionCopy>> {
+        self.copies.range(first_number..)
+    }
+
+    /// Returns the length of that range.
+    pub fn count_from(&self, first_number: u64) -> usize {
+        if first_number == 0 { self.copies.len() } else { self.get_range(first_number).count() }
+    }
+
+    /// Iterates over the freezes with a sequence number in `numbers`.
+    pub fn iter_urgent(
+        &self,
+        numbers: std::ops::RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &Arc<TransactionCopy>> {
+        self.urgent_numbers.range(numbers).map(|number| &self.copies[number])
     }
 }
 
@@ -56,16 +109,13 @@ pub(crate) struct Copies {
 impl Copies {
     pub fn insert_copy(&mut self, origin: ValidatorId, copy: TransactionCopy) {
         let queue = self.queues.entry(origin).or_default();
-        if queue.copies.len() >= MAX_ORIGIN_COPIES
-            || queue.byte_count + copy.byte_count > MAX_ORIGIN_BYTES
-        {
+        if !queue.has_capacity(&copy) {
             return;
         }
         let locations = self.locations.entry(copy.hash).or_default();
         if locations.iter().all(|&(id, _)| id != origin) {
             locations.push((origin, copy.arrival.sequence_number));
-            queue.byte_count += copy.byte_count;
-            queue.copies.insert(copy.arrival.sequence_number, copy.into());
+            queue.insert_copy(copy);
         }
     }
 
@@ -133,14 +183,8 @@ impl Copies {
         })
     }
 
-    /// Iterates over the origins, each with its copies from `first_sequence_number` on, oldest first.
-    pub fn iter_origins(
-        &self,
-        first_sequence_number: u64,
-    ) -> impl Iterator<Item = (ValidatorId, impl Iterator<Item = &Arc<TransactionCopy>>)> {
-        self.queues.iter().map(move |(&origin, queue)| {
-            (origin, queue.copies.range(first_sequence_number..).map(|(_, copy)| copy))
-        })
+    pub fn iter_origins(&self) -> impl Iterator<Item = (ValidatorId, &OriginQueue)> {
+        self.queues.iter().map(|(&origin, queue)| (origin, queue))
     }
 }
 
@@ -152,13 +196,18 @@ pub struct CopyBatch {
     pub(crate) copies: Vec<Arc<TransactionCopy>>,
     /// If they exceed the origin's share of a chunk: an empty pool with the current limits, and the
     /// bytes of that share.
-    pub(crate) selection: Option<(Box<Mempool>, usize)>,
+    pub(crate) selection: Option<(Box<Mempool>, WitnessBytes)>,
 }
 
 impl CopyBatch {
     /// Returns the number of copies.
     pub fn count_copies(&self) -> usize {
         self.copies.len()
+    }
+
+    /// Returns their memory during verification.
+    pub fn estimate_memory_bytes(&self) -> MemoryBytes {
+        self.copies.iter().map(|copy| basalt_runtime::estimate_memory_bytes(&copy.signed)).sum()
     }
 
     /// Returns the hash of each copy, in the order of the results of [`Self::check_copies`].
@@ -185,7 +234,7 @@ impl CopyBatch {
             )
             .map(|()| true)
         });
-        let candidates = pool.select_candidates(byte_budget);
+        let candidates = pool.select_candidates(byte_budget.0);
         let selected = HashSet::from_iter(candidates.iter().map(|candidate| candidate.hash));
         batch.filter_unverified(|_, checked| {
             let is_selected = selected.contains(&checked.transaction.hash);

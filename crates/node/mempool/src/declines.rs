@@ -3,6 +3,10 @@
 //! A decline costs its sender nothing. A chunk that they fill to its budget is late, and so delays every
 //! transfer in it by a block or more. They therefore get only the size at which a chunk stays timely.
 
+use basalt_runtime::{Quantity, TransactionCount};
+
+/// The cost order serves this many of light senders like other transactions, such as the locks of payouts.
+pub(crate) const PROMPT_CHUNK_COUNT: usize = MIN_CHUNK_COUNT / 2;
 /// A chunk takes this many in any case, and at least its predecessor's size divided by `SIZE_DIVISOR`.
 const MIN_CHUNK_COUNT: usize = 32;
 const SIZE_DIVISOR: usize = 8;
@@ -32,11 +36,11 @@ impl DeclineLimit {
     }
 
     /// Returns the limit of a chunk that has `other_count` other transactions.
-    pub fn get_chunk_count(self, other_count: usize) -> usize {
-        self.timely_count.saturating_sub(other_count).max(self.min_count)
+    pub fn get_chunk_count(self, other_count: TransactionCount) -> TransactionCount {
+        TransactionCount(self.timely_count).saturating_sub(other_count).max(self.min_count.into())
     }
 
-    pub fn get_pool_count(self) -> usize {
-        (POOL_CHUNK_COUNT * self.get_chunk_count(0)).max(MIN_POOL_COUNT)
+    pub fn get_pool_count(self) -> TransactionCount {
+        (self.get_chunk_count(TransactionCount(0)) * POOL_CHUNK_COUNT).max(MIN_POOL_COUNT.into())
     }
 }

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use basalt_ledger::{Debit, TransactionRules, VerifiedTransaction};
+use basalt_runtime::{MemoryBytes, Quantity, SharedKey, WitnessBytes};
 use basalt_types::{
     AccountId, Amount, CurrencyId, Height, Nonce, ShardId, Transaction, ValidatorId,
 };
@@ -15,7 +16,7 @@ use smallvec::SmallVec;
 
 /// Class 0 has a sender's transactions up to this many witness bytes, and each further class
 /// doubles that. It fits one ordinary transaction of any kind.
-const BASE_CLASS_BYTES: usize = 1024;
+const BASE_CLASS_BYTES: WitnessBytes = WitnessBytes(1024);
 /// The last class, of the transactions that will probably be declined.
 pub(crate) const DECLINE_CLASS: usize = 16;
 
@@ -55,29 +56,35 @@ pub(crate) struct Entry {
     pub expiry_height: Height,
     pub created_ms: Option<u64>,
     /// The witness bytes that no other transaction shares.
-    pub byte_count: usize,
+    pub byte_count: WitnessBytes,
     /// The sender's leaf and path, which all its transactions in a chunk share.
-    pub sender_bytes: usize,
-    /// `byte_count` plus the rest of its payment id's path, and the leaf and path of a recipient on
-    /// this shard. Others may share those, so this counts toward fairness but not toward the size
-    /// of a chunk.
-    pub charged_bytes: usize,
+    pub sender_bytes: WitnessBytes,
+    /// The same for the other accounts of this shard that it accesses.
+    pub shared_parts: Box<[(SharedKey, WitnessBytes)]>,
+    /// See [`basalt_runtime::TransactionCost`].
+    pub copied_bytes: WitnessBytes,
+    pub memory_bytes: MemoryBytes,
+    /// `byte_count` plus the rest of its payment id's path, `shared_parts` and `copied_bytes`. Others
+    /// may share the first two, so this counts toward fairness but not toward the size of a chunk.
+    pub charged_bytes: WitnessBytes,
     /// The cost class on arrival.
     pub class: usize,
-    /// Whether the sender had few pending transactions on arrival.
+    /// Whether the sender had few pending transactions on arrival. An expected decline counts only others.
     pub has_light_sender: bool,
     /// See [`basalt_types::Operation::is_urgent`].
     pub is_urgent: bool,
     /// The distinct credits that it sends to other shards if it is applied.
     pub credits: SmallVec<[CreditKey; 1]>,
+    /// The destination for which it waits so long that its other credits are no backlog.
+    pub blocking_shard: Option<ShardId>,
     /// See [`crate::CheckedTransaction::balances`].
     pub balances: SmallVec<[Amount; 1]>,
     pub transaction: Arc<VerifiedTransaction>,
 }
 
 /// Returns the class of a transaction that brings its sender's total to `charged_bytes`.
-pub(crate) fn get_cost_class(charged_bytes: usize) -> usize {
-    ((charged_bytes / BASE_CLASS_BYTES + 1).ilog2() as usize).min(DECLINE_CLASS - 1)
+pub(crate) fn get_cost_class(charged_bytes: WitnessBytes) -> usize {
+    ((charged_bytes.count_multiples(BASE_CLASS_BYTES) + 1).ilog2() as usize).min(DECLINE_CLASS - 1)
 }
 
 /// Returns the creation time of the transaction's payment id.
@@ -97,6 +104,12 @@ impl Entry {
     /// Returns the credits that need a grant. A declined transaction sends none.
     pub fn get_expected_credits(&self) -> &[CreditKey] {
         if self.expects_decline() { &[] } else { &self.credits }
+    }
+
+    /// Iterates over the expected credits that count toward the backlog of their destinations.
+    pub fn iter_counted_credits(&self) -> impl Iterator<Item = &CreditKey> {
+        let credits = self.get_expected_credits().iter();
+        credits.filter(|credit| self.blocking_shard.is_none_or(|shard| shard == credit.destination))
     }
 
     pub fn list_expected_debits(&self) -> impl Iterator<Item = Debit> {

@@ -10,7 +10,8 @@
 //! Forwarded transactions wait unverified, and take those steps as a [`CopyBatch`] before a chunk.
 //!
 //! Half of each chunk goes to the senders that need the fewest witness bytes, and half to the
-//! transactions that arrived first. A transfer that will probably be declined ranks last.
+//! transactions that arrived first. A transfer that will probably be declined ranks last,
+//! except for a few of light senders. Every size comes from [`basalt_runtime::TransactionCost`].
 
 mod admission;
 mod backlog;
@@ -24,13 +25,12 @@ mod policy;
 mod pool;
 mod refusals;
 mod selection;
-mod units;
 
 pub use admission::{AdmissionError, CheckedTransaction, check_transactions};
 pub use basalt_runtime::{NonceError, TransactionError};
 pub use batch::CheckedBatch;
-pub use copies::{CopyBatch, MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES};
+pub use copies::{CopyBatch, MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES, MAX_SENDER_COPY_BYTES};
 pub use entry::Origin;
-pub use limits::{MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
+pub use limits::{ChunkCapacity, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
 pub use pool::Mempool;
 pub use selection::{Candidates, Query};

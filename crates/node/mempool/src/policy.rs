@@ -12,17 +12,22 @@
 //! transaction's own origin, so a faulty one cannot exclude the others. Expected declines may fill
 //! only one height of a full backlog. While the shard cannot decline for insufficient funds, they
 //! wait, and do not count as a backlog.
+//!
+//! A client's transaction is also refused if the work that precedes it would outlast its expiry.
 
-use basalt_runtime::{TransactionError, VerifiedTransaction};
-use basalt_types::{Hash, ShardId, Transaction};
+use basalt_runtime::{
+    CreditCount, MemoryBytes, Quantity, TransactionCount, TransactionError, VerifiedTransaction,
+    WitnessBytes,
+};
+use basalt_types::{Hash, MAX_INCLUSION_DELAY_BLOCKS, ShardId, Transaction};
 
+use crate::AdmissionError;
 use crate::backlog::Backlog;
 use crate::copies::Copies;
-use crate::declines::DeclineLimit;
+use crate::declines::{DeclineLimit, PROMPT_CHUNK_COUNT};
 use crate::entry::{CreditKey, DECLINE_CLASS, Entry, Origin, get_cost_class};
-use crate::limits::{Limits, MAX_TRANSACTIONS_PER_HEIGHT};
+use crate::limits::{Limits, MAX_MEMORY_PER_HEIGHT, MAX_POOL_BYTES, MAX_SENDER_BYTES};
 use crate::refusals::{Refusals, Tick};
-use crate::{AdmissionError, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS};
 
 /// Below this backlog, of witness bytes and of credits for its destination, a transaction enters at
 /// once. With 2, the first refused transactions wait 2.5 times as long as in a FIFO queue.
@@ -34,7 +39,7 @@ const RETRY_HEIGHTS: usize = 7;
 /// The limit for transactions that passed the others earlier, here or on the forwarding replica.
 const ACCEPTED_HEIGHTS: usize = 9;
 /// The rest of the pool is reserved for class 0.
-const MAX_SHARED_TRANSACTIONS: usize = ACCEPTED_HEIGHTS * MAX_TRANSACTIONS_PER_HEIGHT;
+const MAX_SHARED_BYTES: MemoryBytes = MemoryBytes(ACCEPTED_HEIGHTS * MAX_MEMORY_PER_HEIGHT.0);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -57,6 +62,8 @@ pub(crate) struct Policy {
     byte_cutoff: Tick,
     /// Indexed by destination.
     credit_cutoffs: Vec<Tick>,
+    /// The destinations that are stalled or whose grants have collapsed, the slowest first.
+    blocking_shards: Vec<ShardId>,
 }
 
 impl Policy {
@@ -70,6 +77,7 @@ impl Policy {
             earlier_missed_intervals: 0,
             byte_cutoff: limits.height.0,
             credit_cutoffs: vec![limits.height.0; limits.grants.len()],
+            blocking_shards: Vec::new(),
             limits,
         }
     }
@@ -102,6 +110,27 @@ impl Policy {
             let cutoff = &mut self.credit_cutoffs[index];
             *cutoff = advance_cutoff(*cutoff, credit_heights);
         }
+    }
+
+    /// Lists the blocking destinations again, and returns whether the list has changed.
+    pub fn update_blocking_shards(&mut self) -> bool {
+        let shards = (0..self.credit_cutoffs.len()).map(|index| ShardId(index as u16));
+        let count_heights = |&shard: &ShardId| match self.limits.is_stalled[shard.as_index()] {
+            true => usize::MAX,
+            false => (self.backlog.get_destination(shard).credit_count)
+                .count_multiples(self.limits.get_credits_per_height(shard)),
+        };
+        let mut blocking =
+            Vec::from_iter(shards.filter(|shard| count_heights(shard) > ACCEPTED_HEIGHTS));
+        blocking.sort_by_key(|shard| std::cmp::Reverse(count_heights(shard)));
+        std::mem::replace(&mut self.blocking_shards, blocking) != self.blocking_shards
+    }
+
+    /// Returns the slowest blocking destination of `credits`, if any.
+    pub fn find_blocking_shard(&self, credits: &[CreditKey]) -> Option<ShardId> {
+        let has_credit =
+            |shard: &ShardId| credits.iter().any(|credit| credit.destination == *shard);
+        self.blocking_shards.iter().copied().find(has_credit)
     }
 
     /// Makes the first check of `entry`, and records the refusal of a client's new transaction.
@@ -157,49 +186,90 @@ impl Policy {
             return Ok(());
         }
         let (from, sender) = (transaction.from, self.backlog.get_sender(transaction.from));
-        let open_bytes = OPEN_HEIGHTS * self.estimate_bytes_per_height(Origin::Client);
+        let open_bytes = self.estimate_bytes_per_height(Origin::Client) * OPEN_HEIGHTS;
         let min_class = get_cost_class(sender.charged_bytes);
         if sender.byte_count >= open_bytes {
-            let pending_count = sender.transaction_count as u32;
+            let pending_count = sender.transaction_count.0 as u32;
             Err(AdmissionError::SenderBacklog { from, pending_count })
-        } else if self.backlog.bytes.by_class[..=min_class].iter().sum::<usize>() >= open_bytes {
+        } else if self.backlog.bytes.count_through_class(min_class) >= open_bytes {
             Err(AdmissionError::ShardBacklog { shard: self.limits.shard })
         } else {
             Ok(())
         }
     }
 
+    /// Returns whether a client's `entry` would expire while it waits for `wait_heights`.
+    fn outlasts_expiry(&self, entry: &Entry, stage: Stage, wait_heights: usize) -> bool {
+        let remaining_blocks = entry.expiry_height.count_blocks_since(self.limits.height.next());
+        stage == Stage::Submitted
+            && !entry.is_urgent
+            && wait_heights as u64
+                > remaining_blocks.saturating_sub(MAX_INCLUSION_DELAY_BLOCKS.into())
+    }
+
+    /// Returns whether `entry` is one of the few expected declines that the next chunks serve like others.
+    fn is_prompt_decline(&self, entry: &Entry) -> bool {
+        entry.expects_decline()
+            && entry.has_light_sender
+            && self.backlog.light_decline_count
+                < TransactionCount(OPEN_HEIGHTS * PROMPT_CHUNK_COUNT)
+    }
+
+    /// Returns whether the pool has room for the expected decline `entry`. Those of light senders rank first,
+    /// and so compete only with each other.
+    fn has_decline_capacity(&self, entry: &Entry, stage: Stage) -> bool {
+        let Self { backlog, decline_limit, .. } = self;
+        let count = if entry.has_light_sender {
+            backlog.light_decline_count
+        } else {
+            backlog.decline_count
+        };
+        let [pool_count, chunk_count] =
+            [decline_limit.get_pool_count(), decline_limit.get_chunk_count(TransactionCount(0))]
+                .map(|limit| self.compute_pool_share(limit, entry.origin));
+        stage == Stage::Accepted
+            || (count < pool_count
+                && !self.outlasts_expiry(entry, stage, count.count_multiples(chunk_count)))
+    }
+
     fn check_bytes(&self, entry: &Entry, stage: Stage) -> Result<(), AdmissionError> {
         let (Self { backlog, limits, .. }, from) = (self, entry.get_sender());
-        let (sender, class_bytes) = (backlog.get_sender(from), &backlog.bytes.by_class);
-        let open_bytes = OPEN_HEIGHTS * self.estimate_bytes_per_height(entry.origin);
-        let is_open = sender.byte_count.max(class_bytes[..=entry.class].iter().sum()) < open_bytes;
+        let sender = backlog.get_sender(from);
+        let bytes_per_height = self.estimate_bytes_per_height(entry.origin);
+        let open_bytes = bytes_per_height * OPEN_HEIGHTS;
+        let class = match self.is_prompt_decline(entry) {
+            true => get_cost_class(sender.charged_bytes),
+            false => entry.class,
+        };
+        let preceding_bytes = sender.byte_count.max(backlog.bytes.count_through_class(class));
+        let is_open = preceding_bytes < open_bytes;
         let has_extra_capacity = || {
-            (!entry.expects_decline() || class_bytes[DECLINE_CLASS] < open_bytes / OPEN_HEIGHTS)
+            (!entry.expects_decline() || backlog.bytes.by_class[DECLINE_CLASS] < bytes_per_height)
                 && self
                     .find_higher_limit(entry, stage, self.byte_cutoff)
                     .is_some_and(|limit| self.count_byte_heights(entry.origin) < limit)
         };
-        let max_count = if entry.is_urgent || (is_open && entry.class == 0) {
-            MAX_POOL_TRANSACTIONS
+        let max_bytes = if entry.is_urgent || (is_open && entry.class == 0) {
+            MAX_POOL_BYTES
         } else {
-            MAX_SHARED_TRANSACTIONS
+            MAX_SHARED_BYTES
         };
-        if stage == Stage::Submitted
-            && entry.expects_decline()
-            && backlog.decline_count
-                >= self.compute_pool_share(self.decline_limit.get_pool_count(), entry.origin)
-        {
+        if class == DECLINE_CLASS && !self.has_decline_capacity(entry, stage) {
             return Err(AdmissionError::ShardBacklog { shard: limits.shard });
         }
-        let is_sender_full = sender.transaction_count >= MAX_SENDER_TRANSACTIONS;
-        if backlog.transaction_count < max_count
+        let is_sender_full = sender.memory_bytes >= MAX_SENDER_BYTES;
+        if backlog.memory_bytes < max_bytes
             && !is_sender_full
             && (is_open || entry.is_urgent || has_extra_capacity())
+            && !self.outlasts_expiry(
+                entry,
+                stage,
+                preceding_bytes.count_multiples(bytes_per_height),
+            )
         {
             Ok(())
         } else if is_sender_full || sender.byte_count + entry.sender_bytes >= open_bytes {
-            let pending_count = sender.transaction_count as u32;
+            let pending_count = sender.transaction_count.0 as u32;
             Err(AdmissionError::SenderBacklog { from, pending_count })
         } else {
             Err(AdmissionError::ShardBacklog { shard: limits.shard })
@@ -219,14 +289,20 @@ impl Policy {
         let open_credits = grant * (OPEN_HEIGHTS + usize::from(entry.has_light_sender));
         let cutoff = self.credit_cutoffs[destination.as_index()];
         let is_admitted = if entry.expects_decline() {
-            backlog.decline_count < grant.max(open_credits.saturating_sub(backlog.credit_count))
+            let max_count = grant.max(open_credits.saturating_sub(backlog.credit_count));
+            let is_first = self.backlog.get_sender(entry.get_sender()).decline_count.0 == 0;
+            backlog.declined_credit_count < max_count + grant * usize::from(is_first)
         } else {
-            backlog.credit_count < open_credits
-                || (entry.has_light_sender && backlog.light_transfer_count < grant)
+            let has_capacity = || {
+                backlog.credit_count < open_credits
+                    || self.find_higher_limit(entry, stage, cutoff).is_some_and(|limit| {
+                        self.count_credit_heights(destination, entry.origin) < limit
+                    })
+            };
+            let wait_heights = backlog.credit_count.count_multiples(grant);
+            (entry.has_light_sender && backlog.light_credit_count < grant)
+                || (has_capacity() && !self.outlasts_expiry(entry, stage, wait_heights))
                 || self.backlog.has_credit(credit)
-                || self.find_higher_limit(entry, stage, cutoff).is_some_and(|limit| {
-                    self.count_credit_heights(destination, entry.origin) < limit
-                })
         };
         is_admitted.then_some(()).ok_or(AdmissionError::DestinationBacklog { destination })
     }
@@ -253,29 +329,34 @@ impl Policy {
     fn count_byte_heights(&self, origin: Origin) -> usize {
         let bytes = &self.backlog.bytes;
         let usage = if self.limits.defers_declines { &bytes.funded_usage } else { &bytes.usage };
-        usage.count_competing(origin) / self.estimate_bytes_per_height(origin)
+        usage.count_competing(origin).count_multiples(self.estimate_bytes_per_height(origin))
     }
 
     fn count_credit_heights(&self, destination: ShardId, origin: Origin) -> usize {
-        self.backlog.get_destination(destination).estimate_competing_credits(origin)
-            / self.estimate_credits_per_height(destination, origin)
+        let credit_count =
+            self.backlog.get_destination(destination).estimate_competing_credits(origin);
+        credit_count.count_multiples(self.estimate_credits_per_height(destination, origin))
     }
 
-    fn estimate_bytes_per_height(&self, origin: Origin) -> usize {
+    fn estimate_bytes_per_height(&self, origin: Origin) -> WitnessBytes {
         self.compute_pool_share(self.backlog.estimate_bytes_per_height(&self.limits), origin)
     }
 
-    fn estimate_credits_per_height(&self, destination: ShardId, origin: Origin) -> usize {
+    fn estimate_credits_per_height(&self, destination: ShardId, origin: Origin) -> CreditCount {
         self.compute_pool_share(self.limits.get_credits_per_height(destination), origin)
     }
 
     /// Returns the part of `capacity` that the unverified copies leave to the pooled transactions.
     /// A copy that enters the pool does not add to the backlog, so it may use all.
-    fn compute_pool_share(&self, capacity: usize, origin: Origin) -> usize {
+    fn compute_pool_share<Q: Quantity + Ord>(&self, capacity: Q, origin: Origin) -> Q {
         let pooled_count = self.backlog.transaction_count;
-        if origin != Origin::Client || pooled_count == 0 {
-            return capacity;
+        let copy_count = match origin {
+            Origin::Client => TransactionCount(self.copies.count_copies(pooled_count.0)),
+            Origin::Replica(_) => TransactionCount(0),
+        };
+        if copy_count.0 == 0 {
+            return capacity.max(1.into());
         }
-        (capacity * pooled_count / (pooled_count + self.copies.count_copies(pooled_count))).max(1)
+        capacity.scale_by(pooled_count, pooled_count + copy_count).max(1.into())
     }
 }

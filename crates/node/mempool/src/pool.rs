@@ -1,11 +1,12 @@
-//! One queue per sender, with insertion, removal and expiry.
+//! The pooled transactions in the order of each sender's queue, with insertion, removal and expiry.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use basalt_runtime::{
-    Effect, LedgerState, MAX_NONCE_RANGES, NonceError, Posting, ShardState, TransactionError,
-    TransactionRules, VerifiedTransaction, validate_payment_time, validate_sender_status,
+    Effect, LedgerState, MAX_NONCE_RANGES, NonceError, Posting, RECIPIENT_LEAF_BYTES, ShardState,
+    TransactionCost, TransactionCount, TransactionError, TransactionRules, VerifiedTransaction,
+    WitnessBytes, validate_payment_time, validate_sender_status,
 };
 use basalt_types::{
     AccountId, Amount, ChainSpec, Credit, Hash, Height, Outcome, PaymentId, ShardId,
@@ -19,7 +20,7 @@ use crate::entry::{
     Arrival, CreditKey, DECLINE_CLASS, Entry, EntryKey, get_cost_class, get_created_ms,
 };
 use crate::forecast::{CountedCredits, Forecast};
-use crate::limits::{Limits, RECIPIENT_LEAF_BYTES};
+use crate::limits::{ChunkCapacity, Limits};
 use crate::policy::{Policy, Stage};
 use crate::selection::{Candidates, Query, select_candidates};
 use crate::{AdmissionError, CheckedBatch, CheckedTransaction, Origin};
@@ -27,11 +28,13 @@ use crate::{AdmissionError, CheckedBatch, CheckedTransaction, Origin};
 mod copies;
 
 /// A sender with fewer pending transactions is light.
-const LIGHT_SENDER_TRANSACTIONS: usize = 16;
+const LIGHT_SENDER_TRANSACTIONS: TransactionCount = TransactionCount(16);
 
 /// See [`AdmissionError::LongBacklog`].
 const MIN_LONG_BACKLOG_BLOCKS: u8 = 8;
 
+/// The sender of an entry, and its position in that sender's queue.
+type Location = (AccountId, EntryKey);
 type PaymentKey = (PaymentId, AccountId, Hash);
 
 /// Returns the key of `entry` in [`Mempool::payments`], if it belongs there.
@@ -47,10 +50,8 @@ pub struct Mempool {
     policy: Policy,
     counted_credits: CountedCredits,
     next_sequence_number: u64,
-    /// The nonempty queues, sorted by [`EntryKey`].
-    queues: HashMap<AccountId, VecDeque<Entry>>,
-    /// The sender and key of each transaction.
-    locations: HashMap<Hash, (AccountId, EntryKey)>,
+    entries: BTreeMap<Location, Box<Entry>>,
+    locations: HashMap<Hash, Location>,
     /// The senders that are not light.
     heavy_senders: HashSet<AccountId>,
     /// The transactions with a payment id, oldest id first.
@@ -62,7 +63,8 @@ pub struct Mempool {
 impl Mempool {
     /// Creates an empty pool, with the limits of the genesis until the first [`Self::advance`].
     pub fn new(spec: Arc<ChainSpec>, shard: ShardId) -> Self {
-        let limits = Limits::new(&spec, &LedgerState::from_genesis(&spec), shard, usize::MAX);
+        let limits =
+            Limits::new(&spec, &LedgerState::from_genesis(&spec), shard, usize::MAX.into());
         Self::from_limits(spec, limits)
     }
 
@@ -72,7 +74,7 @@ impl Mempool {
             policy: Policy::new(limits),
             counted_credits: CountedCredits::default(),
             next_sequence_number: 0,
-            queues: HashMap::default(),
+            entries: BTreeMap::new(),
             locations: HashMap::default(),
             heavy_senders: HashSet::default(),
             payments: BTreeSet::new(),
@@ -82,9 +84,7 @@ impl Mempool {
 
     /// Returns all transactions, ordered by sender and then as in the sender's queue.
     pub fn into_transactions(self) -> Vec<Arc<VerifiedTransaction>> {
-        let mut entries = Vec::from_iter(self.queues.into_values().flatten());
-        entries.sort_by_key(Entry::get_sender);
-        entries.into_iter().map(|entry| entry.transaction).collect()
+        self.entries.into_values().map(|entry| entry.transaction).collect()
     }
 
     /// Number of transactions.
@@ -100,6 +100,11 @@ impl Mempool {
     /// Returns whether the pool has the transaction with `hash`.
     pub fn contains(&self, hash: &Hash) -> bool {
         self.locations.contains_key(hash)
+    }
+
+    /// Returns the pooled transaction with `hash`.
+    pub fn find_transaction(&self, hash: &Hash) -> Option<Arc<VerifiedTransaction>> {
+        Some(self.entries[self.locations.get(hash)?].transaction.clone())
     }
 
     /// Returns where the transaction with `hash`, or else its unverified copy, has come from.
@@ -243,9 +248,8 @@ impl Mempool {
         let from = entry.get_sender();
         self.locations.insert(hash, (from, entry.key));
         self.payments.extend(find_payment_key(&entry));
-        let queue = self.queues.entry(from).or_insert_with(|| VecDeque::with_capacity(1));
-        queue.insert(queue.partition_point(|other| other.key < entry.key), entry);
-        if queue.len() == LIGHT_SENDER_TRANSACTIONS {
+        self.entries.insert((from, entry.key), entry.into());
+        if self.policy.backlog.get_sender(from).transaction_count == LIGHT_SENDER_TRANSACTIONS {
             self.heavy_senders.insert(from);
         }
         Ok(())
@@ -255,23 +259,36 @@ impl Mempool {
         let Policy { limits, backlog, .. } = &self.policy;
         let transaction = &checked.transaction.signed.transaction;
         let sender = backlog.get_sender(transaction.from);
-        let sender_bytes = checked.leaf_bytes + limits.path_bytes;
+        let TransactionCost {
+            own_bytes,
+            sender_bytes,
+            mut shared_parts,
+            copied_bytes,
+            memory_bytes,
+        } = checked.cost;
+        let sender_bytes = sender_bytes + limits.path_bytes;
         let sibling_count = sender.count_siblings(get_created_ms(transaction));
-        let transaction_bytes = checked.witness_bytes - checked.proof.count_bytes(0);
-        let byte_count = transaction_bytes
-            + checked.proof.count_shared_bytes(sibling_count, limits.leaf_count as u64);
-        let mut charged_bytes = transaction_bytes + checked.proof.count_bytes(sibling_count);
+        let byte_count = own_bytes
+            + WitnessBytes(
+                checked.proof.count_shared_bytes(sibling_count, limits.leaf_count as u64),
+            );
+        let mut charged_bytes =
+            own_bytes + copied_bytes + WitnessBytes(checked.proof.count_bytes(sibling_count));
+        for (key, part_bytes) in &mut shared_parts {
+            *part_bytes += limits.path_bytes * key.has_path().into();
+            charged_bytes += *part_bytes;
+        }
         let mut credits = SmallVec::new();
         for Credit { account, currency, .. } in transaction.list_credits() {
             let credit = CreditKey { destination: self.spec.get_shard(account), account, currency };
-            if credit.destination == limits.shard {
-                charged_bytes += RECIPIENT_LEAF_BYTES + limits.path_bytes;
-            } else if !credits.contains(&credit) {
+            if credit.destination != limits.shard && !credits.contains(&credit) {
                 credits.push(credit);
             }
         }
         let expects_decline = self.forecast_decline(transaction, &checked.balances);
         let class = get_cost_class(sender_bytes + sender.charged_bytes + charged_bytes);
+        let pending_count =
+            if expects_decline { sender.decline_count } else { sender.transaction_count };
         Entry {
             key: (transaction.replay_key.get_nonce(), arrival.sequence_number),
             origin,
@@ -280,10 +297,14 @@ impl Mempool {
             created_ms: get_created_ms(transaction),
             byte_count,
             sender_bytes,
+            shared_parts,
+            copied_bytes,
+            memory_bytes,
             charged_bytes,
             class: if expects_decline { DECLINE_CLASS } else { class },
             is_urgent: transaction.operation.is_urgent(),
-            has_light_sender: sender.transaction_count < LIGHT_SENDER_TRANSACTIONS,
+            has_light_sender: pending_count < LIGHT_SENDER_TRANSACTIONS,
+            blocking_shard: self.policy.find_blocking_shard(&credits),
             credits,
             balances: checked.balances,
             transaction: checked.transaction,
@@ -304,16 +325,16 @@ impl Mempool {
     pub fn observe_counted_credits(&mut self, credits: impl IntoIterator<Item = Credit>) {
         self.counted_credits.push_inbox(credits);
         let recipients = self.counted_credits.iter_recipients();
-        for from in BTreeSet::from_iter(recipients.filter(|from| self.queues.contains_key(from))) {
-            for position in 0..self.queues[&from].len() {
-                let entry = &self.queues[&from][position];
-                if !entry.expects_decline()
-                    || self.forecast_decline(&entry.transaction.signed.transaction, &entry.balances)
-                {
+        let has_declines =
+            |&from: &AccountId| self.policy.backlog.get_sender(from).decline_count.0 > 0;
+        for from in BTreeSet::from_iter(recipients.filter(has_declines)) {
+            let declines = self.iter_queue(from).filter(|entry| entry.expects_decline());
+            for key in Vec::from_iter(declines.map(|entry| entry.key)) {
+                let entry = &self.entries[&(from, key)];
+                if self.forecast_decline(&entry.transaction.signed.transaction, &entry.balances) {
                     continue;
                 }
-                let entry =
-                    &mut self.queues.get_mut(&from).expect("the sender has a queue")[position];
+                let entry = self.entries.get_mut(&(from, key)).expect("the entry was just read");
                 let backlog = &mut self.policy.backlog;
                 let class =
                     get_cost_class(entry.sender_bytes + backlog.get_sender(from).charged_bytes);
@@ -333,16 +354,8 @@ impl Mempool {
                 self.policy.copies.remove_transaction(hash);
                 continue;
             };
-            let (queue, position) = self.locate_entry(from, key);
-            let entry = queue.remove(position).expect("the position is inside the queue");
-            let other_count = queue.len();
-            if other_count == 0 {
-                self.queues.remove(&from);
-            } else if queue.capacity() > 4 * other_count {
-                // Without this, the capacity left by past bursts would not be bounded by `len`.
-                queue.shrink_to(2 * other_count);
-            }
-            if other_count + 1 == LIGHT_SENDER_TRANSACTIONS {
+            let entry = self.entries.remove(&(from, key)).expect("a location names an entry");
+            if self.policy.backlog.get_sender(from).transaction_count == LIGHT_SENDER_TRANSACTIONS {
                 self.heavy_senders.remove(&from);
             }
             if let Some(key) = find_payment_key(&entry) {
@@ -356,30 +369,31 @@ impl Mempool {
     /// refused ones then pass [`Self::screen_retry`], so that they get the outcome of `executed`.
     pub fn remove_conflicting(&mut self, executed: &Transaction) {
         self.policy.refusals.remove_replay_key(executed);
-        let Some(queue) = self.queues.get(&executed.from) else {
+        if !self.has_sender(executed.from) {
             return;
-        };
+        }
         if let Some(id) = executed.replay_key.get_payment_id() {
             let [first, last] = [0, u8::MAX].map(|byte| (id, executed.from, Hash([byte; 32])));
             let repeats = self.payments.range(first..=last).map(|&(.., hash)| hash);
             return self.remove(&Vec::from_iter(repeats));
         }
         if let Some(used) = executed.replay_key.get_sequence() {
-            let repeats = queue.iter().map(|entry| &entry.transaction).filter(|pooled| {
-                pooled
-                    .signed
-                    .transaction
-                    .replay_key
-                    .get_sequence()
-                    .is_some_and(|one| one.number == used.number)
-            });
+            let repeats =
+                self.iter_queue(executed.from).map(|entry| &entry.transaction).filter(|pooled| {
+                    pooled
+                        .signed
+                        .transaction
+                        .replay_key
+                        .get_sequence()
+                        .is_some_and(|one| one.number == used.number)
+                });
             return self.remove(&Vec::from_iter(repeats.map(|pooled| pooled.hash)));
         }
         // A release has no replay key, and so conflicts with nothing.
         let nonce @ Some(_) = executed.replay_key.get_nonce() else { return };
-        let later = queue.range(queue.partition_point(|entry| entry.key.0 < nonce)..);
-        let entries = later.take_while(|entry| entry.key.0 == nonce);
-        self.remove(&Vec::from_iter(entries.map(|entry| entry.transaction.hash)));
+        let [first, last] = [0, u64::MAX].map(|number| (executed.from, (nonce, number)));
+        let repeats = self.entries.range(first..=last).map(|(_, entry)| entry.transaction.hash);
+        self.remove(&Vec::from_iter(repeats));
     }
 
     /// Removes what cannot execute on `state`: the transactions of a sender that one of `executed` has
@@ -393,7 +407,7 @@ impl Mempool {
         for SignedTransaction { transaction, .. } in executed {
             transaction.visit_postings(Outcome::Applied, |Posting { account, effect, .. }| {
                 if matches!(effect, Effect::KeyRotation(_) | Effect::AccountChange)
-                    && self.queues.contains_key(&account)
+                    && self.has_sender(account)
                 {
                     has_rotation.insert(account, true);
                 }
@@ -416,7 +430,7 @@ impl Mempool {
             let is_frozen =
                 validate_sender_status(&self.spec, from, &account.authority, height).is_err();
             let mut nonces = account.authority.nonces.clone();
-            let unusable = self.queues[&from].iter().filter(|entry| {
+            let unusable = self.iter_queue(from).filter(|entry| {
                 let insert_nonce = |nonce| nonces.insert(nonce, height, max_expiry_blocks);
                 is_frozen
                     || !entry.transaction.is_authorized(|id| state.find_authority(&self.spec, id))
@@ -431,30 +445,41 @@ impl Mempool {
     }
 
     fn find_entry(&mut self, hash: &Hash) -> Option<&mut Entry> {
-        let (from, key) = *self.locations.get(hash)?;
-        let (queue, position) = self.locate_entry(from, key);
-        queue.get_mut(position)
+        self.entries.get_mut(self.locations.get(hash)?).map(Box::as_mut)
     }
 
-    fn locate_entry(&mut self, from: AccountId, key: EntryKey) -> (&mut VecDeque<Entry>, usize) {
-        let queue = self.queues.get_mut(&from).expect("a location names an existing queue");
-        let position = queue.binary_search_by_key(&key, |entry| entry.key);
-        (queue, position.expect("a location names an existing entry"))
+    fn has_sender(&self, from: AccountId) -> bool {
+        self.policy.backlog.get_sender(from).transaction_count.0 > 0
     }
 
-    /// Adopts the grants and stalls of the finalized `ledger` and the producer's `byte_budget`, and
+    fn iter_queue(&self, from: AccountId) -> impl Iterator<Item = &Entry> {
+        let later = self.entries.range((from, (None, 0))..);
+        later.take_while(move |((sender, _), _)| *sender == from).map(|(_, entry)| &**entry)
+    }
+
+    /// Adopts the grants and stalls of the finalized `ledger` and the next chunk's `capacity`, and
     /// drops expired transactions.
-    pub fn advance(&mut self, ledger: &LedgerState, byte_budget: usize) {
+    pub fn advance(&mut self, ledger: &LedgerState, capacity: impl Into<ChunkCapacity>) {
         if self.policy.backlog.has_expired_entry(ledger.height()) {
-            let entries = self.queues.values().flatten();
+            let entries = self.entries.values();
             let expired = entries.filter(|entry| entry.expiry_height <= ledger.height());
             self.remove(&expired.map(|entry| entry.transaction.hash).collect::<Vec<_>>());
         }
         self.policy
             .copies
             .remove_matching(|copy| copy.signed.transaction.expiry_height <= ledger.height());
-        let limits = Limits::new(&self.spec, ledger, self.policy.limits.shard, byte_budget);
+        let limits = Limits::new(&self.spec, ledger, self.policy.limits.shard, capacity.into());
         self.policy.advance_cutoffs(limits);
+        if self.policy.update_blocking_shards() && self.policy.backlog.has_divided_entry() {
+            for entry in self.entries.values_mut() {
+                let blocking_shard = self.policy.find_blocking_shard(&entry.credits);
+                if entry.blocking_shard != blocking_shard {
+                    self.policy.backlog.remove_entry(entry);
+                    entry.blocking_shard = blocking_shard;
+                    self.policy.backlog.add_entry(entry);
+                }
+            }
+        }
     }
 
     /// Returns the candidates for the next chunk in order of priority, with each sender's nonces
@@ -472,11 +497,11 @@ impl Mempool {
 
     /// Like [`Self::select_candidates`], for a prefetched chunk or one of its segments.
     pub fn query_candidates(&self, query: &Query) -> Candidates {
-        select_candidates(&self.spec, &self.policy, self.queues.values(), query)
+        select_candidates(&self.spec, &self.policy, self.entries.values().map(Box::as_ref), query)
     }
 
     /// Returns the estimated witness bytes of one applied credit.
     pub fn estimate_credit_bytes(&self) -> usize {
-        RECIPIENT_LEAF_BYTES + self.policy.limits.path_bytes
+        (RECIPIENT_LEAF_BYTES + self.policy.limits.path_bytes).0
     }
 }

@@ -1,6 +1,9 @@
 //! Allocator settings, and the return of free memory to the kernel.
 
-use std::{io, thread, time::Duration};
+use std::{
+    io, thread,
+    time::{Duration, Instant},
+};
 
 use crate::metrics::read_resident_bytes;
 
@@ -15,6 +18,9 @@ const MAX_EXCESS_PERCENT: u64 = 50;
 /// After a trim that finds more memory in use, the baseline rises by at most this. A backlog is thus
 /// trimmed again once it has drained, and a larger state soon causes no further trim.
 const MAX_BASELINE_STEP_BYTES: u64 = 16 << 20;
+/// A baseline may include a backlog, and only a trim can lower it. So each trim is followed by further
+/// ones, at intervals that double from [`TRIM_BACKOFF`] to this.
+const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(640);
 
 /// Keeps freed witness-sized buffers in the process. By default glibc returns them to the kernel,
 /// and every height then pays for page faults, which are slow in a virtual machine. Each thread's
@@ -34,36 +40,53 @@ pub(crate) fn configure_allocator() {
 }
 
 /// Decides when resident memory is worth a trim, which locks each arena for up to about 20 ms.
-#[derive(Default)]
 struct TrimPolicy {
     /// The resident bytes that are assumed to be in use. `None` before the first trim.
     baseline_bytes: Option<u64>,
+    /// The time after the latest trim at which the next one is due in any case.
+    interval: Duration,
 }
 
 impl TrimPolicy {
-    fn is_trim_due(&self, resident_bytes: u64) -> bool {
+    fn new() -> Self {
+        Self { baseline_bytes: None, interval: TRIM_BACKOFF }
+    }
+
+    /// `elapsed` is the time since the latest trim or the start.
+    fn is_trim_due(&self, resident_bytes: u64, elapsed: Duration) -> bool {
+        elapsed >= self.interval || self.has_excess(resident_bytes)
+    }
+
+    fn has_excess(&self, resident_bytes: u64) -> bool {
         self.baseline_bytes.is_none_or(|baseline| {
             resident_bytes > baseline + MAX_EXCESS_BYTES.max(baseline * MAX_EXCESS_PERCENT / 100)
         })
     }
 
-    /// Returns the time until the next check.
-    fn record_trim(&mut self, resident_bytes: u64) -> Duration {
+    /// Takes the resident bytes before and after a trim, and returns the time until the next check.
+    fn record_trim(&mut self, [previous_bytes, resident_bytes]: [u64; 2]) -> Duration {
+        self.interval = match self.has_excess(previous_bytes) {
+            true => TRIM_BACKOFF,
+            false => MAX_TRIM_INTERVAL.min(2 * self.interval),
+        };
         let limit = self.baseline_bytes.map_or(u64::MAX, |bytes| bytes + MAX_BASELINE_STEP_BYTES);
         self.baseline_bytes = Some(resident_bytes.min(limit));
-        if self.is_trim_due(resident_bytes) { TRIM_BACKOFF } else { TRIM_CHECK_INTERVAL }
+        if self.has_excess(resident_bytes) { TRIM_BACKOFF } else { TRIM_CHECK_INTERVAL }
     }
 }
 
 /// Starts the thread that returns the free memory of a past backlog, which glibc keeps in the middle of
 /// its arenas. The caller must have the priority of the event loop, whose arena the thread locks.
 pub(crate) fn start_trimming_thread() -> io::Result<()> {
-    let (mut policy, mut delay) = (TrimPolicy::default(), TRIM_BACKOFF);
+    let (mut policy, mut delay) = (TrimPolicy::new(), TRIM_BACKOFF);
+    let mut trimmed_at = Instant::now();
     let mut check_memory = move || {
         thread::sleep(std::mem::replace(&mut delay, TRIM_CHECK_INTERVAL));
-        if policy.is_trim_due(read_resident_bytes()?) {
+        let resident_bytes = read_resident_bytes()?;
+        if policy.is_trim_due(resident_bytes, trimmed_at.elapsed()) {
             trim_arenas();
-            delay = policy.record_trim(read_resident_bytes()?);
+            trimmed_at = Instant::now();
+            delay = policy.record_trim([resident_bytes, read_resident_bytes()?]);
         }
         Some(())
     };
@@ -87,11 +110,15 @@ mod tests {
     use super::*;
 
     /// Each check has the MiB that are resident, and those in use. Returns the checks with a trim.
-    fn list_trims(checks: impl IntoIterator<Item = (u64, u64)>) -> Vec<usize> {
-        let (mut policy, mut indexes) = (TrimPolicy::default(), Vec::new());
+    fn list_trims(
+        check_interval: Duration,
+        checks: impl IntoIterator<Item = (u64, u64)>,
+    ) -> Vec<usize> {
+        let (mut policy, mut indexes) = (TrimPolicy::new(), Vec::new());
         for (index, (resident_mib, used_mib)) in checks.into_iter().enumerate() {
-            if policy.is_trim_due(resident_mib << 20) {
-                policy.record_trim(used_mib << 20);
+            let elapsed = check_interval * (index - indexes.last().unwrap_or(&0)) as u32;
+            if policy.is_trim_due(resident_mib << 20, elapsed) {
+                policy.record_trim([resident_mib << 20, used_mib << 20]);
                 indexes.push(index);
             }
         }
@@ -101,20 +128,26 @@ mod tests {
     #[test]
     fn trims_during_a_backlog_and_after_it_but_not_under_steady_load() {
         let checks = [(650, 600), (890, 700), (1300, 1200), (1200, 700), (890, 700), (890, 700)];
-        assert_eq!(list_trims(checks), [0, 2, 3]);
+        assert_eq!(list_trims(Duration::ZERO, checks), [0, 2, 3]);
     }
 
     #[test]
     fn backs_off_after_a_trim_that_leaves_the_limit_exceeded() {
         for (used_mib, expected) in [(924, TRIM_CHECK_INTERVAL), (925, TRIM_BACKOFF)] {
-            let mut policy = TrimPolicy { baseline_bytes: Some(600 << 20) };
-            assert_eq!(policy.record_trim(used_mib << 20), expected, "used_mib={used_mib}");
+            let mut policy = TrimPolicy { baseline_bytes: Some(600 << 20), ..TrimPolicy::new() };
+            assert_eq!(policy.record_trim([used_mib << 20; 2]), expected, "used_mib={used_mib}");
         }
+    }
+
+    #[test]
+    fn trims_ever_more_rarely_after_a_first_trim_during_a_backlog() {
+        let checks = [(700, 700); 3].into_iter().chain([(700, 260)]).chain([(260, 260); 125]);
+        assert_eq!(list_trims(TRIM_BACKOFF, checks), [0, 1, 3, 7, 15, 31, 63, 95, 127]);
     }
 
     #[test]
     fn stops_trimming_after_the_state_has_grown() {
         let checks = [(600, 600)].into_iter().chain([(1010, 1010); 100]);
-        assert_eq!(list_trims(checks), [0, 1, 2, 3, 4, 5]);
+        assert_eq!(list_trims(Duration::ZERO, checks), [0, 1, 2, 3, 4, 5]);
     }
 }

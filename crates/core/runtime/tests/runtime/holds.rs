@@ -556,3 +556,22 @@ fn a_state_from_a_snapshot_releases_its_holds() {
     fixture.advance(&[]);
     assert_eq!(get_amounts(&fixture, OWNER), (OPENING, 0));
 }
+
+#[test]
+fn releases_a_cheap_hold_beside_the_earlier_expensive_ones_of_another_sender() {
+    let config = TestConfig { accounts_per_shard: 256, ..TestConfig::default() };
+    let mut fixture = TestLedger::with_controllers(&config, 3000);
+    let expensive = (0..12).map(|number| {
+        let legs = (0..16).map(|leg| (4 * (16 + 16 * u64::from(number) + leg), MERCHANT.0, 0, 1));
+        let terms = build_hold(&Vec::from_iter(legs), OWNER, EXPIRY_MS);
+        sign(&fixture, OWNER, number, Hold { valid_until_ms: Some(EXPIRY_MS), ..terms })
+    });
+    let cheap = build_hold(&[(SETTLER.0, MERCHANT.0, 0, 5)], SETTLER, EXPIRY_MS + 1);
+    fixture.advance(&Vec::from_iter(expensive.chain([sign(&fixture, SETTLER, 0, cheap)])));
+    assert_eq!(fixture.ledger().shards()[0].hold_count, 13);
+
+    fixture.context.parent_timestamp_ms = EXPIRY_MS + 2;
+    let releases = fixture.build_chunk(ShardId(0), &[], 16_000).chunk.body.transactions;
+    let senders = Vec::from_iter(releases.iter().map(|release| release.transaction.from));
+    assert_eq!(senders, [OWNER, SETTLER, OWNER]);
+}

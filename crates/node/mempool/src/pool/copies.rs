@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use basalt_runtime::ShardState;
-use basalt_types::encoding::count_encoded_bytes;
+use basalt_runtime::{Quantity, ShardState, WitnessBytes, count_heap_bytes};
 use basalt_types::{Hash, Operation, PublicKey, SignedTransaction, Transaction, ValidatorId};
 use foldhash::{HashMap, HashSet};
 
@@ -16,6 +15,8 @@ use crate::{AdmissionError, CheckedBatch, CopyBatch, Mempool, Origin};
 const OLDEST_SHARE_COUNT: usize = 4;
 /// It checks this multiple from the end, so that older copies that rank low do not hide new ones.
 const NEWEST_SHARE_COUNT: usize = 2;
+/// It also checks this many freezes between the two.
+const MAX_URGENT_COUNT: usize = 256;
 
 impl Mempool {
     /// Stores `transactions` unverified, each with the key under which `origin` has verified it.
@@ -27,7 +28,7 @@ impl Mempool {
         for (signed, public_key) in transactions {
             let hash = signed.transaction.compute_hash(self.spec.chain_id());
             if !self.contains(&hash) {
-                let byte_count = count_encoded_bytes(&signed);
+                let byte_count = count_heap_bytes(&signed);
                 let copy = TransactionCopy {
                     signed,
                     hash,
@@ -70,31 +71,39 @@ impl Mempool {
         is_needed: impl Fn(&Transaction) -> bool,
     ) -> Vec<CopyBatch> {
         let is_needed = |copy: &&Arc<TransactionCopy>| is_needed(&copy.signed.transaction);
-        let origins = self.policy.copies.iter_origins(first_sequence_number);
-        let mut batches = Vec::from_iter(origins.filter_map(|(origin, copies)| {
-            let copies = Vec::from_iter(copies.filter(is_needed).cloned());
-            (!copies.is_empty()).then_some(CopyBatch { origin, copies, selection: None })
-        }));
-        let total_count: usize = batches.iter().map(|batch| batch.copies.len()).sum();
-        let (origin_count, limits) = (batches.len(), &self.policy.limits);
-        for CopyBatch { copies, selection, .. } in &mut batches {
-            let copy_count = copies.len();
+        let origins = self.policy.copies.iter_origins();
+        let mut origins = Vec::from_iter(
+            origins.map(|(origin, queue)| (origin, queue, queue.count_from(first_sequence_number))),
+        );
+        origins.retain(|&(.., copy_count)| copy_count > 0);
+        let total_count: usize = origins.iter().map(|&(.., copy_count)| copy_count).sum();
+        let (origin_count, limits) = (origins.len(), &self.policy.limits);
+        let batches = origins.into_iter().filter_map(|(origin, queue, copy_count)| {
             let compute_share =
                 |total: usize| (total * copy_count / total_count).max(total / origin_count);
             let share = compute_share(limits.estimate_transaction_count());
             let [oldest_count, newest_count] =
                 [OLDEST_SHARE_COUNT, NEWEST_SHARE_COUNT].map(|factor| factor * (share + 1));
-            if copy_count > oldest_count + newest_count {
-                copies.drain(oldest_count..copy_count - newest_count);
+            let range = queue.get_range(first_sequence_number);
+            let mut needed = range.map(|(_, copy)| copy).filter(is_needed);
+            let mut copies = Vec::from_iter(needed.by_ref().take(oldest_count).cloned());
+            let newest = Vec::from_iter(needed.by_ref().rev().take(newest_count));
+            if let Some(first) = needed.next() {
+                let [first, last] = [first, needed.next_back().unwrap_or(first)]
+                    .map(|copy| copy.arrival.sequence_number);
+                let urgent = queue.iter_urgent(first..=last).filter(is_needed);
+                copies.extend(urgent.take(MAX_URGENT_COUNT).cloned());
             }
-            if copy_count > share {
+            copies.extend(newest.into_iter().rev().cloned());
+            let selection = (copies.len() > share).then(|| {
                 let mut pool = Self::from_limits(self.spec.clone(), limits.clone());
                 pool.policy.decline_limit = self.policy.decline_limit;
                 pool.counted_credits = self.counted_credits.clone();
-                *selection = Some((pool.into(), compute_share(limits.transaction_budget)));
-            }
-        }
-        batches
+                (pool.into(), WitnessBytes(compute_share(limits.transaction_budget.0)))
+            });
+            (!copies.is_empty()).then_some(CopyBatch { origin, copies, selection })
+        });
+        batches.collect()
     }
 
     /// Refuses retryably the new copies in `batch` that would rank behind a full chunk of pooled transactions.
@@ -108,10 +117,12 @@ impl Mempool {
             let class = self
                 .build_entry(checked.clone(), Origin::Replica(origin), self.get_next_arrival())
                 .class;
-            let preceding_bytes: usize = backlog.bytes.by_class[..=class].iter().sum();
-            (preceding_bytes < chunk_bytes + chunk_bytes / 4)
-                .then_some(true)
-                .ok_or(AdmissionError::Overloaded)
+            let is_urgent = checked.transaction.signed.transaction.operation.is_urgent();
+            (is_urgent
+                || backlog.bytes.count_through_class(class)
+                    < chunk_bytes + chunk_bytes.divide_by(4))
+            .then_some(true)
+            .ok_or(AdmissionError::Overloaded)
         });
     }
 

@@ -1,7 +1,7 @@
 //! The selection of unverified copies, and their effect on admission.
 
-use basalt_mempool::{MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES, Query};
-use basalt_types::encoding::count_encoded_bytes;
+use basalt_mempool::{MAX_ORIGIN_BYTES, MAX_ORIGIN_COPIES, MAX_SENDER_COPY_BYTES, Query};
+use basalt_runtime::count_heap_bytes;
 
 use super::*;
 
@@ -192,7 +192,6 @@ fn forged_copies_of_two_origins_are_no_backlog() {
 #[test]
 fn large_copies_of_an_origin_are_limited_by_their_bytes() {
     let mut producer = Producer::new(400, 512, BYTE_BUDGET);
-    // All nonces from this one on have the same encoded size.
     const FIRST_NONCE: u64 = 1 << 40;
     let valid = producer.sign_transfer(10, get_account(1, 0), FIRST_NONCE);
     let mut large = valid.signed.clone();
@@ -202,16 +201,20 @@ fn large_copies_of_an_origin_are_limited_by_their_bytes() {
         signature: Signature([0; 64]),
     };
     large.signatures = (0..16).map(build_signature).collect();
-    let max_count = MAX_ORIGIN_BYTES / count_encoded_bytes(&large);
+    let [sender_count, max_count] =
+        [MAX_SENDER_COPY_BYTES, MAX_ORIGIN_BYTES].map(|limit| limit / count_heap_bytes(&large).0);
     assert!(max_count < MAX_ORIGIN_COPIES);
     // The second round shows that a removal returns the bytes.
     for _ in 0..2 {
-        let copies = (0..=max_count as u64).map(|nonce| {
-            large.transaction.replay_key = basalt_types::Nonce(FIRST_NONCE + nonce).into();
-            (large.clone(), valid.keys.compute_fingerprint())
-        });
-        producer.pool.store_copies(ORIGINS[0], copies.collect());
-        assert_eq!(producer.pool.count_copies(), max_count);
+        for (sender, expected_count) in [(10, sender_count), (11, max_count)] {
+            large.transaction.from = get_account(0, sender);
+            let copies = (0..=max_count as u64).map(|nonce| {
+                large.transaction.replay_key = basalt_types::Nonce(FIRST_NONCE + nonce).into();
+                (large.clone(), valid.keys.compute_fingerprint())
+            });
+            producer.pool.store_copies(ORIGINS[0], copies.collect());
+            assert_eq!(producer.pool.count_copies(), expected_count);
+        }
         while let Some(batch) = producer.pool.list_copy_batches(0, |_| true).pop() {
             producer.pool.remove(&batch.list_hashes());
         }

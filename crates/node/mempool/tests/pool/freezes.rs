@@ -70,3 +70,18 @@ fn refuses_a_release_and_keeps_the_transactions_of_an_account_whose_hold_is_rele
         (producer.fixture.sign_for_all(release), TransactionError::SubmittedRelease);
     assert_eq!(producer.admit_transaction(release, Origin::Client), Err(expected.into()));
 }
+
+#[test]
+fn producer_checks_a_freeze_in_the_middle_of_a_long_queue_of_copies() {
+    let mut producer = start_producer();
+    let freeze =
+        Operation::ChangeAccount { account: get_account(0, 2), change: AccountChange::Freeze };
+    let freeze = producer.fixture.sign_operation(get_account(0, 1), 0, freeze);
+    let mut copies =
+        Vec::from_iter((0..600).map(|nonce| producer.sign_transfer(2, AccountId(1), nonce)));
+    copies.insert(300, freeze.clone());
+    let copies = copies.iter().map(|one| (one.signed.clone(), one.keys.compute_fingerprint()));
+    producer.pool.store_copies(ValidatorId(4), copies.collect());
+    let hashes = producer.pool.list_copy_batches(0, |_| true)[0].list_hashes();
+    assert!(hashes.len() < 300 && hashes.contains(&freeze.hash));
+}

@@ -1,12 +1,14 @@
 //! Limits and fairness of the pool, together with the chunk builder.
 
 mod copies;
+mod costs;
 mod counted_credits;
 mod currencies;
 mod fairness;
 mod freezes;
 mod payments;
 mod retries;
+mod scenario;
 
 use std::sync::Arc;
 
@@ -14,8 +16,8 @@ use basalt_mempool::{
     AdmissionError, CheckedTransaction, MAX_POOL_TRANSACTIONS, MAX_SENDER_TRANSACTIONS, Mempool,
     Origin, TransactionError, check_transactions,
 };
-use basalt_runtime::VerifiedTransaction;
 use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
+use basalt_runtime::{TRANSFER_MEMORY_BYTES, TransactionCost, VerifiedTransaction, WitnessBytes};
 use basalt_types::{
     AccountId, Amount, Height, Operation, Parameters, PublicKey, ShardId, Signature,
     SignedTransaction, Transaction, ValidatorId,
@@ -362,9 +364,13 @@ fn fill_pool(heavy_count: usize) -> usize {
             Arc::new(VerifiedTransaction { signed, hash, keys: PublicKey([0; 32]).into() });
         let checked = CheckedTransaction {
             transaction,
-            witness_bytes: 80,
+            cost: TransactionCost {
+                own_bytes: WitnessBytes(80),
+                sender_bytes: WitnessBytes(40),
+                memory_bytes: TRANSFER_MEMORY_BYTES,
+                ..Default::default()
+            },
             proof: Default::default(),
-            leaf_bytes: 40,
             balances: [Amount(u64::MAX)].into(),
         };
         pool.insert(checked, Origin::Replica(ValidatorId((from.0 / 100_000) as u16)))

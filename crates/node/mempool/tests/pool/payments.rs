@@ -26,7 +26,10 @@ fn refuses_unusable_ids_and_charges_old_ones_for_their_proof() {
         let mut batch =
             producer.screen_batch(vec![sign_payment(created_ms).signed.clone()], Origin::Client);
         batch.verify_valid_prefix();
-        batch.into_results().remove(0).map(|checked| checked.witness_bytes)
+        batch
+            .into_results()
+            .remove(0)
+            .map(|checked| checked.cost.own_bytes.0 + checked.proof.count_bytes(0))
     };
     assert_eq!(
         count_witness_bytes(NOW_MS - 1025),

@@ -14,6 +14,13 @@ impl HeightContext {
         let blocks = self.recent_blocks.iter().map(|recent| recent.finalized.block.clone());
         ChunkHeight::new(self.head.clone(), blocks.collect(), self.height_start)
     }
+
+    /// Returns the witness bytes that relays forward for the chunk of `shard` to its shortest committee.
+    pub(crate) fn estimate_allowance_bytes(&self, shard: ShardId) -> usize {
+        let member_count = self.head.duties().draw_committee(shard, 0).members.len();
+        RelayAllowance::new(&self.build_chunk_height(), shard, false, member_count)
+            .get_max_witness_bytes()
+    }
 }
 
 impl From<PartMessage> for HeightMessage {

@@ -10,7 +10,7 @@ use basalt_runtime::VerifiedTransaction;
 use basalt_types::{Height, ShardId};
 use rand::seq::IndexedRandom;
 
-use super::ingress::MAX_MESSAGE_TRANSACTIONS;
+use super::ingress::split_into_messages;
 use crate::{Message, context::Context};
 
 #[derive(Default)]
@@ -23,7 +23,7 @@ pub(crate) struct MempoolHandoff {
 impl MempoolHandoff {
     pub fn add_mempool(&mut self, shard: ShardId, mempool: Mempool) {
         let transactions = mempool.into_transactions();
-        let batches = transactions.chunks(MAX_MESSAGE_TRANSACTIONS);
+        let batches = split_into_messages(&transactions);
         self.batches.extend(batches.map(|batch| (shard, batch.to_vec())));
     }
 

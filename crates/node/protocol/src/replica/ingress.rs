@@ -13,7 +13,7 @@ use std::{sync::Arc, task::Poll, time::Duration};
 
 use basalt_kernel::Timers;
 use basalt_mempool::{AdmissionError, CheckedTransaction, Mempool, Origin};
-use basalt_runtime::VerifiedTransaction;
+use basalt_runtime::{MemoryBytes, VerifiedTransaction, count_heap_bytes};
 use basalt_types::{Chunk, Hash, Height, PublicKey, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
@@ -23,7 +23,9 @@ use crate::{Message, MulticastContent, RequestId, context::Context};
 
 /// Number of applied chunks whose hashes are kept for verification jobs that they overtook.
 const RECENT_CHUNK_COUNT: usize = 4;
-pub(super) const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
+const MAX_MESSAGE_TRANSACTIONS: usize = 4096;
+/// The same for their legs and signatures, so that a message stays far below [`crate::MAX_MESSAGE_BYTES`].
+const MAX_MESSAGE_HEAP_BYTES: MemoryBytes = MemoryBytes(2 << 20);
 /// The resend timeout without a backlog.
 const MIN_RESEND_TIMEOUT_CHUNKS: usize = 2;
 /// Within this time before a chunk is built, batching would make transactions miss it.
@@ -54,7 +56,23 @@ pub(crate) struct Ingress {
     due_resend_key: Option<usize>,
 }
 
-type Schedule<K> = BTreeMap<K, Vec<Arc<VerifiedTransaction>>>;
+/// It has hashes, so that a transaction is freed when it leaves the mempool.
+type Schedule<K> = BTreeMap<K, Vec<Hash>>;
+
+/// Divides `transactions` into lists that each fit a message.
+pub(super) fn split_into_messages(
+    transactions: &[Arc<VerifiedTransaction>],
+) -> impl Iterator<Item = &[Arc<VerifiedTransaction>]> {
+    let (mut count, mut heap_bytes) = (0, MemoryBytes(0));
+    transactions.split_inclusive(move |verified| {
+        (count, heap_bytes) = (count + 1, heap_bytes + count_heap_bytes(&verified.signed));
+        let is_full = count == MAX_MESSAGE_TRANSACTIONS || heap_bytes >= MAX_MESSAGE_HEAP_BYTES;
+        if is_full {
+            (count, heap_bytes) = Default::default();
+        }
+        is_full
+    })
+}
 
 /// Removes the entries of `schedule` through `key`, and returns those that `mempool` still holds.
 fn take_due_transactions<K: Ord>(
@@ -63,7 +81,7 @@ fn take_due_transactions<K: Ord>(
     mempool: &Mempool,
 ) -> Vec<Arc<VerifiedTransaction>> {
     let due = schedule.extract_if(..=key, |_, _| true).flat_map(|(_, pending)| pending);
-    due.filter(|verified| mempool.contains(&verified.hash)).collect()
+    due.filter_map(|hash| mempool.find_transaction(&hash)).collect()
 }
 
 /// Adds `pending` to `schedule` at `key`, and returns it in message-sized lists.
@@ -73,13 +91,13 @@ fn schedule_transactions<K: Ord + Copy>(
     pending: &[Arc<VerifiedTransaction>],
 ) -> Vec<Vec<(SignedTransaction, PublicKey)>> {
     let schedule_batch = |batch: &[Arc<VerifiedTransaction>]| {
-        schedule.entry(key).or_default().extend_from_slice(batch);
+        schedule.entry(key).or_default().extend(batch.iter().map(|verified| verified.hash));
         batch
             .iter()
             .map(|verified| (verified.signed.clone(), verified.keys.compute_fingerprint()))
             .collect()
     };
-    pending.chunks(MAX_MESSAGE_TRANSACTIONS).map(schedule_batch).collect()
+    split_into_messages(pending).map(schedule_batch).collect()
 }
 
 impl Ingress {
@@ -313,7 +331,7 @@ impl Ingress {
             && (self.mempool.has_copy_backlog() || self.mempool.estimate_max_wait_chunks() > 0)
         {
             // The backlog explains why the client repeats what another replica has sent.
-            self.resends.entry(self.applied_chunk_count).or_default().push(verified);
+            self.resends.entry(self.applied_chunk_count).or_default().push(verified.hash);
         } else {
             if self.unsent.is_empty() {
                 self.unsent_since = timers.now();
@@ -343,5 +361,31 @@ impl Ingress {
         let own_id = context.chain.validator_id();
         let others = producers.into_iter().filter(|&id| Some(id) != own_id);
         context.send(others, Message::Transactions { shard: self.shard, transactions });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use basalt_runtime::testing::TestLedger;
+    use basalt_types::{AccountId, KeySignature, Signature, encoding::count_encoded_bytes};
+
+    use super::*;
+
+    #[test]
+    fn forwarded_lists_fit_a_message() {
+        let plain = TestLedger::default().sign_transfer(AccountId(4), AccountId(5), 1, 0);
+        let mut large = VerifiedTransaction::clone(&plain);
+        let build_signature = |index: u8| KeySignature {
+            signer_index: index / 8,
+            key_index: index % 8,
+            signature: Signature([0; 64]),
+        };
+        large.signed.signatures = (0..136).map(build_signature).collect();
+        let lengths = Vec::from_iter(split_into_messages(&vec![plain; 5000]).map(<[_]>::len));
+        assert_eq!(lengths, [4096, 904]);
+        let large = Arc::new(large);
+        let messages = schedule_transactions(&mut Schedule::new(), 0, &vec![large; 5000]);
+        assert_eq!(messages.iter().map(Vec::len).sum::<usize>(), 5000);
+        assert!(messages.iter().all(|one| count_encoded_bytes(one) < crate::MAX_MESSAGE_BYTES / 2));
     }
 }

@@ -18,9 +18,11 @@ mod snapshots;
 mod turn;
 mod verification;
 
+use basalt_mempool::ChunkCapacity;
 use basalt_runtime::ShardState;
 use basalt_store::Store;
 use basalt_types::{Block, Chunk, Height, PeerId, ReceiptDelivery, ShardId};
+use basalt_witness::RelayAllowance;
 
 pub use self::verification::TYPICAL_TRANSACTION_BYTES;
 use self::{
@@ -106,7 +108,12 @@ impl Replica {
         self.receipts.observe_head(context);
         let chain = &context.chain;
         self.credit_checker.observe_ledger(chain.head.ledger(), self.shard);
-        self.ingress.mempool.advance(chain.head.ledger(), self.planner.plan().byte_budget);
+        let capacity = ChunkCapacity {
+            byte_budget: self.planner.plan().byte_budget,
+            allowance_bytes: chain.estimate_allowance_bytes(self.shard),
+            allowance_bytes_per_transaction: RelayAllowance::BYTES_PER_OPERATION,
+        };
+        self.ingress.mempool.advance(chain.head.ledger(), capacity);
     }
 
     pub fn handle_delivery(

@@ -5,9 +5,11 @@
 //! moves to a separate queue with one short job at a time, so it does not delay valid batches.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Add;
 
 use basalt_kernel::HeightJob;
 use basalt_mempool::{AdmissionError, CheckedBatch, Mempool, Origin, check_transactions};
+use basalt_runtime::{MemoryBytes, Quantity, TRANSFER_MEMORY_BYTES, estimate_memory_bytes};
 use basalt_types::{Hash, ShardId, SignedTransaction, ValidatorId};
 
 use super::follower::Follower;
@@ -15,12 +17,12 @@ use super::job::{ReplicaJobResult, spawn_replica_computation};
 use super::turn::CopyJob;
 use crate::{Action, Lane, RequestId, context::Context};
 
-/// Limit of the transactions under verification, for clients together and for each replica. A batch
-/// may take half of what is free, so large batches leave capacity for small ones.
-const MAX_VERIFYING_COUNT: usize = 32_768;
-/// A client's batch counts as at least one transaction for this many signatures, which bounds its memory.
-const SIGNATURES_PER_TRANSACTION: usize = 8;
-/// The same for the unverified transactions of batches with an invalid signature.
+/// Limit of the memory under verification, for clients together and for each replica. A batch may take half
+/// of what is free, so large batches leave capacity for small ones.
+const MAX_VERIFYING_BYTES: MemoryBytes = MemoryBytes(32_768 * TRANSFER_MEMORY_BYTES.0);
+/// The same for the batches that have only freezes. Anyone can claim urgency, so it is small.
+const MAX_URGENT_BYTES: MemoryBytes = MemoryBytes(1024 * TRANSFER_MEMORY_BYTES.0);
+/// The same for the number of unverified transactions of batches with an invalid signature.
 const MAX_SEARCHED_COUNT: usize = 8192;
 /// The number of signatures of such a batch that one job decides.
 const SEARCH_STEP_COUNT: usize = 32;
@@ -114,9 +116,7 @@ pub(crate) struct Verification {
     pub(super) start_chunk_count: usize,
     /// Whether the mempool has screened the batch between its first two jobs.
     pub(super) is_screened: bool,
-    /// What the batch counts toward [`MAX_VERIFYING_COUNT`].
-    weight: usize,
-    lane: Lane,
+    reservation: Reservation,
     step: Step,
 }
 
@@ -130,18 +130,30 @@ impl Verification {
     }
 }
 
-/// Returns what `transactions` count toward [`MAX_VERIFYING_COUNT`]. Any batch fits an idle verifier.
-fn compute_weight(transactions: &[SignedTransaction]) -> usize {
-    let signature_count: usize =
-        transactions.iter().map(|signed| signed.signatures.as_slice().len()).sum();
-    (signature_count / SIGNATURES_PER_TRANSACTION)
-        .min(MAX_VERIFYING_COUNT / 2)
-        .max(transactions.len())
+/// A part of the verifier's capacity.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Quota {
+    Urgent,
+    Ordinary(Origin),
+}
+
+/// What a batch occupies until its first signatures are verified.
+#[derive(Clone, Copy)]
+struct Reservation {
+    quota: Quota,
+    memory_bytes: MemoryBytes,
+    lane: Lane,
+}
+
+impl Reservation {
+    fn is_elevated(self) -> bool {
+        self.quota == Quota::Ordinary(Origin::Client) && self.lane == Lane::Validation
+    }
 }
 
 pub(super) struct Verifier {
     shard: ShardId,
-    verifying_counts: BTreeMap<Origin, usize>,
+    reserved_bytes: BTreeMap<Quota, MemoryBytes>,
     /// The batches with an invalid signature, which are served round-robin.
     search_queue: VecDeque<Verification>,
     /// The unverified transactions of the running search job, or 0 without one.
@@ -152,8 +164,8 @@ pub(super) struct Verifier {
 
 impl Verifier {
     pub fn new(shard: ShardId) -> Self {
-        let (verifying_counts, search_queue) = Default::default();
-        Self { shard, verifying_counts, search_queue, searching_count: 0, elevated_count: 0 }
+        let (reserved_bytes, search_queue) = Default::default();
+        Self { shard, reserved_bytes, search_queue, searching_count: 0, elevated_count: 0 }
     }
 
     /// Starts the first job, or returns the refusal of all `transactions`.
@@ -168,25 +180,33 @@ impl Verifier {
         if !has_recent_state(context, follower) {
             return Err(AdmissionError::Unavailable);
         }
-        let weight = compute_weight(&transactions);
-        if transactions.is_empty() || !self.has_capacity(Origin::Client, weight) {
-            return Err(AdmissionError::Overloaded);
-        }
+        let reservation = self.reserve_batch(&transactions, mempool.has_refusals());
+        let reservation = reservation.ok_or(AdmissionError::Overloaded)?;
         let (check, count) = (prepare_check(context, follower), transactions.len());
-        let is_elevated = self.elevated_count < MAX_ELEVATED_BATCHES
-            && count <= MAX_ELEVATED_COUNT
-            && !mempool.has_refusals();
-        self.elevated_count += usize::from(is_elevated);
-        let lane = if is_elevated { Lane::Validation } else { Lane::Background };
-        self.spawn_check(
-            context,
-            mempool,
-            (sender, lane),
-            [count, weight],
-            start_chunk_count,
-            move || check(transactions),
-        );
+        let check = move || check(transactions);
+        self.spawn_check(context, mempool, (sender, reservation), count, start_chunk_count, check);
         Ok(())
+    }
+
+    /// Reserves capacity for a client's batch, if there is any. Every batch fits an idle verifier.
+    fn reserve_batch(
+        &mut self,
+        transactions: &[SignedTransaction],
+        is_refusing: bool,
+    ) -> Option<Reservation> {
+        let memory_bytes = transactions.iter().map(estimate_memory_bytes).reduce(Add::add)?;
+        if transactions.iter().all(|signed| signed.transaction.operation.is_urgent())
+            && self.has_capacity(Quota::Urgent, memory_bytes)
+        {
+            return Some(self.reserve_capacity(Quota::Urgent, memory_bytes, Lane::Validation));
+        }
+        let is_elevated = self.elevated_count < MAX_ELEVATED_BATCHES
+            && memory_bytes <= TRANSFER_MEMORY_BYTES * MAX_ELEVATED_COUNT
+            && !is_refusing;
+        let lane = if is_elevated { Lane::Validation } else { Lane::Background };
+        let quota = Quota::Ordinary(Origin::Client);
+        self.has_capacity(quota, memory_bytes.min(MAX_VERIFYING_BYTES.divide_by(2)))
+            .then(|| self.reserve_capacity(quota, memory_bytes, lane))
     }
 
     /// Starts the first job for copies. `follower` must have a state. Copies that exceed the limit
@@ -199,40 +219,61 @@ impl Verifier {
         start_chunk_count: usize,
     ) {
         let (id, count) = (batch.origin, batch.count_copies());
-        if is_awaited || self.has_capacity(Origin::Replica(id), count) {
+        let (quota, memory_bytes) =
+            (Quota::Ordinary(Origin::Replica(id)), batch.estimate_memory_bytes());
+        if is_awaited || self.has_capacity(quota, memory_bytes) {
+            let reservation = self.reserve_capacity(quota, memory_bytes, lane);
             let sender = Sender::Replica { id, hashes: batch.list_hashes(), is_awaited };
             let check = prepare_check(context, follower);
+            let check = move || batch.check_copies(check);
             self.spawn_check(
                 context,
                 mempool,
-                (sender, lane),
-                [count; 2],
+                (sender, reservation),
+                count,
                 start_chunk_count,
-                move || batch.check_copies(check),
+                check,
             );
         }
     }
 
-    fn has_capacity(&self, origin: Origin, weight: usize) -> bool {
-        self.verifying_counts.get(&origin).unwrap_or(&0) + 2 * weight <= MAX_VERIFYING_COUNT
+    fn has_capacity(&self, quota: Quota, memory_bytes: MemoryBytes) -> bool {
+        let max_bytes = if quota == Quota::Urgent { MAX_URGENT_BYTES } else { MAX_VERIFYING_BYTES };
+        self.reserved_bytes.get(&quota).copied().unwrap_or_default() + memory_bytes * 2 <= max_bytes
+    }
+
+    fn reserve_capacity(
+        &mut self,
+        quota: Quota,
+        memory_bytes: MemoryBytes,
+        lane: Lane,
+    ) -> Reservation {
+        let reservation = Reservation { quota, memory_bytes, lane };
+        *self.reserved_bytes.entry(quota).or_default() += memory_bytes;
+        self.elevated_count += usize::from(reservation.is_elevated());
+        reservation
+    }
+
+    fn release_capacity(&mut self, reservation: Reservation) {
+        *self.reserved_bytes.entry(reservation.quota).or_default() -= reservation.memory_bytes;
+        self.elevated_count -= usize::from(reservation.is_elevated());
     }
 
     fn spawn_check(
         &mut self,
         context: &mut Context,
         mempool: &Mempool,
-        (sender, lane): (Sender, Lane),
-        [transaction_count, weight]: [usize; 2],
+        (sender, reservation): (Sender, Reservation),
+        transaction_count: usize,
         start_chunk_count: usize,
         check: impl FnOnce() -> CheckedBatch + Send + 'static,
     ) {
-        *self.verifying_counts.entry(sender.get_origin()).or_default() += weight;
         let is_screened = !mempool.has_spare_capacity(transaction_count);
         let name = if is_screened { "check_transactions" } else { "admit_transactions" };
-        self.spawn_step(context, (lane, name), transaction_count, move || {
+        self.spawn_step(context, (reservation.lane, name), transaction_count, move || {
             let (batch, step) = (check(), Step::CheckState);
             let checked =
-                Verification { sender, batch, start_chunk_count, is_screened, weight, lane, step };
+                Verification { sender, batch, start_chunk_count, is_screened, reservation, step };
             if is_screened { checked } else { checked.verify_signatures() }
         });
     }
@@ -253,7 +294,8 @@ impl Verifier {
                 }
                 mempool.screen_batch(&mut verification.batch, origin);
                 verification.step = Step::VerifyPrefix;
-                let (lane, count) = (verification.lane, verification.batch.count_unverified());
+                let (lane, count) =
+                    (verification.reservation.lane, verification.batch.count_unverified());
                 if count == 0 {
                     return self.finish_step(context, mempool, verification);
                 }
@@ -263,9 +305,7 @@ impl Verifier {
                 return None;
             }
             Step::VerifyPrefix => {
-                *self.verifying_counts.entry(origin).or_default() -= verification.weight;
-                self.elevated_count -=
-                    usize::from(origin == Origin::Client && verification.lane == Lane::Validation);
+                self.release_capacity(verification.reservation);
                 if verification.batch.count_unverified() == 0 {
                     return Some(verification);
                 }
@@ -318,7 +358,26 @@ impl Verifier {
 
 #[cfg(test)]
 mod tests {
+    use basalt_runtime::testing::TestLedger;
+    use basalt_types::{AccountChange, AccountId, Operation};
+
     use super::*;
+
+    #[test]
+    fn freeze_has_capacity_and_priority_while_a_flood_fills_the_verifier() {
+        let (ledger, mut verifier) = (TestLedger::default(), Verifier::new(ShardId(0)));
+        let transfer = ledger.sign_transfer(AccountId(4), AccountId(5), 1, 0).signed.clone();
+        let freeze =
+            Operation::ChangeAccount { account: AccountId(8), change: AccountChange::Freeze };
+        let freeze = ledger.sign_operation(AccountId(4), 0, freeze).signed.clone();
+        while let Some(reservation) = verifier.reserve_batch(std::slice::from_ref(&transfer), true)
+        {
+            assert_eq!(reservation.lane, Lane::Background);
+        }
+        assert!(verifier.reserve_batch(&[freeze.clone(), transfer], true).is_none());
+        let reservation = verifier.reserve_batch(&[freeze], true);
+        assert_eq!(reservation.map(|reservation| reservation.lane), Some(Lane::Validation));
+    }
 
     #[test]
     fn response_has_early_refusals_and_batch_results_in_the_order_of_the_request() {

@@ -91,6 +91,9 @@ pub struct RelayAllowance {
 }
 
 impl RelayAllowance {
+    /// What each transaction or credit of a chunk adds to the allowance of the following ones.
+    pub const BYTES_PER_OPERATION: usize = BYTES_PER_OPERATION;
+
     /// Returns the allowance of the next payload of `shard`, if it goes to `recipient_count` members.
     pub fn new(
         height: &ChunkHeight,

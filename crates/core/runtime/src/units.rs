@@ -1,10 +1,10 @@
-//! A type for each unit of the pool's totals, so that no sum or difference mixes two of them.
+//! A type for each unit of a transaction's cost, so that no sum or difference mixes two of them.
 
 use std::iter::Sum;
-use std::ops::{Add, AddAssign, Sub, SubAssign};
+use std::ops::{Add, AddAssign, Mul, Sub, SubAssign};
 
 /// A number of one unit.
-pub(crate) trait Quantity: Copy + From<usize> + Into<usize> {
+pub trait Quantity: Copy + From<usize> + Into<usize> {
     /// Returns `self * numerator / denominator`, saturating. A `denominator` of 0 counts as 1.
     fn scale_by<Q: Quantity>(self, numerator: Q, denominator: Q) -> Self {
         let (value, numerator, denominator) = (self.into(), numerator.into(), denominator.into());
@@ -14,13 +14,28 @@ pub(crate) trait Quantity: Copy + From<usize> + Into<usize> {
         );
         scaled.unwrap_or(usize::MAX).into()
     }
+
+    /// Returns how many times `unit` fits `self`. A `unit` of 0 counts as 1.
+    fn count_multiples(self, unit: Self) -> usize {
+        self.into() / unit.into().max(1)
+    }
+
+    /// Returns one of `part_count` equal parts. A `part_count` of 0 counts as 1.
+    fn divide_by(self, part_count: usize) -> Self {
+        (self.into() / part_count.max(1)).into()
+    }
+
+    /// Returns `self - other`, or 0 if `other` is larger.
+    fn saturating_sub(self, other: Self) -> Self {
+        self.into().saturating_sub(other.into()).into()
+    }
 }
 
 macro_rules! define_quantity {
     ($(#[$attribute:meta])* $name:ident) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-        pub(crate) struct $name(pub usize);
+        pub struct $name(pub usize);
 
         impl Quantity for $name {}
 
@@ -47,6 +62,14 @@ macro_rules! define_quantity {
             type Output = Self;
             fn sub(self, other: Self) -> Self {
                 Self(self.0 - other.0)
+            }
+        }
+
+        /// It saturates, because the product is a limit.
+        impl Mul<usize> for $name {
+            type Output = Self;
+            fn mul(self, factor: usize) -> Self {
+                Self(self.0.saturating_mul(factor))
             }
         }
 
@@ -77,4 +100,12 @@ define_quantity!(
 define_quantity!(
     /// Credits for other shards. One transaction has up to 16.
     CreditCount
+);
+define_quantity!(
+    /// Transactions, whatever their size.
+    TransactionCount
+);
+define_quantity!(
+    /// Bytes of decoded values in a node's memory.
+    MemoryBytes
 );
