@@ -90,6 +90,13 @@ fn edit_access_file(
     edit: impl FnOnce(&mut AccessFile),
 ) -> Result<()> {
     let _lock = lock_parent(path)?;
+    let link_count =
+        path.metadata().map_or(1, |metadata| std::os::unix::fs::MetadataExt::nlink(&metadata));
+    anyhow::ensure!(
+        link_count == 1,
+        "{} has {link_count} hard links, and the others would keep the old content; use symbolic links",
+        path.display()
+    );
     let mut file =
         if may_create && !path.exists() { AccessFile::default() } else { read_json(path)? };
     edit(&mut file);

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, Write},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use basalt_types::Genesis;
@@ -15,6 +15,9 @@ use crate::{
     FileError, FileErrorKind, WithPath,
     key_file::{read_prefix, refuse_key_file},
 };
+
+/// The limit of Linux on the symbolic links in one path.
+const MAX_LINK_COUNT: usize = 40;
 
 /// Fails if `path` is a key file or a payout journal, which an output must not replace.
 pub fn refuse_protected_file(path: &Path) -> Result<(), FileError> {
@@ -64,50 +67,55 @@ pub fn write_atomically(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
 }
 
 /// The new content of a file. It is discarded unless it is committed.
-pub struct AtomicFile<'a> {
-    path: &'a Path,
+pub struct AtomicFile {
+    path: PathBuf,
     file: NamedTempFile,
 }
 
-impl<'a> AtomicFile<'a> {
-    /// Starts an empty replacement for `path`, with its group and mode. Fails if that is a key file or a journal.
-    pub fn create(path: &'a Path) -> Result<Self, FileError> {
+impl AtomicFile {
+    /// Starts an empty replacement for `path`, or for its target if it is a symbolic link, with the same
+    /// owner, group and mode. Fails if that is a key file or a journal.
+    pub fn create(path: &Path) -> Result<Self, FileError> {
         refuse_protected_file(path)?;
-        let file = Self { path, file: create_temporary_file(path, 0o666).with_path(path)? };
+        let target = resolve_link(path)?;
+        let file =
+            Self { file: create_temporary_file(&target, 0o666).with_path(&target)?, path: target };
         file.copy_access(path)?;
         Ok(file)
     }
 
-    /// Copies the group and the mode of `source`, if that exists. If this process may not set the
-    /// group, no group gets access.
+    /// Copies the owner, the group and the mode of `source`, if that exists. Only root may set the owner.
+    /// If this process may not set the group, no group gets access.
     pub(crate) fn copy_access(&self, source: &Path) -> Result<(), FileError> {
         let Ok(metadata) = fs::metadata(source) else { return Ok(()) };
         let has_group = fchown(&self.file, None, Some(metadata.gid())).is_ok();
-        self.set_mode(metadata.mode() & if has_group { 0o666 } else { 0o606 })
+        self.set_mode(metadata.mode() & if has_group { 0o666 } else { 0o606 })?;
+        _ = fchown(&self.file, Some(metadata.uid()), None);
+        Ok(())
     }
 
     pub(crate) fn set_mode(&self, mode: u32) -> Result<(), FileError> {
-        self.file.as_file().set_permissions(Permissions::from_mode(mode)).with_path(self.path)
+        self.file.as_file().set_permissions(Permissions::from_mode(mode)).with_path(&self.path)
     }
 
     /// Writes the indented JSON of `value`, and commits the file.
     pub(crate) fn commit_json(mut self, value: &impl Serialize) -> Result<(), FileError> {
-        let mut bytes = serde_json::to_vec_pretty(value).with_path(self.path)?;
+        let mut bytes = serde_json::to_vec_pretty(value).with_path(&self.path)?;
         bytes.push(b'\n');
-        self.write_all(&bytes).with_path(self.path)?;
+        self.write_all(&bytes).with_path(&self.path)?;
         self.commit()
     }
 
     /// Syncs the content, and replaces the file.
     pub fn commit(self) -> Result<(), FileError> {
-        let Self { path, file } = self;
+        let Self { ref path, file } = self;
         file.as_file().sync_all().with_path(path)?;
         file.persist(path).map_err(io::Error::from).with_path(path)?;
         sync_parent(path)
     }
 }
 
-impl Write for AtomicFile<'_> {
+impl Write for AtomicFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write(bytes)
     }
@@ -177,10 +185,24 @@ pub fn check_version(path: &Path, version: u16, expected: u16) -> Result<(), Fil
     Ok(())
 }
 
-/// Locks the directory of `path` until the result is dropped. A write replaces the file, so commands that
+/// Returns the file that `path` names after all symbolic links in its last component. It need not exist.
+pub fn resolve_link(path: &Path) -> Result<PathBuf, FileError> {
+    let mut target = path.to_owned();
+    for _ in 0..MAX_LINK_COUNT {
+        if !target.is_symlink() {
+            return Ok(target);
+        }
+        target = get_parent(&target).join(fs::read_link(&target).with_path(&target)?);
+    }
+    Err(io::Error::other(format!("it leads through over {MAX_LINK_COUNT} symbolic links")))
+        .with_path(path)
+}
+
+/// Locks the directory of `path`, or of its target, until the result is dropped. A write replaces the file, so commands that
 /// read and then write it cannot lock the file itself.
 pub fn lock_parent(path: &Path) -> Result<File, FileError> {
-    let parent = get_parent(path);
+    let target = resolve_link(path)?;
+    let parent = get_parent(&target);
     let directory = File::open(parent).with_path(parent)?;
     directory.lock().map(|()| directory).with_path(parent)
 }
@@ -221,6 +243,43 @@ mod tests {
             write_atomically(file.path(), b"content").unwrap();
             assert_eq!(fs::metadata(&file).unwrap().mode() & 0o777, mode);
         }
+    }
+
+    #[test]
+    fn replaces_and_locks_the_target_of_a_chain_of_links() {
+        let root = tempfile::tempdir().unwrap();
+        let resolve_path = |name: &str| root.path().join(name);
+        ["own", "shared"]
+            .into_iter()
+            .for_each(|name| create_directory(&resolve_path(name)).unwrap());
+        for (target, link) in
+            [("../shared/current", "own/link"), ("file", "shared/current"), ("loop", "loop")]
+        {
+            std::os::unix::fs::symlink(target, resolve_path(link)).unwrap();
+        }
+        // The first write creates the target.
+        for content in ["first", "second"] {
+            write_atomically(&resolve_path("own/link"), content.as_bytes()).unwrap();
+            assert_eq!(fs::read_to_string(resolve_path("shared/file")).unwrap(), content);
+        }
+        assert!(
+            resolve_path("own/link").is_symlink() && resolve_path("shared/current").is_symlink()
+        );
+        let _lock = lock_parent(&resolve_path("own/link")).unwrap();
+        assert!(File::open(resolve_path("shared")).unwrap().try_lock().is_err());
+        assert!(write_atomically(&resolve_path("loop"), b"content").is_err());
+    }
+
+    #[test]
+    fn keeps_the_owner_of_a_replaced_file() {
+        let file = NamedTempFile::new().unwrap();
+        // Only root can give a file away. For other users the owner stays their own.
+        _ = fchown(&file, Some(10_001), Some(10_002));
+        let read_owner =
+            || fs::metadata(&file).map(|metadata| (metadata.uid(), metadata.gid())).unwrap();
+        let expected = read_owner();
+        write_atomically(file.path(), b"content").unwrap();
+        assert_eq!(read_owner(), expected);
     }
 
     #[test]

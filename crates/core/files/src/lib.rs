@@ -22,8 +22,8 @@ pub use dates::{Date, compute_day_start_ms, parse_date};
 pub use derived_keys::DerivedKeys;
 pub use disk::{
     AtomicFile, check_output_file, check_version, create_directory, lock_parent, read_genesis,
-    read_json, refuse_protected_file, remove_synced, rename_synced, revoke_public_access,
-    write_atomically, write_json,
+    read_json, refuse_protected_file, remove_synced, rename_synced, resolve_link,
+    revoke_public_access, write_atomically, write_json,
 };
 pub use encoding_rs::Encoding;
 pub use epochs::{

@@ -53,8 +53,7 @@ impl CursorFile {
         query: &FeedQuery,
         from_height: Option<Height>,
     ) -> anyhow::Result<Self> {
-        let path =
-            if path.is_symlink() { path.canonicalize().with_path(path)? } else { path.into() };
+        let path = basalt_files::resolve_link(path)?;
         let (lock, name) = (lock_cursor(&path)?, path.display());
         let shards = query.shards.as_ref().map(|ids| ids.iter().map(|shard| shard.0).collect());
         let feed = FeedIdentity { chain_id: *spec.chain_id(), shards, account: query.account };
