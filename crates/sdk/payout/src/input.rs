@@ -1,9 +1,6 @@
 //! Reading and validation of a payout file.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    path::Path,
-};
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{anyhow, bail, ensure};
 use basalt_files::{
@@ -13,7 +10,7 @@ use basalt_files::{
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId};
 use serde::Serialize;
 
-use crate::{Payment, PayoutError, PayoutRow, error::report_rows};
+use crate::{Payment, PayoutError, PayoutRow, error::report_rows, row::list_id_errors};
 
 /// Columns that describe a row and cannot change whom, what, when or whether it pays.
 const DESCRIPTIVE_COLUMNS: &str = "line,row,name,first_name,last_name,full_name,employee,employee_id,\
@@ -103,7 +100,6 @@ fn parse_file(spec: &ChainSpec, path: &Path, format: &FileFormat) -> anyhow::Res
     let titles = Vec::from_iter(reader.iter_titles());
     let mut notation = AmountNotation::new(reader.get_separator());
     let (mut rows, mut errors, mut totals) = (Vec::new(), Vec::new(), Vec::new());
-    let mut lines_by_id = HashMap::new();
     // A title can state a unit or a currency in any language, so only a person can rule that out.
     for (line, title) in titles.iter().filter(|(_, title)| !format.ignored_titles.contains(title)) {
         errors.push(format!(
@@ -129,12 +125,14 @@ fn parse_file(spec: &ChainSpec, path: &Path, format: &FileFormat) -> anyhow::Res
                 format.parse_account(to).is_ok()
             })?;
             notation.add_amount(line, row.get("amount"), currency);
-            let id = if has_ids { parse_row_id(row, &mut lines_by_id)? } else { String::new() };
+            let id = if has_ids { row.get("id").to_owned() } else { String::new() };
             rows.push(PayoutRow { line, id, payment });
             Ok(())
         };
         errors.extend(add_row().err().map(|error| error.kind.to_string()));
     }
+    let id_errors = if has_ids { list_id_errors(&rows) } else { Vec::new() };
+    errors.extend(id_errors.iter().map(|error| format!("{error}, or pass --ignore-column id")));
     errors.extend(notation.check_consistency().err().map(|error| error.to_string()));
     report_rows(path.display(), &errors)?;
     check_column_symbol(spec, &amount_column, &rows)?;
@@ -147,19 +145,6 @@ fn parse_file(spec: &ChainSpec, path: &Path, format: &FileFormat) -> anyhow::Res
 /// Compares like the CSV reader, which ignores case, spaces and punctuation in a column's name.
 fn is_column_name(name: &str, column: &str) -> bool {
     name.replace(|character: char| !character.is_alphanumeric(), "").eq_ignore_ascii_case(column)
-}
-
-fn parse_row_id(row: &CsvRow, lines_by_id: &mut HashMap<String, u64>) -> Result<String, FileError> {
-    let id = row.get("id").to_owned();
-    let cause = match lines_by_id.insert(id.clone(), row.line()) {
-        _ if id.is_empty() => "it is empty".to_owned(),
-        Some(line) => format!("line {line} has it too"),
-        None => return Ok(id),
-    };
-    Err(row.build_error(
-        "id",
-        format!("{cause}; give each row its own id, or pass --ignore-column id"),
-    ))
 }
 
 /// Checks that a currency symbol in the name of `amount_column` is that of every row.

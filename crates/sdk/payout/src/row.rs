@@ -69,10 +69,25 @@ pub(crate) fn format_money(spec: &ChainSpec, amount: Amount, currency: CurrencyI
 pub struct PayoutRow {
     /// Identifies the row in messages.
     pub line: u64,
-    /// The value of the `id` column, or empty without that column.
+    /// Unique in its payout, or else empty in all of its rows.
     pub id: String,
     /// What the row pays.
     pub payment: Payment,
+}
+
+/// Describes each of `rows` whose id is empty or belongs to an earlier row.
+pub(crate) fn list_id_errors(rows: &[PayoutRow]) -> Vec<String> {
+    let mut lines_by_id = std::collections::HashMap::with_capacity(rows.len());
+    let errors = rows.iter().filter_map(|PayoutRow { line, id, .. }| {
+        let cause = match lines_by_id.insert(id.trim(), line) {
+            _ if id.trim().is_empty() => "it is empty".to_owned(),
+            earlier_line => format!("line {} has it too", earlier_line?),
+        };
+        Some(format!(
+            "line {line}: column id has the value {id:?}: {cause}; give each row its own id"
+        ))
+    });
+    errors.collect()
 }
 
 /// A transfer that was sent for a row, and what is known about it.

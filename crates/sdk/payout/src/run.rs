@@ -22,6 +22,7 @@ use crate::{
     journal::Record,
     matching::RowMatcher,
     rounds::{UsedLock, fetch_last_lock},
+    row::list_id_errors,
 };
 
 /// The shortest id window, in block intervals, in which a lock and then its rows can execute. The
@@ -111,7 +112,9 @@ impl<'a> Payout<'a> {
         let rows_to_sender = rows.iter().filter(|row| row.payment.to == sender);
         let errors =
             rows_to_sender.map(|row| format!("line {}: the recipient is the sender", row.line));
-        report_rows("the payout", &Vec::from_iter(errors))?;
+        let has_ids = rows.iter().any(|row| !row.id.is_empty());
+        let id_errors = if has_ids { list_id_errors(rows) } else { Vec::new() };
+        report_rows("the payout", &Vec::from_iter(errors.chain(id_errors)))?;
         let window_ms = client.spec().parameters().get_payment_id_window_ms();
         Ok(Self {
             client,

@@ -34,6 +34,35 @@ async fn pay_amounts(
     Payout::new(&client, SENDER, &name, &rows, Default::default())?.pay_rows(&create_sender()).await
 }
 
+#[tokio::test]
+async fn refuses_rows_whose_ids_are_repeated_or_partly_empty() {
+    let client = create_network().create_client_with(&[Behavior::Honest], Default::default()).await;
+    for (ids, expected) in [
+        (["a", "b", "c"], None),
+        (["", "", ""], None),
+        (["a", "b", "a"], Some("line 3: column id has the value \"a\": line 1 has it too")),
+        (["a", "a ", "c"], Some("line 2: column id has the value \"a \": line 1 has it too")),
+        (["a", "", "c"], Some("line 2: column id has the value \"\": it is empty")),
+    ] {
+        let rows = Vec::from_iter(ids.into_iter().zip(1..).map(|(id, line)| {
+            let (currency, amount, reference) = (CurrencyId(0), Amount(line), Default::default());
+            PayoutRow {
+                line,
+                id: id.into(),
+                payment: Payment { to: RECIPIENT, currency, amount, reference },
+            }
+        }));
+        match (
+            Payout::new(&client, SENDER, &"rent".parse().unwrap(), &rows, Default::default()),
+            expected,
+        ) {
+            (Ok(_), None) => {}
+            (Err(PayoutError::Refused(message)), Some(expected)) if message.contains(expected) => {}
+            (result, _) => panic!("{ids:?}: {:?}", result.err()),
+        }
+    }
+}
+
 fn assert_unknown(error: &PayoutError) {
     let is_unknown =
         matches!(error, PayoutError::Client(one) if one.get_disposition() == Disposition::Unknown);
