@@ -1,6 +1,6 @@
 import { callAddon, checkSignal, runCall } from "./calls";
 import { Genesis } from "./genesis";
-import { formatJson, parseInSlices, parseJson } from "./json";
+import { copyFields, formatJson, parseInSlices, parseJson } from "./json";
 import { type AccountKey, type Signer, SigningKey } from "./keys";
 import { addon, type Client as NativeClient } from "./native";
 import type {
@@ -77,7 +77,7 @@ export class Client {
         typeof node === "string" ? [node, []] : [node.apiUrl, node.shards],
       );
       const { readTimeoutSeconds = 15, transactionTimeoutSeconds = 120 } = options;
-      const settings = { ...options, readTimeoutSeconds, transactionTimeoutSeconds };
+      const settings = { ...copyFields(options), readTimeoutSeconds, transactionTimeoutSeconds };
       return new addon.Client(
         genesis.native,
         formatJson(endpoints, "apiUrls"),
@@ -174,7 +174,7 @@ export class Client {
     operation: Order,
     options: OrderOptions,
   ): Promise<Receipt> {
-    const cosigners = options?.cosigners ?? {};
+    const cosigners = copyFields(options?.cosigners) as Record<string, AccountKey>;
     const [fields, keys] = [
       { sender, operation, cosigners: Object.keys(cosigners) },
       Object.values(cosigners),
@@ -231,10 +231,8 @@ export class Client {
   }
 
   /** Returns the proved heights and balances of a period of `iterateStatement`. */
-  async getPeriod(
-    accountId: string,
-    { signal, ...bounds }: Bounds & CallOptions = {},
-  ): Promise<Period> {
+  async getPeriod(accountId: string, options?: Bounds & CallOptions): Promise<Period> {
+    const { signal, ...bounds } = copyFields(options);
     const page = await this.sendRequest<Period>("getPeriod", { accountId, bounds }, { signal });
     const { fromHeight, toHeight, isUnfinished, openingBalances, closingBalances } = page;
     const held = { openingHeld: page.openingHeld, closingHeld: page.closingHeld };
@@ -244,8 +242,9 @@ export class Client {
   /** Yields the verified entries, newest first. Throws `UnavailableError` where no node has them. */
   async *iterateStatement(
     accountId: string,
-    { signal, ...bounds }: Bounds & CallOptions = {},
+    options?: Bounds & CallOptions,
   ): AsyncGenerator<StatementEntry, void> {
+    const { signal, ...bounds } = copyFields(options);
     const statement = callAddon(() =>
       this.native.openStatement(accountId, formatJson(bounds, "bounds")),
     );
@@ -264,12 +263,9 @@ export class Client {
    * Yields the verified events of all shards, of `shards` or of `accountId`, by block. After an
    * error, continue with a new iterator from the height after the last block.
    */
-  async *iterateEvents({
-    signal,
-    fromHeight,
-    ...options
-  }: EventOptions = {}): AsyncGenerator<BlockEvents, void> {
-    const feed = callAddon(() => this.native.openFeed(formatJson(options, "options")));
+  async *iterateEvents(options?: EventOptions): AsyncGenerator<BlockEvents, void> {
+    let { signal, fromHeight, ...query } = copyFields(options);
+    const feed = callAddon(() => this.native.openFeed(formatJson(query, "options")));
     try {
       for (;;) {
         const text = await runCall(
@@ -305,7 +301,7 @@ export class Client {
     options?: CallOptions,
     keys: readonly AccountKey[] = [],
   ): Promise<string> {
-    const { signal, ...otherOptions } = options ?? {};
+    const { signal, ...otherOptions } = copyFields(options);
     const createCall = () =>
       this.native.createCall(
         formatJson({ [name]: { ...otherOptions, ...fields } }, name),

@@ -53,6 +53,21 @@ export function checkText(value: unknown, name: string): string {
   return value;
 }
 
+/**
+ * Returns a plain copy of `value` with all that a property access would find, except the methods of
+ * its class. A spread or `Object.entries` would drop getters and inherited fields.
+ */
+export function copyFields<T extends object>(value: T | undefined): Partial<T> {
+  const names = new Set<string>();
+  for (let owner: object | undefined = value; owner; owner = Object.getPrototypeOf(owner)) {
+    for (const [name, field] of Object.entries(Object.getOwnPropertyDescriptors(owner))) {
+      const isMethod = typeof field.value === "function" && !field.enumerable;
+      if (!isMethod && name !== "__proto__") names.add(name);
+    }
+  }
+  return Object.fromEntries([...names].map((name) => [name, value?.[name as keyof T]])) as T;
+}
+
 function encodeValue(value: unknown, name: string): unknown {
   if (Array.isArray(value)) return value.map((element) => encodeValue(element, name));
   if (AMOUNT_FIELDS.has(name)) {
@@ -77,7 +92,7 @@ function encodeValue(value: unknown, name: string): unknown {
   }
   if (typeof value !== "object" || value === null) return value;
   return Object.fromEntries(
-    Object.entries(value).map(([key, field]) => [
+    Object.entries(copyFields(value)).map(([key, field]) => [
       key.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`),
       encodeValue(field, key),
     ]),

@@ -142,6 +142,26 @@ describe("payments", { concurrency: true }, () => {
     ]);
   });
 
+  it("reads the getters and the inherited fields of orders and options", async () => {
+    const [payer, payee] = [180, 182].map(deriveAccount);
+    const legs = [{ from: payer.id, to: payee.id, currency: "USD", amount: 5n }];
+    class ExpiredQuote {
+      type = "payment";
+      legs = legs;
+      get validUntilMs() {
+        return 1;
+      }
+      describe() {}
+    }
+    const inherited = Object.create({ type: "payment", legs, validUntilMs: 1 });
+    for (const order of [new ExpiredQuote(), inherited]) {
+      await assert.rejects(sendOrder(payer, order), /deadline/);
+    }
+    assert.equal(await getBalanceChange(payer), 0n);
+    const period = await client.getPeriod(payer.id, Object.create({ toHeight: 1 }));
+    assert.equal(period.toHeight, 1);
+  });
+
   it("settles a part of a hold, even if a number would round its deadline", async () => {
     const [payer, merchant] = [114, 116].map(deriveAccount);
     const legs = [{ from: payer.id, to: merchant.id, currency: "USD", amount: 500n }];
