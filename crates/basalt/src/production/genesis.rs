@@ -12,7 +12,7 @@ use basalt_genesis::{
     CommitteePolicy, GenesisPlan, Host, OpeningState, UserAccounts, ValidatorPlan,
 };
 use basalt_types::{
-    Amount, ChainSpec, CurrencyId, GENESIS_VERSION, Parameters, ShardId, ValidatorId,
+    Amount, ChainSpec, Currency, CurrencyId, GENESIS_VERSION, Parameters, ShardId, ValidatorId,
 };
 use clap::{Args, Subcommand};
 use rayon::prelude::*;
@@ -152,6 +152,9 @@ fn read_validators(path: &Path) -> Result<(Vec<Descriptor>, Vec<ValidatorPlan>)>
         let (name, _) = split_address(&descriptor.peer_address)?;
         let earlier_hosts = validators.iter().map(|validator| &validator.host);
         let region = row.parse_with("region", |text| parse_region(text, earlier_hosts))?;
+        let (supply, treasury) = Default::default();
+        let unit = Currency { code: "stake".into(), decimals: 0, supply, treasury };
+        row.check_split_amount("stake", &unit, "descriptor", |name| name == row.get("descriptor"))?;
         validators.push(ValidatorPlan {
             consensus_key: descriptor.consensus_key,
             possession_proof: descriptor.possession_proof,

@@ -26,6 +26,7 @@ pub fn read_currencies(path: &Path) -> Result<Vec<CurrencyPlan>> {
             treasury: AccountId::default(),
         };
         currency.supply = row.parse_with("supply", |text| parse_amount(text, &currency))?;
+        row.check_split_amount("supply", &currency, "treasury_key", is_public_key)?;
         notation.add_amount(row.line(), row.get("supply"), &currency);
         let treasury_key = basalt_files::parse_public_key(row.get("treasury_key"))
             .with_context(|| format!("{}: line {}: treasury_key", path.display(), row.line()))?;
@@ -39,6 +40,10 @@ pub fn read_currencies(path: &Path) -> Result<Vec<CurrencyPlan>> {
         plans.len()
     );
     Ok(plans)
+}
+
+fn is_public_key(text: &str) -> bool {
+    basalt_files::decode_public_key(text).is_ok()
 }
 
 struct BalanceRow {
@@ -66,6 +71,7 @@ impl OpeningBalances {
         while let Some(row) = reader.read_row()? {
             let (balance, proof) = parse_row(row, currencies)?;
             let currency = &currencies[usize::from(balance.currency.0)].currency;
+            row.check_split_amount("amount", currency, "public_key", is_public_key)?;
             notation.add_amount(row.line(), row.get("amount"), currency);
             rows.push(balance);
             proofs.push(proof);
@@ -212,6 +218,30 @@ mod tests {
                 );
                 assert_eq!(balances.create_account(rows[0].account), expected, "{fields:?}");
             }
+        }
+    }
+
+    #[test]
+    fn refuses_an_amount_or_a_supply_that_a_comma_has_split_into_the_next_column() {
+        let key = ProvenKey::from_secret_key(&SecretKey::from_seed(&[1; 32]));
+        let (key, file) =
+            (basalt_files::format_public_key(key), tempfile::NamedTempFile::new().unwrap());
+        let read_files = |supply: &str, amount: &str| {
+            let text = format!("code,decimals,treasury_key,supply,note\nUSD,2,{key},{supply}\n");
+            std::fs::write(&file, text).unwrap();
+            let currencies = read_currencies(file.path())?;
+            let text = format!("account,public_key,currency,amount,note\n0,{key},USD,{amount}\n");
+            std::fs::write(&file, text).unwrap();
+            anyhow::Ok(OpeningBalances::read(file.path(), &currencies)?.rows[0].amount)
+        };
+        assert_eq!(read_files("9000.00,", "1250.00,vip").unwrap(), Amount(125_000));
+        for (supply, amount, expected) in [
+            ("9000.00,", "1,250.00", "1,250.00"),
+            ("9000.00,", "12,50", "12,50"),
+            ("9,000.00", "1.00,", "9,000.00"),
+        ] {
+            let message = read_files(supply, amount).unwrap_err().to_string();
+            assert!(message.contains(&format!("also reads as {expected}")), "{message}");
         }
     }
 
