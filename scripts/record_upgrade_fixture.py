@@ -5,6 +5,7 @@
     scripts/record_upgrade_fixture.py BINARY_0_2_0 version-2.tar.xz --stop load
     scripts/record_upgrade_fixture.py BINARY_0_3_0 version-3.tar.xz --stop load
     scripts/record_upgrade_fixture.py BINARY_0_4_0 version-4.tar.xz --stop load
+    scripts/record_upgrade_fixture.py BINARY_0_5_0 version-5.tar.xz --stop load --with-version-5
 
 Four validators and an archive run until they have written snapshots and index segments, which takes
 five minutes. The keys are generated and protect nothing. The network stops in one of two ways:
@@ -158,7 +159,7 @@ def create_homes(recorder: Recorder, block_interval_ms: int) -> None:
         path.write_text(path.read_text().replace("allowed_observers = []", setting))
 
 
-def record_responses(recorder: Recorder) -> dict[str, Any]:
+def record_responses(recorder: Recorder, has_version_5: bool) -> dict[str, Any]:
     """Make history before and after the backup and the snapshots. Return API responses by path."""
     wait_for_height(2)
     ids = [read_transaction_id(recorder.spawn_transfer(*row)) for row in [(0, 1, 1), (0, 2, 2)]]
@@ -167,6 +168,8 @@ def record_responses(recorder: Recorder) -> dict[str, Any]:
     ids.append(read_transaction_id(recorder.spawn_transfer(3, 0, 500000)))
     public_key = recorder.run_command("key generate opened.key")
     opened_account = recorder.run_command(f"account open --key user.key --public-key {public_key}")
+    if has_version_5:
+        record_version_5_operations(recorder)
     wait_for_height(MIN_HEIGHT)
     ids.append(read_transaction_id(recorder.spawn_transfer(1, 2, 4)))
     recorder.run_command(export)
@@ -174,6 +177,41 @@ def record_responses(recorder: Recorder) -> dict[str, Any]:
     for account in [*ACCOUNTS, opened_account]:
         paths += [f"/v1/accounts/{account}", f"/v1/accounts/{account}/statement"]
     return {path: get_json(path) for path in paths}
+
+
+def record_version_5_operations(recorder: Recorder) -> None:
+    """Execute transactions that cancel each other out, and keep the clients' files."""
+    first, second, third, _ = ACCOUNTS
+    recorder.write_lines("payout.csv", ["id,to,amount", f"a,{second},3", f"b,{third},4"])
+    recorder.run_command(
+        f"payout payout.csv --key user.key --from {first} --currency JPY --payout-id recorded"
+    )
+    recorder.run_command(
+        f"pay --key user.key --leg {third},{first},JPY,1 --leg {third},{first},JPY,3"
+        " --propose proposal.json"
+    )
+    recorder.run_command(f"proposal approve proposal.json --key user.key --account {third}")
+    recorder.run_command("proposal submit proposal.json")
+    hold_id = create_hold(recorder, second, 5)
+    recorder.run_command(f"hold settle {hold_id} --key user.key --amount 3")
+    recorder.write_lines("webhook.secret", ["whsec_" + "A" * 32])
+    recorder.run_command(
+        f"webhook --url http://{format_address(0)} --secret-file webhook.secret"
+        " --cursor webhook.cursor --from-height 1 --to-height 1"
+    )
+
+
+def create_hold(recorder: Recorder, sender: str, amount: int) -> str:
+    return recorder.run_command(
+        f"hold create --key user.key --leg {sender},{ACCOUNTS[0]},JPY,{amount} --settler {sender}"
+        " --expires-in 120"
+    )
+
+
+def record_restart_file(recorder: Recorder) -> None:
+    """Approve a restart that no node joins."""
+    recorder.run_command("recovery propose --dir backup --output restart.json")
+    recorder.run_command(f"recovery approve restart.json --home {' '.join(VALIDATORS)}")
 
 
 def stop_with_lock(
@@ -212,7 +250,7 @@ def generate_payment_id() -> str:
 def stop_under_load(recorder: Recorder) -> dict[str, Any]:
     """Return each payment, with the result that its client got before the kill or else None."""
     recorder.stop_processes()
-    # Each credit now lands one block after its debit, so every block leaves some in flight.
+    # Before 0.5.0, each credit now follows its debit, so every block leaves some in flight.
     nodes = recorder.spawn_nodes("--set protocol.same_block_credits=false")
     wait_for_height(wait_for_height(1) + 3)
     payments: list[dict[str, Any]] = []
@@ -232,13 +270,17 @@ def stop_under_load(recorder: Recorder) -> dict[str, Any]:
     return {"payments": payments}
 
 
-def record_network(recorder: Recorder, stop_method: str, block_interval_ms: int) -> None:
+def record_network(recorder: Recorder, arguments: argparse.Namespace) -> None:
     nodes = recorder.spawn_nodes()
-    expected = {"responses": record_responses(recorder)}
-    if stop_method == "lock":
-        expected |= stop_with_lock(recorder, nodes, block_interval_ms)
+    expected: dict[str, Any] = {"responses": record_responses(recorder, arguments.with_version_5)}
+    if arguments.with_version_5:
+        expected["open_hold"] = create_hold(recorder, ACCOUNTS[3], 50)
+    if arguments.stop == "lock":
+        expected |= stop_with_lock(recorder, nodes, arguments.block_interval_ms)
     else:
         expected |= stop_under_load(recorder)
+    if arguments.with_version_5:
+        record_restart_file(recorder)
     (recorder.directory / "expected.json").write_text(json.dumps(expected, indent=2))
 
 
@@ -269,6 +311,11 @@ def main() -> None:
     parser.add_argument("output_path", type=Path)
     parser.add_argument("--stop", choices=["lock", "load"], required=True)
     parser.add_argument("--block-interval-ms", type=int, default=1000)
+    parser.add_argument(
+        "--with-version-5",
+        action="store_true",
+        help="also record holds, a payout journal, a proposal, a webhook cursor and a restart file",
+    )
     arguments = parser.parse_args()
     check_ports()
     recorder = Recorder(arguments.binary.resolve(), Path(tempfile.mkdtemp(prefix="basalt-")))
@@ -276,7 +323,7 @@ def main() -> None:
     try:
         create_homes(recorder, arguments.block_interval_ms)
         record_load_reports(recorder)
-        record_network(recorder, arguments.stop, arguments.block_interval_ms)
+        record_network(recorder, arguments)
     finally:
         recorder.stop_processes()
     for name in ["node.log", "node.pid"]:

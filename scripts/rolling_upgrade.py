@@ -28,12 +28,10 @@ Node = dict[str, Any]
 Statement = list[dict[str, str]]
 
 ROOT = Path(__file__).resolve().parents[1]
-NEXT_VERSION = 5
+NEXT_VERSION = 6
 TIMEOUT_SECONDS = 120
 NETWORK = "--network net/network.json"
 HALT_METRIC = b'basalt_halted{cause="outdated_release"} 1'
-# This release neither produces nor endorses the credited chunks of its predecessor.
-START_OPTIONS = {"old": "--set protocol.same_block_credits=false", "new": ""}
 # The load sends for half of the accounts. These are in the other half, one on each shard.
 LOAD_PARTITION = "0/2"
 WALLET_ACCOUNTS = range(4, 8)
@@ -97,7 +95,7 @@ def stop_node(node: Node) -> None:
 
 def start_node(stack: ExitStack, node: Node, binary: str) -> None:
     home = get_home(node)
-    command = f"./{binary} node --home {home} {START_OPTIONS[binary]}"
+    command = f"./{binary} node --home {home}"
     node["pid"] = start_process(stack, f"{home}/node.log", command).pid
     wait_until(f"{home} is ready", lambda: fetch_body(f"{node['api_url']}/readyz"))
 

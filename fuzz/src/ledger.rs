@@ -25,7 +25,7 @@ use crate::target::Seeds;
 pub static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| build_ledger(GENESIS_VERSION));
 /// One ledger for each format of witnesses, bodies and leaves. The last has records.
 static LEDGERS: LazyLock<[TestLedger; 2]> =
-    LazyLock::new(|| [ProtocolVersion::V4, ProtocolVersion::V5].map(build_ledger));
+    LazyLock::new(|| [ProtocolVersion::V4, GENESIS_VERSION].map(build_ledger));
 
 fn build_ledger(version: ProtocolVersion) -> TestLedger {
     let mut ledger = match version.has(Feature::Controllers) {
@@ -198,7 +198,7 @@ pub fn check_chunk(input: &[u8]) -> Option<()> {
     let mut chunk: Chunk = decode_canonical(input)?;
     chunk.header.body_hash = chunk.body.compute_hash();
     let TestLedger { context, states, .. } =
-        &LEDGERS[usize::from(chunk.header.version == ProtocolVersion::V5)];
+        &LEDGERS[usize::from(chunk.header.version == GENESIS_VERSION)];
     let mut state = states[chunk.header.shard.as_index() % states.len()].clone();
     let update = state.execute_certified(&context.spec, &chunk);
     let records = derive_records(&context.spec, &chunk);

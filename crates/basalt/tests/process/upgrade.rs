@@ -1,4 +1,4 @@
-//! Opens the files of releases 0.1.0 to 0.4.0 that `scripts/record_upgrade_fixture.py` recorded.
+//! Opens the files of releases 0.1.0 to 0.5.0 that `scripts/record_upgrade_fixture.py` recorded.
 
 use std::{fs, process::Command};
 
@@ -27,6 +27,7 @@ const VERSION_3: Fixture =
     Fixture { file_name: "version-3.tar.xz", base_port: 22_370, has_version_1_stores: false };
 const VERSION_4: Fixture =
     Fixture { file_name: "version-4.tar.xz", base_port: 10_370, has_version_1_stores: false };
+const VERSION_5: Fixture = Fixture { file_name: "version-5.tar.xz", ..VERSION_4 };
 const HOMES: [&str; 5] = ["v0", "v1", "v2", "v3", "archive"];
 const NETWORK: &str = "--network bundle/network.json";
 /// The balances of accounts 0 to 3 after the transfers that all fixtures begin with.
@@ -229,6 +230,26 @@ impl RecordedNetwork {
         (balances, statuses)
     }
 
+    /// Waits for the release of the recorded open hold, if there is one, and repeats the recorded payout,
+    /// proposal and webhook relay. Returns the number of transactions that those have added to the chain.
+    async fn check_version_5_operations(&self) -> usize {
+        if self.expected.get("open_hold").is_none() {
+            return 0;
+        }
+        let path = format!("/v1/accounts/{}", AccountId(3));
+        self.get_json(0, &path, |account| account["holds"].as_array().is_none_or(Vec::is_empty))
+            .await;
+        for command in [
+            "payout payout.csv --key user.key --from BP98-0 --currency JPY --payout-id recorded",
+            "proposal submit proposal.json",
+            "webhook --url http://127.0.0.1:1 --secret-file webhook.secret --cursor webhook.cursor --to-height 2",
+        ] {
+            self.workspace.run_command(&format!("{command} {NETWORK}"));
+        }
+        // Two rows and a lock of the payout, the proposal, two holds, a settlement and a release.
+        8
+    }
+
     /// Compares the answers of one node at `height` or later with the recorded ones.
     async fn check_responses(&self, node_index: usize, height: Height) {
         for (path, mut expected) in self.expected["responses"].as_object().unwrap().clone() {
@@ -413,6 +434,11 @@ async fn version_4_network_killed_under_load_continues_and_activates_version_5()
     continue_and_activate(VERSION_4, [ProtocolVersion::V4, ProtocolVersion::V5]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn version_5_network_killed_under_load_continues_and_activates_version_6() {
+    continue_and_activate(VERSION_5, [ProtocolVersion::V5, ProtocolVersion::V6]).await;
+}
+
 async fn continue_and_activate(
     fixture: Fixture,
     [recorded_version, next_version]: [ProtocolVersion; 2],
@@ -420,6 +446,7 @@ async fn continue_and_activate(
     let network = RecordedNetwork::extract(fixture).await;
     let nodes = HOMES.map(|home| network.start_node(home));
     network.get_json(0, "/v1/head", |_| true).await;
+    let operation_count = network.check_version_5_operations().await;
     let height = network.ledger.wait_for_blocks(5).await;
     let (balances, statuses) = network.check_payments(height).await;
     assert_eq!(network.ledger.get_block(height).await.header.version, recorded_version);
@@ -440,13 +467,13 @@ async fn continue_and_activate(
     let height = network.ledger.wait_for_blocks(2).await;
     assert_eq!(network.ledger.get_block(height).await.header.version, next_version);
     assert_eq!(network.check_payments(height).await.0, balances);
-    let transaction_count = COMMON_TRANSACTION_COUNT + statuses.len();
+    let transaction_count = COMMON_TRANSACTION_COUNT + operation_count + statuses.len();
     network.check_upgraded_network(nodes, height, balances, transaction_count).await;
 }
 
 #[test]
 fn opens_descriptors_bundle_backup_test_network_and_load_reports() {
-    [VERSION_1, VERSION_2, VERSION_3, VERSION_4].into_iter().for_each(open_files);
+    [VERSION_1, VERSION_2, VERSION_3, VERSION_4, VERSION_5].into_iter().for_each(open_files);
 }
 
 fn open_files(fixture: Fixture) {
@@ -476,14 +503,16 @@ fn open_files(fixture: Fixture) {
         true => "treasury_key: the text has no proof of possession",
         false => "treasury_key: digits without a prefix",
     };
-    workspace.assert_failure(&creation, expected_error);
+    if fixture.file_name != VERSION_5.file_name {
+        workspace.assert_failure(&creation, expected_error);
+    }
     let treasury_key = workspace.run_command("key show user.key");
     let digits = treasury_key.split([':', '.']).nth(1).unwrap();
     assert!(recorded_key.contains(digits), "{treasury_key} differs from {recorded_key}");
     workspace.write_file("currencies.csv", currencies.replace(recorded_key, &treasury_key));
     workspace.run_command(&creation);
     let genesis = read_json(&workspace, "next/genesis.json");
-    assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [5, 60_000]);
+    assert_eq!([&genesis["version"], &genesis["parameters"]["payment_id_window_ms"]], [6, 60_000]);
 
     let test_chain_id = read_chain_id("net");
     let init = "testnet init --dir net --hosts hosts.csv --host 127.0.0.1 --seed 1 --validators 4

@@ -5,7 +5,7 @@
 //! check the absences that a block records. Absences only add collectors, and move the duties around
 //! a chunk until the next honest block ends them.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use basalt_types::{
     Bitmap, CommitteeId, Feature, Hash, Height, Placement, ProtocolRules, ProtocolVersion, Round,
@@ -17,7 +17,7 @@ use crate::draw::{
     Purpose, StakeTable, draw_fraction, generate_fractions, generate_spaced_fractions,
     get_spaced_fraction, scale_fraction,
 };
-use crate::{Committee, QuorumTable, Topology};
+use crate::{Committee, QuorumTable, Topology, turns};
 
 /// Number of regions, largest first, that get a vote collector.
 const MAX_COLLECTOR_REGIONS: usize = 4;
@@ -43,6 +43,9 @@ pub(crate) struct DrawInput {
     /// Encoded like `seed_bias_level`, from version 3 on. `None` is the genesis placement.
     #[borsh(skip)]
     pub placement: Option<Arc<Placement>>,
+    /// The replicas that have stopped acknowledging. Encoded likewise, from version 6 on.
+    #[borsh(skip)]
+    pub silent_replicas: BTreeSet<(ShardId, ValidatorId)>,
 }
 
 impl DrawInput {
@@ -239,25 +242,30 @@ impl Duties {
 
     /// Returns the chunk producer of `shard` at `height`, provided participation does not change.
     ///
-    /// The turn rotates over regions first, so each region produces an equal share of every
-    /// height's chunks and consecutive producers do not fail together. With one region it alternates
-    /// between low and high ids, because validators that an operator or a host adds together have adjacent ones.
+    /// Before [`Feature::TurnCycles`] the turn rotates over regions first, and then over their replicas.
     pub fn predict_chunk_producer(&self, shard: ShardId, height: Height) -> ValidatorId {
-        let mut candidates = self.placement().get_replicas(shard).to_vec();
-        if candidates.iter().any(|&replica| self.is_present(replica)) {
-            candidates.retain(|&replica| self.is_present(replica));
-        }
+        let has_cycles = self.rules.has(Feature::TurnCycles);
+        let is_running = |id| {
+            has_cycles
+                && self.validators().config().is_member(id)
+                && !self.input.silent_replicas.contains(&(shard, id))
+        };
+        let replicas = self.placement().get_replicas(shard);
+        let mut candidates = turns::list_candidates(replicas, |id| self.is_present(id), is_running);
         let get_region = |validator: &ValidatorId| self.topology.get_region_index(*validator);
         candidates.sort_by_key(get_region);
+        let turn = height.saturating_add(shard.0.into()).0 as usize;
+        if has_cycles {
+            return candidates[turns::interleave_halves(turn % candidates.len(), candidates.len())];
+        }
         let regions: Vec<_> =
             candidates.chunk_by(|left, right| get_region(left) == get_region(right)).collect();
-        let turn = height.saturating_add(shard.0.into()).0 as usize;
         let region = regions[turn % regions.len()];
         let rank = turn / regions.len() % region.len();
         if regions.len() > 1 || !self.rules.has(Feature::InterleavedTurns) {
             return region[rank];
         }
-        region[rank / 2 + rank % 2 * region.len().div_ceil(2)]
+        region[turns::interleave_halves(rank, region.len())]
     }
 
     /// Returns the validators that turn the endorsements of `shard` into a certificate: one in the

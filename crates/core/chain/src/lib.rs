@@ -25,6 +25,7 @@ mod snapshot_cycles;
 mod state;
 mod step_limits;
 mod topology;
+mod turns;
 
 pub use committee::{Committee, FULL_COMMITTEE_SIZE, Member, Prefix};
 pub use committee_rules::CommitteeRules;

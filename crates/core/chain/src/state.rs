@@ -71,7 +71,15 @@ impl BorshSerialize for ChainState {
             &participation.confirmed_heights,
             writer,
         )?;
-        self.version().write_field(ProtocolVersion::V5, &(history, &snapshot_cycles.clocks), writer)
+        self.version().write_field(
+            ProtocolVersion::V5,
+            &(history, &snapshot_cycles.clocks),
+            writer,
+        )?;
+        let open_inputs = open_heights.iter().map(|open| &open.draw_input);
+        draw_inputs.iter().chain(open_inputs).try_for_each(|input| {
+            self.version().write_field(ProtocolVersion::V6, &input.silent_replicas, writer)
+        })
     }
 }
 
@@ -105,6 +113,11 @@ impl BorshDeserialize for ChainState {
             state.version().read_field(ProtocolVersion::V4, reader)?;
         (state.history, state.snapshot_cycles.clocks) =
             state.version().read_field(ProtocolVersion::V5, reader)?;
+        let version = state.version();
+        let open_inputs = state.open_heights.iter_mut().map(|open| &mut open.draw_input);
+        for input in state.draw_inputs.iter_mut().chain(open_inputs) {
+            input.silent_replicas = version.read_field(ProtocolVersion::V6, reader)?;
+        }
         Ok(state)
     }
 }
@@ -118,6 +131,7 @@ impl ChainState {
             seed_bias_level: 0,
             absent: participation.build_absent_set(),
             placement: None,
+            silent_replicas: Default::default(),
         });
         Self {
             ledger: Arc::new(LedgerState::from_genesis(spec)),
@@ -384,13 +398,18 @@ impl ChainState {
         let epochs = self.epochs.apply_block(validators, ledger.height(), included, revealer);
         let config = epochs.get_config(spec);
         participation.add_validators(config.members.len());
+        let repair_input = participation.build_repair_input(spec, &ledger, &epochs);
         let repair = body
             .version
             .has(Feature::ReplicaRepair)
             .then(|| self.repair.clone().unwrap_or_else(|| RepairState::from_genesis(spec)))
             .map(|repair| {
-                let input = participation.build_repair_input(spec, &ledger, &epochs);
-                repair.apply_block(input, validators.config(), &body.readiness, &body.confirmations)
+                repair.apply_block(
+                    repair_input,
+                    validators.config(),
+                    &body.readiness,
+                    &body.confirmations,
+                )
             })
             .transpose()?;
         let [input, next_input] = &self.draw_inputs;
@@ -408,6 +427,9 @@ impl ChainState {
             seed_bias_level: seed.bias_level,
             absent: participation.build_absent_set(),
             placement: repair.as_ref().map(|repair| Arc::new(repair.build_placement())),
+            silent_replicas: (repair.as_ref().filter(|_| body.version.has(Feature::TurnCycles)))
+                .map(|repair| repair.list_silent_replicas(repair_input))
+                .unwrap_or_default(),
         };
         Ok(Self {
             ledger,

@@ -23,7 +23,7 @@ pub enum HashDomain {
     ShardSummary = 8,
     BlockHeaderV1 = 9,
     BlockHeaderV2 = 32,
-    /// Each version has its own domain, so that an older client rejects the commit of a newer header.
+    /// A version that changes what a header proves has its own domain, so that an older client rejects its commit.
     BlockHeaderV3 = 64,
     BlockHeaderV4 = 65,
     BlockHeaderV5 = 66,

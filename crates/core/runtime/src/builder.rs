@@ -86,18 +86,20 @@ pub fn build_chunk(
 ) -> Result<BuiltChunk, BuildError> {
     validate_previous(state.last_chunk, context.ledger.find_summary(state.shard)?)?;
     let state = ParentState::new(state, None);
-    build_next_chunk(context, &state, batches, candidates, byte_budget, has_hints)
+    build_next_chunk(context, &state, batches, Some(candidates), byte_budget, has_hints)
 }
 
 /// Like [`build_chunk`]. The caller must have checked [`ParentState::has_summary`] for `context`.
+/// If `candidates` is `None`, the chunk has no transaction at all, not even a release.
 pub fn build_next_chunk(
     context: &ChunkContext,
     state: &ParentState,
     batches: &[Arc<VerifiedBatch>],
-    candidates: &[Arc<VerifiedTransaction>],
+    candidates: Option<&[Arc<VerifiedTransaction>]>,
     byte_budget: usize,
     has_hints: bool,
 ) -> Result<BuiltChunk, BuildError> {
+    let (has_releases, candidates) = (candidates.is_some(), candidates.unwrap_or_default());
     let (spec, shard) = (context.spec.as_ref(), state.shard());
     let max_witness_bytes = spec.parameters().max_witness_bytes as usize;
     let byte_budget = byte_budget.min(max_witness_bytes);
@@ -123,7 +125,10 @@ pub fn build_next_chunk(
     selector.apply_batches(&ChunkInput { incoming: &incoming, partial_batch, ..selector.input })?;
     selector.declare_credit_window(&inbox, &batches, byte_budget - reserved_bytes);
     let is_pruning = selector.select_pruning(max_witness_bytes)?;
-    let mut transactions = selector.select_releases(byte_budget / RELEASE_SHARE_DIVISOR);
+    let mut transactions = match has_releases {
+        true => selector.select_releases(byte_budget / RELEASE_SHARE_DIVISOR),
+        false => Vec::new(),
+    };
     let max_bytes =
         (selector.size.byte_count() + reserved_bytes).clamp(byte_budget, max_witness_bytes);
     let (selected, invalid) = selector.select_transactions(candidates, max_bytes);

@@ -93,7 +93,7 @@ impl BlockHeader {
             ProtocolVersion::V2 => HashDomain::BlockHeaderV2,
             ProtocolVersion::V3 => HashDomain::BlockHeaderV3,
             ProtocolVersion::V4 => HashDomain::BlockHeaderV4,
-            ProtocolVersion::V5 => HashDomain::BlockHeaderV5,
+            ProtocolVersion::V5 | ProtocolVersion::V6 => HashDomain::BlockHeaderV5,
         };
         Hash::from_value(domain, self)
     }

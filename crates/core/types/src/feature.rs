@@ -78,6 +78,10 @@ pub enum Feature {
     SpeedReports,
     /// Consecutive chunk producers of one region have distant ids.
     InterleavedTurns,
+    /// Each candidate of a shard produces once per cycle, and demotion leaves several running ones.
+    TurnCycles,
+    /// The completion of a recovery needs the proofs of its keys too.
+    CompletionKeyProofs,
 }
 
 impl Feature {
@@ -117,6 +121,7 @@ impl Feature {
             | Self::Controllers
             | Self::Holds
             | Self::KeyProofs => ProtocolVersion::V5,
+            Self::TurnCycles | Self::CompletionKeyProofs => ProtocolVersion::V6,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A chain follows the version of its genesis from height 0. It activates a later version at its
 //! first finalized header of that version, the switch block. That block has no chunks, so every
 //! chunk follows the version of the state after its parent block. Before it, an older block on which
-//! validators had locked can still become final. Each version's headers have their own hash domain.
+//! validators had locked can still become final. Each header format has its own hash domain.
 
 use std::fmt;
 use std::io::{self, Read, Write};
@@ -30,6 +30,8 @@ pub enum ProtocolVersion {
     V4 = 4,
     /// The version with the credit overlay, account records and restarts.
     V5 = 5,
+    /// The version in which each replica has one turn per cycle.
+    V6 = 6,
 }
 
 /// A version number that this release does not implement.
@@ -39,7 +41,7 @@ pub struct UnsupportedVersion(pub u16);
 
 impl ProtocolVersion {
     /// The highest version that this release implements.
-    pub const LATEST: Self = Self::V5;
+    pub const LATEST: Self = Self::V6;
     /// A chain below this version switches to it as soon as its validators run this release. Every
     /// later version waits for a change that activates it, so its release is installed node by node.
     pub const FIRST_ROLLING: Self = Self::V3;
@@ -86,6 +88,7 @@ impl TryFrom<u16> for ProtocolVersion {
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
             5 => Ok(Self::V5),
+            6 => Ok(Self::V6),
             _ => Err(UnsupportedVersion(number)),
         }
     }
@@ -117,8 +120,13 @@ pub struct ProtocolRules {
 }
 
 /// The versions that a chain can activate, in ascending order.
-const ACTIVATED_VERSIONS: [ProtocolVersion; 4] =
-    [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4, ProtocolVersion::V5];
+const ACTIVATED_VERSIONS: [ProtocolVersion; 5] = [
+    ProtocolVersion::V2,
+    ProtocolVersion::V3,
+    ProtocolVersion::V4,
+    ProtocolVersion::V5,
+    ProtocolVersion::V6,
+];
 
 /// The height of a chain state and the versions up to it. It is the first field of an encoded
 /// state, and tells the decoder the version of the others.
@@ -211,7 +219,7 @@ impl BorshDeserialize for ChainPosition {
 
 #[cfg(test)]
 mod tests {
-    use super::ProtocolVersion::{V1, V2, V3, V4, V5};
+    use super::ProtocolVersion::{V1, V2, V3, V4, V5, V6};
     use super::*;
     use crate::encoding::{decode, encode};
 
@@ -220,7 +228,7 @@ mod tests {
         for height in [0, 1, 127, 128, 256, 1 << 14, u64::MAX].map(Height) {
             let mut position = ChainPosition { height, ..ChainPosition::from_genesis(V1) };
             assert_eq!(encode(&position), encode(&height));
-            for version in [V1, V2, V3, V4, V5] {
+            for version in [V1, V2, V3, V4, V5, V6] {
                 position.activate_version(version);
                 assert_eq!(decode(&encode(&position)), Ok(position));
             }
@@ -237,7 +245,7 @@ mod tests {
         assert!(decode_fields(3, &[4, 4, 5]).is_ok());
         assert!(decode_fields(3, &[4, 3, 5]).is_err());
         assert!(decode_fields(1, &[5, 5]).is_err());
-        assert_eq!(decode_fields(6, &[5]).unwrap_err().0, UnsupportedVersion(6).to_string());
+        assert_eq!(decode_fields(7, &[5]).unwrap_err().0, UnsupportedVersion(7).to_string());
     }
 
     #[test]

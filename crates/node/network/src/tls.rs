@@ -34,7 +34,7 @@ use crate::local_keys::{LocalKey, LocalKeys, PUBLIC_KEY_PREFIX, format_server_na
 use crate::{config::NetworkConfig, socket};
 
 /// The peer protocol versions that this release speaks. Peers without a common one do not connect.
-pub const WIRE_VERSIONS: RangeInclusive<u16> = 5..=6;
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 5..=7;
 
 /// Applies once the peer has answered. A retry would repeat the work that made a busy peer slow.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);

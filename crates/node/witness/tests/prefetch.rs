@@ -118,7 +118,8 @@ fn chunk_on_a_pending_update_equals_the_one_on_the_committed_state() {
     assert_eq!(summary.account_count, ACCOUNT_COUNT + 1);
     assert!(state.has_summary(&summary) && !ParentState::new(&base, None).has_summary(&summary));
     let batches = Vec::from_iter(ledger.batches.values().cloned());
-    let built = build_next_chunk(&ledger.context, &state, &batches, &candidates, usize::MAX, false);
+    let built =
+        build_next_chunk(&ledger.context, &state, &batches, Some(&candidates), usize::MAX, false);
     assert_eq!(built, Ok(expected));
 }
 

@@ -101,6 +101,15 @@ impl RepairState {
         self.0.iter().map(ShardRepair::build_placement).collect()
     }
 
+    /// Returns the replicas of which the chain has no recent acknowledgement or confirmation.
+    pub fn list_silent_replicas(&self, input: RepairInput) -> BTreeSet<(ShardId, ValidatorId)> {
+        let lists = self
+            .0
+            .iter()
+            .map(|entry| entry.iter_silent_replicas(input).map(|id| (entry.shard, id)));
+        lists.flatten().collect()
+    }
+
     /// Returns whether `validator` is a replica or a learner of `shard`, which need not exist.
     pub fn is_member(&self, shard: ShardId, validator: ValidatorId) -> bool {
         let entry = self.0.get(shard.as_index());

@@ -18,6 +18,8 @@ const MAX_ADDED_REPLICAS: usize = 12;
 /// Number of departed replicas that stay known as sources of history.
 const MAX_FORMER_REPLICAS: usize = 24;
 const MAX_REQUIRED_COPIES: usize = 3;
+/// A replica is silent if this many blocks in a row lack its acknowledgement, even a late one.
+const SILENT_AFTER_BLOCKS: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Member {
@@ -42,11 +44,12 @@ impl Member {
         if height.next() >= self.first_height { height } else { Height(0) }
     }
 
-    /// Returns whether the latest block holds its acknowledgement, or a recent one its confirmation.
-    fn is_current(&self, input: RepairInput, shard: ShardId) -> bool {
+    /// Returns whether one of the latest `block_count` blocks holds its acknowledgement, or a recent
+    /// one its confirmation.
+    fn is_current(&self, input: RepairInput, shard: ShardId, block_count: u64) -> bool {
         let height = self.get_confirmed_height(input, shard);
         let is_confirmation = input.find_confirmed_height(shard, self.validator) == Some(height);
-        let max_age = if is_confirmation { MAX_CONFIRMATION_AGE_BLOCKS } else { 1 };
+        let max_age = if is_confirmation { MAX_CONFIRMATION_AGE_BLOCKS } else { block_count };
         input.count_blocks_since(height) <= max_age
     }
 
@@ -110,6 +113,15 @@ impl ShardRepair {
             validators
         });
         ShardPlacement { replicas, learners }
+    }
+
+    pub(super) fn iter_silent_replicas(
+        &self,
+        input: RepairInput,
+    ) -> impl Iterator<Item = ValidatorId> {
+        let is_silent =
+            move |replica: &&Member| !replica.is_current(input, self.shard, SILENT_AFTER_BLOCKS);
+        self.replicas.iter().filter(is_silent).map(|replica| replica.validator)
     }
 
     pub(crate) fn is_learner(&self, validator: ValidatorId) -> bool {
@@ -209,7 +221,7 @@ impl ShardRepair {
     fn is_confirmed_by_successor(&self, input: RepairInput) -> bool {
         let target_count = input.get_target_count(self.shard);
         let staying = self.replicas.iter().filter(|replica| !replica.is_departing);
-        let has_confirmed = |replica: &&Member| replica.is_current(input, self.shard);
+        let has_confirmed = |replica: &&Member| replica.is_current(input, self.shard, 1);
         staying.clone().count() >= target_count
             && staying.clone().next_back().filter(has_confirmed).is_some_and(|newest| {
                 input.get_last_chunk_height(self.shard) >= newest.first_height

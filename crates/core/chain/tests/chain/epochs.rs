@@ -339,7 +339,7 @@ fn new_version_needs_five_sixths_of_stake_and_three_replicas_of_each_shard() {
     );
     let validate_without = |is_forced, silent: &[u16]| {
         let (head, mut signed) =
-            (&network.chain.head, network.sign_change(activate_version(6, is_forced)));
+            (&network.chain.head, network.sign_change(activate_version(7, is_forced)));
         let silent = Vec::from_iter(silent.iter().copied().map(ValidatorId));
         signed.approvals = network.chain.sign_without(signed.change.to_payload(), &silent);
         head.state().validate_signed_change(head.spec(), &signed).map(drop)
@@ -349,13 +349,13 @@ fn new_version_needs_five_sixths_of_stake_and_three_replicas_of_each_shard() {
     assert!(matches!(validate_without(false, &[0, 4]), Err(ChangeError::ReadyReplicas { .. })));
     assert_eq!(validate_without(true, &[0, 1, 2, 4]), Ok(()));
 
-    network.activate_change(activate_version(6, false));
+    network.activate_change(activate_version(7, false));
     let head = &network.chain.head;
     let proposer = ValidatorId((head.duties().get_base_proposer().0 + 1) % 16);
     let result = head.build_block(proposer, head.get_next_timestamp_ms(), BlockBody::default());
     assert_eq!(
         result,
-        Err(BlockError::OutdatedVersion { version: basalt_types::GENESIS_VERSION, min_version: 6 })
+        Err(BlockError::OutdatedVersion { version: basalt_types::GENESIS_VERSION, min_version: 7 })
     );
 }
 
@@ -602,6 +602,6 @@ fn retired_replica_without_a_successor_does_not_block_a_new_version() {
     network.activate_change(vec![remove_validator(replicas[0].0)]);
     let head = &network.chain.head;
     assert_eq!(head.placement().get_replicas(ShardId(0)), replicas);
-    let signed = network.sign_change(vec![Edit::ActivateVersion { version: 6, is_forced: false }]);
+    let signed = network.sign_change(vec![Edit::ActivateVersion { version: 7, is_forced: false }]);
     assert_eq!(head.verify_change(&signed), Ok(()));
 }

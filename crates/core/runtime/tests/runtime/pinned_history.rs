@@ -1,4 +1,4 @@
-//! Hashes of whole histories. Those of versions 1 to 4 are what release 0.4.0 computes.
+//! Hashes of whole histories. Those of versions 1 to 4 are what release 0.4.0 computes, and that of version 5 what 0.5.0 does.
 
 use basalt_runtime::testing::{TestConfig, TestLedger, build_transfer, derive_account_key};
 use basalt_types::encoding::encode;
@@ -51,15 +51,21 @@ fn hash_history(version: ProtocolVersion) -> String {
 
 #[test]
 fn released_versions_keep_every_byte() {
-    let versions =
-        [ProtocolVersion::V1, ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4];
+    let versions = [
+        ProtocolVersion::V1,
+        ProtocolVersion::V2,
+        ProtocolVersion::V3,
+        ProtocolVersion::V4,
+        ProtocolVersion::V5,
+    ];
     assert_eq!(
         versions.map(hash_history),
         [
             "02dff1b24dc33c747726192061f3ec87",
             "3d9e024e72005e883801e2f29e522ff9",
             "5d901fb0a52ae45047342c100e53bd71",
-            "e1aa387a7c66bdb6ae520a76a2490db5"
+            "e1aa387a7c66bdb6ae520a76a2490db5",
+            "52c7a00c09e479ae00c56a90147badb5"
         ]
     );
 }

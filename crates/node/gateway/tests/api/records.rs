@@ -130,7 +130,7 @@ fn list_expected_changes(cluster: &Cluster, account: AccountId) -> Vec<Change> {
                 });
                 let crediting = later.find(|other| {
                     chunk.header.shard == shard
-                        || other.header.version == ProtocolVersion::V5
+                        || other.header.version >= ProtocolVersion::V5
                         || other
                             .header
                             .covers_credit(chunk.header.get_batch_id(shard), (to, currency))

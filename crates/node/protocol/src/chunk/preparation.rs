@@ -16,6 +16,10 @@ use super::{BuildInput, ChunkJobResult, ChunkSource};
 use crate::context::Context;
 use crate::{Lane, Manifest, PayloadFormat, WitnessPart};
 
+/// A shard without chunks gets one without transactions at this interval, because its committees may
+/// refuse them although the producer does not. It is odd, since every second producer may be waiting.
+const EMPTY_CHUNK_INTERVAL_BLOCKS: u64 = 7;
+
 /// What is fixed when a producer starts to build.
 pub(super) struct ChunkSetup {
     pub recipients: Recipients,
@@ -115,15 +119,16 @@ pub(super) fn start_build(
     let remaining_bytes = allowance.skip_relays(segments.next_relay_index).get_max_witness_bytes();
     let max_bytes = allowance.get_max_witness_bytes().min(segments.count_bytes() + remaining_bytes);
     let (parent_hash, is_early) = (parent.hash(), !height.is_parent_final());
-    let BuildInput { view, update, batches, mut candidates, min_budget } =
+    let BuildInput { view, update, batches, candidates, min_budget } =
         source.select_input(plan.byte_budget.min(max_bytes), &segments.builder, is_early);
     // A smaller chunk would waste bytes that the members already have.
     let min_budget = min_budget.max(segments.count_bytes());
     let byte_budget =
         plan.byte_budget.max(min_budget + min_budget / CLOSING_DIVISOR).min(max_bytes);
-    if context.refuses_transactions() {
-        candidates.clear();
-    }
+    let last_chunk_height = parent.ledger().shards()[shard.as_index()].last_chunk.height;
+    let gap_blocks = height.height().count_blocks_since(last_chunk_height);
+    let is_empty =
+        context.refuses_transactions() || gap_blocks.is_multiple_of(EMPTY_CHUNK_INTERVAL_BLOCKS);
     let setup = ChunkSetup {
         recipients,
         encoder,
@@ -141,7 +146,8 @@ pub(super) fn start_build(
             let state = ParentState::new(&view.state, update.as_ref());
             // The state has moved on if a block has included another chunk.
             state.has_summary(&parent.ledger.shards()[shard.as_index()]).then(|| {
-                build_next_chunk(&parent, &state, &batches, &candidates, byte_budget, has_hints)
+                let candidates = (!is_empty).then_some(&candidates[..]);
+                build_next_chunk(&parent, &state, &batches, candidates, byte_budget, has_hints)
             })
         });
         let prepare_chunk = |built| setup.prepare_chunk(built, batches, &segments, audiences);

@@ -12,6 +12,9 @@
 //!
 //! Only a certificate counts once the producer is silent, because nobody else can grow its committee.
 //!
+//! Nobody waits for the replica whose turn is next, or after a long run without a timely chunk, and
+//! proposers then prefer the timely chunk. Faulty replicas thus cannot cancel all turns but their own.
+//!
 //! The height after it waits only in a loaded network. Otherwise its chunk is timely, and a certificate
 //! that the next producer never saw would hold the shard two blocks longer. Under load it still can.
 //!
@@ -134,7 +137,9 @@ impl Progress {
             return Decision::Build;
         }
         let is_predecessor = height.height().next() == context.chain.height();
-        if !is_predecessor && !context.chain.is_loaded() {
+        let may_displace = |id| context.chain.may_displace_turn(shard, id);
+        if !is_predecessor && !context.chain.is_loaded() || !self.announcer.is_none_or(may_displace)
+        {
             return Decision::Compete;
         }
         let has_evidence = self.evidence.is_some();

@@ -80,13 +80,14 @@ impl Assembler {
             |&&shard: &&ShardId| poll_stopped_producers(context, acknowledgements, shard);
         let stopped_count = missing.iter().filter(is_stopped).count();
         let (chain, timers) = (&context.chain, &mut context.timers);
-        let parent_height = chain.head.height();
         let late_deadline =
             chain.get_endorsement_deadline().saturating_sub(timers.scale_ms(LATE_CHUNK_MARGIN_MS));
         stopped_count == missing.len()
-            && (self.verified.iter().all(|(&shard, chunk)| {
-                chunk.header.height == parent_height || !chain.is_includable(shard, parent_height)
-            }) || timers.poll_deadline(late_deadline).is_ready())
+            && (self
+                .verified
+                .iter()
+                .all(|(&shard, chunk)| chunk.header.height == get_preferred_height(chain, shard))
+                || timers.poll_deadline(late_deadline).is_ready())
     }
 
     pub fn has_late_chunk(&self, chain: &HeightContext) -> bool {
@@ -165,12 +166,23 @@ fn poll_stopped_producers(
     producers.iter().all(|&id| context.peers.reachability.is_silent(id))
 }
 
-/// Orders the chunks of one shard, so that a faulty producer discards as little work as possible.
+/// Returns the height of the best chunk of `shard` that the block can include. That is normally the
+/// parent's, because the next producer could otherwise replace it with an empty one.
 ///
-/// One of the parent's height comes first, because the next producer could otherwise replace it with an
-/// empty one. One that is two blocks late comes last, because its certificate may have been withheld.
+/// After a timely chunk it always is, or one of two honest replicas on a slow link would lose every chunk.
+fn get_preferred_height(chain: &HeightContext, shard: ShardId) -> Height {
+    let parent_height = chain.head.height();
+    let is_late_preferred = chain.is_includable(shard, parent_height)
+        && (chain.has_timely_chunk(shard, 2)
+            || chain
+                .may_displace_turn(shard, chain.head.predict_chunk_producer(shard, parent_height)));
+    if is_late_preferred { parent_height } else { chain.height() }
+}
+
+/// Orders the chunks of one shard, so that a faulty producer discards as little work as possible. One
+/// that is two blocks late comes last, because its certificate may have been withheld.
 fn rank_chunk(chain: &HeightContext, chunk: &IncludedChunk) -> (bool, Height) {
-    (chunk.header.height == chain.head.height(), chunk.header.height)
+    (chunk.header.height == get_preferred_height(chain, chunk.header.shard), chunk.header.height)
 }
 
 /// Returns whether `from` may offer `chunk`: as an aggregator, as the backup of a producer that has

@@ -9,6 +9,9 @@ use basalt_types::{ChainSpec, FinalizedBlock, Height, PeerId, ShardId, Validator
 use crate::chunk::EndorsementHistory;
 use crate::{NodeSetup, ProtocolConfig, Role};
 
+/// After this many blocks without a timely chunk, producers stop yielding to late ones.
+const MAX_DISPLACEMENT_RUN_BLOCKS: usize = 8;
+
 /// Number of finalized blocks kept in memory.
 pub(crate) const RECENT_BLOCK_COUNT: usize = 16;
 
@@ -143,6 +146,22 @@ impl HeightContext {
         self.recent_blocks.back().is_some_and(|recent| {
             2 * recent.finalized.block.body.count_timely_chunks() < self.spec.shard_count().into()
         })
+    }
+
+    /// Returns whether one of the latest `block_count` blocks has a timely chunk of `shard`.
+    pub fn has_timely_chunk(&self, shard: ShardId, block_count: usize) -> bool {
+        let blocks = self.recent_blocks.iter().rev().take(block_count);
+        let mut chunks = blocks.filter_map(|recent| recent.finalized.block.body.find_chunk(shard));
+        chunks.any(|chunk| chunk.header.delay_blocks == 0)
+    }
+
+    /// Returns whether this height's chunk of `shard` yields to an earlier one of `producer`.
+    ///
+    /// It never yields to the replica whose turn is next, which could otherwise cancel all turns but its
+    /// own. Colluding replicas could too, so a run of displacements ends unless the load explains it.
+    pub fn may_displace_turn(&self, shard: ShardId, producer: ValidatorId) -> bool {
+        self.head.duties().find_backup_producer(shard) != Some(producer)
+            && (self.is_loaded() || self.has_timely_chunk(shard, MAX_DISPLACEMENT_RUN_BLOCKS))
     }
 
     /// Returns whether the next block may include a chunk of `shard` with `execution_height`.

@@ -217,7 +217,7 @@ fn chain_of_version_3_switches_to_version_4_with_the_epoch_that_activates_it() -
 #[test]
 fn outdated_release_halts_before_it_signs_in_the_epoch_of_a_new_version() -> TestResult {
     let mut scenario = Scenario::new(get_seed(), 4, 2);
-    scenario.plan_change(vec![Edit::ActivateVersion { version: 6, is_forced: false }]);
+    scenario.plan_change(vec![Edit::ActivateVersion { version: 7, is_forced: false }]);
     let mut simulation = start_simulation(scenario)?;
     approach_epoch(&mut simulation, 1, 2)?;
     let first_height = simulation.head().height().saturating_add(2);
@@ -228,7 +228,7 @@ fn outdated_release_halts_before_it_signs_in_the_epoch_of_a_new_version() -> Tes
         );
         Some(std::time::Duration::ZERO)
     }));
-    let cause = HaltCause::OutdatedRelease { min_version: 6 };
+    let cause = HaltCause::OutdatedRelease { min_version: 7 };
     for _ in 0..2 {
         while let Err(violation) = simulation.run_for(10 * SECOND) {
             assert!(

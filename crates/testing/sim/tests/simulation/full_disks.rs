@@ -1,7 +1,7 @@
 //! Disks that fill stop at most the payments, and those resume once there is space.
 
 use basalt_sim::{Scenario, Simulation};
-use basalt_types::{Height, PeerId};
+use basalt_types::{Height, PeerId, ShardId};
 
 use crate::support::*;
 
@@ -46,5 +46,28 @@ fn chain_continues_while_disks_are_full() -> TestResult {
         simulation.run_until_recovered()?;
         assert!(count_transactions(&simulation) > 0);
     }
+    Ok(())
+}
+
+#[test]
+fn expired_holds_stall_no_shard_while_all_disks_are_full() -> TestResult {
+    let scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 4);
+    let mut simulation = start_simulation(Scenario { hold_share: 1.0, ..scenario })?;
+    finalize_blocks(&mut simulation, 8)?;
+    (0..VALIDATOR_COUNT).for_each(|node| simulation.set_disk_full(PeerId(node), true));
+    finalize_blocks(&mut simulation, 4)?;
+    assert_eq!(find_longest_gap(finalize_blocks(&mut simulation, FULL_BLOCK_COUNT as u32)?), 0);
+    Ok(())
+}
+
+#[test]
+fn shard_with_free_disks_keeps_some_chunks_while_its_committees_refuse_transactions() -> TestResult
+{
+    let mut simulation = start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 4))?;
+    let replicas = list_replicas(&simulation, ShardId(0));
+    let others = (0..VALIDATOR_COUNT).map(PeerId).filter(|node| !replicas.contains(node));
+    others.take(9).for_each(|node| simulation.set_disk_full(node, true));
+    let gap = find_longest_gap(finalize_blocks(&mut simulation, FULL_BLOCK_COUNT as u32)?);
+    assert!((4..=14).contains(&gap), "gap {gap}");
     Ok(())
 }

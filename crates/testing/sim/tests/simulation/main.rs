@@ -47,3 +47,4 @@ mod seeds;
 mod shard_recovery;
 mod stalls;
 mod support;
+mod turns;

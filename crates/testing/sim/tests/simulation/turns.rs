@@ -1,0 +1,125 @@
+//! Faulty replicas cannot keep the honest ones of their shard from executing transfers.
+
+use basalt_sim::{Attack, FaultKind, Outage, Scenario, Simulation, Violation};
+use basalt_types::{AccountId, PeerId, ProtocolVersion, ShardId, ValidatorId};
+use rayon::prelude::*;
+
+use crate::support::*;
+
+const SHARD: ShardId = ShardId(0);
+const SHARD_COUNT: u16 = 4;
+const VALIDATOR_COUNT: u16 = 16;
+const SUBMISSION_BLOCK_COUNT: u64 = 16;
+const ATTACKS: [Attack; 5] = [
+    Attack::WithheldChunks,
+    Attack::WithheldCertificates,
+    Attack::LateChunks,
+    Attack::DisplacingChunks,
+    Attack::SkippedRegions,
+];
+
+/// Starts a network in which each shard has one replica in the first region, unless that is the only one.
+fn start_network(version: ProtocolVersion, region_count: usize) -> Result<Simulation, Violation> {
+    let mut scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), SHARD_COUNT);
+    (scenario.genesis_version, scenario.region_count) = (version, region_count);
+    scenario.workload.requests_per_second = 0;
+    let first_region = (0..VALIDATOR_COUNT).step_by(region_count).map(PeerId);
+    scenario.mislabeled_validators = first_region.skip(SHARD_COUNT.into()).collect();
+    start_simulation(scenario)
+}
+
+/// Returns the replicas of [`SHARD`], first the one that shares its region with the fewest others.
+fn list_replicas_by_region(simulation: &Simulation) -> Vec<PeerId> {
+    let (mut replicas, topology) = (list_replicas(simulation, SHARD), simulation.head().topology());
+    let get_region = |node: &PeerId| topology.get_region_index(ValidatorId(node.0));
+    let regions = Vec::from_iter(replicas.iter().map(get_region));
+    replicas.sort_by_key(|node| regions.iter().filter(|&&other| other == get_region(node)).count());
+    replicas
+}
+
+/// Submits a transfer to the `honest` replicas in turn at each block. Returns the most blocks that one took.
+fn measure_delay(simulation: &mut Simulation, honest: &[PeerId]) -> Result<u64, Violation> {
+    finalize_blocks(simulation, 8)?;
+    let mut submissions = Vec::new();
+    for (nonce, &node) in (0..SUBMISSION_BLOCK_COUNT).zip(honest.iter().cycle()) {
+        let accounts = [AccountId(SHARD_COUNT.into()), AccountId(1)];
+        let hash =
+            simulation.submit_transaction(node, build_transfer(simulation, accounts, nonce, 1));
+        submissions.push((simulation.head().height(), hash));
+        finalize_blocks(simulation, 1)?;
+    }
+    finalize_blocks(simulation, 14)?;
+    let delays = submissions.iter().map(|(start, hash)| {
+        simulation.find_outcome(hash).map_or(u64::MAX, |(end, _)| end.count_blocks_since(*start))
+    });
+    Ok(delays.max().unwrap())
+}
+
+fn start_attack(simulation: &mut Simulation, nodes: &[PeerId], attack: Attack) {
+    simulation
+        .start_attacks(&Vec::from_iter(nodes.iter().map(|node| ValidatorId(node.0))), &[attack]);
+}
+
+#[test]
+fn one_faulty_replica_delays_transfers_by_a_few_blocks_in_any_regions() -> TestResult {
+    let versions = [ProtocolVersion::V5, ProtocolVersion::V6];
+    let networks =
+        versions.into_iter().flat_map(|version| (1..=4).map(move |count| (version, count)));
+    let cases = networks.flat_map(|network| ATTACKS.map(|attack| (network, attack)));
+    Vec::from_iter(cases).into_par_iter().try_for_each(|((version, region_count), attack)| {
+        let mut simulation = start_network(version, region_count)?;
+        let replicas = list_replicas_by_region(&simulation);
+        start_attack(&mut simulation, &replicas[..1], attack);
+        let delay = measure_delay(&mut simulation, &replicas[1..])?;
+        assert!(
+            delay <= 7,
+            "version {version}, {region_count} regions, {attack:?}: {delay} blocks"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn slow_honest_replicas_keep_their_turns_beside_a_faulty_one() -> TestResult {
+    ATTACKS.into_par_iter().try_for_each(|attack| {
+        let mut simulation = start_network(ProtocolVersion::V6, 1)?;
+        let replicas = list_replicas(&simulation, SHARD);
+        let slow_disk = FaultKind::SlowDisk { latency: SECOND / 4 };
+        simulation.inject_fault(slow_disk, replicas[1..].to_vec(), 3600 * SECOND);
+        start_attack(&mut simulation, &replicas[..1], attack);
+        let delay = measure_delay(&mut simulation, &replicas[1..])?;
+        let is_present = |node: &PeerId| simulation.head().duties().is_present(ValidatorId(node.0));
+        assert!(!replicas[1..].iter().any(is_present), "{attack:?}: a slow replica is not demoted");
+        assert!(delay <= 7, "{attack:?}: {delay} blocks");
+        Ok(())
+    })
+}
+
+#[test]
+fn one_faulty_replica_stalls_no_shard_while_almost_a_third_of_stake_is_stopped() -> TestResult {
+    ATTACKS.into_par_iter().try_for_each(|attack| {
+        let mut simulation = start_network(ProtocolVersion::V6, 2)?;
+        let replicas = list_replicas_by_region(&simulation);
+        let others = (1..SHARD_COUNT).map(|shard| list_replicas(&simulation, ShardId(shard))[0]);
+        let stopped = Vec::from_iter(others.chain([replicas[3]]));
+        simulation.inject_fault(FaultKind::Outage(Outage::Kill), stopped, 3600 * SECOND);
+        start_attack(&mut simulation, &replicas[..1], attack);
+        let delay = measure_delay(&mut simulation, &replicas[1..3])?;
+        assert!(delay <= 7, "{attack:?}: {delay} blocks");
+        Ok(())
+    })
+}
+
+#[test]
+fn any_two_of_four_replicas_cannot_displace_all_other_chunks() -> TestResult {
+    let cases = Vec::from_iter((1..4).flat_map(|index| ATTACKS.map(|attack| (index, attack))));
+    cases.into_par_iter().try_for_each(|(partner_index, attack)| {
+        let mut simulation = start_network(ProtocolVersion::V6, 4)?;
+        let mut replicas = list_replicas(&simulation, SHARD);
+        replicas.swap(1, partner_index);
+        start_attack(&mut simulation, &replicas[..2], attack);
+        let delay = measure_delay(&mut simulation, &replicas[2..])?;
+        assert!(delay <= 14, "{attack:?}, partner_index {partner_index}: {delay} blocks");
+        Ok(())
+    })
+}
