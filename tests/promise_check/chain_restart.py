@@ -37,8 +37,8 @@ def read_restart(path: Path) -> Json:
 def complete_cancelled_recoveries(workload: Workload, earlier: Checker, kept_height: int) -> None:
     """Complete each recovery that was pending at H. The model requires a decline."""
     requests = {
-        execution.transaction["operation"]["account"]: execution.transaction
-        for execution in earlier.chain.executions.values()
+        execution.transaction["operation"]["account"]: earlier.transactions[transaction_id]
+        for transaction_id, execution in earlier.chain.executions.items()
         if execution.transaction["operation"].get("change") == "request_recovery"
         and execution.result == "transferred"
         and execution.debit_height <= kept_height
@@ -54,7 +54,8 @@ def complete_cancelled_recoveries(workload: Workload, earlier: Checker, kept_hei
             key = workload.create_transaction(
                 controller, workload.generate_payment_id(), 20, operation
             )
-            body = {"chain_id": earlier.chain_id, "transaction": workload.transactions[key]}
+            signed = workload.transactions[key] | {"key_proofs": request["key_proofs"]}
+            body = {"chain_id": earlier.chain_id, "transaction": signed}
             workload.client.send_request("recovery", "/v1/transactions", {"wait": "debit"}, body)
 
 

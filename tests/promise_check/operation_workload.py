@@ -104,7 +104,11 @@ class OperationWorkload:
                 )
         if lacks_signature and len(signatures) > 1:
             signatures.pop()
-        if fields["operation"].get("change") in ("set_keys", "request_recovery"):
+        if fields["operation"].get("change") in (
+            "set_keys",
+            "request_recovery",
+            "complete_recovery",
+        ):
             public_keys = fields["operation"]["keys"]["public_keys"]
             fields["key_proofs"] = [self.workload.key_proofs[key] for key in public_keys]
         return self.workload.add_transaction(fields | {"signatures": signatures}, height)

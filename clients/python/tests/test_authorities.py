@@ -90,14 +90,18 @@ def test_recovers_a_frozen_account_to_several_keys(start_localnet):
         execute(client, owner, owner_key, transfer)
 
     unproved = KeySet(2, [bytes(key) for key in KEY_SET.public_keys])
-    with pytest.raises(RejectedError, match="no proof of possession"):
-        execute(client, *controller, ChangeAccount(owner, "request_recovery", unproved))
-    completion = ChangeAccount(owner, "complete_recovery", unproved)
+    for change in ("request_recovery", "complete_recovery"):
+        with pytest.raises(RejectedError, match="no proof of possession"):
+            execute(client, *controller, ChangeAccount(owner, change, unproved))
+    completion = ChangeAccount(owner, "complete_recovery", KEY_SET)
     with pytest.raises(RejectedError, match="recovery_not_requested"):
         execute(client, *controller, completion)
     execute(client, *controller, ChangeAccount(owner, "request_recovery", KEY_SET))
     recovery = client.get_account(owner).recovery
     assert client.wait_for_due_recovery(owner)
+    id_as_key = ChangeAccount(owner, "complete_recovery", KeySet(1, [recovery.public_key]))
+    with pytest.raises(RejectedError, match="no proof of possession"):
+        execute(client, *controller, id_as_key)
     assert execute(client, *controller, completion).is_account_frozen is False
     assert not client.wait_for_due_recovery(owner)
     account = client.get_account(owner)

@@ -256,7 +256,7 @@ def format_operation(operation: Operation) -> Json:
 def get_operation_argument(operation: Operation) -> tuple[str, bytes | None]:
     """Return the JSON of `operation`, and the concatenated proofs of its new keys."""
     keys: Sequence[bytes] = [operation.public_key] if isinstance(operation, _KeyOperation) else []
-    if isinstance(operation, ChangeAccount) and operation.change != "complete_recovery":
+    if isinstance(operation, ChangeAccount):
         keys = operation.keys.public_keys if operation.keys else []
     proofs = [key.proof for key in keys if isinstance(key, ProvenPublicKey)]
     is_proved = proofs and len(proofs) == len(keys)

@@ -8,32 +8,45 @@
 use basalt_runtime::Authority;
 use basalt_types::{
     AccountChange, ChainSpec, Feature, Height, MAX_INCLUSION_DELAY_BLOCKS, Operation,
-    ProtocolVersion, PublicKey,
+    ProtocolVersion, PublicKey, Transaction,
 };
 
 use crate::{ErrorCode, Problem};
 
-/// Returns the keys that `operation` introduces. Those of a completed recovery came with its request.
+/// Returns the keys that `operation` publishes.
 pub fn list_new_keys(operation: &Operation) -> &[PublicKey] {
     match operation {
         Operation::OpenAccount { public_key } | Operation::RotateKey { public_key } => {
             std::slice::from_ref(public_key)
         }
         Operation::ChangeAccount {
-            change: AccountChange::SetKeys(keys) | AccountChange::RequestRecovery(keys),
+            change:
+                AccountChange::SetKeys(keys)
+                | AccountChange::RequestRecovery(keys)
+                | AccountChange::CompleteRecovery(keys),
             ..
         } => keys.public_keys(),
         _ => &[],
     }
 }
 
-/// Returns whether a new key needs a `key_proof`. Before that, some nodes may refuse the field and some
-/// clients may lack it.
-pub fn requires_key_proofs(spec: &ChainSpec) -> bool {
+/// Returns whether the new keys of `transaction` need their `key_proof`. Before that, some nodes may
+/// refuse the field and some clients may lack it.
+pub fn requires_key_proofs(spec: &ChainSpec, transaction: &Transaction) -> bool {
     let min_version = spec.get_latest_validators().config().min_version;
-    spec.genesis().version.has(Feature::KeyProofs)
-        || min_version >= Feature::KeyProofs.get_first_version().into()
-        || !spec.restarts().is_empty()
+    let is_active = |feature: Feature| {
+        spec.genesis().version.has(feature) || min_version >= feature.get_first_version().into()
+    };
+    match transaction.operation {
+        Operation::ChangeAccount { change: AccountChange::CompleteRecovery(_), .. } => {
+            is_active(Feature::CompletionKeyProofs)
+        }
+        _ => {
+            is_active(Feature::KeyProofs)
+                || !spec.restarts().is_empty()
+                || transaction.find_feature().is_some()
+        }
+    }
 }
 
 /// Returns the height that must be final before an opening of the block at `height` is reported. Until

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use basalt_api::{OperationJson, list_new_keys};
+use basalt_api::{OperationJson, list_new_keys, requires_key_proofs};
 use basalt_runtime::{TransactionRules, validate_transaction};
 use basalt_types::{
     AccountId, ChainSpec, Hash, Height, KeySet, KeySignature, ProvenKey, PublicKey, ReplayKey,
@@ -90,7 +90,8 @@ impl Proposal {
         validate_transaction(spec, &transaction).map_err(build_rejection)?;
         let new_keys = list_new_keys(&transaction.operation);
         let is_proved = |(&key, &proof)| ProvenKey::new(key, proof).is_some();
-        if new_keys.len() != self.key_proofs.len()
+        let is_exempt = self.key_proofs.is_empty() && !requires_key_proofs(spec, &transaction);
+        if new_keys.len() != self.key_proofs.len() && !is_exempt
             || !new_keys.iter().zip(&self.key_proofs).all(is_proved)
         {
             return Err(build_rejection("key_proofs must have the proof of each new key"));

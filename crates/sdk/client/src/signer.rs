@@ -107,10 +107,9 @@ impl SignedAttempt {
         if self.needs_key_proofs(spec) { json.with_key_proofs(&self.key_proofs) } else { json }
     }
 
-    /// Returns whether a request must have `key_proofs`, which a node of release 0.4.0 refuses.
+    /// Returns whether a request must have `key_proofs`, which a node of an earlier release may refuse.
     pub(crate) fn needs_key_proofs(&self, spec: &ChainSpec) -> bool {
-        !self.key_proofs.is_empty()
-            && (requires_key_proofs(spec) || self.attempt.transaction.find_feature().is_some())
+        !self.key_proofs.is_empty() && requires_key_proofs(spec, &self.attempt.transaction)
     }
 }
 

@@ -239,11 +239,11 @@ impl Gateway {
         let detail = match (keys.len(), proofs.len()) {
             (0, 0) => return Ok(()),
             (0, _) => "key_proof belongs only to an operation with new keys",
-            (_, 0) if requires_key_proofs(&self.spec) || transaction.find_feature().is_some() => {
+            (_, 0) if requires_key_proofs(&self.spec, transaction) => {
                 "a new public_key needs its key_proof, in a JSON body; `basalt key show FILE --json` \
                  prints both"
             }
-            (_, 0) if !keys[0].has_prime_order() => {
+            (_, 0) if !keys.iter().all(|key| key.has_prime_order()) => {
                 "public_key belongs to no secret key; it is mistyped, or is a secret key"
             }
             (_, 0) => return Ok(()),

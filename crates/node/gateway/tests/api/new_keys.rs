@@ -93,6 +93,26 @@ async fn needs_no_proof_before_version_5_but_refuses_a_key_without_any_secret_ke
 }
 
 #[tokio::test]
+async fn completion_of_a_recovery_needs_the_proofs_of_its_keys_from_version_6_on() {
+    let key = create_key();
+    let keys = basalt_types::KeySet::new(1, [key.public_key()]).unwrap();
+    let change = basalt_types::AccountChange::CompleteRecovery(keys);
+    let operation = Operation::ChangeAccount { account: AccountId(4), change };
+    for (version, key_proof, is_malformed) in [
+        (ProtocolVersion::V5, None, false),
+        (ProtocolVersion::V5, Some(key.proof()), false),
+        (ProtocolVersion::V6, None, true),
+        (ProtocolVersion::V6, Some(key.proof()), false),
+    ] {
+        let cluster = start_version(version);
+        let transaction = cluster.ledger.sign_operation(REGISTRAR, 0, operation.clone());
+        let problem = submit_with_proof(&cluster, 0, &transaction, key_proof).await.err();
+        let lacks_proof = problem.as_ref().is_some_and(|one| one.detail.contains("key_proof"));
+        assert_eq!(lacks_proof, is_malformed, "version {version}: {problem:?}");
+    }
+}
+
+#[tokio::test]
 async fn reports_an_opening_only_once_two_more_blocks_are_final() {
     let mut cluster = start_version(ProtocolVersion::V5);
     let opening = Operation::OpenAccount { public_key: create_key().public_key() };
