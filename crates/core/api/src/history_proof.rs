@@ -3,6 +3,8 @@
 //! The responses have only a binary encoding. Each covers whole heights, and one finalized *anchor*
 //! header authenticates all of it.
 
+use std::io::{self, Read, Write};
+
 use basalt_ledger::RecordProof;
 use basalt_runtime::InboxProof;
 use basalt_types::{
@@ -119,6 +121,10 @@ pub struct AccountHistoryQuery {
     /// The page ends with the height that reaches this many entries, from 1 to 1,000. The default is 100.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
+    /// Accept a leaf with `last_entry` instead of its inbox. A page below a gap in the history can
+    /// need that, and a `min_height` below the gap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub past_leaf: Option<bool>,
 }
 
 impl AccountHistoryQuery {
@@ -156,6 +162,22 @@ pub struct AccountHistoryProof {
     pub records: Vec<ProvedRecord>,
     /// The chunk that the last pointer names, if its block is below `from_height`.
     pub predecessor: Option<ChunkEntry>,
+    /// The chunk that the anchor's summary names, if its watermark replaces the inbox of `leaf`.
+    #[borsh(serialize_with = "write_trailing_entry", deserialize_with = "read_trailing_entry")]
+    pub last_entry: Option<ChunkEntry>,
+}
+
+/// Writes nothing for `None`, so that such a proof has the encoding of release 0.5.0.
+fn write_trailing_entry(entry: &Option<ChunkEntry>, writer: &mut impl Write) -> io::Result<()> {
+    entry.iter().try_for_each(|entry| BorshSerialize::serialize(entry, writer))
+}
+
+fn read_trailing_entry(reader: &mut impl Read) -> io::Result<Option<ChunkEntry>> {
+    let mut first_byte = [0];
+    if reader.read(&mut first_byte)? == 0 {
+        return Ok(None);
+    }
+    ChunkEntry::deserialize_reader(&mut first_byte.chain(reader)).map(Some)
 }
 
 /// Parameters for proving the payout locks of an account.

@@ -233,6 +233,14 @@ pub struct StatementQuery {
 }
 
 impl StatementQuery {
+    /// Returns a height that the head must have reached. A lower head would omit entries from a
+    /// descending page, or lack the opening balances.
+    pub fn find_required_height(&self) -> Option<Height> {
+        let from_height = self.from_height.filter(|_| self.balances == Some(true));
+        let opening_height = from_height.map(|height| height.saturating_sub(1));
+        opening_height.max(self.cursor.map(|cursor| cursor.height))
+    }
+
     /// Returns the maximum number of entries of a page.
     pub fn get_limit(&self) -> u32 {
         self.limit.unwrap_or(DEFAULT_STATEMENT_ENTRIES).clamp(1, MAX_STATEMENT_ENTRIES)

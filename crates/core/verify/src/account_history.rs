@@ -2,21 +2,24 @@
 //!
 //! Each record points to the account's previous one, so a chain of them omits nothing. It must start
 //! high enough to have every credit that counts through `to_height`: at a record whose chunk has
-//! applied them all, or at the anchor's leaf together with the unapplied ones. It must end below
-//! `from_height`.
+//! applied them all, or at the anchor's leaf together with the unapplied ones, or with a watermark that
+//! shows that there are none. It must end below `from_height`.
 
 use basalt_api::{
     AccountHistoryProof, AccountHistoryQuery, Cursor, LeafEvidence, LockHistoryProof, LockQuery,
     ProvedRecord, ShardProof, StatementOrder,
 };
 use basalt_ledger::{AccountProof, RecordItem, TransactionRules};
-use basalt_types::{AccountId, Balances, BatchId, ChainSpec, Credit, Hash, Height, Outcome};
+use basalt_runtime::InboxProof;
+use basalt_types::{
+    AccountId, Balances, BatchId, ChainSpec, Credit, Hash, Height, Outcome, ShardId,
+};
 
 use crate::ProofVerifier;
 use crate::account::{check_inbox, check_leaf, has_account};
 use crate::error::{ProofError, check_field};
 use crate::event::{AccountEvent, Scope};
-use crate::history::{check_history, find_block};
+use crate::history::{check_entry, check_history, find_block};
 use crate::listing::{CountedCredits, Listing};
 use crate::record::{RecordChain, find_transfers, hash_details};
 
@@ -70,7 +73,10 @@ pub fn read_account_history(
     let mut listing = Listing::new(spec, scope, from_height, to_height);
     let mut is_open = has_account(spec, &anchor.summary.0, account);
     let pointer = match (leaf, records.first()) {
-        (Some(leaf), _) => add_leaf(spec, &mut listing, account, anchor, leaf)?,
+        (Some(leaf), _) => {
+            check_unapplied_credits(spec, scope.shard, proof, &leaf.inbox)?;
+            add_leaf(spec, &mut listing, account, anchor, leaf)?
+        }
         (None, Some(ProvedRecord { entry, .. })) => {
             check_field("watermark", entry.chunk.inbox.watermark > to_height)?;
             entry.chunk.execution_height
@@ -102,6 +108,20 @@ pub fn read_account_history(
     })
 }
 
+/// Checks that `inbox` has every credit through `proof.to_height` that the anchor's leaves lack.
+fn check_unapplied_credits(
+    spec: &ChainSpec,
+    shard: ShardId,
+    proof: &AccountHistoryProof,
+    inbox: &InboxProof,
+) -> Result<(), ProofError> {
+    let Some(entry) = &proof.last_entry else { return check_inbox(spec, &proof.anchor, inbox) };
+    let is_last = entry.height == proof.anchor.summary.0.last_chunk.height;
+    check_field("last_entry", is_last && inbox.batches.is_empty())?;
+    check_entry(spec, &proof.history, shard, entry)?;
+    check_field("watermark", entry.chunk.inbox.watermark > proof.to_height)
+}
+
 /// Adds the account as of `anchor`, and returns its record pointer.
 fn add_leaf<'a>(
     spec: &ChainSpec,
@@ -111,7 +131,6 @@ fn add_leaf<'a>(
     LeafEvidence { proof, inbox, details }: &'a LeafEvidence,
 ) -> Result<Height, ProofError> {
     check_leaf(spec, &anchor.summary.0, account, proof)?;
-    check_inbox(spec, anchor, inbox)?;
     listing.add_leaf(account, &proof.account.balances);
     let batches = hash_details(spec, details);
     for (proof, credit) in inbox.iter_credits(account) {
@@ -231,7 +250,9 @@ impl ProofVerifier {
             }
         }
         let is_last = chain.is_below(from_height, predecessor.as_ref())?;
-        check_field("the last lock pointer", is_last || !records.is_empty())?;
+        // The first page has only the leaf if no path leads from its anchor to the latest lock.
+        let has_advanced = is_last || !records.is_empty() || query.start.is_none();
+        check_field("the last lock pointer", has_advanced)?;
         Ok(LockHistory {
             first_height: history.first_height,
             anchor_height: header.height,

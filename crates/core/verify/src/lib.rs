@@ -17,6 +17,7 @@ mod saved_receipt;
 mod shard_history;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod time_search;
 mod verifier;
 
 pub use account::{check_leaf, sum_balances};
@@ -34,6 +35,7 @@ pub use saved_receipt::{ReceiptError, SavedReceipt, verify_saved_receipt};
 pub use shard_history::{
     ShardHistory, TARGET_SHARD_PAGE_EVENTS, count_max_events, read_shard_history,
 };
+pub use time_search::TimeSearch;
 pub use verifier::{
     ProofVerifier, check_ancestors, check_block, check_chunk, check_outcomes, proves_credit,
 };

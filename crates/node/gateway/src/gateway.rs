@@ -23,9 +23,9 @@ use crate::metrics::Metrics;
 use crate::peer_ranking::PeerPenalties;
 use crate::replica::{PastStateCache, ReplicaTable};
 use crate::service::{BlockCache, StatusBatch, StreamBatch, SubmissionBatch};
-use crate::silent_peers::SilentPeers;
 use crate::sources::{Departures, ObserverListCache};
 use crate::validator_probe::ValidatorProbe;
+use crate::{silent_peers::SilentPeers, source_gaps::SourceGaps};
 
 /// The arguments of [`Gateway::start`].
 pub struct GatewaySetup {
@@ -67,6 +67,7 @@ pub struct Gateway {
     pub(crate) past_state: Arc<PastStateCache>,
     pub(crate) peer_penalties: PeerPenalties,
     pub(crate) silent_peers: SilentPeers,
+    pub(crate) source_gaps: SourceGaps,
     pub(crate) is_isolated: watch::Sender<bool>,
     /// The validators that do not answer the protocol's probes.
     pub(crate) silent_validators: Mutex<Bitmap>,
@@ -104,6 +105,7 @@ impl Gateway {
             past_state: PastStateCache::start(),
             peer_penalties: PeerPenalties::default(),
             silent_peers: SilentPeers::default(),
+            source_gaps: SourceGaps::default(),
             is_isolated: watch::Sender::default(),
             silent_validators: Mutex::default(),
             departures: Mutex::default(),

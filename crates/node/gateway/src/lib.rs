@@ -26,6 +26,7 @@ mod routing;
 mod service;
 mod silent_peers;
 mod sized_cache;
+mod source_gaps;
 mod sources;
 mod validator_probe;
 

@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use basalt_api::{ErrorCode, HeightRange, Problem};
-use basalt_types::{ShardId, encoding::decode};
+use basalt_types::{Height, ShardId, encoding::decode};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rand::seq::SliceRandom;
@@ -52,7 +52,7 @@ pub(crate) struct Route<'a> {
     pub shard: ShardId,
     stage: Stage,
     queue: VecDeque<Source>,
-    /// The sources that were silent at their turn. They follow the last stage.
+    /// The sources that were silent at their turn, or have recently lacked the data. They follow the last stage.
     deferred: VecDeque<Source>,
     source: Source,
     /// Whether `source` has answered `NotRetained`.
@@ -133,7 +133,8 @@ impl<'a> Route<'a> {
     async fn query_next_sources<Q: Query>(&mut self, query: &Q) -> Option<Q::Reply> {
         let (gateway, shard, mut request) = (self.gateway, self.shard, None);
         while self.attempt_count < MAX_PEER_ATTEMPTS
-            && let Some(source) = self.select_next_source(query.get_audience()).await
+            && let Some(source) =
+                self.select_next_source(query.get_audience(), query.find_first_height()).await
         {
             (self.source, self.is_source_confirmed) = (source, false);
             let result = if source == Source::Local {
@@ -178,6 +179,11 @@ impl<'a> Route<'a> {
                     }
                 }
             };
+            if let Some(Err(problem)) =
+                result.as_ref().filter(|_| query.find_first_height().is_some())
+            {
+                gateway.source_gaps.record_problem(source, shard, problem);
+            }
             if let Some(reply) = self.record_result(result) {
                 return Some(reply);
             }
@@ -199,10 +205,18 @@ impl<'a> Route<'a> {
         !self.queue.is_empty() || !matches!(self.stage, Stage::Complete | Stage::Incomplete)
     }
 
-    /// Takes the next node to ask.
-    async fn select_next_source(&mut self, audience: Audience) -> Option<Source> {
+    /// Takes the next node to ask. The query fails without the history of `height`.
+    async fn select_next_source(
+        &mut self,
+        audience: Audience,
+        height: Option<Height>,
+    ) -> Option<Source> {
         while let Some(source) = self.take_listed_source(audience).await {
-            if !self.gateway.silent_peers.contains_source(source) {
+            let lacks_height =
+                |height| self.gateway.source_gaps.lacks_height(source, self.shard, height);
+            if !self.gateway.silent_peers.contains_source(source)
+                && !height.is_some_and(lacks_height)
+            {
                 return Some(source);
             }
             self.deferred.push_back(source);

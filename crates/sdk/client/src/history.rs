@@ -1,7 +1,9 @@
 //! The events of one account: from its records where blocks have them, and otherwise by a
 //! [scan](crate::scan). Either way, one node's answers prove them complete.
 
-use basalt_api::{AccountHistoryQuery, LockQuery, StatementOrder, limits::MAX_STATEMENT_ENTRIES};
+use basalt_api::{
+    AccountHistoryQuery, ErrorCode, LockQuery, StatementOrder, limits::MAX_STATEMENT_ENTRIES,
+};
 use basalt_runtime::TransactionRules;
 use basalt_types::{AccountId, Height, ReplayKey, ShardId};
 use basalt_verify::{AccountEvent, AccountHistory};
@@ -104,6 +106,8 @@ impl Client {
                 let page = self.call_any(Some(self.spec.get_shard(account)), request).await?;
                 locks.extend(page.locks);
                 (has_page, query.start) = (page.next_start.is_some(), page.next_start);
+                // The pointer is proved, so any anchor will do. One below a gap may be the only one.
+                query.min_height = query.start;
             }
             locks.retain(|lock| lock.cursor.height <= to_height);
             request.to_height = to_height.min(first_height.saturating_sub(1));
@@ -137,6 +141,7 @@ impl Client {
                     to_height: Some(to_height),
                     order: Some(order),
                     limit: Some(limit),
+                    past_leaf: None,
                 };
                 let AccountHistory { from_height, to_height, events, .. } =
                     self.fetch_account_history(account, query).await?;
@@ -177,7 +182,31 @@ impl Client {
         Ok((node, page))
     }
 
+    /// Returns the first page of `query`. If a gap separates it from the head, its anchor is below the gap.
     pub(crate) async fn fetch_account_history(
+        &self,
+        account: AccountId,
+        query: AccountHistoryQuery,
+    ) -> Result<AccountHistory, ClientError> {
+        let error = match self.fetch_history_page(account, query).await {
+            Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => error,
+            result => return result,
+        };
+        // Any anchor that has the start of the page will do. Without `to_height`, the anchor is its end.
+        let min_height = match (query.order, query.from_height, query.to_height) {
+            (Some(StatementOrder::Descending), _, Some(to_height)) => Some(to_height),
+            (_, Some(from_height), Some(to_height)) => Some(from_height.min(to_height)),
+            _ => query.min_height,
+        };
+        let query = AccountHistoryQuery { min_height, past_leaf: Some(true), ..query };
+        match self.fetch_history_page(account, query).await {
+            // A node of release 0.5.0 does not know the parameter.
+            Err(cause) if cause.get_code() == Some(ErrorCode::MalformedRequest) => Err(error),
+            result => result,
+        }
+    }
+
+    async fn fetch_history_page(
         &self,
         account: AccountId,
         query: AccountHistoryQuery,

@@ -24,8 +24,9 @@ fn get_leaf_amounts(state: Option<AccountResponse>) -> Balances {
     account.map(|account| account.authority.get_held_amounts()).unwrap_or_default()
 }
 
+/// Returns whether no node retains the evidence. An unavailable node may still supply it.
 fn is_missing_history(error: &ClientError) -> bool {
-    matches!(error.get_code(), Some(ErrorCode::NotRetained | ErrorCode::HistoryUnavailable))
+    error.get_code() == Some(ErrorCode::NotRetained)
 }
 
 impl Client {

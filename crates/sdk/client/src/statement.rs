@@ -49,16 +49,19 @@ impl Client {
         }
         if query.balances == Some(true) {
             let to_height = page.to_height;
-            let opening_height = page.from_height.saturating_sub(1).min(to_height);
+            let opening_height = page.from_height.saturating_sub(1);
+            let last_height = to_height.max(opening_height);
             let closing = self.fetch_balances(account, to_height).await?;
             let opening = self.fetch_balances(account, opening_height).await?;
-            let describe = |balances| describe_balances(&self.spec, account, to_height, &balances);
+            let describe =
+                |balances| describe_balances(&self.spec, account, last_height, &balances);
             page.opening_balances = Some(describe(opening));
             page.closing_balances = Some(describe(closing));
             let closing = self.fetch_held_amounts(account, to_height, None).await?;
-            let opening = self.fetch_held_amounts(account, opening_height, closing.clone()).await?;
+            let later = closing.clone().filter(|closing| closing.height >= opening_height);
+            let opening = self.fetch_held_amounts(account, opening_height, later).await?;
             let describe =
-                |held: HeldAmounts| describe_held_amounts(&self.spec, to_height, &held.amounts);
+                |held: HeldAmounts| describe_held_amounts(&self.spec, last_height, &held.amounts);
             (page.opening_held, page.closing_held) = (opening.map(describe), closing.map(describe));
         }
         Ok(page)
@@ -72,8 +75,7 @@ impl Client {
     ) -> Result<StatementResponse, ClientError> {
         check_order(("from_height", query.from_height), ("to_height", query.to_height))?;
         check_order(("from_time_ms", query.from_time_ms), ("until_time_ms", query.until_time_ms))?;
-        // A head below the cursor would omit entries from a descending page.
-        let min_height = query.min_height.max(query.cursor.map(|cursor| cursor.height));
+        let min_height = query.min_height.max(query.find_required_height());
         if min_height > Some(self.get_head_height().await?) {
             self.call_any(None, |node| self.fetch_head(node, min_height)).await?;
         }

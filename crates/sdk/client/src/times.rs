@@ -1,8 +1,8 @@
 //! The proved heights of times, and of the first block with account records.
 
-use basalt_api::TimeQuery;
+use basalt_api::{ErrorCode, TimeQuery};
 use basalt_types::{AccountId, Feature, Height};
-use basalt_verify::{ProofError, TimePosition};
+use basalt_verify::{ProofError, TimePosition, TimeSearch};
 
 use crate::{Client, ClientError, NodeClient, scan::is_history_missing};
 
@@ -54,43 +54,33 @@ impl Client {
                 Ok(TimePosition { height_before: Some(height), .. }) => return Ok(height.min(high)),
                 Ok(TimePosition { first_height: Height(1), .. }) => return Ok(Height(0)),
                 Ok(TimePosition { first_height, .. }) => high = high.min(first_height),
+                // The path from the head can need a lost block although those of the time are retained.
+                Err(error) if error.get_code() == Some(ErrorCode::NotRetained) => {}
                 Err(error) if account.is_some() && is_history_missing(&error) => {}
                 Err(error) => return Err(error),
             }
         }
-        let mut high_ms = self.get_block(high).await?.header.timestamp_ms;
-        if high_ms < time_ms {
-            return Ok(high);
-        }
-        let interval_ms = u64::from(self.spec.parameters().block_interval_ms);
-        // A missing block is probably pruned, so the search continues above it. It is no result.
-        let (mut low, mut low_error) = (Height(0), None);
-        loop {
-            // Timestamps are at least one block interval apart.
-            let min_height = high.saturating_sub((high_ms - time_ms) / interval_ms + 1);
-            if min_height >= low {
-                (low, low_error) = (min_height, None);
-            }
-            if low.next() == high {
-                break;
-            }
-            let middle = Height(low.0.midpoint(high.0));
-            match self.get_block(middle).await.map(|block| block.header.timestamp_ms) {
-                Ok(middle_ms) if middle_ms >= time_ms => (high, high_ms) = (middle, middle_ms),
+        let head = (high, self.get_block(high).await?.header.timestamp_ms);
+        let mut search = TimeSearch::new(&self.spec, time_ms, Height(0), head);
+        while let Some(height) = search.select_height() {
+            match self.get_block(height).await {
+                Ok(block) => search.record_block(height, block.header.timestamp_ms),
                 Err(error) if !is_history_missing(&error) => return Err(error),
-                result => (low, low_error) = (middle, result.err()),
+                Err(error) => {
+                    let is_retryable = error.get_code() != Some(ErrorCode::NotRetained);
+                    search.record_gap(height, error.get_missing_heights(), (error, is_retryable));
+                }
             }
         }
-        match (low_error, account) {
-            (None, _) => Ok(low),
-            // Only the nodes' errors suggest `low`, whose block may follow `time_ms`. The genesis
-            // precedes every time, and `account` has no entry between it and the exact height.
-            (_, Some(account))
-                if matches!(self.is_account_open(account, high).await, Ok(false)) =>
+        match (search.finish(), account) {
+            (Ok(height), _) => Ok(height),
+            // The genesis precedes every time, and `account` has no entry between it and the exact height.
+            (Err((next_height, _)), Some(account))
+                if matches!(self.is_account_open(account, next_height).await, Ok(false)) =>
             {
                 Ok(Height(0))
             }
-            (Some(error), _) => Err(error),
+            (Err((_, error)), _) => Err(error),
         }
     }
 

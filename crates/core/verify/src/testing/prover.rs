@@ -160,7 +160,16 @@ impl TestChain {
         let heights =
             entries.map(|entry| entry.height).chain((from_height.0..=to_height.0).map(Height));
         let (anchor, history) = (self.prove_shard(shard), self.prove_history(heights));
-        AccountHistoryProof { anchor, history, from_height, to_height, leaf, records, predecessor }
+        AccountHistoryProof {
+            anchor,
+            history,
+            from_height,
+            to_height,
+            leaf,
+            records,
+            predecessor,
+            last_entry: None,
+        }
     }
 
     /// Answers `query` with at most `max_record_count` records.

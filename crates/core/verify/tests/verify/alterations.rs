@@ -82,6 +82,7 @@ fn draw_account_query(node: &TestChain, random: &mut ChaCha8Rng) -> AccountHisto
         to_height: Some(to_height),
         order: [StatementOrder::Ascending, StatementOrder::Descending].choose(random).copied(),
         limit: [3, 100].choose(random).copied(),
+        past_leaf: None,
     }
 }
 

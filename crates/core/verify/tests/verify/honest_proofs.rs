@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use basalt_api::{AccountHistoryQuery, LockQuery, ShardHistoryQuery, describe_balances};
 use basalt_ledger::TransactionRules;
+use basalt_types::encoding::{decode, encode};
 use basalt_types::{Amount, ChainSpec, Height};
 use basalt_verify::testing::{ModelEvent, TestChain};
 use basalt_verify::{AccountEvent, check_credit_details, list_chunk_events};
@@ -224,4 +225,39 @@ fn chunks_before_the_records_yield_their_events() {
         events.extend(list_chunk_events(chain.spec(), chunk, details, None));
     }
     assert_eq!(ModelEvent::from_events(&events), chain.list_events());
+}
+
+#[test]
+fn watermark_replaces_the_inbox_exactly_if_it_is_above_the_page() {
+    let mut counts = [0; 2];
+    for seed in (0..SEED_COUNT).step_by(2) {
+        let (chain, verifier) = generate_chain(seed);
+        for node in (4..=HEIGHT_COUNT).map(|head| chain.clone_through(Height(head))) {
+            for (account, age) in chain.list_active_accounts().into_iter().zip((0..3).cycle()) {
+                let (shard, to_height) =
+                    (node.spec().get_shard(account), node.height().saturating_sub(age));
+                let query =
+                    AccountHistoryQuery { to_height: Some(to_height), ..Default::default() };
+                let mut proof = node.prove_account_history(account, &query);
+                let expected = verifier.verify_account_history(account, &query, &proof).unwrap();
+                let (Some(leaf), Some(entry)) =
+                    (&mut proof.leaf, node.prove_entry(shard, node.height()))
+                else {
+                    continue;
+                };
+                (leaf.inbox, leaf.details) = Default::default();
+                let is_complete = entry.chunk.inbox.watermark > to_height;
+                counts[usize::from(is_complete)] += 1;
+                proof.last_entry = Some(entry);
+                let decoded = decode(&encode(&proof)).unwrap();
+                let actual = verifier.verify_account_history(account, &query, &decoded).ok();
+                assert_eq!(actual, is_complete.then_some(expected), "seed={seed}, {query:?}");
+                // The watermark of an earlier chunk says nothing about the later credits.
+                proof.last_entry = node.prove_entry(shard, node.height().saturating_sub(1));
+                let result = verifier.verify_account_history(account, &query, &proof);
+                assert!(proof.last_entry.is_none() || result.is_err(), "seed={seed}, {query:?}");
+            }
+        }
+    }
+    assert!(counts.iter().all(|&count| count > 10), "{counts:?}");
 }

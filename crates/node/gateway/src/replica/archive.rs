@@ -79,6 +79,10 @@ impl Query for ChunkQuery {
     const KIND: QueryKind = QueryKind::Chunk;
     type Reply = Arc<Chunk>;
 
+    fn find_first_height(&self) -> Option<Height> {
+        Some(self.0)
+    }
+
     fn get_timeout(&self) -> Duration {
         BULK_QUERY_TIMEOUT
     }
@@ -130,6 +134,10 @@ pub(crate) struct CreditDetailsPageQuery {
 impl Query for CreditDetailsPageQuery {
     const KIND: QueryKind = QueryKind::CreditDetailsPage;
     type Reply = CreditDetails;
+
+    fn find_first_height(&self) -> Option<Height> {
+        Some(self.height)
+    }
 
     fn get_timeout(&self) -> Duration {
         BULK_QUERY_TIMEOUT

@@ -1,7 +1,7 @@
 //! The errors for history that a replica lacks.
 
 use basalt_api::{ErrorCode, HeightRange, Problem};
-use basalt_history::{AccountRange, Coverage, Revision};
+use basalt_history::{AccountRange, Coverage, MIN_ENDORSED_RETENTION_BLOCKS, Revision};
 use basalt_types::{AccountId, Height};
 
 use super::Replica;
@@ -61,9 +61,13 @@ impl Replica {
     }
 
     /// Returns the error for missing credit details, which are stored and pruned apart from chunks.
+    /// `NotRetained` speaks only for this store: the asking node still tries the source chunks. Endorsers
+    /// can supply recent ones, and it cannot ask them.
     pub(super) fn build_details_problem(&self, height: Height) -> Problem {
         let (shard, retention_start) = (self.shard, *self.retention_start.lock());
-        if self.is_current() && height >= retention_start {
+        let recent_start =
+            self.indexed_height.borrow().saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS);
+        if self.is_current() && height >= retention_start.max(recent_start) {
             let detail =
                 format!("the credit details of shard {shard} at height {height} have not arrived");
             return Problem::new(ErrorCode::HistoryUnavailable, detail);

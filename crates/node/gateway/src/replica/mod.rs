@@ -150,6 +150,11 @@ pub(crate) trait Query: Clone + Send + Sync + BorshSerialize + BorshDeserialize 
         0
     }
 
+    /// Returns the height whose history the answer starts with, if it is known.
+    fn find_first_height(&self) -> Option<Height> {
+        None
+    }
+
     fn get_audience(&self) -> Audience {
         Audience::Archives
     }

@@ -91,6 +91,14 @@ impl Query for RecordsQuery {
     const KIND: QueryKind = QueryKind::Records;
     type Reply = RecordsReply;
 
+    fn find_first_height(&self) -> Option<Height> {
+        Some(*if self.traversal == Traversal::Index {
+            self.heights.start()
+        } else {
+            self.heights.end()
+        })
+    }
+
     fn get_expected_bytes(&self) -> Option<usize> {
         Some(EXPECTED_PAGE_BYTES)
     }
@@ -111,10 +119,7 @@ impl Query for RecordsQuery {
         replica: &Arc<Replica>,
     ) -> Result<Self::Reply, Problem> {
         // A lagging archive can still list the part that it has.
-        let is_upward = self.traversal == Traversal::Index;
-        replica
-            .wait_for_index(*if is_upward { self.heights.start() } else { self.heights.end() })
-            .await?;
+        replica.wait_for_index(self.find_first_height().unwrap_or_default()).await?;
         let replica = replica.clone();
         let read_reply = move || {
             let mut reply = RecordsReply { records: Vec::new(), last_height: Height(0) };

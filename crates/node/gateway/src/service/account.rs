@@ -87,11 +87,11 @@ impl Gateway {
             let (from_height, to_height) = (Some(height.next()), Some(height));
             let query = AccountHistoryQuery { from_height, to_height, ..Default::default() };
             let head = self.select_head(Some(height)).await?.view;
-            let mut proof =
-                Box::pin(self.fetch_history_page(PageRequest { account: id, query }, head)).await?;
-            if includes_proof {
-                Box::pin(self.add_history_path(&mut proof.history)).await?;
-            }
+            let request = PageRequest { account: id, query };
+            let proof = match includes_proof {
+                true => Box::pin(self.prove_history_page(request, head)).await?,
+                false => Box::pin(self.fetch_history_page(request, head)).await?,
+            };
             let proof = Arc::new(proof);
             account.balances = self.read_history_proof(id, proof.clone()).await?.closing_balances;
             history = includes_proof.then(|| Encoded(Arc::unwrap_or_clone(proof)));

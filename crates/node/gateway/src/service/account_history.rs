@@ -3,8 +3,9 @@
 //! A page has a *top*: a record whose watermark shows that every credit of the page has been applied,
 //! or else the current leaf with the counted batches. Pointers lead from there to each record of the
 //! page. A replica's index only suggests the top, so a false suggestion costs time and hides nothing.
+//! A page below a gap can need an [earlier anchor](super::anchors).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::{
@@ -12,13 +13,13 @@ use basalt_api::{
     ProvedRecord, StatementOrder,
 };
 use basalt_history::INDEX_WINDOW_HEIGHTS;
-use basalt_runtime::AccountProof;
+use basalt_runtime::{AccountProof, Posting, TransactionRules};
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{AccountId, Height};
 use basalt_verify::{AccountHistory, build_batch_details, read_account_history};
 use tokio::time::Instant;
 
-use super::records::{Link, RecordReader, get_last_inclusion_height};
+use super::records::{Link, MissingRecords, RecordReader, extend_gap, get_last_inclusion_height};
 use crate::decoded_size::estimate_listing_bytes;
 use crate::replica::{Traversal, count_items, iter_credits};
 use crate::routing::{Route, build_unavailable_problem};
@@ -27,9 +28,10 @@ use crate::{Gateway, chain_view::BlockView, concurrency::report_internal_error, 
 /// A page ends with the height that reaches this size or duration.
 const TARGET_PAGE_BYTES: usize = 4 << 20;
 pub(super) const TARGET_PAGE_DURATION: Duration = Duration::from_secs(2);
-/// Number of records that an index may have omitted before the request fails.
+/// Number of records that an index may have omitted before the request fails. As many that only an
+/// outdated index omits make the page shorter.
 const MAX_OMITTED_RECORDS: usize = 128;
-/// The request also fails once the omitted records exceed this size.
+/// The same limit on their size.
 const MAX_OMITTED_BYTES: usize = 4 * TARGET_PAGE_BYTES;
 /// Number of index queries after the deadline that may yield no record and cover less than a window.
 /// An honest replica causes one only in its first window, at a gap or at the end of its index.
@@ -45,6 +47,55 @@ const MAX_INLINE_LISTING_BYTES: usize = 1 << 20;
 pub(super) struct PageRequest {
     pub account: AccountId,
     pub query: AccountHistoryQuery,
+}
+
+/// The block against which a page is proved.
+pub(super) enum Anchor {
+    /// The head. A replica's later state can replace it.
+    Head(Arc<BlockView>),
+    /// An earlier block, whose inbox no node has. Unless that is empty, the entry is the shard's last
+    /// chunk, whose watermark must be above the page.
+    Past(Arc<BlockView>, Option<ChunkEntry>),
+}
+
+/// The source of the leaf, for a page without a top record.
+enum LeafSource {
+    Current(Result<AccountProof, Problem>),
+    /// A replica replays it. See [`Anchor::Past`] and [`AccountHistoryQuery::past_leaf`].
+    Past {
+        last_entry: Option<ChunkEntry>,
+        accepts_entry: bool,
+    },
+}
+
+/// Records that the pointers have led to, and no index has listed.
+#[derive(Default)]
+struct Omissions {
+    record_count: usize,
+    byte_count: usize,
+}
+
+impl Omissions {
+    /// Returns whether they exceed their limits with `record`.
+    fn add_record(&mut self, record: &ProvedRecord) -> bool {
+        self.record_count += 1;
+        self.byte_count += count_encoded_bytes(record);
+        self.record_count > MAX_OMITTED_RECORDS || self.byte_count > MAX_OMITTED_BYTES
+    }
+}
+
+/// Returns whether even the index of release 0.5.0, which has only senders and changes of balances,
+/// lists `record`. An honest replica can have such segments until it has rewritten them.
+fn is_in_every_index(ProvedRecord { entry, evidence }: &ProvedRecord) -> bool {
+    let record = &evidence.proof.record;
+    let changes_balance = |posting: Posting| {
+        posting.account == record.account && posting.effect.get_balance_change().is_some()
+    };
+    iter_credits(entry.height, record).next().is_some()
+        || evidence.transactions.iter().any(|(transaction, outcome)| {
+            transaction.from == record.account
+                || transaction.list_postings(*outcome).any(changes_balance)
+        })
 }
 
 /// The remaining size of a page.
@@ -88,9 +139,11 @@ impl PageBuilder<'_> {
             let fetched =
                 match self.reader.fetch_records(Traversal::Index, heights, max_item_count).await {
                     Ok(fetched) => fetched,
-                    Err(problem) => {
+                    Err(MissingRecords { problem, has_lost_event }) => {
                         if let Some(pointer) = self.end_at_fetched_record() {
                             return Ok(Some(pointer));
+                        } else if has_lost_event {
+                            return Err(problem);
                         }
                         // The pointers will show whether the account has a record in the gap.
                         let gap =
@@ -154,16 +207,34 @@ impl PageBuilder<'_> {
 
     /// Makes the highest fetched record the top of a shorter ascending page, if that has any height.
     fn end_at_fetched_record(&mut self) -> Option<Height> {
-        let (&pointer, record) = self.reader.fetched.last_key_value()?;
-        let watermark = record.entry.chunk.inbox.watermark;
-        (self.is_ascending && watermark > self.from_height).then(|| {
-            self.to_height = self.to_height.min(watermark.saturating_sub(1));
-            pointer
-        })
+        let (&pointer, record) =
+            self.reader.fetched.last_key_value().filter(|_| self.is_ascending)?;
+        self.end_below(record.entry.chunk.inbox.watermark).then_some(pointer)
     }
 
-    async fn build_leaf_evidence(&self, proof: AccountProof) -> Result<LeafEvidence, Problem> {
+    /// Returns whether a record with `watermark` can be the top. An ascending page is shortened for it.
+    fn end_below(&mut self, watermark: Height) -> bool {
+        if self.is_ascending && watermark > self.from_height {
+            self.to_height = self.to_height.min(watermark.saturating_sub(1));
+        }
+        watermark > self.to_height
+    }
+
+    async fn build_leaf_evidence(&self, source: &LeafSource) -> Result<LeafEvidence, Problem> {
         let (gateway, account) = (self.reader.gateway, self.reader.account);
+        let proof = match source {
+            LeafSource::Current(leaf) => leaf.clone()?,
+            LeafSource::Past { last_entry: Some(_), accepts_entry: false } => {
+                return Err(Problem::new(ErrorCode::NotRetained, "the page needs past_leaf"));
+            }
+            LeafSource::Past { .. } => {
+                let result = gateway.fetch_account(account, self.view.clone(), false).await;
+                // A gap of states is none of the account's events.
+                let (_, proof) =
+                    result.map_err(|problem| Problem { missing_heights: None, ..problem })?;
+                return Ok(LeafEvidence { proof, inbox: Default::default(), details: Vec::new() });
+            }
+        };
         let inbox = gateway.load_inbox(gateway.spec.get_shard(account), &self.view).await?;
         let is_listed = |id| {
             inbox.proof.iter_credits(account).any(|(batch, _)| {
@@ -178,15 +249,17 @@ impl PageBuilder<'_> {
     }
 
     /// Follows the pointers from `pointer` to the end of the page, and returns the records with the
-    /// chunk of the next one. It ends a descending page once that is full, or above a gap.
+    /// chunk of the next one. It ends a descending page once that is full, or above a gap. It removes
+    /// `leaf` if it chooses a lower top.
     async fn collect_records(
         &mut self,
         mut pointer: Height,
         mut records: Vec<ProvedRecord>,
+        leaf: &mut Option<LeafEvidence>,
     ) -> Result<(Vec<ProvedRecord>, Option<ChunkEntry>), Problem> {
         // `follow_pointer` adds the records that it reads ahead, which no index has listed.
         let indexed_pointers = BTreeSet::from_iter(self.reader.fetched.keys().copied());
-        let (mut omitted_count, mut omitted_bytes) = (0, 0);
+        let (mut false_omissions, mut excused_omissions) = <(Omissions, Omissions)>::default();
         loop {
             let was_fetched = self.reader.fetched.contains_key(&pointer);
             if let Some(height) = records.last().map(|record| record.entry.height)
@@ -201,12 +274,15 @@ impl PageBuilder<'_> {
                 Link::Record(record) => {
                     let was_listed = indexed_pointers.contains(&pointer);
                     pointer = record.evidence.proof.record.previous_record_height;
-                    // The index does not list the opening of an account.
                     let is_indexed = self.is_ascending || record.entry.height > self.to_height;
-                    if is_indexed && !was_listed && pointer > Height(0) {
-                        omitted_count += 1;
-                        omitted_bytes += count_encoded_bytes(&*record);
-                        self.penalize_index_sources(omitted_count, omitted_bytes)?;
+                    if is_indexed && !was_listed {
+                        if is_in_every_index(&record) {
+                            self.penalize_index_sources(false_omissions.add_record(&record))?;
+                        } else if excused_omissions.add_record(&record)
+                            && self.end_below(record.entry.chunk.inbox.watermark)
+                        {
+                            (records, *leaf, excused_omissions) = Default::default();
+                        }
                     }
                     self.add_record(*record, &mut records);
                 }
@@ -216,15 +292,7 @@ impl PageBuilder<'_> {
                         .as_ref()
                         .map_or(get_last_inclusion_height(pointer), |entry| entry.height);
                     if self.is_ascending || last_height >= self.to_height {
-                        // A descending statement can continue below the gap.
-                        let gap = problem.missing_heights.as_ref().filter(|_| !self.is_ascending);
-                        let first_height =
-                            gap.map_or(self.from_height, |gap| gap.first.max(self.from_height));
-                        return Err(self.reader.describe_missing(
-                            problem,
-                            first_height.min(last_height),
-                            last_height,
-                        ));
+                        return Err(extend_gap(problem, last_height));
                     }
                     self.from_height = last_height.next();
                     return Ok((records, entry));
@@ -244,32 +312,20 @@ impl PageBuilder<'_> {
         records.push(record);
     }
 
-    fn penalize_index_sources(
-        &mut self,
-        omitted_count: usize,
-        omitted_bytes: usize,
-    ) -> Result<(), Problem> {
+    fn penalize_index_sources(&mut self, is_over_limit: bool) -> Result<(), Problem> {
         let gateway = self.reader.gateway;
         let shard = gateway.spec.get_shard(self.reader.account);
         for source in self.index_sources.drain(..) {
             Route::new_to_source(gateway, shard, source).penalize_source();
         }
-        if omitted_count > MAX_OMITTED_RECORDS || omitted_bytes > MAX_OMITTED_BYTES {
-            Err(build_unavailable_problem(shard))
-        } else {
-            Ok(())
-        }
+        if is_over_limit { Err(build_unavailable_problem(shard)) } else { Ok(()) }
     }
 
-    /// `leaf` is the account at the view.
-    async fn build_proof(
-        mut self,
-        leaf: Result<AccountProof, Problem>,
-    ) -> Result<AccountHistoryProof, Problem> {
+    async fn build_proof(mut self, source: LeafSource) -> Result<AccountHistoryProof, Problem> {
         let (gateway, account) = (self.reader.gateway, self.reader.account);
         let shard = gateway.spec.get_shard(account);
         let mut last_height = self.view.get_chunk_height(shard);
-        if let Ok(leaf) = &leaf {
+        if let LeafSource::Current(Ok(leaf)) = &source {
             let pointer = leaf.account.last_record_height;
             last_height = if pointer == Height(0) {
                 pointer
@@ -279,7 +335,7 @@ impl PageBuilder<'_> {
         }
         let (mut top, mut evidence) = (self.find_top_record(last_height).await?, None);
         if top.is_none() {
-            match async { self.build_leaf_evidence(leaf?).await }.await {
+            match Box::pin(self.build_leaf_evidence(&source)).await {
                 Ok(leaf) => evidence = Some(leaf),
                 Err(problem) => top = Some(self.end_at_fetched_record().ok_or(problem)?),
             }
@@ -291,7 +347,11 @@ impl PageBuilder<'_> {
             pointer = record.evidence.proof.record.previous_record_height;
             self.add_record(record, &mut records);
         }
-        let (records, predecessor) = self.collect_records(pointer, records).await?;
+        let (records, predecessor) = self.collect_records(pointer, records, &mut evidence).await?;
+        let last_entry = match source {
+            LeafSource::Past { last_entry, .. } if evidence.is_some() => last_entry,
+            _ => None,
+        };
 
         let (from_height, to_height) = (self.from_height, self.to_height);
         let applied = records
@@ -306,6 +366,7 @@ impl PageBuilder<'_> {
                 .iter()
                 .map(|record| &record.entry)
                 .chain(&predecessor)
+                .chain(&last_entry)
                 .map(|entry| entry.height),
         );
         Ok(AccountHistoryProof {
@@ -316,19 +377,21 @@ impl PageBuilder<'_> {
             leaf: evidence,
             records,
             predecessor,
+            last_entry,
         })
     }
 }
 
 impl Gateway {
-    /// Returns the page without its history path. Its anchor is `view` or a later block.
-    async fn build_history_page(
+    /// Returns the page without its history path. An error names the gap of the data that it needs.
+    pub(super) async fn build_history_page(
         self: &Arc<Self>,
         PageRequest { account, query }: PageRequest,
-        view: Arc<BlockView>,
+        anchor: Anchor,
     ) -> Result<AccountHistoryProof, Problem> {
+        let (Anchor::Head(view) | Anchor::Past(view, _)) = &anchor;
         let first_height = self.get_first_record_height(view.height())?;
-        if self.check_account_exists(account, &view).is_err() {
+        if self.check_account_exists(account, view).is_err() {
             let (from_height, to_height) = query.get_range(first_height, view.height());
             return Ok(AccountHistoryProof {
                 anchor: view.prove_shard(self.spec.get_shard(account)),
@@ -338,22 +401,28 @@ impl Gateway {
                 leaf: None,
                 records: Vec::new(),
                 predecessor: None,
+                last_entry: None,
             });
         }
-        // An archive can serve a page whose top is a record while every replica is down.
-        let (view, leaf) = match self.fetch_account(account, view.clone(), true).await {
-            Ok((view, leaf)) => (view, Ok(leaf)),
-            Err(problem) => (view, Err(problem)),
+        let (view, source) = match anchor {
+            // An archive can serve a page whose top is a record while every replica is down.
+            Anchor::Head(view) => match self.fetch_account(account, view.clone(), true).await {
+                Ok((view, leaf)) => (view, LeafSource::Current(Ok(leaf))),
+                Err(problem) => (view, LeafSource::Current(Err(problem))),
+            },
+            Anchor::Past(view, last_entry) => {
+                let accepts_entry = query.past_leaf == Some(true);
+                (view, LeafSource::Past { last_entry, accepts_entry })
+            }
         };
         let (from_height, to_height) = query.get_range(first_height, view.height());
         let builder = PageBuilder {
-            reader: RecordReader {
-                gateway: self,
+            reader: RecordReader::new(
+                self,
                 account,
-                traversal: Traversal::RecordPointers,
-                listed_heights: from_height..=to_height,
-                fetched: BTreeMap::new(),
-            },
+                Traversal::RecordPointers,
+                from_height..=to_height,
+            ),
             view,
             is_ascending: query.order != Some(StatementOrder::Descending)
                 && from_height <= to_height,
@@ -367,7 +436,7 @@ impl Gateway {
             index_sources: Vec::new(),
             short_query_count: 0,
         };
-        Box::pin(builder.build_proof(leaf)).await
+        Box::pin(builder.build_proof(source)).await
     }
 
     /// Returns the head if the read at `view` that failed with `problem` may succeed there, because
@@ -384,20 +453,21 @@ impl Gateway {
         .then_some(head)
     }
 
-    pub(super) async fn fetch_history_page(
+    /// Like [`Self::build_history_page`], at the head `view` or a later one.
+    pub(super) async fn build_current_page(
         self: &Arc<Self>,
         request: PageRequest,
         mut view: Arc<BlockView>,
     ) -> Result<AccountHistoryProof, Problem> {
         for _ in 1..MAX_READ_ATTEMPTS {
-            match self.build_history_page(request, view.clone()).await {
+            match self.build_history_page(request, Anchor::Head(view.clone())).await {
                 Err(problem) => {
                     view = self.find_retry_view(request.account, &view, &problem).ok_or(problem)?
                 }
                 result => return result,
             }
         }
-        self.build_history_page(request, view).await
+        self.build_history_page(request, Anchor::Head(view)).await
     }
 
     /// Returns the events of `account` in the start or, if descending, the end of `heights`.
@@ -416,6 +486,7 @@ impl Gateway {
             to_height,
             order: Some(order),
             limit: Some(limit),
+            past_leaf: None,
         };
         let proof = Box::pin(self.fetch_history_page(PageRequest { account, query }, view)).await?;
         self.read_history_proof(account, proof.into()).await
@@ -445,9 +516,9 @@ impl Gateway {
     ) -> Result<AccountHistoryProof, Problem> {
         let view = self.select_head(query.min_height).await?.view;
         let _permit = self.limits.listings.acquire().await?;
-        let mut proof =
-            Box::pin(self.fetch_history_page(PageRequest { account, query }, view)).await?;
-        self.add_history_path(&mut proof.history).await?;
-        Ok(proof)
+        // Without a `min_height`, the client relies on a current anchor.
+        let min_height = query.min_height.or(Some(view.height()));
+        let query = AccountHistoryQuery { min_height, ..query };
+        Box::pin(self.prove_history_page(PageRequest { account, query }, view)).await
     }
 }

@@ -95,7 +95,7 @@ impl Gateway {
         Ok(block)
     }
 
-    /// Returns the timestamp of the block at `height`, if it is cached or an available node retains that block.
+    /// Returns the timestamp of the block at `height`, unless no node retains that block.
     pub(super) async fn find_timestamp_ms(
         self: &Arc<Self>,
         height: Height,
@@ -105,9 +105,7 @@ impl Gateway {
         }
         match self.load_block(height).await {
             Ok(finalized) => Ok(Some(finalized.block.header.timestamp_ms)),
-            Err(Problem {
-                code: ErrorCode::NotRetained | ErrorCode::HistoryUnavailable, ..
-            }) => Ok(None),
+            Err(Problem { code: ErrorCode::NotRetained, .. }) => Ok(None),
             Err(problem) => Err(problem),
         }
     }
@@ -230,8 +228,9 @@ impl Gateway {
         }
         let debit_block = self.load_block(debit_height).await?.block;
         let batch = find_chunk_header(&debit_block, source)?.get_batch_id(destination);
-        let mut steps = Vec::new();
-        for height in (debit_height.0..=view.get_chunk_height(destination).0).map(Height) {
+        let (mut steps, mut height, mut empty_count) = (Vec::new(), debit_height, 0);
+        let last_height = view.get_chunk_height(destination);
+        while height <= last_height {
             let block = self.load_block(height).await?.block;
             let chunk = block.body.find_chunk(destination);
             let last_key = chunk.and_then(|IncludedChunk { header, .. }| {
@@ -242,6 +241,8 @@ impl Gateway {
             if last_key == Some(MAX_CREDIT_KEY) {
                 break;
             }
+            empty_count = if chunk.is_some() { 0 } else { empty_count + 1 };
+            height = self.find_next_height(destination, (height, empty_count), last_height).await;
         }
         Ok(steps)
     }

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
 use super::account::describe_current_state_error;
-use super::{events::describe_gap, remote_chunks::MAX_CONCURRENT_CHUNKS_PER_REQUEST};
+use super::{gaps::describe_gap, remote_chunks::MAX_CONCURRENT_CHUNKS_PER_REQUEST};
 use crate::concurrency::run_in_memory_scope;
 use crate::decoded_size::count_event_bytes;
 use crate::replica::{AccountQuery, Query};
@@ -72,7 +72,7 @@ impl Gateway {
             match result {
                 Ok(height_events) => events.extend(height_events),
                 Err(problem) if height_count == 0 => {
-                    return Err(describe_gap(problem, shard, heights));
+                    return Err(describe_gap(problem, shard, (heights, order), high));
                 }
                 Err(_) => break,
             }

@@ -1,9 +1,9 @@
 //! Event streams. Their pages have the same sources as those of [statements](super::statement).
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use basalt_api::limits::MAX_STATEMENT_ENTRIES;
-use basalt_api::{Cursor, ErrorCode, HeightRange, Problem, StatementOrder};
+use basalt_api::{Cursor, ErrorCode, Problem, StatementOrder};
 use basalt_types::{AccountId, Height, ShardId};
 use basalt_verify::AccountEvent;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,28 +26,6 @@ const MAX_UNLEASED_PAGE_BYTES: usize = 4 << 10;
 /// The page of a shard stream while the response memory is busy. All 512 streams then fit it.
 const BUSY_PAGE_EVENTS: usize = 256;
 const STREAM_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Limits the gap that `problem` names, if any, to the `required` heights, and states it in the detail.
-pub(super) fn describe_gap(
-    mut problem: Problem,
-    shard: ShardId,
-    required: RangeInclusive<Height>,
-) -> Problem {
-    let Some(gap) = problem.missing_heights.take() else { return problem };
-    let (first, last) = (gap.first.max(*required.start()), gap.last.min(*required.end()));
-    if first <= last {
-        problem.detail = if problem.retryable {
-            format!("heights {first} through {last} are unavailable: {}", problem.detail)
-        } else {
-            format!(
-                "no node retains heights {first} through {last} of shard {shard}; from_height {} starts after them",
-                last.next()
-            )
-        };
-        problem.missing_heights = Some(Box::new(HeightRange { first, last }));
-    }
-    problem
-}
 
 /// A reader's position in the finalized log. The reader pulls pages, so no queue can overflow: a
 /// slow reader only falls behind, until it leaves the retained range and gets `not_retained`.

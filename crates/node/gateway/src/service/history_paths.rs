@@ -113,8 +113,18 @@ impl Gateway {
         let min_height = first_height.saturating_sub(1);
         let height = self.find_height_before(None, query.time_ms, min_height, &view).await?;
         let heights = [height.max(first_height), height.next().min(view.height())];
-        let mut history = self.list_history_blocks(view.height(), heights.into()).await?;
-        self.add_history_path(&mut history).await?;
-        Ok(TimeProof { anchor: view.finalized.to_finalized_header(), history })
+        let prove_at = async |anchor_height| {
+            let mut history = self.list_history_blocks(anchor_height, heights.into()).await?;
+            self.add_history_path(&mut history).await?;
+            let anchor = self.load_block(anchor_height).await?.to_finalized_header();
+            Ok(TimeProof { anchor, history })
+        };
+        match prove_at(view.height()).await {
+            // The path from the next block crosses no gap.
+            Err(_) if query.min_height.is_some_and(|min_height| min_height <= heights[1]) => {
+                prove_at(heights[1]).await
+            }
+            result => result,
+        }
     }
 }

@@ -3,10 +3,12 @@
 
 mod account;
 mod account_history;
+mod anchors;
 mod block_search;
 mod blocks;
 mod chunk_scan;
 mod events;
+mod gaps;
 mod history_paths;
 mod idle_streams;
 mod inbox;
@@ -23,6 +25,7 @@ mod remote_chunks;
 mod repeats;
 mod shard_history;
 mod shard_pages;
+mod stalls;
 mod statement;
 mod status;
 mod submit;

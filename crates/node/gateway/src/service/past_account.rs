@@ -4,7 +4,7 @@
 //! current leaf if no later transaction has changed them. Otherwise the account's own transactions are
 //! applied to its leaf in an earlier snapshot.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use basalt_api::{
     AccountHistoryProof, AccountHistoryQuery, ErrorCode, Problem, ProvedRecord, StatementOrder,
@@ -15,12 +15,14 @@ use basalt_ledger::{
 };
 use basalt_types::{AccountChange, AccountId, ChainSpec, Height, Operation, Outcome, Transaction};
 use basalt_verify::check_leaf;
+use tokio::time::Instant;
 
 use super::account_history::PageRequest;
 use super::blocks::find_chunk_header;
-use super::records::{Link, RecordReader, get_last_inclusion_height};
+use super::records::{Link, NO_HEIGHTS, RecordReader, get_last_inclusion_height};
 use crate::replica::{SnapshotAccountQuery, SnapshotAccountReply, Traversal};
-use crate::{Gateway, chain_view::BlockView, concurrency::run_in_memory_scope, routing::Route};
+use crate::routing::{Route, SLOW_PEER_DURATION};
+use crate::{Gateway, chain_view::BlockView, concurrency::run_in_memory_scope};
 
 /// With more items since the snapshot, the account's subtree is replayed, which takes less time.
 const MAX_APPLIED_ITEMS: usize = 1 << 16;
@@ -183,23 +185,22 @@ impl Gateway {
         height: Height,
         mut pointer: Height,
     ) -> Result<Option<Authority>, Problem> {
-        let SnapshotAccountReply { summary, proof } =
+        let (SnapshotAccountReply { summary, proof }, snapshot_route) =
             self.fetch_snapshot_account(id, height).await?;
+        let slow_at = Instant::now() + SLOW_PEER_DURATION;
         let from_height = summary.last_chunk.height.next();
         if self.find_first_record_height().is_none_or(|first_height| from_height < first_height) {
             return Ok(None);
         }
         let snapshot_pointer =
             proof.as_ref().map_or(Height(0), |one| one.account.last_record_height);
-        let mut reader = RecordReader {
-            gateway: self,
-            account: id,
-            traversal: Traversal::RecordPointers,
-            listed_heights: Height(1)..=Height(0),
-            fetched: BTreeMap::new(),
-        };
+        let mut reader = RecordReader::new(self, id, Traversal::RecordPointers, NO_HEIGHTS);
         let (mut changes, mut item_count) = (Vec::new(), MAX_APPLIED_ITEMS);
         while pointer != snapshot_pointer {
+            // The replica may have withheld a later snapshot, so a retry asks another.
+            if Instant::now() > slow_at {
+                snapshot_route.penalize_source();
+            }
             let ProvedRecord { entry, evidence } =
                 match reader.follow_pointer(pointer, from_height, item_count.max(1)).await {
                     Link::Record(record) => *record,
@@ -224,16 +225,16 @@ impl Gateway {
         self: &Arc<Self>,
         id: AccountId,
         height: Height,
-    ) -> Result<SnapshotAccountReply, Problem> {
+    ) -> Result<(SnapshotAccountReply, Route<'_>), Problem> {
         let query = SnapshotAccountQuery { id, height };
         let mut route = Route::new(self, self.spec.get_shard(id));
         while let Some(reply) = route.fetch_next_reply(&query).await {
             if route.is_local() {
-                return Ok(reply);
+                return Ok((reply, route));
             }
             let result = self.verify_snapshot_account(&query, &reply).await;
             if route.record_verification(result.map(|is_valid| is_valid.then_some(()))).is_some() {
-                return Ok(reply);
+                return Ok((reply, route));
             }
         }
         Err(route.build_problem())

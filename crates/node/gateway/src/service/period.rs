@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use basalt_api::{ErrorCode, Problem, StatementQuery};
 use basalt_types::{AccountId, Height};
+use basalt_verify::TimeSearch;
 
+use super::gaps::is_history_missing;
 use crate::{Gateway, chain_view::BlockView};
 
 impl Gateway {
@@ -41,36 +43,30 @@ impl Gateway {
         min_height: Height,
         view: &BlockView,
     ) -> Result<Height, Problem> {
-        let (mut high, mut high_ms) = (view.height(), view.finalized.block.header.timestamp_ms);
-        if high_ms < time_ms {
-            return Ok(high);
-        }
-        let interval_ms = u64::from(self.spec.parameters().block_interval_ms);
-        // A missing block is probably pruned, so the search continues above it. It is no result.
-        let (mut low, mut low_problem) = (min_height, None::<Problem>);
-        loop {
-            // Timestamps are at least one block interval apart.
-            let bound = high.saturating_sub((high_ms - time_ms) / interval_ms + 1);
-            if bound >= low {
-                (low, low_problem) = (bound, None);
-            }
-            if low.next() == high {
-                let code = low_problem.as_ref().map(|problem| problem.code);
-                if matches!(code, Some(ErrorCode::NotRetained | ErrorCode::HistoryUnavailable))
-                    && let Some(account) = account
-                    && let Ok(high_view) = self.load_view(high).await
-                    && self.check_account_exists(account, &high_view).is_err()
-                {
-                    return Ok(low);
+        let head = (view.height(), view.finalized.block.header.timestamp_ms);
+        let mut search = TimeSearch::new(&self.spec, time_ms, min_height, head);
+        while let Some(height) = search.select_height() {
+            match self.load_block(height).await {
+                Ok(found) => search.record_block(height, found.block.header.timestamp_ms),
+                Err(problem) => {
+                    let gap = problem.missing_heights.as_deref().copied();
+                    let is_retryable = problem.retryable;
+                    search.record_gap(height, gap, (problem, is_retryable));
                 }
-                return low_problem.map_or(Ok(low), Err);
-            }
-            let middle = Height(low.0.midpoint(high.0));
-            match self.load_block(middle).await.map(|found| found.block.header.timestamp_ms) {
-                Ok(middle_ms) if middle_ms >= time_ms => (high, high_ms) = (middle, middle_ms),
-                result => (low, low_problem) = (middle, result.err()),
             }
         }
+        let (next_height, problem) = match search.finish() {
+            Ok(height) => return Ok(height),
+            Err(gap) => gap,
+        };
+        if is_history_missing(&problem)
+            && let Some(account) = account
+            && let Ok(next_view) = self.load_view(next_height).await
+            && self.check_account_exists(account, &next_view).is_err()
+        {
+            return Ok(next_height.saturating_sub(1));
+        }
+        Err(problem)
     }
 }
 

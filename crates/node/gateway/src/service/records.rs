@@ -1,34 +1,42 @@
 //! Records from any replica or archive, each verified against this node's own blocks.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use basalt_api::{
     ChunkEntry, HeightRange, LockHistoryProof, LockQuery, Problem, ProvedRecord, RecordEvidence,
+    StatementOrder,
 };
 use basalt_types::{AccountId, Height, MAX_INCLUSION_DELAY_BLOCKS};
 use basalt_verify::check_record_evidence;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
-use super::{
-    account_history::TARGET_PAGE_DURATION, events::describe_gap, statement::MAX_CONCURRENT_BLOCKS,
-};
+use super::gaps::{describe_gap, is_history_missing};
+use super::{account_history::TARGET_PAGE_DURATION, statement::MAX_CONCURRENT_BLOCKS};
 use crate::replica::{RecordsQuery, Traversal, iter_credits};
-use crate::{Gateway, routing::Route, sources::Source};
+use crate::routing::{Route, SLOW_PEER_DURATION};
+use crate::{Gateway, sources::Source};
 
 /// A page of locks ends with the record that reaches this number of items.
 const MAX_LOCK_PAGE_ITEMS: usize = 4096;
 const MAX_LOCK_PAGE_RECORDS: usize = 128;
+
+/// The `listed_heights` of a reader that needs the transfers of no credit.
+pub(super) const NO_HEIGHTS: RangeInclusive<Height> = RangeInclusive::new(Height(1), Height(0));
 
 /// The verified answer to a [`RecordsQuery`].
 pub(super) struct FetchedRecords {
     pub records: Vec<ProvedRecord>,
     pub last_height: Height,
     pub source: Source,
+}
+
+/// The failure of a [`RecordsQuery`].
+pub(super) struct MissingRecords {
+    pub problem: Problem,
+    /// Whether the first record is proved to exist, and lacks the transfers of a listed credit.
+    pub has_lost_event: bool,
 }
 
 /// The result of following one pointer.
@@ -49,6 +57,8 @@ pub(super) struct RecordReader<'a> {
     pub listed_heights: RangeInclusive<Height>,
     /// The records that have arrived ahead of their pointers, by execution height.
     pub fetched: BTreeMap<Height, ProvedRecord>,
+    /// The time that the pointers have waited for replies since the last penalty.
+    wait_duration: Duration,
 }
 
 /// Returns the height of the last block that can include the chunk that `pointer` names.
@@ -56,7 +66,25 @@ pub(super) fn get_last_inclusion_height(pointer: Height) -> Height {
     pointer.saturating_add(MAX_INCLUSION_DELAY_BLOCKS.into())
 }
 
-impl RecordReader<'_> {
+/// Extends the gap in `problem`, that of a [`Link::Missing`], through the record's `last_height`.
+pub(super) fn extend_gap(problem: Problem, last_height: Height) -> Problem {
+    let extend = |gap: Box<HeightRange>| {
+        HeightRange { first: gap.first.min(last_height), last: gap.last.max(last_height) }.into()
+    };
+    Problem { missing_heights: problem.missing_heights.map(extend), ..problem }
+}
+
+impl<'a> RecordReader<'a> {
+    pub fn new(
+        gateway: &'a Arc<Gateway>,
+        account: AccountId,
+        traversal: Traversal,
+        listed_heights: RangeInclusive<Height>,
+    ) -> Self {
+        let (fetched, wait_duration) = Default::default();
+        Self { gateway, account, traversal, listed_heights, fetched, wait_duration }
+    }
+
     /// Follows `pointer`, unless it leads below `from_height`. It reads up to `max_item_count` ahead.
     pub async fn follow_pointer(
         &mut self,
@@ -79,13 +107,18 @@ impl RecordReader<'_> {
             return Link::End(Some(entry));
         }
         if !self.fetched.contains_key(&pointer) {
-            match self
-                .fetch_records(self.traversal, from_height..=entry.height, max_item_count)
-                .await
-            {
-                Ok(fetched) => self.add_records(fetched.records),
-                Err(problem) => return Link::Missing(Some(entry), problem),
+            let (heights, started_at) = (from_height..=entry.height, Instant::now());
+            let fetched = match self.fetch_records(self.traversal, heights, max_item_count).await {
+                Ok(fetched) => fetched,
+                Err(missing) => return Link::Missing(Some(entry), missing.problem),
+            };
+            // Many short replies delay a read as much as one late reply.
+            self.wait_duration += started_at.elapsed();
+            if self.wait_duration > SLOW_PEER_DURATION {
+                Route::new_to_source(self.gateway, shard, fetched.source).penalize_source();
+                self.wait_duration = Duration::ZERO;
             }
+            self.add_records(fetched.records);
         }
         Link::Record(
             self.fetched.remove(&pointer).expect("a valid reply starts at the pointer").into(),
@@ -98,30 +131,13 @@ impl RecordReader<'_> {
         );
     }
 
-    /// Returns `problem`, that of a [`Link::Missing`], with a gap from `from_height` through at least
-    /// `last_height`. Without the missing record's pointer, the lower heights are unknown too.
-    pub fn describe_missing(
-        &self,
-        problem: Problem,
-        from_height: Height,
-        last_height: Height,
-    ) -> Problem {
-        let extend_gap = |gap: Box<HeightRange>| {
-            HeightRange { first: from_height, last: gap.last.max(last_height) }.into()
-        };
-        let problem =
-            Problem { missing_heights: problem.missing_heights.map(extend_gap), ..problem };
-        let heights = from_height..=self.gateway.chain.get_head_height();
-        describe_gap(problem, self.gateway.spec.get_shard(self.account), heights)
-    }
-
     /// Returns the first valid reply. A downward one starts with the record at the last of `heights`.
     pub async fn fetch_records(
         &self,
         traversal: Traversal,
         heights: RangeInclusive<Height>,
         max_item_count: usize,
-    ) -> Result<FetchedRecords, Problem> {
+    ) -> Result<FetchedRecords, MissingRecords> {
         let query = RecordsQuery {
             account: self.account,
             traversal,
@@ -129,11 +145,41 @@ impl RecordReader<'_> {
             listed_heights: self.listed_heights.clone(),
             max_item_count: max_item_count.try_into().unwrap_or(u32::MAX),
         };
+        let result = match self.query_records(&query).await {
+            Err(problem) if is_history_missing(&problem) && !self.listed_heights.is_empty() => {
+                // A replica may lack only the transfers, which their source chunks also have.
+                let query = RecordsQuery { listed_heights: NO_HEIGHTS, max_item_count: 1, ..query };
+                match Box::pin(self.query_records(&query)).await {
+                    Ok(fetched) => return Box::pin(self.complete_first_record(fetched)).await,
+                    error => error,
+                }
+            }
+            result => result,
+        };
+        result.map_err(|problem| MissingRecords { problem, has_lost_event: false })
+    }
+
+    /// Keeps the first of the `fetched` records, and adds the transfers of its listed credits.
+    async fn complete_first_record(
+        &self,
+        mut fetched: FetchedRecords,
+    ) -> Result<FetchedRecords, MissingRecords> {
+        fetched.records.truncate(1);
+        if let Some(ProvedRecord { entry, evidence }) = fetched.records.first_mut() {
+            fetched.last_height = entry.height;
+            let route = Route::new(self.gateway, self.gateway.spec.get_shard(self.account));
+            let result = self.select_details(&route, entry.height, &self.listed_heights, evidence);
+            result.await.map_err(|problem| MissingRecords { problem, has_lost_event: true })?;
+        }
+        Ok(fetched)
+    }
+
+    async fn query_records(&self, query: &RecordsQuery) -> Result<FetchedRecords, Problem> {
         let mut route = Route::new(self.gateway, self.gateway.spec.get_shard(self.account));
-        while let Some(reply) = route.fetch_next_reply(&query).await {
+        while let Some(reply) = route.fetch_next_reply(query).await {
             let heights = Vec::from_iter(reply.records.iter().map(|&(height, _)| height));
             let is_ordered = heights.iter().all(|height| query.heights.contains(height))
-                && match traversal {
+                && match query.traversal {
                     Traversal::Index => {
                         heights.is_sorted_by(|lower, higher| lower < higher)
                             && query.heights.contains(&reply.last_height)
@@ -145,7 +191,7 @@ impl RecordReader<'_> {
                     }
                 };
             let result = match is_ordered {
-                true => self.verify_records(&route, reply.records).await,
+                true => self.verify_records(&route, &query.listed_heights, reply.records).await,
                 false => Ok(None),
             };
             let record_count =
@@ -166,12 +212,13 @@ impl RecordReader<'_> {
     async fn verify_records(
         &self,
         route: &Route<'_>,
+        listed_heights: &RangeInclusive<Height>,
         records: Vec<(Height, RecordEvidence)>,
     ) -> Result<Option<Vec<ProvedRecord>>, Problem> {
         let (mut verified, started_at) = (Vec::with_capacity(records.len()), Instant::now());
         let checks = records
             .into_iter()
-            .map(|(height, evidence)| self.verify_record(route, height, evidence));
+            .map(|(height, evidence)| self.verify_record(route, height, listed_heights, evidence));
         let mut checks = stream::iter(Vec::from_iter(checks)).buffered(MAX_CONCURRENT_BLOCKS);
         while let Some(result) = checks.next().await {
             match result {
@@ -191,6 +238,7 @@ impl RecordReader<'_> {
         &self,
         route: &Route<'_>,
         height: Height,
+        listed_heights: &RangeInclusive<Height>,
         mut evidence: RecordEvidence,
     ) -> Result<Option<ProvedRecord>, Problem> {
         let (gateway, spec, account) = (self.gateway, &self.gateway.spec, self.account);
@@ -202,10 +250,24 @@ impl RecordReader<'_> {
         {
             return Ok(None);
         }
+        self.select_details(&route.repeat_source(), height, listed_heights, &mut evidence).await?;
+        Ok(Some(ProvedRecord { entry, evidence }))
+    }
+
+    /// Leaves the verified `evidence` with the details that its credits at `listed_heights` need, and
+    /// fetches missing ones from `route`.
+    async fn select_details(
+        &self,
+        route: &Route<'_>,
+        height: Height,
+        listed_heights: &RangeInclusive<Height>,
+        evidence: &mut RecordEvidence,
+    ) -> Result<(), Problem> {
+        let (gateway, spec, account) = (self.gateway, &self.gateway.spec, self.account);
         let (mut unmatched_hashes, mut listed_hashes) = (BTreeSet::new(), BTreeSet::new());
         for (credit_height, hash) in iter_credits(height, &evidence.proof.record) {
             unmatched_hashes.insert(hash);
-            if self.listed_heights.contains(&credit_height) {
+            if listed_heights.contains(&credit_height) {
                 listed_hashes.insert(hash);
             }
         }
@@ -217,12 +279,12 @@ impl RecordReader<'_> {
         evidence.details.shrink_to_fit();
         let lacks_details = !listed_hashes.is_disjoint(&unmatched_hashes);
         if lacks_details {
-            let cached =
-                Box::pin(gateway.fetch_event_chunk(&route.repeat_source(), height, Some(account)))
-                    .await?;
-            evidence = cached.find_record(spec, account)?.unwrap_or(evidence);
+            let cached = Box::pin(gateway.fetch_event_chunk(route, height, Some(account))).await?;
+            if let Some(complete) = cached.find_record(spec, account)? {
+                *evidence = complete;
+            }
         }
-        Ok(Some(ProvedRecord { entry, evidence }))
+        Ok(())
     }
 }
 
@@ -244,12 +306,12 @@ impl Gateway {
         }
         let latest = leaf.as_ref().map(|leaf| leaf.account.authority.last_lock_height);
         let mut pointer = query.start.or(latest).unwrap_or_default();
-        let mut reader = RecordReader {
-            gateway: self,
-            account,
-            traversal: Traversal::LockPointers,
-            listed_heights: Height(1)..=Height(0),
-            fetched: BTreeMap::new(),
+        let mut reader = RecordReader::new(self, account, Traversal::LockPointers, NO_HEIGHTS);
+        // Without the pointer of a missing record, all lower heights are unknown.
+        let shard = self.spec.get_shard(account);
+        let describe_problem = |problem| {
+            let (head_height, order) = (self.chain.get_head_height(), StatementOrder::Ascending);
+            describe_gap(problem, shard, (from_height..=head_height, order), head_height)
         };
         let (mut records, mut predecessor, mut item_count) = (Vec::new(), None, 0);
         while item_count < MAX_LOCK_PAGE_ITEMS && records.len() < MAX_LOCK_PAGE_RECORDS {
@@ -269,18 +331,36 @@ impl Gateway {
                 Link::Missing(entry, problem) if records.is_empty() => {
                     let last_height =
                         entry.map_or(get_last_inclusion_height(pointer), |entry| entry.height);
-                    return Err(reader.describe_missing(problem, from_height, last_height));
+                    return Err(describe_problem(extend_gap(problem, last_height)));
                 }
                 Link::Missing(..) => break,
             }
         }
-        let entries = records.iter().map(|record| &record.entry).chain(&predecessor);
-        let heights = BTreeSet::from_iter(entries.map(|entry| entry.height));
-        // A `start` can name a chunk that a later block includes.
-        let view = self.advance_view(&view, heights.last().copied().unwrap_or_default()).await?;
-        let mut history = self.list_history_blocks(view.height(), heights).await?;
-        self.add_history_path(&mut history).await?;
-        let anchor = view.prove_shard(self.spec.get_shard(account));
-        Ok(LockHistoryProof { anchor, history, leaf, records, predecessor })
+        loop {
+            let entries = records.iter().map(|record| &record.entry).chain(&predecessor);
+            let heights = BTreeSet::from_iter(entries.map(|entry| entry.height));
+            let top_height = heights.last().copied().unwrap_or_default();
+            // A `start` can name a chunk that a later block includes.
+            view = self.advance_view(&view, top_height).await?;
+            let mut history = self.list_history_blocks(view.height(), heights).await?;
+            let Err(problem) = self.add_history_path(&mut history).await else {
+                let anchor = view.prove_shard(shard);
+                return Ok(LockHistoryProof { anchor, history, leaf, records, predecessor });
+            };
+            // No path crosses a gap in the blocks. The page ends above it, and the next has a lower anchor.
+            let gap_start = problem.missing_heights.as_ref().map_or(Height(0), |gap| gap.first);
+            let kept_count = records.partition_point(|record| record.entry.height >= gap_start);
+            if kept_count < records.len() && (kept_count > 0 || leaf.is_some()) {
+                records.truncate(kept_count);
+                predecessor = None;
+            } else if leaf.is_none()
+                && top_height < gap_start.min(view.height())
+                && query.min_height.is_some_and(|min_height| min_height <= top_height)
+            {
+                view = self.load_view(top_height).await?;
+            } else {
+                return Err(describe_problem(problem));
+            }
+        }
     }
 }

@@ -5,15 +5,21 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, OnceLock};
 use std::{num::NonZeroUsize, time::Duration};
 
-use basalt_api::{ErrorCode, Problem};
-use basalt_types::{AccountId, CreditDetails, Hash, Height, ShardId, TransactionId};
+use basalt_api::{ErrorCode, HeightRange, Problem};
+use basalt_history::derive_transfers;
+use basalt_types::{
+    AccountId, ChunkHeader, CreditDetails, Hash, Height, ReceiptBatch, ShardId, Transaction,
+    TransactionId,
+};
 use basalt_verify::check_transfers;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::gaps::is_history_missing;
+use crate::concurrency::{report_internal_error, run_in_memory_scope};
 use crate::replica::{CachedChunk, CreditDetailsPageQuery, ProvedChunk};
-use crate::{Gateway, concurrency::run_in_memory_scope, routing::Route, sized_cache::SizedCache};
+use crate::{Gateway, routing::Route, sized_cache::SizedCache};
 
 /// Number of chunks that one request downloads and examines at once.
 pub(super) const MAX_CONCURRENT_CHUNKS_PER_REQUEST: usize = 8;
@@ -187,9 +193,10 @@ impl Gateway {
         Ok(cached)
     }
 
-    /// Downloads the next page of the credit details of `cached`, unless they are complete.
+    /// Downloads the next page of the credit details of `cached`, unless they are complete. If no source
+    /// of `route` has them, it derives them all from their source chunks.
     async fn fetch_details_page(
-        &self,
+        self: &Arc<Self>,
         route: Route<'_>,
         cached: &CachedChunk,
     ) -> Result<(), Problem> {
@@ -205,11 +212,52 @@ impl Gateway {
                     .all(|(transfers, batch)| check_transfers(&self.spec, batch, transfers).is_ok())
         };
         let query = CreditDetailsPageQuery { height, first_batch: first_batch as u32 };
-        let page = route.fetch_valid_reply(&query, is_valid).await?;
-        details.batches.extend(page.batches);
+        match route.fetch_valid_reply(&query, is_valid).await {
+            Ok(page) => details.batches.extend(page.batches),
+            Err(problem) if is_history_missing(&problem) => {
+                for batch in missing_batches {
+                    match Box::pin(self.derive_transfers(batch, &cached.chunk.header)).await {
+                        Ok(transfers) => details.batches.push(transfers),
+                        Err(cause) => return Err(describe_lost_details(problem, cause, height)),
+                    }
+                }
+            }
+            Err(problem) => return Err(problem),
+        }
         if details.batches.len() == cached.chunk.body.incoming.len() {
             cached.credit_details.get_or_init(|| std::mem::take(&mut details));
         }
         Ok(())
     }
+
+    /// Returns the transfers of `batch`, which the chunk with `header` applies, from its source chunk.
+    async fn derive_transfers(
+        self: &Arc<Self>,
+        batch: &ReceiptBatch,
+        header: &ChunkHeader,
+    ) -> Result<Vec<Transaction>, Problem> {
+        let height = self.find_debit_height(batch.id, header).await?.ok_or_else(|| {
+            let detail = format!("no node retains the block at height {}", batch.id.height);
+            Problem::new(ErrorCode::NotRetained, detail)
+        })?;
+        let chunk = self.fetch_chunk(Route::new(self, batch.id.source), height).await?;
+        let (spec, batch) = (self.spec.clone(), batch.clone());
+        let derive = move || {
+            derive_transfers(&spec, &chunk, &batch).ok_or_else(|| {
+                report_internal_error(format!("the chunk at height {height} lacks {:?}", batch.id))
+            })
+        };
+        self.limits.chunk_encodings.run_blocking(derive).await
+    }
+}
+
+/// Joins the `problem` of the credit details at `height` with the `cause` for which a source chunk is
+/// missing too. The result is final only if both are, and its gap ends where either does.
+fn describe_lost_details(problem: Problem, cause: Problem, height: Height) -> Problem {
+    let get_last_height = |one: &Problem| one.missing_heights.as_ref().map(|gap| gap.last);
+    let last = get_last_height(&problem).min(get_last_height(&cause)).unwrap_or(height).max(height);
+    let first = problem.missing_heights.as_ref().map_or(height, |gap| gap.first.min(height));
+    let problem =
+        if problem.retryable || cause.code == ErrorCode::NotRetained { problem } else { cause };
+    Problem { missing_heights: Some(Box::new(HeightRange { first, last })), ..problem }
 }

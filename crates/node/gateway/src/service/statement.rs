@@ -13,7 +13,7 @@ use basalt_verify::AccountEvent;
 use futures::future::try_join_all;
 use tokio::time::Instant;
 
-use super::period::is_period_unfinished;
+use super::{gaps::is_history_missing, period::is_period_unfinished};
 use crate::replica::{BlockReply, StatementQuery, get_resume_height, read_block};
 use crate::{Gateway, chain_view::BlockView, concurrency::run_in_memory_scope};
 
@@ -67,9 +67,8 @@ impl Gateway {
     ) -> Result<StatementResponse, Problem> {
         let view = self.select_head(query.min_height).await?.view;
         self.check_account_exists(account, &view)?;
-        // A head below the cursor would omit entries from a descending page.
-        let view = match query.cursor.filter(|cursor| cursor.height > view.height()) {
-            Some(cursor) => self.select_head(Some(cursor.height)).await?.view,
+        let view = match query.find_required_height().filter(|&height| height > view.height()) {
+            Some(height) => self.select_head(Some(height)).await?.view,
             None => view,
         };
         let mut response =
@@ -77,8 +76,9 @@ impl Gateway {
         // A past read takes its own permit, for which it must hold no reservation.
         if query.balances == Some(true) {
             let StatementResponse { from_height, to_height, .. } = response;
-            let opening_height = from_height.saturating_sub(1).min(to_height);
-            let read_held = |height| Box::pin(self.read_held_amounts(account, height, to_height));
+            let opening_height = from_height.saturating_sub(1);
+            let last_height = to_height.max(opening_height);
+            let read_held = |height| Box::pin(self.read_held_amounts(account, height, last_height));
             (response.opening_held, response.closing_held) =
                 futures::try_join!(read_held(opening_height), read_held(to_height))?;
         }
@@ -135,7 +135,8 @@ impl Gateway {
             );
         }
         if query.balances == Some(true) {
-            let opening_height = from_height.saturating_sub(1).min(to_height);
+            let opening_height = from_height.saturating_sub(1);
+            let last_height = to_height.max(opening_height);
             for (balances, height) in [
                 (&mut response.opening_balances, opening_height),
                 (&mut response.closing_balances, to_height),
@@ -144,7 +145,7 @@ impl Gateway {
                     Some((_, amounts)) => amounts.clone(),
                     None => Box::pin(self.read_past_balances(account, height, &view)).await?,
                 };
-                *balances = Some(describe_balances(&self.spec, account, to_height, &amounts));
+                *balances = Some(describe_balances(&self.spec, account, last_height, &amounts));
             }
         }
         Ok(response)
@@ -165,14 +166,23 @@ impl Gateway {
                 AccountQuery { height: Some(height), balances: Some(false), ..Default::default() };
             match run_in_memory_scope(self.read_past_account(account, height, query)).await {
                 Ok(state) => held.extend(state.held),
-                Err(problem) => match problem.code {
-                    ErrorCode::AccountNotFound => {}
-                    ErrorCode::NotRetained | ErrorCode::HistoryUnavailable => return Ok(None),
-                    _ => return Err(problem),
-                },
+                Err(problem) if problem.code == ErrorCode::AccountNotFound => {}
+                Err(problem)
+                    if is_history_missing(&problem)
+                        && self.precedes_opening(account, height).await => {}
+                Err(problem) if problem.code == ErrorCode::NotRetained => return Ok(None),
+                Err(problem) => return Err(problem),
             }
         }
         Ok(Some(held))
+    }
+
+    /// Returns whether the records prove that `account` was opened after `height`.
+    async fn precedes_opening(self: &Arc<Self>, account: AccountId, height: Height) -> bool {
+        let Some(head) = self.chain.get_head() else { return false };
+        let (heights, order) = (height.next()..=height, StatementOrder::Ascending);
+        let read = self.read_history_page(account, heights, order, 1, head.view);
+        run_in_memory_scope(Box::pin(read)).await.is_ok_and(|history| !history.is_open)
     }
 
     /// Returns at least the entries of one of `heights`, which are those after the cursor of `query`.

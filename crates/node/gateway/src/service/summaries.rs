@@ -3,6 +3,7 @@
 //! A shard's summary is that of its latest chunk, so a scan of the blocks below finds it. During a
 //! stall that chunk is far below, and its block may be pruned. The scan therefore ends at the first
 //! cached view or checkpoint: it reads at most one checkpoint interval, and ascending heights share it.
+//! Blocks that only peers have are slow to scan, so there the shard's [next chunk](super::stalls) names it.
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use basalt_types::{
     BlockHeader, Feature, Hash, Height, IncludedChunk, ShardId, ShardLeaf, ShardSummary,
 };
 
+use super::stalls::MIN_STALL_BLOCKS;
 use crate::replica::{CheckpointLeavesQuery, CheckpointSummariesQuery, read_checkpoint_leaves};
 use crate::{Gateway, chain_view::BlockView, routing::Route};
 
@@ -40,6 +42,11 @@ impl LeafSearch<'_> {
         if self.leaves.get(shard_index).is_some_and(|leaf| self.is_open(leaf)) {
             self.leaves[shard_index] = ShardLeaf::new(summary, self.header.version, inbox_root);
         }
+    }
+
+    fn add_chunk(&mut self, IncludedChunk { header, inbox, .. }: &IncludedChunk) {
+        let inbox_root = inbox.map(|inbox| inbox.root);
+        self.replace_if_open(header.shard.as_index(), header.compute_summary(), inbox_root);
     }
 
     fn replace_open_leaves(&mut self, leaves: &[ShardLeaf]) {
@@ -73,7 +80,17 @@ impl Gateway {
         {
             search.replace_open_leaves(&view.leaves);
         }
+        let mut has_skipped_stalls = false;
         while let Some(shard) = search.find_open_shard() {
+            if !has_skipped_stalls
+                && height.count_blocks_since(scanned_height) >= MIN_STALL_BLOCKS
+                && scanned_height > Height(0)
+                && !self.store.blocks().contains(&scanned_height)
+            {
+                Box::pin(self.skip_stalls(&mut search)).await;
+                has_skipped_stalls = true;
+                continue;
+            }
             if scanned_height < height
                 && let Some(leaves) = self.find_known_leaves(scanned_height).await?
             {
@@ -91,17 +108,31 @@ impl Gateway {
                     });
                 }
             };
-            for IncludedChunk { header, inbox, .. } in &block.body.chunks {
-                let inbox_root = inbox.map(|inbox| inbox.root);
-                search.replace_if_open(
-                    header.shard.as_index(),
-                    header.compute_summary(),
-                    inbox_root,
-                );
-            }
+            block.body.chunks.iter().for_each(|chunk| search.add_chunk(chunk));
             scanned_height = scanned_height.saturating_sub(1);
         }
         Ok(search.leaves)
+    }
+
+    /// Completes each open leaf of `search` whose chunk is the predecessor of one that can be found.
+    async fn skip_stalls(self: &Arc<Self>, search: &mut LeafSearch<'_>) {
+        for shard in self.spec.iter_shards() {
+            let leaf = search.leaves[shard.as_index()];
+            let (height, chunk_height) = (search.header.height, leaf.summary.last_chunk.height);
+            if search.is_open(&leaf)
+                && let Some(next) = self.find_next_chunk(shard, height, chunk_height).await
+            {
+                if next.previous.height == Height(0) {
+                    let leaf =
+                        LedgerState::from_genesis(&self.spec).list_shard_leaves()[shard.as_index()];
+                    search.replace_if_open(shard.as_index(), leaf.summary, leaf.inbox_root);
+                } else if let Ok(finalized) = self.load_block(next.previous.height).await
+                    && let Some(chunk) = finalized.block.body.find_chunk(shard)
+                {
+                    search.add_chunk(chunk);
+                }
+            }
+        }
     }
 
     /// Returns the leaves at `height` if the genesis, a cached view or a checkpoint has them.

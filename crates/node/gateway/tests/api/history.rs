@@ -69,8 +69,18 @@ pub async fn read_events(
     request: reqwest::RequestBuilder,
     last_height: u64,
 ) -> Result<Vec<LedgerEvent>, Problem> {
+    let mut events = Vec::new();
+    collect_events(request, last_height, &mut events).await.map(|()| events)
+}
+
+/// Like [`read_events`], but `events` also keeps those before a `problem` event.
+pub async fn collect_events(
+    request: reqwest::RequestBuilder,
+    last_height: u64,
+    events: &mut Vec<LedgerEvent>,
+) -> Result<(), Problem> {
     let mut response = request.send().await.unwrap().error_for_status().unwrap();
-    let (mut text, mut events) = (String::new(), Vec::new());
+    let mut text = String::new();
     loop {
         text += str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
         let Some((complete, remainder)) = text.rsplit_once("\n\n") else { continue };
@@ -88,7 +98,7 @@ pub async fn read_events(
                     if serde_json::from_str::<HeightEvent>(data).unwrap().height.0
                         >= last_height =>
                 {
-                    return Ok(events);
+                    return Ok(());
                 }
                 "problem" => return Err(serde_json::from_str(data).unwrap()),
                 _ => {}
@@ -186,6 +196,8 @@ async fn stops_before_credits_whose_details_have_not_arrived() {
             (node.stores_credit_details, node.receives_batches) = (false, false);
         }
         finalize_activity(&mut cluster);
+        // The source chunks would yield the details.
+        cluster.network.lock().disconnected_nodes = [1, 3, 5].into();
         let request = request_events(&cluster, 0, &format!("account={ACCOUNT}&from_height=1"));
         let stream = tokio::spawn(read_events(request, 5));
         let page = get_statement(&cluster, 0, "").await.unwrap();

@@ -146,6 +146,10 @@ async fn calls_credit_details_below_the_retention_window_not_retained() {
         let history = StoredHistory::new("credit_details", Some(ShardId(0)), heights, Vec::new());
         node.gateway.report_history(history);
     }
+    // The source chunks would yield the details.
+    for node in [1, 3, 5].map(|node| &cluster.nodes[node]) {
+        node.store.get_shard(ShardId(1)).unwrap().chunks().prune(|height| height.0 > 4).unwrap();
+    }
     let request = request_events(&cluster, OBSERVER, "shard=0&from_height=1");
     let (code, gap) = get_gap(read_events(request, 12).await.unwrap_err());
     assert_eq!((code, *gap.end()), (ErrorCode::NotRetained, 4));

@@ -26,17 +26,18 @@ use crate::{Cluster, OBSERVER, get_error_code, send_request, start_gateways};
 const SHARD_COUNT: u16 = 3;
 const ACCOUNTS_PER_SHARD: u64 = 140;
 /// The accounts whose histories are compared. The last one's credits end a divided batch.
-const ACCOUNTS: [AccountId; 3] = [AccountId(3), AccountId(4), AccountId(3 * 139)];
+pub const ACCOUNTS: [AccountId; 3] = [AccountId(3), AccountId(4), AccountId(3 * 139)];
 
 /// The height, the transaction and the change of a balance.
-type Change = (Height, TransactionId, i64);
+pub type Change = (Height, TransactionId, i64);
 
-async fn get_binary<T: BorshDeserialize>(
+pub async fn get_binary<T: BorshDeserialize>(
     cluster: &Cluster,
     node: usize,
     path: &str,
 ) -> Result<T, Problem> {
-    let url = cluster.format_url(node, &format!("{path}&min_height=1"));
+    let suffix = if path.contains("min_height") { "" } else { "&min_height=1" };
+    let url = cluster.format_url(node, &format!("{path}{suffix}"));
     let response = cluster.client.get(url).send().await.unwrap();
     if !response.status().is_success() {
         return Err(response.json().await.unwrap());
@@ -50,7 +51,7 @@ async fn get_balance(cluster: &Cluster, node: usize, query: &str) -> Result<u64,
 }
 
 /// Finalizes a block whose chunks may be omitted, late, or apply only the mandatory credits.
-fn finalize_random_block(
+pub fn finalize_random_block(
     cluster: &mut Cluster,
     rng: &mut StdRng,
     held: &mut BTreeMap<ShardId, basalt_runtime::BuiltChunk>,
@@ -84,8 +85,8 @@ fn finalize_random_block(
     cluster.include_chunks(&chunks);
 }
 
-/// Returns a chain of 40 blocks that activates version 5 at `first_height`, with credits in flight.
-fn build_random_chain(seed: u64, first_height: u64) -> Cluster {
+/// Starts two replicas of each shard, for [`finalize_random_block`].
+pub fn start_random_cluster(version: ProtocolVersion) -> Cluster {
     let accounts_per_shard = ACCOUNTS_PER_SHARD as u32;
     let config = TestConfig {
         shard_count: SHARD_COUNT,
@@ -93,8 +94,13 @@ fn build_random_chain(seed: u64, first_height: u64) -> Cluster {
         replicas_per_shard: 2,
         ..TestConfig::default()
     };
+    Cluster::start_with_genesis(&config, |genesis| genesis.version = version)
+}
+
+/// Returns a chain of 40 blocks that activates version 5 at `first_height`, with credits in flight.
+fn build_random_chain(seed: u64, first_height: u64) -> Cluster {
     let version = if first_height == 1 { ProtocolVersion::V5 } else { ProtocolVersion::V4 };
-    let mut cluster = Cluster::start_with_genesis(&config, |genesis| genesis.version = version);
+    let mut cluster = start_random_cluster(version);
     let (mut rng, mut held) = (StdRng::seed_from_u64(seed), BTreeMap::new());
     for height in 1..=40 {
         if height == first_height && height > 1 {
@@ -109,7 +115,7 @@ fn build_random_chain(seed: u64, first_height: u64) -> Cluster {
 
 /// Lists the changes of `account` by height, from the chunks alone. A credit counts with the first
 /// chunk of version 5 from its debit's block on, unless an older chunk has applied it.
-fn list_expected_changes(cluster: &Cluster, account: AccountId) -> Vec<Change> {
+pub fn list_expected_changes(cluster: &Cluster, account: AccountId) -> Vec<Change> {
     let (spec, mut changes) = (cluster.spec(), Vec::new());
     let shard = spec.get_shard(account);
     let chunks = cluster.history.iter().flat_map(|height| &height.chunks).map(|(chunk, _)| chunk);
@@ -145,7 +151,7 @@ fn list_expected_changes(cluster: &Cluster, account: AccountId) -> Vec<Change> {
     changes
 }
 
-fn sum_changes(changes: &[Change], height: Height) -> Amount {
+pub fn sum_changes(changes: &[Change], height: Height) -> Amount {
     let earlier = changes.iter().filter(|change| change.0 <= height);
     Amount(OPENING_BALANCE.0.wrapping_add_signed(earlier.map(|change| change.2).sum()))
 }
@@ -257,6 +263,7 @@ async fn proves_any_range_of_an_account_or_a_shard_and_any_time() {
                 to_height: Some(Height(to_height)),
                 order: Some(order),
                 limit: Some(limit),
+                past_leaf: None,
             };
             let proof = get_binary(&cluster, node, &path).await.unwrap();
             let history = verifier.verify_account_history(account, &query, &proof).expect(&path);
