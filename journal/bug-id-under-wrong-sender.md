@@ -1,10 +1,9 @@
-# Python called a copied id unused under the wrong sender
+# A paid id reads `expired` under another sender
 
-Found by a model that tested the clients (Clients 16).
+Found by a model that checked the known issues. It has no complete fix.
 
-- **Symptom.** An id with the six check digits of 0.2.0 read as `pending` or `expired`.
-- **Cause.** Those digits do not cover the sender.
-- **Fix.** Such an id is `unknown` unless it has executed, as in the wallet.
-- **Not done.** A bare id is what programs pass, and the answer is true for the sender that they name.
-- **Test.** `test_id_whose_check_digits_omit_the_sender_is_never_unused`.
-- **Cost.** None.
+An id is unique only for one sender, and only that sender's shard proves its absence. The answer is true for the named account. Orders need it: a successor may be signed only
+after `expired`, and programs pass ids without check digits. Finding the real sender would take an index of all ids on all shards, without a proof of absence.
+Answering `unknown` without check digits would break every program that follows the documentation.
+
+The wallet exits with 3 for such an id, and ids with check digits refuse a wrong sender. No answer advises a new id: `expired` leads only to the successor, under the same sender.

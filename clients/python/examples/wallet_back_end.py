@@ -6,8 +6,9 @@ ORDERS has one JSON object on each line, with an `id`, a `type` that names a met
 and that method's arguments. Amounts are in minor units. CONFIG has the fields of `Config`.
 
 The program may be killed at any time, and needs no compensation code. Each step of an order is
-one atomic transaction, whose payment id is stored before it is signed. After a restart the order
-runs again from its beginning, and the ledger answers each executed step with its first outcome.
+one atomic transaction, whose payment id and settings are stored before it is signed. After a
+restart, also with another CONFIG, the order runs again from its beginning, and the ledger answers
+each executed step with its first outcome.
 """
 
 import asyncio
@@ -15,8 +16,8 @@ import json
 import secrets
 import sqlite3
 import sys
+import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, cast
@@ -53,6 +54,8 @@ SCHEMA = """
 CREATE TABLE IF NOT EXISTS orders (
     id TEXT PRIMARY KEY, terms TEXT, transaction_id TEXT, error TEXT);
 CREATE TABLE IF NOT EXISTS steps (id TEXT PRIMARY KEY, payment_id TEXT);
+CREATE TABLE IF NOT EXISTS settings (id TEXT PRIMARY KEY, settings TEXT);
+CREATE TABLE IF NOT EXISTS deadlines (id TEXT PRIMARY KEY, local_time_ms INTEGER);
 CREATE TABLE IF NOT EXISTS refunds (id TEXT PRIMARY KEY, capture TEXT, amount INTEGER);
 """
 
@@ -67,11 +70,24 @@ class Config:
     processor_group: list[str]
     fee_account: str
     order_lifetime_ms: int = 60_000
-    """A remittance, an authorization or a refund that has not executed by then never will."""
+    """A remittance, an authorization or a refund executes within this time of its arrival."""
+
+
+@dataclass(frozen=True)
+class Step:
+    payment_id: UUID
+    accounts: dict[str, str]
+    """The accounts that `Config` or the chain selected when the step started."""
+    deadline_ms: int
+    """The end of the order's lifetime, in the chain's time."""
 
 
 class OrderFailedError(Exception):
     """The order has moved no money, and never will."""
+
+
+def get_local_time_ms() -> int:
+    return time.time_ns() // 1_000_000
 
 
 class BackEnd:
@@ -89,44 +105,45 @@ class BackEnd:
         self, order_id: str, sender: str, recipient: str, amount: int, rate: str
     ) -> Receipt:
         """Take `amount` and a fee in USD, and pay `recipient` MXN at the quoted `rate`."""
-        provider = self.provider.select_member(sender)
-        payment_id = await self.assign_payment_id(order_id, recipient)
+        accounts = {"provider": self.provider.select_member(sender), "fee": self.config.fee_account}
+        step = await self.start_step(order_id, accounts, recipient)
         quote = Quote(
             sender=sender,
             recipient=recipient,
-            provider=provider,
+            provider=step.accounts["provider"],
             source_currency="USD",
             source_amount=amount,
             target_currency="MXN",
             rate=rate,
             fee=amount // FEE_DIVISOR,
-            fee_account=self.config.fee_account,
-            valid_until_ms=self.get_deadline_ms(payment_id),
+            fee_account=step.accounts["fee"],
+            valid_until_ms=step.deadline_ms,
             reference=order_id,
         )
         payment = quote.to_payment(self.client.genesis)
-        return await self.execute_step(payment_id, sender, payment, cosigner=provider)
+        return await self.execute_step(step, sender, payment, cosigner=quote.provider)
 
     async def authorize_card(
         self, order_id: str, customer: str, merchant: str, amount: int
     ) -> Receipt:
         """Hold `amount`. Without a capture, the ledger releases it by itself."""
-        payment_id = await self.assign_payment_id(order_id, merchant)
+        accounts = {"settler": self.processor.select_member(customer)}
+        step = await self.start_step(order_id, accounts, merchant)
         hold = Hold(
             [Leg(customer, merchant, "USD", amount)],
-            settler=self.processor.select_member(customer),
-            expires_at_ms=get_created_ms(payment_id) + AUTHORIZATION_LIFETIME_MS,
-            valid_until_ms=self.get_deadline_ms(payment_id),
+            settler=step.accounts["settler"],
+            expires_at_ms=get_created_ms(step.payment_id) + AUTHORIZATION_LIFETIME_MS,
+            valid_until_ms=step.deadline_ms,
             reference=order_id,
         )
-        return await self.execute_step(payment_id, customer, hold)
+        return await self.execute_step(step, customer, hold)
 
     async def capture_card(self, order_id: str, authorization: str, amount: int) -> Receipt:
         """Pay `amount` of an authorization, and release the rest. An amount of 0 voids it."""
         receipt = await self.wait_for_receipt(authorization, "authorize_card")
         hold = cast(OpenHold, receipt.hold)
-        payment_id = await self.assign_payment_id(order_id)
-        return await self.execute_step(payment_id, hold.terms.settler, Settlement(hold, [amount]))
+        step = await self.start_step(order_id, {})
+        return await self.execute_step(step, hold.terms.settler, Settlement(hold, [amount]))
 
     async def refund_card(self, order_id: str, capture: str, amount: int) -> Receipt:
         """Return `amount` of a capture. The ledger does not cap refunds, so this does."""
@@ -142,9 +159,9 @@ class BackEnd:
         )
         if not self.find_row("refunds", order_id):
             raise OrderFailedError(f"the refunds of {capture} would exceed its amount")
-        payment_id = await self.assign_payment_id(order_id, leg.to_account)
-        refund = Payment([leg], self.get_deadline_ms(payment_id), reference)
-        return await self.execute_step(payment_id, leg.from_account, refund)
+        step = await self.start_step(order_id, {}, leg.to_account)
+        refund = Payment([leg], step.deadline_ms, reference)
+        return await self.execute_step(step, leg.from_account, refund)
 
     async def freeze_account(self, order_id: str, account: str) -> Receipt:
         return await self.change_account(order_id, ChangeAccount(account, "freeze"))
@@ -173,9 +190,12 @@ class BackEnd:
             hold = await self.client.find_hold(hold_id)
             if hold and hold.terms.settler not in self.processor.members:
                 void = Settlement.void(hold)
-                # A decline means that the hold has ended meanwhile.
-                with suppress(OrderFailedError):
+                try:
                     await self.execute_as_controller(f"{order_id}\n{hold_id}", account, void)
+                except OrderFailedError:
+                    # The recovery may continue only if the hold has ended meanwhile.
+                    if await self.client.find_hold(hold_id):
+                        raise
 
     async def change_account(self, step_id: str, change: ChangeAccount) -> Receipt:
         return await self.execute_as_controller(step_id, change.account, change)
@@ -183,36 +203,46 @@ class BackEnd:
     async def execute_as_controller(self, step_id: str, account: str, terms: Operation) -> Receipt:
         if (controller := await self.client.get_controller(account)) is None:
             raise OrderFailedError("the chain has no controllers")
-        return await self.execute_step(await self.assign_payment_id(step_id), controller, terms)
+        step = await self.start_step(step_id, {"controller": controller})
+        return await self.execute_step(step, step.accounts["controller"], terms)
 
-    async def assign_payment_id(self, step_id: str, recipient: str | None = None) -> UUID:
-        """Return the step's stored id. Only a new step may fail here: an old one may have paid."""
-        if row := self.find_row("steps", step_id):
-            return UUID(row[1])
-        if recipient and await self.client.list_closed_accounts([recipient]):
-            raise OrderFailedError(f"account {recipient} is closed")
-        payment_id = await self.client.generate_payment_id()
-        self.database.execute("INSERT INTO steps VALUES (?, ?)", (step_id, str(payment_id)))
-        print(f"sending {step_id!r}", file=sys.stderr)
-        return payment_id
+    async def start_step(
+        self, step_id: str, accounts: dict[str, str], recipient: str | None = None
+    ) -> Step:
+        """Return the stored step. Only a new one may fail here: an old one may have paid.
 
-    def get_deadline_ms(self, payment_id: UUID) -> int:
-        return get_created_ms(payment_id) + self.config.order_lifetime_ms
+        A step with a `recipient` must execute within the lifetime of its order.
+        """
+        if not self.find_row("steps", step_id):
+            if recipient and await self.client.list_closed_accounts([recipient]):
+                raise OrderFailedError(f"account {recipient} is closed")
+            payment_id = await self.client.generate_payment_id()
+            # Only durations pass from the local clock to the chain's.
+            deadline = self.find_row("deadlines", step_id)
+            remaining_ms = deadline[1] - get_local_time_ms() if deadline else 0
+            if recipient and remaining_ms <= 0:
+                raise OrderFailedError("deadline_passed before the order was sent")
+            settings = json.dumps([accounts, get_created_ms(payment_id) + remaining_ms])
+            self.database.execute("REPLACE INTO settings VALUES (?, ?)", (step_id, settings))
+            self.database.execute("INSERT INTO steps VALUES (?, ?)", (step_id, str(payment_id)))
+            print(f"sending {step_id!r}", file=sys.stderr)
+        payment_id = UUID(self.find_row("steps", step_id)[1])
+        if row := self.find_row("settings", step_id):
+            return Step(payment_id, *json.loads(row[1]))
+        # Release 0.5.0 stored only the id.
+        deadline_ms = get_created_ms(payment_id) + self.config.order_lifetime_ms
+        return Step(payment_id, accounts, deadline_ms)
 
     async def execute_step(
-        self, payment_id: UUID, sender: str, operation: Operation, cosigner: str | None = None
+        self, step: Step, sender: str, operation: Operation, cosigner: str | None = None
     ) -> Receipt:
-        time_ms, key = await self.client.get_chain_time_ms(), await self.get_key(sender)
+        key = await self.get_key(sender)
         cosigners = {cosigner: await self.get_key(cosigner)} if cosigner else {}
         try:
             return await self.client.execute_order(
-                sender, key, operation, payment_id=payment_id, cosigners=cosigners
+                sender, key, operation, payment_id=step.payment_id, cosigners=cosigners
             )
         except RejectedError as error:
-            # A refusal has no receipt. An unfreeze could still let an earlier attempt execute.
-            deadline_ms = getattr(operation, "valid_until_ms", None) or 0
-            if error.receipt is None and time_ms <= deadline_ms:
-                raise NotAcceptedError(str(error)) from error
             raise OrderFailedError(str(error)) from error
 
     async def get_key(self, account_id: str) -> SigningKey:
@@ -260,6 +290,9 @@ class BackEnd:
     async def process_orders(self, orders: list[dict[str, Any]]) -> None:
         """Store the new `orders`, and finish all stored ones. An id keeps its first terms."""
         rows = [(order.pop("id"), json.dumps(order)) for order in orders]
+        deadline_ms = get_local_time_ms() + self.config.order_lifetime_ms
+        deadlines = [(order_id, deadline_ms) for order_id, _ in rows]
+        self.database.executemany("INSERT OR IGNORE INTO deadlines VALUES (?, ?)", deadlines)
         self.database.executemany("INSERT OR IGNORE INTO orders (id, terms) VALUES (?, ?)", rows)
         query = "SELECT id, terms FROM orders WHERE transaction_id IS NULL AND error IS NULL"
         for order_id, terms in self.database.execute(query).fetchall():

@@ -184,9 +184,7 @@ def test_fork_during_calls_leaves_no_lock_in_the_child(start_mock_node, create_c
     assert (heights, [reader.result() for reader in readers]) == ([4] * 24, [None] * 4)
 
 
-def test_children_draw_their_own_keys_and_ids(start_mock_node, create_client, tmp_path):
-    client = create_client(start_mock_node())
-
+def test_children_draw_their_own_keys_and_ids(client, tmp_path):
     def draw_values():
         public_key = SigningKey.generate_file(tmp_path / f"{os.getpid()}.key").public_key
         return [public_key, create_payment_id(1), client.generate_payment_id().bytes[6:]]

@@ -96,3 +96,20 @@ def test_faulty_signer_sends_nothing(client, sign_messages, error_type, expected
     with pytest.raises(error_type, match=expected):
         client.execute_order(SENDER, faulty_signer, transfer, payment_id=payment_id)
     assert client.get_payment(SENDER, payment_id).state == "pending"
+
+
+@pytest.mark.usefixtures("signer")
+def test_hanging_async_signer_does_not_outlast_the_timeout(localnet):
+    class HangingSigner(ExternalSigner):
+        async def sign_messages(self, _messages):
+            await asyncio.Event().wait()
+
+    async def execute_order():
+        options = {"transaction_timeout_seconds": 4}
+        async with AsyncClient.from_network_file(localnet.network_file, **options) as client:
+            transfer = Transfer(format_account_id(645), "USD", 1)
+            payment_id = await client.generate_payment_id()
+            await client.execute_order(SENDER, HangingSigner(), transfer, payment_id=payment_id)
+
+    with pytest.raises(NotAcceptedError, match="no signature before the timeout"):
+        asyncio.run(asyncio.wait_for(execute_order(), 60))

@@ -252,3 +252,31 @@ def test_leaves_no_order_half_applied(
     statuses = [client.get_account(account).is_frozen for account in (SANCTIONED, LOST_PHONE)]
     assert statuses == [True, False]
     subprocess.run([basalt_binary, "audit", "--network", localnet.network_file], check=True)
+
+
+def test_stored_orders_keep_their_settings_and_their_lifetime(
+    start_localnet, sdk_environment, tmp_path
+):
+    localnet = start_localnet("--block-interval-ms=200")
+    set_up_company(localnet, Client.from_network_file(localnet.network_file), tmp_path)
+    config_file, orders_file = tmp_path / "config.json", tmp_path / "orders.jsonl"
+    order = create_remittance(CUSTOMERS[0], CUSTOMERS[1], 700)
+
+    def finish_orders(name):
+        orders_file.write_text(json.dumps({"id": name} | order))
+        command = [sys.executable, EXAMPLE, config_file, orders_file]
+        output = subprocess.check_output(command, env=sdk_environment, timeout=180)
+        return {result["id"]: result for result in map(json.loads, output.splitlines())}
+
+    first = finish_orders("paid")["paid"]
+    # A kill has lost the result of one order, and has delayed the start of another.
+    with closing(sqlite3.connect(tmp_path / "orders.sqlite", isolation_level=None)) as database:
+        database.execute("UPDATE orders SET transaction_id = NULL")
+        database.execute(
+            "INSERT INTO deadlines SELECT 'late', local_time_ms - 10000 FROM deadlines"
+        )
+    changes = {"fee_account": MERCHANT, "order_lifetime_ms": 90_000}
+    config_file.write_text(json.dumps(json.loads(config_file.read_text()) | changes))
+    results = finish_orders("late")
+    assert (results["paid"], first["error"]) == (first, None)
+    assert results["late"]["error"] == "deadline_passed before the order was sent"

@@ -30,7 +30,8 @@ export class NotAcceptedError extends BasaltError {
 
 /** The transaction may have executed. A panic of the SDK also gives this error. */
 export class OutcomeUnknownError extends BasaltError {
-  readonly isRetryable = true;
+  /** False only if every node has answered `forbidden`, which a repeat with this token gets too. */
+  readonly isRetryable: boolean = true;
   /** A node's last error code. `unauthenticated` and `forbidden` need another token first. */
   readonly code?: string;
 }

@@ -59,18 +59,27 @@ class Call(Generic[T]):
         call, listener = self._call, _LoopListener.get_instance()
         token, has_progressed = id(self), asyncio.Event()
         listener.events_by_token[token] = has_progressed
+        # The loop does not await a signer, so that one that hangs delays no deadline.
+        signing: asyncio.Future[Any] | None = None
         try:
             call.start(listener.notifier, token)
             while (text := call.poll_result()) is None:
-                if self._keys and (request := call.take_messages()) is not None:
+                if signing is not None and signing.done():
+                    signatures, signing = signing.result(), None
+                    call.send_signatures(list(signatures))
+                elif signing is None and self._keys and (request := call.take_messages()):
                     signatures = request_signatures(self._keys, *request)
                     if inspect.isawaitable(signatures):
-                        signatures = await signatures
-                    call.send_signatures(list(signatures))
+                        signing = asyncio.ensure_future(signatures)
+                        signing.add_done_callback(lambda _: has_progressed.set())
+                    else:
+                        call.send_signatures(list(signatures))
                 else:
                     await has_progressed.wait()
                     has_progressed.clear()
         finally:
+            if signing is not None:
+                signing.cancel()
             call.cancel()
             listener.remove_token(token)
         return self._parse_result(json.loads(text))

@@ -33,6 +33,8 @@ class OutcomeUnknownError(BasaltError):
 
     code: str | None = None
     """A node's last error code. `unauthenticated` and `forbidden` need another token first."""
+    is_temporary: bool = True
+    """False only if every node has answered `forbidden`."""
 
 
 class UnavailableError(BasaltError):
@@ -84,6 +86,7 @@ def create_error(failure: dict[str, Any]) -> Exception:
             return ValueError(message)
     unknown_outcome = OutcomeUnknownError(message)
     unknown_outcome.code = failure.get("code")
+    unknown_outcome.is_temporary = failure.get("is_temporary", True)
     return unknown_outcome
 
 

@@ -159,8 +159,9 @@ async fn wallet_verifies_every_operation_of_its_accounts_and_reaches_no_other() 
     assert_failure("events --from-height 1 --to-height 1", "lacks the role ledger");
     deployment.assert_output("", "balance 2", (1, "BASALT_TOKEN"));
     let reader = deployment.create_token("--account 2");
+    // The wallet cannot read the sender's keys, and so signs nothing.
+    assert_failure("transfer --from 3 --to 2 --amount 1", "lacks account");
     // A node that has seen the signature could still execute it, so the outcome is unknown.
-    deployment.assert_output(token, "transfer --from 3 --to 2 --amount 1", (3, "lacks account"));
     let expected = (3, "transfers_per_second 0");
     deployment.assert_output(&reader, "transfer --from 2 --to 3 --amount 1", expected);
     assert_eq!(ledger.get_balance_changes([2, 3, 4, 5, 34]).await, [-2900, 100, -200, 400, 100]);

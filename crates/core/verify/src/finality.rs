@@ -40,6 +40,8 @@ pub(crate) struct VerifiedHeaders {
     max_legacy_height: Height,
     /// The highest version of an accepted header.
     max_version: Option<ProtocolVersion>,
+    /// The height and the `timestamp_ms` of the highest accepted header.
+    head: (Height, u64),
 }
 
 impl ProofVerifier {
@@ -54,8 +56,9 @@ impl ProofVerifier {
         }
         self.spec.verify_commit(header, commit)?;
         self.check_finality(header)?;
-        let VerifiedHeaders { final_headers, max_version, .. } = &mut *self.headers.lock();
+        let VerifiedHeaders { final_headers, max_version, head, .. } = &mut *self.headers.lock();
         *max_version = Some(header.version).max(*max_version);
+        *head = (header.height, header.timestamp_ms).max(*head);
         if final_headers.len() >= MAX_CACHED_HEADERS {
             *final_headers = final_headers.iter().skip(MAX_CACHED_HEADERS / 2).copied().collect();
         }
@@ -76,6 +79,11 @@ impl ProofVerifier {
     /// Returns whether the genesis or an accepted header has `feature`.
     pub fn has_feature(&self, feature: Feature) -> bool {
         self.headers.lock().max_version.unwrap_or(self.spec.genesis().version).has(feature)
+    }
+
+    /// Returns the height and `timestamp_ms` of the highest accepted header, or zeros.
+    pub fn get_head(&self) -> (Height, u64) {
+        self.headers.lock().head
     }
 
     /// Returns the height and hash of the highest header that [`Self::verify_header`] has accepted.

@@ -103,7 +103,7 @@ fn build_unknown_outcome(
     cause: impl std::fmt::Display,
 ) -> Failure {
     let message = format!("the outcome of transaction {id} is unknown: {cause}");
-    Failure::new(FailureKind::OutcomeUnknown { code }, message)
+    Failure::new(FailureKind::OutcomeUnknown { code, is_temporary: true }, message)
 }
 
 /// The options of [`Client::new`].

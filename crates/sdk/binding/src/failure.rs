@@ -38,6 +38,7 @@ pub(crate) enum FailureKind {
     NotAccepted,
     OutcomeUnknown {
         code: Option<ErrorCode>,
+        is_temporary: bool,
     },
     Unavailable {
         code: Option<ErrorCode>,
@@ -77,7 +78,7 @@ impl Failure {
     pub(crate) fn from_panic(panic: Box<dyn Any + Send>) -> Self {
         let cause = panic.downcast_ref::<String>().map(String::as_str);
         let cause = cause.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
-        let kind = FailureKind::OutcomeUnknown { code: None };
+        let kind = FailureKind::OutcomeUnknown { code: None, is_temporary: true };
         Self::new(kind, format_args!("the SDK panicked: {cause}"))
     }
 
@@ -100,7 +101,10 @@ impl Failure {
                 missing_heights: error.get_missing_heights(),
             },
             ClientError::Unknown { last_error, .. } => {
-                FailureKind::OutcomeUnknown { code: last_error.get_code() }
+                // A token that has expired can be renewed, but its scope remains.
+                let code = last_error.get_code();
+                let is_temporary = code != Some(ErrorCode::Forbidden) || last_error.is_temporary();
+                FailureKind::OutcomeUnknown { code, is_temporary }
             }
             ClientError::ChainRestarted { height } => {
                 FailureKind::ChainRestarted { height: *height }
@@ -109,7 +113,9 @@ impl Failure {
             _ => match error.get_disposition() {
                 Disposition::Rejected => FailureKind::Rejected { receipt },
                 Disposition::NotAccepted => FailureKind::NotAccepted,
-                Disposition::Unknown => FailureKind::OutcomeUnknown { code: None },
+                Disposition::Unknown => {
+                    FailureKind::OutcomeUnknown { code: None, is_temporary: true }
+                }
             },
         };
         Self::new(kind, error)

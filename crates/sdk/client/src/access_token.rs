@@ -2,7 +2,18 @@
 
 use std::{env, fmt, sync::Arc};
 
+use basalt_types::AccountId;
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use parking_lot::RwLock;
+use serde::Deserialize;
+
+/// The claims of a token that select the accounts that it reaches.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Scope {
+    accounts: Vec<AccountId>,
+    roles: Vec<String>,
+}
 
 /// An access token, or none. Clones share it, so [`Self::replace`] renews it for a running client.
 #[derive(Clone, Default)]
@@ -24,6 +35,15 @@ impl AccessToken {
     /// Makes all further requests use `text`, including the retries of running calls.
     pub fn replace(&self, text: &str) {
         text.trim().clone_into(&mut self.0.write());
+    }
+
+    /// Returns whether the token has neither the role `ledger` nor `account` among its claims.
+    pub(crate) fn excludes_account(&self, account: AccountId) -> bool {
+        let payload = self.0.read().split('.').nth(1).map(|text| URL_SAFE_NO_PAD.decode(text));
+        let scope = payload.and_then(|bytes| serde_json::from_slice::<Scope>(&bytes.ok()?).ok());
+        scope.is_some_and(|Scope { accounts, roles }| {
+            !accounts.contains(&account) && !roles.iter().any(|role| role == "ledger")
+        })
     }
 
     pub(crate) fn add_header(&self, request: reqwest::RequestBuilder) -> reqwest::RequestBuilder {

@@ -16,9 +16,15 @@ use basalt_verify::ProofError;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use crate::{Client, ClientError, NodeClient, NodeError, verification::check_min_height};
+use crate::{
+    Client, ClientError, NodeClient, NodeError,
+    client::{HEDGE_DELAY, build_call_options},
+    verification::check_min_height,
+};
 
 pub(crate) const MAX_CONCURRENT_READS: usize = 16;
+/// Number of nodes that are asked for closed accounts, so that one of them may omit some.
+const FLAG_CONFIRMATION_COUNT: usize = 3;
 /// A wait for a recovery notices its cancellation within this time.
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -81,8 +87,14 @@ impl Client {
         }
     }
 
-    /// Returns those of `accounts` that are proved to be closed. The flag is advisory, so one node
-    /// selects the accounts to prove, and could omit some. Outside a token's scope, its word suffices.
+    /// Returns whether the claims of the access token exclude `account`. A node's `forbidden` does
+    /// not show that.
+    pub fn is_outside_scope(&self, account: AccountId) -> bool {
+        self.options.transport.token.excludes_account(account)
+    }
+
+    /// Returns those of `accounts` that are proved to be closed. The flag is advisory, so three nodes
+    /// select the accounts to prove. Outside the scope of the client's token, one's word suffices.
     pub async fn list_closed_accounts(
         &self,
         accounts: &[AccountId],
@@ -92,15 +104,16 @@ impl Client {
             return Ok(closed);
         }
         for accounts in accounts.chunks(MAX_FLAG_ACCOUNTS) {
-            let flags = self
-                .call_any(None, |node| node.get_account_flags(accounts, ReadQuery { min_height }))
-                .await?;
-            let stated = HashSet::<AccountId>::from_iter(flags.closed);
+            let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
+            let request =
+                |node| NodeClient::get_account_flags(node, accounts, ReadQuery { min_height });
+            let answers = self.pool.call_several(FLAG_CONFIRMATION_COUNT, options, request).await?;
+            let stated =
+                HashSet::<AccountId>::from_iter(answers.into_iter().flat_map(|flags| flags.closed));
             let confirm_closure = |&id| async move {
-                match self.get_recent_authority(id).await {
-                    Err(error) if error.is_forbidden() => Ok(Some(id)),
-                    result => result.map(|state| state.filter(|one| one.is_closed).map(|_| id)),
-                }
+                let is_closed = self.is_outside_scope(id)
+                    || self.get_recent_authority(id).await?.is_some_and(|one| one.is_closed);
+                Ok::<_, ClientError>(is_closed.then_some(id))
             };
             let reads = accounts.iter().filter(|id| stated.contains(id)).map(confirm_closure);
             let reads = stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READS);
@@ -114,13 +127,13 @@ impl Client {
     pub async fn get_account_count(&self, shard: ShardId) -> Result<u32, ClientError> {
         // Every shard has a first account, and its proof includes the shard's summary.
         let first_account = AccountId::from_leaf_index(shard, 0, self.spec.shard_count());
-        let proof = match self.get_authority(first_account).await {
-            Err(error) if error.is_forbidden() => {
-                let shards = self.list_shards().await?.shards;
-                return shards.get(shard.as_index()).map(|one| one.account_count).ok_or(error);
-            }
-            result => result?.and_then(|account| account.proof),
-        };
+        if self.is_outside_scope(first_account) {
+            let shards = self.list_shards().await?.shards;
+            let error = NodeError::from_invalid_response(format!("shard {shard} is not listed"));
+            let account_count = shards.get(shard.as_index()).map(|one| one.account_count);
+            return account_count.ok_or_else(|| ClientError::from_several_nodes(error));
+        }
+        let proof = self.get_authority(first_account).await?.and_then(|account| account.proof);
         Ok(proof.map_or(0, |proof| proof.shard.summary.0.account_count))
     }
 
@@ -175,7 +188,6 @@ impl Client {
             }
             Err(error) => return Err(error),
         };
-        self.verifier.raise_height(Some(proved_height));
         if height.is_some_and(|height| height != proved_height) {
             return Err(ProofError::Mismatch { field: "height" }.into());
         }

@@ -36,7 +36,7 @@ pub struct ClientOptions {
     /// Total time of a transaction, with all its attempts. A batch stops after this time without
     /// progress. It should exceed `expiry_blocks` block intervals, after which outcomes are final.
     pub transaction_timeout: Duration,
-    /// Reads reflect every block that two nodes had finalized this long ago.
+    /// Reads reflect every block that one of three nodes had finalized this long ago.
     pub max_staleness: Duration,
     /// Maximum lifetime of a signature. It is capped at half of the chain's `max_expiry_blocks`, or 4.
     pub expiry_blocks: u32,
@@ -131,7 +131,7 @@ impl Client {
         self.verifier.proofs.get_highest_block()
     }
 
-    /// Returns the chain's time: the timestamp of the latest verified head or block, or 0.
+    /// Returns the chain's time: the timestamp of the block at [`Self::get_verified_height`], or 0.
     pub fn get_verified_timestamp_ms(&self) -> u64 {
         self.verifier.get_timestamp_ms()
     }

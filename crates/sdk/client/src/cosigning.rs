@@ -2,13 +2,12 @@
 //!
 //! The ledger executes one transaction for each sender and payment id. A co-signer therefore stores
 //! both with its order before it signs, and signs any number of attempts that have them. It gives the
-//! order another id only once the first is proved unpaid.
+//! order another id only once neither the first nor a successor of it can pay.
 
 use basalt_api::TransactionState;
 use basalt_types::{AccountId, Operation, Payment, PaymentId};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::lookup::check_decided;
 use crate::outcomes::get_payment_id;
 use crate::{Client, ClientError, PaymentStatus, Receipt, Rejection, Sender, SignedAttempt};
 
@@ -34,17 +33,21 @@ pub enum OrderStatus {
 }
 
 impl Client {
-    /// Adds the signatures of `cosigner` to `signed`, which must have exactly the terms of `order`.
+    /// Adds the signatures of `cosigner` to `signed`, which must have exactly the terms of `order`,
+    /// and its payment id or the [resolved](Self::resolve_payment_id) one.
     pub async fn cosign_order<Terms: Clone + Into<Operation>>(
         &self,
         cosigner: &Sender,
         order: &CoSignedOrder<Terms>,
         signed: SignedAttempt,
     ) -> Result<SignedAttempt, ClientError> {
-        let transaction = &signed.attempt.transaction;
+        let (transaction, payment_id) =
+            (&signed.attempt.transaction, get_payment_id(&signed.attempt));
         let field = if transaction.from != order.sender {
             "sender"
-        } else if get_payment_id(&signed.attempt) != Some(order.payment_id) {
+        } else if payment_id != Some(order.payment_id)
+            && payment_id != Some(self.find_order(order.sender, order.payment_id, None).await?.0)
+        {
             "payment_id"
         } else if transaction.operation != order.payment.clone().into() {
             "payment"
@@ -58,14 +61,20 @@ impl Client {
         .into())
     }
 
-    /// Returns the proved status of `order`. It fails if no node has the evidence.
+    /// Returns the proved status of `order` under its id and all successors. It fails if no node has the evidence.
     pub async fn get_order_status<Terms: Clone + Into<Operation>>(
         &self,
         order: &CoSignedOrder<Terms>,
     ) -> Result<OrderStatus, ClientError> {
-        let status = self.get_payment(order.sender, order.payment_id).await?;
-        check_decided(std::slice::from_ref(&status), order.payment_id)?;
         let operation: Operation = order.payment.clone().into();
+        let (payment_id, mut status) =
+            self.find_order(order.sender, order.payment_id, operation.find_deadline_ms()).await?;
+        if status.get_state() == TransactionState::Debited
+            && let credit @ PaymentStatus::Executed(_) =
+                self.get_payment(order.sender, payment_id).await?
+        {
+            status = credit;
+        }
         Ok(match status {
             // The sender can use the id for one cent, so the id's state alone proves nothing.
             PaymentStatus::Executed(receipt) => {
@@ -77,18 +86,8 @@ impl Client {
                     OrderStatus::Unpaid(Some(receipt))
                 }
             }
-            // Timestamps increase, and no block applies a payment after its deadline.
-            PaymentStatus::Pending { height } => match operation.find_deadline_ms() {
-                Some(deadline_ms)
-                    if height.0 > 0
-                        && self.get_block(height).await?.header.timestamp_ms >= deadline_ms =>
-                {
-                    OrderStatus::Unpaid(None)
-                }
-                _ => OrderStatus::Open,
-            },
             PaymentStatus::Expired => OrderStatus::Unpaid(None),
-            PaymentStatus::Unknown => OrderStatus::Open,
+            PaymentStatus::Pending { .. } | PaymentStatus::Unknown => OrderStatus::Open,
         })
     }
 

@@ -9,7 +9,9 @@ use basalt_types::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::sender::pin_opening_id;
-use crate::{Client, ClientError, Receipt, Rejection, Sender};
+use crate::{
+    Client, ClientError, Receipt, Rejection, Sender, declare_new_id, verdict::take_new_id,
+};
 
 const MAX_CONCURRENT_CALLS: usize = 32;
 
@@ -84,7 +86,11 @@ impl Client {
         key: ProvenKey,
         group_id: PaymentId,
     ) -> Result<AccountGroup, ClientError> {
+        let is_new = take_new_id(group_id);
         let open_member = |shard: ShardId| async move {
+            if is_new {
+                declare_new_id(pin_opening_id(group_id, shard));
+            }
             let sender =
                 registrar.with_account(self.spec.get_registrar_account(shard)).with_new_keys([key]);
             let operation = Operation::OpenAccount { public_key: key.public_key() };

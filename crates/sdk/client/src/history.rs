@@ -225,7 +225,6 @@ impl Client {
             }
             false => self.fetch_page(shard, request).await?,
         };
-        self.verifier.raise_height(Some(history.anchor_height));
         let heights = (history.from_height, history.to_height);
         if history.events.is_empty()
             && heights != query.get_range(history.first_height, history.anchor_height)

@@ -1,13 +1,16 @@
 //! Holds. A [`basalt_types::Hold`] and a [`basalt_types::Settlement`] are sent like any other operation.
 
-use std::{collections::HashSet, time::UNIX_EPOCH};
+use std::collections::HashSet;
 
 use basalt_api::{AccountResponse, HoldEffect, StatementOrder, StatementQuery, TransactionState};
 use basalt_runtime::validate_hold_lifetime;
 use basalt_types::{OpenHold, Operation, ProtocolVersion, TransactionId};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{Client, ClientError, Receipt, Rejection, accounts::MAX_CONCURRENT_READS};
+use crate::{
+    Client, ClientError, Receipt, Rejection, accounts::MAX_CONCURRENT_READS,
+    head::get_local_time_ms,
+};
 
 impl Receipt {
     /// Returns the hold that the transaction created, which may have ended since.
@@ -73,7 +76,7 @@ impl Client {
     /// Checks the expiry of any hold that `operation` creates. The chain's time lags during a halt, so
     /// the local clock must agree.
     pub(crate) fn check_hold_lifetime(&self, operation: &Operation) -> Result<(), Rejection> {
-        let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let local_ms = get_local_time_ms();
         let delay_ms = self.spec.parameters().get_max_inclusion_delay_ms(ProtocolVersion::LATEST);
         validate_hold_lifetime(operation, self.get_verified_timestamp_ms().max(local_ms) + delay_ms)
             .map_err(|error| Rejection::InvalidOperation(error.to_string()))

@@ -69,6 +69,7 @@ mod times;
 mod tracker;
 mod transfer_race;
 mod transport;
+mod verdict;
 mod verification;
 
 pub use access_token::AccessToken;
@@ -97,3 +98,4 @@ pub use sender::{Attempt, Sender};
 pub use signer::{SignedAttempt, Signer, SignerError, prove_key};
 pub use submission::{SubmissionError, SubmissionResult};
 pub use transport::{TransportOptions, build_http_client, redact_url};
+pub use verdict::{FailureCause, Verdict, declare_new_id};

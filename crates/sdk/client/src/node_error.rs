@@ -1,6 +1,7 @@
 //! The failures of requests to nodes.
 
 use std::{
+    collections::BTreeMap,
     error::Error,
     fmt::{self, Display},
     io, iter,
@@ -43,6 +44,19 @@ pub enum NodeError {
     /// The response is malformed, too large or fails verification.
     #[error("invalid response: {}", .0.replace(char::is_control, " "))]
     InvalidResponse(String),
+    /// The nodes have answered, but their proofs do not decide the question yet.
+    #[error("{0}")]
+    Undecided(String),
+    /// One node's error is permanent, but another node may still answer.
+    #[error("{permanent}; {temporary_api_url}: {temporary}")]
+    Mixed {
+        /// The most specific error.
+        permanent: Box<NodeError>,
+        /// The node whose error may end by itself.
+        temporary_api_url: String,
+        /// That node's error.
+        temporary: Box<NodeError>,
+    },
     /// Some node has proved a restart, so this is no mere claim.
     #[error("{}", ClientError::ChainRestarted { height: *height })]
     ChainRestarted {
@@ -78,6 +92,10 @@ impl NodeError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Problem(problem) => Some(problem.code),
+            // Nodes share their access rules, but not their data.
+            Self::Mixed { permanent, temporary, .. } => {
+                permanent.get_code().filter(|_| !permanent.is_examined()).or(temporary.get_code())
+            }
             _ => None,
         }
     }
@@ -95,6 +113,8 @@ impl NodeError {
                 Disposition::NotAccepted
             }
             Self::Http(_)
+            | Self::Mixed { .. }
+            | Self::Undecided(_)
             | Self::Transport(_)
             | Self::InvalidResponse(_)
             | Self::ChainRestarted { .. } => Disposition::Unknown,
@@ -103,8 +123,11 @@ impl NodeError {
 
     /// Returns whether the same request may succeed later or on another node.
     pub fn is_retryable(&self) -> bool {
-        !matches!(self, Self::ChainRestarted { .. })
-            && self.get_code().is_none_or(ErrorCode::is_retryable)
+        match self {
+            Self::Mixed { .. } => true,
+            Self::ChainRestarted { .. } => false,
+            _ => self.get_code().is_none_or(ErrorCode::is_retryable),
+        }
     }
 
     /// Returns whether the same request may succeed later on the same node.
@@ -112,7 +135,7 @@ impl NodeError {
         match self {
             Self::Problem(problem) => problem.code.is_retryable() && problem.retryable,
             Self::Http(status) => status.is_server_error() || matches!(status.as_u16(), 408 | 429),
-            Self::Connect(_) | Self::Transport(_) => true,
+            Self::Connect(_) | Self::Transport(_) | Self::Undecided(_) | Self::Mixed { .. } => true,
             Self::Certificate(_)
             | Self::Configuration(_)
             | Self::InvalidResponse(_)
@@ -159,17 +182,23 @@ impl From<reqwest::Error> for NodeError {
 #[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]
 pub struct NodeFailures {
     causes: Vec<(String, NodeError)>,
-    is_temporary: bool,
+    /// The last error of each node, by URL, if it may end by itself.
+    temporary_causes: BTreeMap<String, NodeError>,
 }
 
 impl NodeFailures {
     pub(crate) fn from_restart(height: Height) -> Self {
         let cause = ("the network".to_owned(), NodeError::ChainRestarted { height });
-        Self { causes: vec![cause], is_temporary: false }
+        Self { causes: vec![cause], temporary_causes: BTreeMap::new() }
     }
 
     pub(crate) fn record_error(&mut self, node: &NodeClient, error: NodeError) {
-        self.is_temporary |= error.is_temporary();
+        let api_url = node.api_url().to_owned();
+        if error.is_temporary() {
+            self.temporary_causes.insert(api_url, error.clone());
+        } else {
+            self.temporary_causes.remove(&api_url);
+        }
         self.causes.retain(|(_, cause)| *cause != error);
         self.causes.insert(0, (node.api_url().to_owned(), error));
         self.causes.sort_by_key(|(_, cause)| {
@@ -181,8 +210,16 @@ impl NodeFailures {
         self.causes.truncate(MAX_REPORTED_CAUSES);
     }
 
+    /// Returns the most specific error with its node's URL. It is temporary if any node's is.
     pub(crate) fn into_first_cause(mut self) -> (String, NodeError) {
-        self.causes.remove(0)
+        let (api_url, error) = self.causes.remove(0);
+        match self.temporary_causes.pop_first().filter(|_| !error.is_temporary()) {
+            Some((temporary_api_url, temporary)) => {
+                let (permanent, temporary) = (error.into(), temporary.into());
+                (api_url, NodeError::Mixed { permanent, temporary_api_url, temporary })
+            }
+            None => (api_url, error),
+        }
     }
 
     /// Returns whether a node has examined the request.
@@ -192,7 +229,7 @@ impl NodeFailures {
 
     /// Returns whether any of the errors may end by itself.
     pub fn is_temporary(&self) -> bool {
-        self.is_temporary
+        !self.temporary_causes.is_empty()
     }
 }
 

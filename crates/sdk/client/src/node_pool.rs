@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// For this long after a failure, a replica also ranks below nodes that must route its requests.
-const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+pub(crate) const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 /// Caps `Retry-After`, so that one node cannot suspend a request until its deadline.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
@@ -219,6 +219,12 @@ impl NodePool {
 
     pub(crate) fn get_node_count(&self) -> usize {
         self.nodes.len()
+    }
+
+    /// Returns the number of nodes that have not failed to answer within the last `duration`.
+    pub(crate) fn count_responsive_nodes(&self, duration: Duration) -> usize {
+        let has_failed = |index| matches!(self.selector.get_health(index), NodeHealth::Failed(time) if time.elapsed() <= duration);
+        (0..self.nodes.len()).filter(|&index| !has_failed(index)).count()
     }
 
     /// Makes later calls prefer other nodes than `node`, which must belong to this pool.

@@ -2,11 +2,14 @@
 //!
 //! The responses prove nothing. They only schedule resubmissions and explain an expiry.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-use basalt_api::{BatchItem, BatchRequest, BatchResponse, ReadQuery};
+use basalt_api::{
+    BatchItem, BatchRequest, BatchResponse, ErrorCode, ReadQuery, limits::MAX_BODY_BYTES,
+};
 use basalt_runtime::compute_payment_sort_key;
 use basalt_types::{ChainSpec, Height, ShardId};
+use reqwest::StatusCode;
 use tokio::time::Instant;
 
 use crate::{
@@ -19,6 +22,11 @@ use crate::{
 pub(crate) const MAX_PENDING_TRANSACTIONS: usize = 28_672;
 const MAX_REQUEST_TRANSACTIONS: usize = 2048;
 const MIN_REQUEST_TRANSACTIONS: usize = 32;
+/// The binary size of the transactions of one request. The rest of the limit is for its header.
+const MAX_REQUEST_BYTES: usize = MAX_BODY_BYTES - 1024;
+/// The same for a JSON request. Its text has under 16 times as many bytes, and a value for at most
+/// each third byte, of the 98,304 that a node accepts.
+const MAX_JSON_REQUEST_BYTES: usize = MAX_BODY_BYTES / 16;
 
 struct PendingTransaction<'a> {
     signed: SignedAttempt,
@@ -104,7 +112,8 @@ impl<'a> Outbox<'a> {
         let (query, count) =
             (ReadQuery { min_height: Some(height) }, self.request_transaction_count);
         let mut has_outcome = false;
-        for (indexes, transactions) in indexes.chunks(count).zip(transactions.chunks(count)) {
+        for range in divide_requests(&client.spec, &transactions, count) {
+            let (indexes, transactions) = (&indexes[range.clone()], &transactions[range]);
             let request = |node: &'a NodeClient| async move {
                 Ok((node, submit_batch(&client.spec, node, transactions, query).await?))
             };
@@ -122,7 +131,11 @@ impl<'a> Outbox<'a> {
     }
 
     fn record_failures(&mut self, failures: &NodeFailures) {
-        if let (_, NodeError::Transport(_)) = failures.clone().into_first_cause() {
+        let (_, error) = failures.clone().into_first_cause();
+        // A proxy can have a lower limit than the nodes.
+        if matches!(error, NodeError::Transport(_) | NodeError::Http(StatusCode::PAYLOAD_TOO_LARGE))
+            || error.get_code() == Some(ErrorCode::RequestTooLarge)
+        {
             self.request_transaction_count =
                 (self.request_transaction_count / 4).max(MIN_REQUEST_TRANSACTIONS);
         }
@@ -152,6 +165,28 @@ impl<'a> Outbox<'a> {
             pending.refusal = item.error.map(NodeError::Problem);
         }
     }
+}
+
+/// Divides `attempts` into requests of at most `max_count` that a node accepts.
+fn divide_requests(
+    spec: &ChainSpec,
+    attempts: &[SignedAttempt],
+    max_count: usize,
+) -> Vec<Range<usize>> {
+    let (mut ranges, mut byte_count, mut is_json) = (Vec::<Range<usize>>::new(), 0, false);
+    for (index, signed) in attempts.iter().enumerate() {
+        let size = borsh::object_length(signed).expect("counting bytes cannot fail");
+        (byte_count, is_json) = (byte_count + size, is_json || signed.needs_key_proofs(spec));
+        let max_bytes = if is_json { MAX_JSON_REQUEST_BYTES } else { MAX_REQUEST_BYTES };
+        match ranges.last_mut() {
+            Some(range) if range.len() < max_count && byte_count <= max_bytes => range.end += 1,
+            _ => {
+                ranges.push(index..index + 1);
+                (byte_count, is_json) = (size, signed.needs_key_proofs(spec));
+            }
+        }
+    }
+    ranges
 }
 
 async fn submit_batch(

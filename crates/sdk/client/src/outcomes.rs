@@ -15,6 +15,8 @@ pub(crate) struct OpenAttempts {
     /// The sender of the attempts with nonces.
     sender: AccountId,
     attempts: BTreeMap<usize, (TransactionId, Attempt)>,
+    /// The heights before which some attempts with payment ids do not count as expired.
+    min_expiry_heights: HashMap<usize, Height>,
     /// Follows the attempts with nonces, whose absence has no short proof.
     tracker: Tracker,
     /// Whether the last poll left an attempt open because no node had its evidence.
@@ -33,7 +35,7 @@ impl OpenAttempts {
         let height =
             nonce_attempts.map(|(_, attempt)| client.compute_unexecuted_height(attempt)).min();
         let tracker = Tracker::new(sender, height.unwrap_or_default());
-        let mut open = Self { sender, attempts: BTreeMap::new(), tracker, lacks_evidence: false };
+        let mut open = Self { sender, tracker, ..Self::default() };
         for (index, attempt) in attempts {
             if attempt.transaction.from != sender {
                 return Err(Rejection::InvalidOperation(format!(
@@ -51,6 +53,12 @@ impl OpenAttempts {
             self.tracker.add_transaction(id, Some(attempt.transaction.replay_key));
         }
         self.attempts.insert(index, (id, attempt));
+    }
+
+    /// Reports no expiry of the attempt at `index` below `height`. A refusal of its key would become
+    /// a rejection, which must also hold for the earlier attempts with its payment id.
+    pub fn postpone_expiry(&mut self, index: usize, height: Height) {
+        self.min_expiry_heights.insert(index, height);
     }
 
     pub fn remove_attempt(&mut self, index: usize) {
@@ -86,7 +94,12 @@ impl OpenAttempts {
                 Some((_, PaymentStatus::Executed(receipt))) => {
                     Some(receipt.relate_to_attempt(attempt, *id))
                 }
-                Some((_, PaymentStatus::Pending { height })) if height < id.expiry_height => None,
+                Some((_, PaymentStatus::Pending { height }))
+                    if height < id.expiry_height
+                        || Some(&height) < self.min_expiry_heights.get(&index) =>
+                {
+                    None
+                }
                 // Replicas keep every id of the current window, so a later request can succeed.
                 Some((payment_id, PaymentStatus::Unknown))
                     if client.check_creation_time(payment_id).is_ok() =>

@@ -65,7 +65,7 @@ impl Client {
             incarnation_id: *self.spec.incarnation_id(),
             from,
             sequence,
-            valid_until_ms: get_timestamp_ms(&state) + lifetime_ms as u64,
+            valid_until_ms: self.get_chain_time_ms().await? + lifetime_ms as u64,
             operation: OperationJson::from_operation(&self.spec, &draft.operation),
             created_after: state.height,
             key_proofs: list_new_keys(&draft.operation).iter().filter_map(find_proof).collect(),
@@ -154,10 +154,10 @@ impl Client {
         }
         let mut current_keys = vec![state.get_key_set()];
         for cosigner in &proposal.approvers[1..] {
-            current_keys.push(match self.get_signer_account(cosigner.account).await {
+            current_keys.push(match self.is_outside_scope(cosigner.account) {
                 // The node then finds a replaced key.
-                Err(error) if error.is_forbidden() => cosigner.keys.clone(),
-                result => result?.get_key_set(),
+                true => cosigner.keys.clone(),
+                false => self.get_signer_account(cosigner.account).await?.get_key_set(),
             });
         }
         let signatures = proposal.select_signatures(&current_keys)?;

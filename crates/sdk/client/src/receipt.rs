@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::{Attempt, Client, ClientError, head::HEAD_WAIT_BLOCKS};
+use crate::{Attempt, Client, ClientError, Rejection, head::HEAD_WAIT_BLOCKS};
 
 /// The verified status and terms of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -49,6 +49,22 @@ impl Receipt {
     pub(crate) fn relate_to_attempt(mut self, attempt: &Attempt, id: TransactionId) -> Self {
         self.is_repeat = self.id != id || self.status.debit_height <= Some(attempt.created_after);
         self
+    }
+
+    /// Converts the receipt of an earlier call into the result of a repeat with `operation`.
+    pub fn into_repeat(self, operation: &Operation) -> Result<Self, Rejection> {
+        self.find_rejection(operation).map_or(Ok(Self { is_repeat: true, ..self }), Err)
+    }
+
+    /// Returns why this executed transaction has not applied `operation`.
+    pub(crate) fn find_rejection(&self, operation: &Operation) -> Option<Rejection> {
+        let Self { id, status, .. } = *self;
+        if let Some(payment_id) = self.payment_id.filter(|_| self.operation != *operation) {
+            let operation = self.operation.clone().into();
+            return Some(Rejection::PaymentConflict { payment_id, id, operation });
+        }
+        let (reason, height) = status.decline_reason.zip(status.debit_height)?;
+        Some(Rejection::Declined { id, height, reason, leg: status.declined_leg })
     }
 
     /// Sets the state `Refused` if the payment has other terms than `operation`.

@@ -4,12 +4,12 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     fmt,
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use basalt_api::{
-    AccountResponse, PaymentKey, TransactionState, compute_min_signing_height, has_window_ended,
-    list_new_keys, select_registrar,
+    AccountResponse, PaymentKey, compute_min_signing_height, has_window_ended, list_new_keys,
+    select_registrar,
 };
 use basalt_runtime::{MAX_PAYMENT_ID_LEAD_MS, TransactionError, validate_feature, validate_sender};
 use basalt_types::{
@@ -17,20 +17,18 @@ use basalt_types::{
     PublicKey, ReplayKey, ShardId, Signature, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{TryFutureExt, future::try_join_all};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, NodeError, PaymentStatus, Rejection, Signer, client::HEDGE_DELAY,
-    deadline::apply_deadline, lookup::check_decided,
+    Client, ClientError, FailureCause, NodeError, PaymentStatus, Rejection, Signer, Verdict,
+    client::HEDGE_DELAY, deadline::apply_deadline, declare_new_id, head::get_local_time_ms,
+    lookup::check_decided, verdict::take_new_id,
 };
 
 /// A generated id's creation time is at most this far after the latest verified block.
 const MAX_CLOCK_LEAD_MS: u64 = 5000;
-
-/// After this time without an answer, a sender with one key assumes that its account has no other.
-const KEY_SET_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// [`KeyChecks`] forgets all accounts when it has this many.
 const MAX_CHECKED_KEYS: usize = 65_536;
@@ -238,17 +236,15 @@ impl Client {
         account: AccountId,
         signers: Vec<Arc<dyn Signer>>,
     ) -> Result<Sender, ClientError> {
-        let state = match signers.len() {
-            1 => apply_deadline(KEY_SET_TIMEOUT, self.get_recent_authority(account))
-                .await
-                .ok()
-                .flatten(),
-            _ => self.get_authority(account).await?,
+        let build_sender = |state: &Option<AccountResponse>| {
+            Sender::from_key_set(account, &state.as_ref()?.get_key_set(), signers.clone()).ok()
         };
-        let keys = state.and_then(|state| state.keys);
-        if let Some(sender) =
-            keys.and_then(|keys| Sender::from_key_set(account, &keys, signers.clone()).ok())
-        {
+        self.get_recent_height().await?;
+        // Only a mismatch needs the read barrier.
+        if let Some(sender) = build_sender(&self.get_recent_authority(account).await?) {
+            return Ok(sender);
+        }
+        if let Some(sender) = build_sender(&self.get_authority(account).await?) {
             return Ok(sender);
         }
         let public_keys = BTreeSet::from_iter(signers.iter().map(|signer| signer.get_public_key()));
@@ -274,7 +270,7 @@ impl Client {
     ) -> Result<Vec<Attempt>, ClientError> {
         let from = sender.account;
         operations.iter().try_for_each(|operation| self.validate_operation(from, operation))?;
-        self.refresh_for_signing(sender).await?;
+        self.refresh_for_signing(sender, &operations).await?;
         for operation in &operations {
             self.check_roles(from, operation).await?;
         }
@@ -287,44 +283,81 @@ impl Client {
     /// Prepares an attempt with the caller's `payment_id`. Of all attempts with one sender and
     /// id, from any process, at most one executes, and each returns that one's outcome. An opening
     /// comes from the registrar account that has used the id, or else from the one that it selects.
+    ///
+    /// It rejects the payment only if no earlier call can have an effect. Otherwise the submission
+    /// of the attempt decides.
     pub async fn prepare_payment(
         &self,
         sender: &Sender,
         payment_id: PaymentId,
         operation: Operation,
     ) -> Result<Attempt, ClientError> {
-        let from = sender.account;
-        self.validate_operation(from, &operation)?;
+        let is_new = take_new_id(payment_id);
+        self.validate_operation(sender.account, &operation)?;
         apply_deadline(self.options.read_timeout, async {
-            let is_opening = matches!(operation, Operation::OpenAccount { .. });
-            let from = if is_opening { select_registrar(&self.spec, payment_id) } else { from };
-            if is_opening
+            let rejection = match self.build_checked_attempt(sender, payment_id, &operation).await {
+                Err(ClientError::Rejected(rejection)) if !is_new => rejection,
+                result => return result,
+            };
+            let mut key =
+                PaymentKey { from: self.select_sender(sender, payment_id, &operation), payment_id };
+            let cause = match rejection.get_cause() {
+                FailureCause::Refused => FailureCause::Undetermined,
+                cause => cause,
+            };
+            match self.decide_order(key, operation.find_deadline_ms(), cause, None).await? {
+                Verdict::NoEffect => return Err(rejection.into()),
+                Verdict::Executed(receipt) => {
+                    key = PaymentKey {
+                        from: receipt.id.from,
+                        payment_id: receipt.payment_id.unwrap_or(payment_id),
+                    };
+                }
+                Verdict::Unknown(_) => {}
+            }
+            Ok(self.build_attempt(key.from, key.payment_id, operation))
+        })
+        .await
+    }
+
+    /// Returns the account that sends `operation`. The id of an opening selects its registrar account.
+    fn select_sender(
+        &self,
+        sender: &Sender,
+        payment_id: PaymentId,
+        operation: &Operation,
+    ) -> AccountId {
+        match operation {
+            Operation::OpenAccount { .. } => select_registrar(&self.spec, payment_id),
+            _ => sender.account,
+        }
+    }
+
+    /// Like [`Self::prepare_payment`], but a rejection says nothing about earlier calls.
+    pub(crate) async fn build_checked_attempt(
+        &self,
+        sender: &Sender,
+        payment_id: PaymentId,
+        operation: &Operation,
+    ) -> Result<Attempt, ClientError> {
+        self.validate_operation(sender.account, operation)?;
+        apply_deadline(self.options.read_timeout, async {
+            let from = self.select_sender(sender, payment_id, operation);
+            if matches!(operation, Operation::OpenAccount { .. })
                 && let Some(registrar) = self.find_used_registrar(from, payment_id).await?
             {
-                return Ok(self.build_attempt(registrar, payment_id, operation));
+                return Ok(self.build_attempt(registrar, payment_id, operation.clone()));
             }
-            let check = self
-                .refresh_for_signing(sender)
-                .and_then(|()| self.check_roles(from, &operation))
-                .and_then(|()| self.check_supplied_id(payment_id));
-            let rejection = match check.await {
-                Ok(()) => None,
-                Err(ClientError::Rejected(rejection)) => Some(rejection),
-                Err(error) => return Err(error),
-            };
-            // A repeat gets its first outcome even after a key rotation or the end of its window.
-            if let Some(rejection) = rejection
-                && self.is_proved_unused(from, payment_id).await
-            {
-                return Err(rejection.into());
-            }
-            Ok(self.build_attempt(from, payment_id, operation))
+            self.refresh_for_signing(sender, std::slice::from_ref(operation)).await?;
+            self.check_roles(from, operation).await?;
+            self.check_supplied_id(payment_id).await?;
+            Ok(self.build_attempt(from, payment_id, operation.clone()))
         })
         .await
     }
 
     /// Prepares an attempt like [`Self::prepare_payment`], or with a new id. `expiry_blocks`
-    /// replaces the client's option, as in [`Self::choose_expiry_height`].
+    /// replaces the client's option, and has the same cap.
     pub async fn prepare_attempt(
         &self,
         sender: &Sender,
@@ -352,20 +385,20 @@ impl Client {
     }
 
     fn limit_expiry_blocks(&self, expiry_blocks: Option<u32>) -> u32 {
-        let chain_limit = self.spec.parameters().max_expiry_blocks;
-        let default = self.options.expiry_blocks.min((chain_limit / 2).max(MIN_EXPIRY_BLOCKS));
-        expiry_blocks.unwrap_or(default).min(chain_limit)
+        let default = self.options.expiry_blocks.min(self.get_max_attempt_blocks());
+        expiry_blocks.unwrap_or(default).min(self.spec.parameters().max_expiry_blocks)
+    }
+
+    /// Returns the longest lifetime of a prepared attempt, for which a refused repeat must wait.
+    pub(crate) fn get_max_attempt_blocks(&self) -> u32 {
+        (self.spec.parameters().max_expiry_blocks / 2).max(MIN_EXPIRY_BLOCKS)
     }
 
     /// With random expiries, processes that race for one id can usually tell which of them won.
     pub(crate) fn draw_expiry_height(&self, height: Height, expiry_blocks: Option<u32>) -> Height {
-        let max_lifetime = self.limit_expiry_blocks(expiry_blocks);
+        let max_lifetime =
+            self.limit_expiry_blocks(expiry_blocks).min(self.get_max_attempt_blocks());
         height.saturating_add((max_lifetime - rand::random_range(0..=max_lifetime / 3)).into())
-    }
-
-    pub(crate) async fn is_proved_unused(&self, from: AccountId, payment_id: PaymentId) -> bool {
-        let state = self.get_payment(from, payment_id).await.map(|status| status.get_state());
-        matches!(state, Ok(TransactionState::Pending | TransactionState::Expired))
     }
 
     /// Returns whether release 0.2.0 may have used `payment_id`. Only that release sent an opening
@@ -462,10 +495,19 @@ impl Client {
     /// Once per `max_staleness`, each signing account is read at the same time, and is not required.
     /// It reveals a wrong or replaced key before anything is signed; afterward, only the expiry
     /// proves that the signature has no effect.
-    pub(crate) async fn refresh_for_signing(&self, sender: &Sender) -> Result<(), ClientError> {
-        let shard = self.spec.get_shard(sender.account);
-        let cosigners =
-            sender.cosigners.iter().filter(|one| self.spec.get_shard(one.account) == shard);
+    async fn refresh_for_signing(
+        &self,
+        sender: &Sender,
+        operations: &[Operation],
+    ) -> Result<(), ClientError> {
+        let is_debited = |account| {
+            let legs = operations
+                .iter()
+                .filter(|one| !matches!(one, Operation::Settle(_)))
+                .filter_map(Operation::find_legs);
+            legs.flat_map(|legs| legs.iter()).any(|leg| leg.from == account)
+        };
+        let cosigners = sender.cosigners.iter().filter(|one| is_debited(one.account));
         try_join_all([sender].into_iter().chain(cosigners).map(|one| self.refresh_signer(one)))
             .await
             .map(drop)
@@ -493,20 +535,25 @@ impl Client {
         .await
     }
 
-    /// Returns a new payment id after reading a recent head, which corrects the local clock.
+    /// Returns a new payment id with the time of a current head, which corrects the local clock. It
+    /// fails while the chain is halted or resumes.
     pub async fn create_payment_id(&self) -> Result<PaymentId, ClientError> {
-        self.get_recent_height().await?;
-        Ok(self.generate_payment_id())
+        self.wait_for_current_time().await?;
+        let payment_id = self.generate_payment_id();
+        declare_new_id(payment_id);
+        Ok(payment_id)
     }
 
     /// Returns a new payment id that selects `shard` for an opening.
     pub async fn create_opening_id(&self, shard: ShardId) -> Result<PaymentId, ClientError> {
-        Ok(pin_opening_id(self.create_payment_id().await?, shard))
+        let payment_id = pin_opening_id(self.create_payment_id().await?, shard);
+        declare_new_id(payment_id);
+        Ok(payment_id)
     }
 
     /// Returns a random id whose creation time is the local time, corrected by the chain's.
     pub(crate) fn generate_payment_id(&self) -> PaymentId {
-        let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let local_ms = get_local_time_ms();
         let chain_ms = self.get_verified_timestamp_ms();
         PaymentId::new(local_ms.clamp(chain_ms, chain_ms + MAX_CLOCK_LEAD_MS), rand::random())
     }
@@ -532,7 +579,7 @@ impl Client {
             return Err(Rejection::PaymentIdExpired { payment_id });
         }
         // The chain's time lags during a halt, so the local clock must agree.
-        let local_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let local_ms = get_local_time_ms();
         if created_at_ms > chain_ms.max(local_ms) + MAX_PAYMENT_ID_LEAD_MS {
             return Err(Rejection::PaymentIdTooEarly { payment_id });
         }

@@ -76,7 +76,17 @@ impl Client {
         check_order(("from_height", query.from_height), ("to_height", query.to_height))?;
         check_order(("from_time_ms", query.from_time_ms), ("until_time_ms", query.until_time_ms))?;
         let min_height = query.min_height.max(query.find_required_height());
-        if min_height > Some(self.get_head_height().await?) {
+        // A period that may reach beyond the verified head must not end at a cached one.
+        let (head_height, head_time_ms) = self.verifier.proofs.get_head();
+        let later_height = query.until_time_ms.map(|time_ms| match time_ms <= head_time_ms {
+            true => head_height,
+            false => head_height.next(),
+        });
+        let head_height = match query.to_height.into_iter().chain(later_height).min() {
+            Some(last_height) if last_height <= head_height => self.get_head_height().await?,
+            last_height => self.fetch_head_height(last_height).await?,
+        };
+        if min_height > Some(head_height) {
             self.call_any(None, |node| self.fetch_head(node, min_height)).await?;
         }
         let (height, mut is_future_time) = (self.get_verified_height(), false);

@@ -1,7 +1,7 @@
 //! Submission of one transaction and verification of its outcome.
 
 use basalt_api::{
-    ErrorCode, Problem, SubmitRequest, TransactionQuery, TransactionState, WaitStage,
+    ErrorCode, PaymentKey, Problem, SubmitRequest, TransactionQuery, TransactionState, WaitStage,
 };
 use basalt_runtime::{TransactionError, TransactionRules, verify_signatures};
 use basalt_types::{Operation, PaymentId, TransactionId};
@@ -12,6 +12,7 @@ use crate::{
     client::build_call_options,
     deadline::apply_deadline,
     outcomes::{OpenAttempts, awaits_credit, get_payment_id},
+    verdict::take_new_id,
 };
 
 /// Number of times that one call signs an operation.
@@ -71,61 +72,71 @@ impl Client {
         operation: Operation,
         mut before_submit: impl FnMut(&Attempt),
     ) -> Result<Receipt, ClientError> {
+        let used_id = payment_id.filter(|&id| !take_new_id(id));
         apply_deadline(self.options.transaction_timeout, async {
-            let (mut attempt_count, mut generated_id) = (0, None);
-            loop {
-                let result = match (payment_id, generated_id) {
-                    (Some(id), _) => self.prepare_payment(sender, id, operation.clone()).await,
-                    // The caller may have stored the first id, which leads only to its successors.
-                    (None, Some(mut id)) => {
-                        if self.check_creation_time(id).is_err() {
-                            id = self.resolve_payment_id(sender.account(), id).await?;
-                        }
-                        self.prepare_payment(sender, id, operation.clone()).await
-                    }
-                    (None, None) => {
-                        Ok(self.prepare_attempts(sender, vec![operation.clone()]).await?.remove(0))
-                    }
-                };
-                attempt_count += 1;
-                let can_retry = attempt_count < MAX_ATTEMPT_COUNT;
-                let attempt = match result {
-                    Err(ClientError::Rejected(Rejection::PaymentIdExpired { .. }))
-                        if payment_id.is_none() && can_retry =>
-                    {
-                        continue;
-                    }
-                    result => result?,
-                };
-                let signed = match self.sign_attempts(sender, vec![attempt.clone()]).await {
-                    Ok(mut signed) => signed.remove(0),
-                    Err(error) => {
-                        return Err(self.classify_signing_error(&attempt, payment_id, error).await);
-                    }
-                };
-                before_submit(&attempt);
-                match self.submit_for_sender(sender, &signed).await {
-                    Err(ClientError::NotAccepted { .. }) if can_retry => {}
-                    result => return result,
+            let mut signed_height = None;
+            let before_submit = |attempt: &Attempt| {
+                signed_height.get_or_insert(attempt.created_after);
+                before_submit(attempt);
+            };
+            match (
+                self.execute_attempts(sender, payment_id, &operation, before_submit).await,
+                used_id,
+            ) {
+                (Err(error), Some(payment_id)) => {
+                    let key = PaymentKey { from: sender.account(), payment_id };
+                    self.validate_operation(key.from, &operation)?;
+                    self.resolve_failure(key, &operation, error, signed_height).await
                 }
-                generated_id = get_payment_id(&attempt);
+                (result, _) => result,
             }
         })
         .await
     }
 
-    /// A signer's `error` does not show whether an earlier call has used `supplied_id`.
-    async fn classify_signing_error(
+    /// Signs and submits attempts until one executes. An error describes only these attempts.
+    pub(crate) async fn execute_attempts(
         &self,
-        attempt: &Attempt,
-        supplied_id: Option<PaymentId>,
-        error: ClientError,
-    ) -> ClientError {
-        match supplied_id {
-            Some(id) if !self.is_proved_unused(attempt.transaction.from, id).await => {
-                self.build_unknown(attempt, None, NodeError::Configuration(error.to_string()))
+        sender: &Sender,
+        payment_id: Option<PaymentId>,
+        operation: &Operation,
+        mut before_submit: impl FnMut(&Attempt),
+    ) -> Result<Receipt, ClientError> {
+        let (mut attempt_count, mut generated_id) = (0, None);
+        loop {
+            let result = match (payment_id, generated_id) {
+                (Some(id), _) => self.build_checked_attempt(sender, id, operation).await,
+                // The caller may have stored the first id, which leads only to its successors.
+                (None, Some(mut id)) => {
+                    if self.check_creation_time(id).is_err() {
+                        id = self.resolve_payment_id(sender.account(), id).await?;
+                    }
+                    self.build_checked_attempt(sender, id, operation).await
+                }
+                (None, None) => {
+                    Ok(self.prepare_attempts(sender, vec![operation.clone()]).await?.remove(0))
+                }
+            };
+            attempt_count += 1;
+            let can_retry = attempt_count < MAX_ATTEMPT_COUNT;
+            let attempt = match result {
+                Err(ClientError::Rejected(Rejection::PaymentIdExpired { .. }))
+                    if payment_id.is_none() && can_retry =>
+                {
+                    continue;
+                }
+                result => result?,
+            };
+            let signed = self.sign_attempts(sender, vec![attempt.clone()]).await?.remove(0);
+            if let Some(account) = signed.find_missing_cosigner() {
+                return Err(Rejection::MissingCoSignature { account }.into());
             }
-            _ => error,
+            before_submit(&attempt);
+            match self.submit_for_sender(sender, &signed).await {
+                Err(ClientError::NotAccepted { .. }) if can_retry => {}
+                result => return result,
+            }
+            generated_id = get_payment_id(&attempt);
         }
     }
 
@@ -178,21 +189,20 @@ impl Client {
 
     /// Like [`Self::submit_attempt`], without the key.
     pub async fn submit_signed_attempt(&self, signed: &SignedAttempt) -> SubmissionResult {
-        let (chain_id, transaction) = (*self.spec.chain_id(), &signed.attempt.transaction);
+        let transaction = &signed.attempt.transaction;
         self.key_checks.remove_changed_account(transaction.from, &transaction.operation);
-        // A repeat gets its first outcome even without the co-signer.
-        if let Some((account, payment_id)) =
-            signed.find_missing_cosigner().zip(get_payment_id(&signed.attempt))
-            && self.is_proved_unused(transaction.from, payment_id).await
+        // The co-signer may have submitted a complete copy.
+        if let Some((account, key)) =
+            signed.find_missing_cosigner().zip(PaymentKey::from_transaction(transaction))
         {
-            return Err(ClientError::from(Rejection::MissingCoSignature { account }).into());
+            let error = Rejection::MissingCoSignature { account }.into();
+            return Ok(self.resolve_failure(key, &transaction.operation, error, None).await?);
         }
         let open = OpenAttempts::new(self, transaction.from, &[(0, signed.attempt.clone())]);
         let submission = Submission {
             client: self,
             signed,
-            id: transaction.compute_id(&chain_id),
-            request: SubmitRequest { chain_id, transaction: signed.to_json(&self.spec) },
+            id: transaction.compute_id(self.spec.chain_id()),
             open: open.map_err(ClientError::from)?.into(),
         };
         apply_deadline(self.options.transaction_timeout, submission.submit_until_final()).await
@@ -223,14 +233,14 @@ impl Client {
         let (id, status) = (*id, *status);
         self.key_checks.remove_changed_account(id.from, &receipt.operation);
         let build_cause = |code, detail| NodeError::Problem(Problem::new(code, detail));
-        let rejection = match (status.state, receipt.payment_id) {
-            (TransactionState::Unknown, _) => {
+        let rejection = match status.state {
+            TransactionState::Unknown => {
                 let cause = build_cause(ErrorCode::NotRetained, "no node retains its history");
                 return Err(self
                     .build_unknown(&signed.attempt, None, refusal.unwrap_or(cause))
                     .into());
             }
-            (TransactionState::Expired, _) => {
+            TransactionState::Expired => {
                 let cause = refusal.unwrap_or(build_cause(ErrorCode::Expired, "it has expired"));
                 // Approvals can have executed under another id before the account changed.
                 let rejection = match transaction.replay_key.get_sequence() {
@@ -243,14 +253,8 @@ impl Client {
                 };
                 return Err(error.into());
             }
-            (_, Some(payment_id)) if receipt.operation != transaction.operation => {
-                let operation = receipt.operation.clone().into();
-                Rejection::PaymentConflict { payment_id, id, operation }
-            }
-            _ => match status.decline_reason.zip(status.debit_height) {
-                Some((reason, height)) => {
-                    Rejection::Declined { id, height, reason, leg: status.declined_leg }
-                }
+            _ => match receipt.find_rejection(&transaction.operation) {
+                Some(rejection) => rejection,
                 None => {
                     self.add_account_status(&mut receipt).await;
                     return Ok(receipt);
@@ -329,7 +333,6 @@ struct Submission<'a> {
     client: &'a Client,
     signed: &'a SignedAttempt,
     id: TransactionId,
-    request: SubmitRequest,
     open: Mutex<OpenAttempts>,
 }
 
@@ -371,7 +374,10 @@ impl Submission<'_> {
             timeout_ms: Some(timeout_ms),
             proof: Some(true),
         };
-        let response = node.submit_transaction(&self.request, query).await?;
+        // The encoding depends on the currencies and the version of the epochs that are known by now.
+        let (chain_id, transaction) = (*client.spec.chain_id(), self.signed.to_json(&client.spec));
+        let response =
+            node.submit_transaction(&SubmitRequest { chain_id, transaction }, query).await?;
         let state = response.status.state;
         let build_error = |code, detail| Err(NodeError::Problem(Problem::new(code, detail)));
         if state == TransactionState::Expired {
@@ -404,10 +410,17 @@ impl Submission<'_> {
             return Some(Err(ClientError::from(rejection).into()));
         }
         let mut open = self.open.lock().await;
+        let last_height = client.compute_last_expiry_height(signed.attempt.created_after);
+        if is_key_refusal(error) {
+            open.postpone_expiry(0, last_height);
+        }
         let mut receipts = open.poll_receipts(client).await.ok()?;
         if receipts.is_empty() && client.confirm_key_refusal(signed, error).await.is_some() {
             // The signature becomes valid if the account gets this key before the expiry.
-            client.wait_for_height(id.expiry_height).await.ok()?;
+            let is_order = get_payment_id(&signed.attempt).is_some();
+            let height =
+                if is_order { last_height.max(id.expiry_height) } else { id.expiry_height };
+            client.wait_for_height(height).await.ok()?;
             receipts = open.poll_receipts(client).await.ok()?;
         }
         let (_, receipt) =

@@ -1,13 +1,9 @@
 //! Verification of responses, and the greatest height that they have proved.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-};
+use std::sync::Arc;
 
 use basalt_api::{
-    HeadResponse, PaymentKey, PaymentStatusResponse, TransactionResponse, TransactionState,
-    TransactionStatus,
+    PaymentKey, PaymentStatusResponse, TransactionResponse, TransactionState, TransactionStatus,
 };
 use basalt_types::{
     Block, ChainSpec, Feature, FinalizedBlock, Height, MAX_INCLUSION_DELAY_BLOCKS, TransactionId,
@@ -22,38 +18,28 @@ impl From<ProofError> for NodeError {
     }
 }
 
-/// A [`ProofVerifier`] that raises its height with each valid response.
+/// A [`ProofVerifier`] whose highest accepted header is the client's head.
 pub(crate) struct Verifier {
     pub proofs: ProofVerifier,
     spec: Arc<ChainSpec>,
-    height: AtomicU64,
-    timestamp_ms: AtomicU64,
 }
 
 impl Verifier {
     pub fn new(spec: Arc<ChainSpec>) -> Self {
-        let (height, timestamp_ms) = Default::default();
-        Self { proofs: ProofVerifier::new(spec.clone()), spec, height, timestamp_ms }
+        Self { proofs: ProofVerifier::new(spec.clone()), spec }
     }
 
     pub fn get_height(&self) -> Height {
-        Height(self.height.load(Ordering::SeqCst))
+        self.proofs.get_head().0
     }
 
     pub fn get_timestamp_ms(&self) -> u64 {
-        self.timestamp_ms.load(Ordering::SeqCst)
+        self.proofs.get_head().1
     }
 
     /// Returns the `min_height` of a request without a read barrier.
     pub fn get_min_height(&self) -> Height {
         self.get_height().max(Height(1))
-    }
-
-    pub fn verify_head(&self, response: &HeadResponse) -> Result<(), ProofError> {
-        self.proofs.verify_head(response)?;
-        self.raise_height(Some(response.height));
-        self.timestamp_ms.fetch_max(response.timestamp_ms, Ordering::SeqCst);
-        Ok(())
     }
 
     pub fn verify_block(
@@ -62,10 +48,7 @@ impl Verifier {
         height: Height,
     ) -> Result<Arc<Block>, ProofError> {
         self.proofs.verify_block(height, finalized)?;
-        let block = &finalized.block;
-        self.raise_height(Some(height));
-        self.timestamp_ms.fetch_max(block.header.timestamp_ms, Ordering::SeqCst);
-        Ok(block.clone())
+        Ok(finalized.block.clone())
     }
 
     pub fn verify_transaction(
@@ -74,8 +57,6 @@ impl Verifier {
         id: &TransactionId,
     ) -> Result<Receipt, ProofError> {
         self.proofs.verify_transaction(id, response)?;
-        // The proof does not cover `response.height`.
-        self.raise_height(response.status.debit_height.max(response.status.credit_height));
         let proof = response.proof.as_ref().ok_or(ProofError::Missing)?;
         Ok(Receipt::new(*id, &proof.transaction.0, response.status))
     }
@@ -93,7 +74,6 @@ impl Verifier {
                     let operation = operation
                         .to_operation(&self.spec)
                         .map_err(|_| ProofError::Mismatch { field: "operation" })?;
-                    self.raise_height(status.debit_height.max(status.credit_height));
                     let payment_id = Some(key.payment_id);
                     PaymentStatus::Executed(Receipt {
                         id,
@@ -104,10 +84,7 @@ impl Verifier {
                         is_account_frozen: None,
                     })
                 }
-                (None, TransactionState::Pending) => {
-                    self.raise_height(Some(height));
-                    PaymentStatus::Pending { height }
-                }
+                (None, TransactionState::Pending) => PaymentStatus::Pending { height },
                 (None, TransactionState::Expired) => PaymentStatus::Expired,
                 (None, _) => PaymentStatus::Unknown,
             })
@@ -126,10 +103,6 @@ impl Verifier {
         let height = height.saturating_add(MAX_INCLUSION_DELAY_BLOCKS.into());
         (self.proofs.has_feature(Feature::DelayedOpenings) && height > self.get_height())
             .then_some(height)
-    }
-
-    pub fn raise_height(&self, height: Option<Height>) {
-        self.height.fetch_max(height.unwrap_or_default().0, Ordering::SeqCst);
     }
 }
 
@@ -152,7 +125,7 @@ impl Client {
         statuses: impl IntoIterator<Item = &'a TransactionStatus>,
     ) -> Result<(), NodeError> {
         match self.verifier.find_visible_height(statuses) {
-            Some(height) => self.fetch_head(node, Some(height)).await,
+            Some(height) => self.fetch_head(node, Some(height)).await.map(drop),
             None => Ok(()),
         }
     }

@@ -1,6 +1,6 @@
 //! `basalt account` and `basalt balance`.
 
-use std::path::PathBuf;
+use std::{ops::ControlFlow, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use basalt_api::{AccountResponse, select_registrar};
@@ -10,6 +10,7 @@ use clap::{Args, Subcommand};
 
 use crate::{
     account_change::{ChangeCommand, describe_account_status, run_change_command},
+    order::Order,
     output::Output,
     wallet::{NetworkArguments, PaymentArguments, Wallet, build_receipt_output},
 };
@@ -75,12 +76,15 @@ struct NewKeyArguments {
 }
 
 impl NewKeyArguments {
-    fn read_key(&self) -> anyhow::Result<ProvenKey> {
+    fn read_key(&self, payment: &PaymentArguments) -> anyhow::Result<ProvenKey> {
         let Some(path) = &self.new_key else {
             let text = self.public_key.as_deref().unwrap_or_default();
             return parse_public_key(text).context("--public-key");
         };
-        Ok(ProvenKey::from_secret_key(&KeySeed::read_unambiguous_file(path)?.to_secret_key()))
+        // After a rotation, the new key's file often replaces the old one.
+        let seed = KeySeed::read_unambiguous_file(path)
+            .map_err(|error| payment.mark_undecided(error.into()))?;
+        Ok(ProvenKey::from_secret_key(&seed.to_secret_key()))
     }
 }
 
@@ -101,7 +105,7 @@ pub async fn run_account_command(arguments: AccountArguments) -> anyhow::Result<
 }
 
 async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
-    let wallet = Wallet::open(&arguments.network)?;
+    let wallet = arguments.payment.open_wallet(&arguments.network)?;
     let key = parse_public_key(&arguments.public_key).context("--public-key")?;
     let (spec, payment) = (wallet.spec(), arguments.payment);
     let shard_count = spec.shard_count();
@@ -121,34 +125,32 @@ async fn open_account(arguments: OpenArguments) -> anyhow::Result<Output> {
         "--payment-id selects shard {selected_shard}, so that it opens only one account; omit --shard"
     );
     let operation = Operation::OpenAccount { public_key: key.public_key() };
-    if let Some(output) = wallet.write_proposal(&payment, from, &operation, &[key]).await? {
-        return Ok(output);
-    }
-    let registrar = wallet
-        .load_sender(from, &arguments.keys)
-        .await
-        .map_err(|error| payment.classify_error(error))?
-        .with_new_keys([key]);
-    let receipt = wallet.execute_operation(&registrar, &payment, operation).await?;
+    let order = Order { new_keys: &[key], ..Order::new(&payment, from, operation) };
+    let receipt = match wallet
+        .send_order(order, async { Ok(()) }, wallet.load_sender(from, &arguments.keys))
+        .await?
+    {
+        ControlFlow::Continue(receipt) => receipt,
+        ControlFlow::Break(proposal) => return Ok(proposal),
+    };
     let account = receipt.status.opened_account.context("the outcome names no account")?;
     Ok(build_receipt_output(wallet.spec(), account.to_string(), &receipt))
 }
 
 async fn rotate_key(arguments: RotateKeyArguments) -> anyhow::Result<Output> {
-    let wallet = Wallet::open(&arguments.network)?;
+    let wallet = arguments.payment.open_wallet(&arguments.network)?;
     let account = wallet.parse_account_argument("ACCOUNT", &arguments.account)?;
-    let key = arguments.new_key.read_key()?;
+    let key = arguments.new_key.read_key(&arguments.payment)?;
     let (operation, payment) =
         (Operation::RotateKey { public_key: key.public_key() }, &arguments.payment);
-    if let Some(output) = wallet.write_proposal(payment, account, &operation, &[key]).await? {
-        return Ok(output);
-    }
-    let sender = wallet
-        .load_sender(account, &arguments.keys)
-        .await
-        .map_err(|error| payment.classify_error(error))?
-        .with_new_keys([key]);
-    let receipt = wallet.execute_operation(&sender, payment, operation).await?;
+    let order = Order { new_keys: &[key], ..Order::new(payment, account, operation) };
+    let receipt = match wallet
+        .send_order(order, async { Ok(()) }, wallet.load_sender(account, &arguments.keys))
+        .await?
+    {
+        ControlFlow::Continue(receipt) => receipt,
+        ControlFlow::Break(proposal) => return Ok(proposal),
+    };
     let key_text = format_public_key(key);
     let text = if receipt.is_repeat {
         format!(

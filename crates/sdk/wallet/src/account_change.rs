@@ -1,6 +1,6 @@
 //! The subcommands of `basalt account` that change an account's keys or status.
 
-use std::path::PathBuf;
+use std::{ops::ControlFlow, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use basalt_api::{AccountResponse, RecoveryJson};
@@ -8,6 +8,7 @@ use basalt_files::parse_public_key;
 use basalt_types::{AccountChange, AccountId, KeySet, Operation, ProvenKey};
 use clap::{Args, Subcommand};
 
+use crate::order::{CheckError, Order};
 use crate::output::{Output, format_time};
 use crate::status::describe_status;
 use crate::wallet::{NetworkArguments, PaymentArguments, Wallet, build_receipt_output};
@@ -88,26 +89,30 @@ impl ChangeArguments {
         is_by_controller: bool,
         new_keys: &[ProvenKey],
     ) -> anyhow::Result<Output> {
-        let (wallet, payment) = (Wallet::open(&self.network)?, &self.payment);
+        let (wallet, payment) = (self.payment.open_wallet(&self.network)?, &self.payment);
         let account = wallet.parse_account_argument("ACCOUNT", &self.account)?;
-        let preparation = prepare_change(&wallet, payment, account, &change, is_by_controller);
-        let from = wallet
+        let preparation = prepare_change(&wallet, account, is_by_controller);
+        let (from, state) = wallet
             .apply_timeout(preparation)
             .await
             .map_err(|error| payment.classify_error(error))?;
+        // A proposal executes later, when the recovery may be due.
+        let check = check_recovery(&state, &change, wallet.client.get_verified_timestamp_ms())
+            .or_else(|error| match payment.is_proposal() {
+                true => Ok(()),
+                false => Err(CheckError::from_refusal(error.to_string()).into()),
+            });
         let is_completion = matches!(change, AccountChange::CompleteRecovery(_));
         let (subject, operation) =
             (describe_change(account, &change), Operation::ChangeAccount { account, change });
-        if let Some(output) = wallet.write_proposal(payment, from, &operation, new_keys).await? {
-            return Ok(output);
-        }
-        let sender = wallet
-            .load_sender(from, &self.keys)
-            .await
-            .map_err(|error| payment.classify_error(error))?;
-        let receipt = wallet
-            .execute_operation(&sender.with_new_keys(new_keys.iter().copied()), payment, operation)
-            .await?;
+        let order = Order { new_keys, ..Order::new(payment, from, operation) };
+        let receipt = match wallet
+            .send_order(order, async { check }, wallet.load_sender(from, &self.keys))
+            .await?
+        {
+            ControlFlow::Continue(receipt) => receipt,
+            ControlFlow::Break(proposal) => return Ok(proposal),
+        };
         let prefix = if receipt.is_repeat { "already " } else { "" };
         let mut text =
             format!("{subject}: {prefix}{}", describe_status(receipt.id, &receipt.status));
@@ -153,14 +158,12 @@ pub async fn run_change_command(command: ChangeCommand) -> anyhow::Result<Output
     }
 }
 
-/// Returns the sender of `change`. It refuses one that would be declined, which would use up the payment id.
+/// Returns the sender of a change of `account`, and the account's state.
 async fn prepare_change(
     wallet: &Wallet,
-    payment: &PaymentArguments,
     account: AccountId,
-    change: &AccountChange,
     is_by_controller: bool,
-) -> anyhow::Result<AccountId> {
+) -> anyhow::Result<(AccountId, AccountResponse)> {
     let state = wallet.client.get_authority(account).await?;
     let state = state.with_context(|| format!("account {account} has not been opened"))?;
     let from = match is_by_controller {
@@ -169,16 +172,10 @@ async fn prepare_change(
         )?,
         false => account,
     };
-    // A proposal executes later, when the recovery may be due.
-    if let Err(error) = check_recovery(&state, change, wallet.client.get_verified_timestamp_ms())
-        && !payment.is_proposal()
-        && !wallet.may_be_repeat(payment, from).await?
-    {
-        return Err(error);
-    }
-    Ok(from)
+    Ok((from, state))
 }
 
+/// Refuses a `change` that would be declined, which would use up the payment id.
 fn check_recovery(
     state: &AccountResponse,
     change: &AccountChange,

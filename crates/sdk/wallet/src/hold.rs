@@ -1,20 +1,25 @@
 //! `basalt hold`.
 
-use std::path::PathBuf;
+use std::{ops::ControlFlow, path::PathBuf};
 
-use anyhow::{Context, bail, ensure};
-use basalt_api::{HoldJson, PaymentIdText, PaymentKey, TransactionIdText, get_currency_code};
-use basalt_client::get_open_holds;
+use anyhow::{Context, anyhow, ensure};
+use basalt_api::{
+    HoldEffect, HoldJson, StatementOrder, StatementQuery, TransactionIdText, TransactionState,
+    get_currency_code,
+};
+use basalt_client::{ClientError, Receipt, Rejection, get_open_holds};
+use basalt_runtime::MAX_PAYMENT_ID_LEAD_MS;
 use basalt_types::{
-    AccountId, ChainSpec, Hold, MAX_HOLD_LIFETIME_MS, OpenHold, Operation, ProtocolVersion,
-    Settlement,
+    ChainSpec, Hold, MAX_HOLD_LIFETIME_MS, OpenHold, Operation, ProtocolVersion, Settlement,
+    TransactionId,
 };
 use clap::{Args, Subcommand, value_parser};
 use serde_json::json;
 
 use crate::{
+    order::{CheckError, Order},
     output::{Output, format_time, print_progress},
-    pay::LegArguments,
+    pay::{LegArguments, check_recipients},
     status::{describe_leg, describe_legs, describe_status},
     transfer::ReferenceArguments,
     wallet::{NetworkArguments, PaymentArguments, Wallet, build_receipt_output},
@@ -109,58 +114,75 @@ pub async fn run_hold_command(arguments: HoldArguments) -> anyhow::Result<Output
     }
 }
 
-async fn create_hold(mut arguments: CreateArguments) -> anyhow::Result<Output> {
-    let reference = arguments.reference.read_reference()?;
-    let wallet = Wallet::open(&arguments.network)?;
+async fn create_hold(arguments: CreateArguments) -> anyhow::Result<Output> {
+    let (reference, payment) = (arguments.reference.read_reference()?, &arguments.payment);
+    let wallet = payment.open_wallet(&arguments.network)?;
     let settler = wallet.parse_account_argument("--settler", &arguments.settler)?;
-    let (lifetime_ms, payment) = (arguments.expires_in * 1000, &arguments.payment);
-    let preparation = async {
-        let legs = arguments.legs.load_legs(&wallet, payment).await?;
-        match wallet.client.get_recent_authority(settler).await {
-            Ok(Some(_)) => {}
-            Err(error) if !error.is_forbidden() => return Err(error.into()),
-            _ => wallet.check_account_number(settler).await.context("--settler")?,
-        }
-        // The expiry follows from the payment id, so that a repeat has the same terms.
-        let from = legs[0].from;
-        let key = match payment.verify_key(from)? {
-            Some(key) => key,
-            None => PaymentKey { from, payment_id: wallet.client.create_payment_id().await? },
-        };
-        let expires_at_ms = key.payment_id.get_created_ms() + lifetime_ms;
-        let terms = Hold { legs, settler, expires_at_ms, valid_until_ms: None, reference };
-        check_expiry(&wallet, payment, from, &terms).await?;
-        anyhow::Ok((key, terms))
+    let legs =
+        arguments.legs.load_legs(&wallet).await.map_err(|error| payment.classify_error(error))?;
+    let from = legs[0].from;
+    // The expiry follows from the order's first id, so that a repeat has the same terms.
+    let payment_id = match payment.verify_key(from)? {
+        Some(key) => key.payment_id,
+        None => wallet.apply_timeout(wallet.client.create_payment_id()).await?,
     };
-    let result = wallet.apply_timeout(preparation).await;
-    let (key, terms) = result.map_err(|error| payment.classify_error(error))?;
-    let operation = Operation::from(terms.clone());
-    if let Some(output) = wallet.write_proposal(payment, key.from, &operation, &[]).await? {
-        return Ok(output);
-    }
-    let result = arguments.legs.load_signers(&wallet, &terms.legs).await;
-    let sender = result.map_err(|error| payment.classify_error(error))?;
-    arguments.payment.payment_id = Some(PaymentIdText::from_key(key));
-    let receipt = wallet.execute_operation(&sender, &arguments.payment, operation).await?;
+    let expires_at_ms = payment_id.get_created_ms() + arguments.expires_in * 1000;
+    let terms = Hold { legs, settler, expires_at_ms, valid_until_ms: None, reference };
+    let check = async {
+        check_recipients(&wallet, terms.legs.iter_indexed()).await?;
+        wallet.check_account(settler).await.context("--settler")?;
+        check_expiry(&wallet, &terms)
+    };
+    let generated_id = payment.payment_id.is_none().then_some(payment_id);
+    let order = Order { generated_id, ..Order::new(payment, from, terms.clone().into()) };
+    let sender = arguments.legs.load_signers(&wallet, &terms.legs);
+    let receipt = match wallet.send_order(order, check, sender).await {
+        Ok(ControlFlow::Continue(receipt)) => receipt,
+        Ok(ControlFlow::Break(proposal)) => return Ok(proposal),
+        Err(error) => match find_hold_of_predecessor(&wallet, &terms, &error) {
+            Some((id, operation)) if payment.use_successor => {
+                let receipt = wallet.apply_timeout(wallet.client.wait_for_receipt(id)).await;
+                let receipt = receipt.map_err(|error| payment.classify_error(error.into()))?;
+                receipt.into_repeat(operation).map_err(ClientError::from)?
+            }
+            _ => return Err(error),
+        },
+    };
     let verb = if receipt.is_repeat { "Already held" } else { "Held" };
-    let status = describe_status(receipt.id, &receipt.status);
+    let (status, hold) = (describe_status(receipt.id, &receipt.status), receipt.to_open_hold());
+    let terms = hold.map_or(terms, |hold| hold.terms);
     print_progress(format_args!("{verb}: {status}{}", describe_terms(wallet.spec(), &terms)));
     Ok(build_receipt_output(wallet.spec(), receipt.id.to_string(), &receipt))
 }
 
-/// Refuses a transaction of `from` that the expiry of `terms` would decline, which would use up its payment id.
-async fn check_expiry(
+/// Returns the hold that `error` reports as a conflict, if it is that of `terms` with the expiry of an
+/// earlier id of the order. A receipt has only the successor, so users repeat the command with that.
+fn find_hold_of_predecessor<'a>(
     wallet: &Wallet,
-    payment: &PaymentArguments,
-    from: AccountId,
     terms: &Hold,
-) -> anyhow::Result<()> {
+    error: &'a anyhow::Error,
+) -> Option<(TransactionId, &'a Operation)> {
+    let ClientError::Rejected(Rejection::PaymentConflict { id, operation, .. }) =
+        error.downcast_ref()?
+    else {
+        return None;
+    };
+    let Operation::Hold(executed) = &**operation else { return None };
+    let shift_ms = terms.expires_at_ms.checked_sub(executed.expires_at_ms)?;
+    (shift_ms.is_multiple_of(wallet.spec().parameters().get_payment_id_window_ms())
+        && **executed == Hold { expires_at_ms: executed.expires_at_ms, ..terms.clone() })
+    .then_some((*id, operation))
+}
+
+/// Refuses a transaction that the expiry of `terms` would decline, which would use up its payment id.
+fn check_expiry(wallet: &Wallet, terms: &Hold) -> anyhow::Result<()> {
     let delay_ms = wallet.spec().parameters().get_max_inclusion_delay_ms(ProtocolVersion::LATEST);
     ensure!(
-        terms.expires_at_ms >= wallet.client.get_verified_timestamp_ms() + delay_ms
-            || wallet.may_be_repeat(payment, from).await?,
-        "the hold's expiry is {}, but must be at least {delay_ms} ms after the chain's time",
-        format_time(Some(terms.expires_at_ms)),
+        terms.expires_at_ms >= wallet.client.get_verified_timestamp_ms() + delay_ms,
+        CheckError::from_refusal(format!(
+            "the hold's expiry is {}, but must be at least {delay_ms} ms after the chain's time",
+            format_time(Some(terms.expires_at_ms)),
+        ))
     );
     Ok(())
 }
@@ -192,24 +214,69 @@ fn parse_settlement(
     Ok(Settlement { hold, amounts })
 }
 
+/// Returns the terms of the hold `id` from the transaction that has ended it at or after `min_time_ms`.
+async fn find_ended_hold(
+    wallet: &Wallet,
+    id: TransactionId,
+    min_time_ms: u64,
+) -> anyhow::Result<Option<OpenHold>> {
+    let mut next_query =
+        Some(StatementQuery { order: Some(StatementOrder::Descending), ..Default::default() });
+    while let Some(query) = next_query {
+        let page = wallet.client.get_statement(id.from, query).await?;
+        let mut entries = page.entries.iter();
+        if let Some(entry) = entries
+            .find(|one| one.hold_id == Some(id) && one.hold_effect != Some(HoldEffect::Reserve))
+        {
+            let Receipt { operation, .. } = wallet.client.wait_for_receipt(entry.id).await?;
+            return Ok(match operation {
+                Operation::Settle(settlement) => Some(settlement.hold),
+                Operation::Release(hold) => Some(*hold),
+                _ => None,
+            });
+        }
+        let last_time_ms = page.entries.last().and_then(|entry| entry.timestamp_ms);
+        let cursor =
+            page.next_cursor.filter(|_| last_time_ms.is_none_or(|time_ms| time_ms >= min_time_ms));
+        next_query = cursor.map(|cursor| StatementQuery { cursor: Some(cursor), ..query });
+    }
+    Ok(None)
+}
+
 impl EndArguments {
     /// Returns the hold, and whether it may be open. A repeat needs the terms of one that has ended.
     async fn load_hold(&self, wallet: &Wallet) -> anyhow::Result<(OpenHold, bool)> {
-        let id = self.hold.id;
-        let may_be_open = match wallet.client.find_hold(id).await {
-            Ok(Some(hold)) => return Ok((hold, true)),
-            Ok(None) => false,
-            // A settler's token reaches the hold's transaction, but not the sender's account.
-            Err(error) if error.is_forbidden() => true,
-            Err(error) => return Err(error.into()),
-        };
-        if (may_be_open || self.payment.payment_id.is_some())
-            && let Some(proof) = wallet.client.get_transaction(id).await?.proof
-            && let Operation::Hold(terms) = proof.transaction.0.operation
-        {
-            return Ok((OpenHold { id, terms: *terms }, may_be_open));
+        let (id, payment) = (self.hold.id, &self.payment);
+        // A settler's token reaches the hold's transaction, but not the sender's account.
+        let may_be_open = wallet.client.is_outside_scope(id.from);
+        if !may_be_open && let Some(hold) = wallet.client.find_hold(id).await? {
+            return Ok((hold, true));
         }
-        bail!(describe_missing_hold(id.from))
+        ensure!(may_be_open || payment.payment_id.is_some(), build_missing_hold_error(id));
+        let creation = wallet.client.get_transaction(id).await;
+        let is_decided =
+            matches!(&creation, Ok(one) if one.status.state != TransactionState::Unknown);
+        if let Some(proof) = creation.as_ref().ok().and_then(|one| one.proof.as_ref())
+            && let Operation::Hold(terms) = &proof.transaction.0.operation
+        {
+            return Ok((OpenHold { id, terms: (**terms).clone() }, may_be_open));
+        }
+        // A node's claim that the hold's transaction has not executed is no proof before its expiry.
+        let is_pending =
+            matches!(&creation, Ok(one) if one.status.state == TransactionState::Pending);
+        ensure!(!is_decided || is_pending, build_missing_hold_error(id));
+        if !may_be_open && let Some(text) = &payment.payment_id {
+            let min_time_ms =
+                text.get_unverified_id().get_created_ms().saturating_sub(MAX_PAYMENT_ID_LEAD_MS);
+            if let Some(hold) = find_ended_hold(wallet, id, min_time_ms).await? {
+                return Ok((hold, false));
+            }
+        }
+        creation?;
+        Err(payment.mark_undecided(anyhow!(
+            "no node has the transaction of this hold; add an archive, or use a token for account {}",
+            id.from
+        )))
     }
 
     async fn send_settlement(
@@ -217,38 +284,33 @@ impl EndArguments {
         is_by_controller: bool,
         build_settlement: impl FnOnce(&Wallet, OpenHold) -> anyhow::Result<Settlement>,
     ) -> anyhow::Result<Output> {
-        let (wallet, payment) = (Wallet::open(&self.network)?, &self.payment);
-        let preparation = async {
-            let (hold, is_open) = self.load_hold(&wallet).await?;
-            let (holder, height) = (hold.id.from, wallet.client.get_verified_height());
-            let from = match is_by_controller {
-                true => wallet
-                    .spec()
-                    .find_controller(holder, height.next())
-                    .context("the chain has no controllers")?,
-                false => hold.terms.settler,
-            };
-            ensure!(
-                is_open || wallet.may_be_repeat(payment, from).await?,
-                describe_missing_hold(holder)
-            );
-            let settlement = build_settlement(&wallet, hold)?;
-            if !settlement.is_void() {
-                check_expiry(&wallet, payment, from, &settlement.hold.terms).await?;
-            }
-            anyhow::Ok((from, settlement))
+        let (wallet, payment) = (self.payment.open_wallet(&self.network)?, &self.payment);
+        let result = wallet.apply_timeout(self.load_hold(&wallet)).await;
+        let (hold, is_open) = result.map_err(|error| payment.classify_error(error))?;
+        let (id, height) = (hold.id, wallet.client.get_verified_height());
+        let from = match is_by_controller {
+            true => wallet
+                .spec()
+                .find_controller(id.from, height.next())
+                .context("the chain has no controllers")?,
+            false => hold.terms.settler,
         };
-        let result = wallet.apply_timeout(preparation).await;
-        let (from, settlement) = result.map_err(|error| payment.classify_error(error))?;
+        let settlement = build_settlement(&wallet, hold)?;
         let (is_void, details) =
             (settlement.is_void(), describe_payments(wallet.spec(), &settlement));
-        let operation = Operation::from(settlement);
-        if let Some(output) = wallet.write_proposal(payment, from, &operation, &[]).await? {
-            return Ok(output);
-        }
-        let result = wallet.load_sender(from, &self.keys).await;
-        let sender = result.map_err(|error| payment.classify_error(error))?;
-        let receipt = wallet.execute_operation(&sender, payment, operation).await?;
+        let check = async {
+            ensure!(is_open, build_missing_hold_error(id));
+            if !is_void {
+                check_expiry(&wallet, &settlement.hold.terms)?;
+            }
+            check_recipients(&wallet, settlement.iter_paid_legs()).await
+        };
+        let order = Order::new(payment, from, settlement.clone().into());
+        let receipt =
+            match wallet.send_order(order, check, wallet.load_sender(from, &self.keys)).await? {
+                ControlFlow::Continue(receipt) => receipt,
+                ControlFlow::Break(proposal) => return Ok(proposal),
+            };
         let verb = match (is_void, receipt.is_repeat) {
             (false, false) => "Settled",
             (false, true) => "Already settled",
@@ -260,10 +322,11 @@ impl EndArguments {
     }
 }
 
-fn describe_missing_hold(holder: AccountId) -> String {
-    format!(
-        "account {holder} has no open hold with this id; its statement shows any settlement, void or expiry"
-    )
+fn build_missing_hold_error(id: TransactionId) -> CheckError {
+    CheckError::from_invalidity(format!(
+        "account {} has no open hold with this id; its statement shows any settlement, void or expiry",
+        id.from
+    ))
 }
 
 async fn list_holds(arguments: ListArguments) -> anyhow::Result<Output> {

@@ -6,6 +6,7 @@ mod events;
 mod group;
 mod hold;
 mod key;
+mod order;
 mod output;
 mod pay;
 mod payout;

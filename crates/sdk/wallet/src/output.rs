@@ -17,6 +17,15 @@ use serde_json::json;
 #[error("the outcome is unknown")]
 pub struct UnknownOutcome;
 
+/// An unknown outcome, with the first id of its order.
+#[derive(Debug, thiserror::Error)]
+#[error("{error}")]
+pub struct RepeatAdvice {
+    pub error: ClientError,
+    pub key: PaymentKey,
+    pub uses_successor: bool,
+}
+
 /// The exit status of a wallet command. Status 2 is a usage error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExitStatus {
@@ -43,13 +52,15 @@ impl Output {
     }
 
     fn from_error(error: &anyhow::Error) -> Self {
-        let client_error = error.downcast_ref::<ClientError>();
+        let advice = error.downcast_ref::<RepeatAdvice>();
+        let client_error = advice.map(|advice| &advice.error).or(error.downcast_ref());
         let disposition = match client_error {
             _ if error.is::<UnknownOutcome>() => Disposition::Unknown,
             Some(error) => error.get_disposition(),
             None => Disposition::Rejected,
         };
         let payment_key = match client_error {
+            _ if advice.is_some() => advice.map(|advice| advice.key),
             Some(ClientError::Unknown { attempt, .. }) => {
                 PaymentKey::from_transaction(&attempt.transaction)
             }
@@ -82,6 +93,9 @@ impl Output {
         }
         if let Some(id) = payment_key.map(PaymentIdText::from_key) {
             output.text += &format!("\nRepeat the command only with --payment-id {id}");
+            if advice.is_some_and(|advice| advice.uses_successor) {
+                output.text += " --use-successor";
+            }
         }
         output.with_exit_status(ExitStatus::OutcomeUnknown)
     }

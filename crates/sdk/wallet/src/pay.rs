@@ -1,6 +1,6 @@
 //! `basalt pay`.
 
-use std::path::PathBuf;
+use std::{ops::ControlFlow, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use basalt_client::Sender;
@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use jiff::Timestamp;
 
 use crate::{
+    order::Order,
     output::Output,
     status::{describe_legs, describe_status},
     transfer::ReferenceArguments,
@@ -43,13 +44,19 @@ fn parse_leg(wallet: &Wallet, text: &str) -> anyhow::Result<Leg> {
     Ok(Leg { from, to, currency, amount: wallet.parse_amount(amount, currency)? })
 }
 
+/// Refuses a closed recipient, and one whose decline would use up the payment id.
+pub async fn check_recipients(
+    wallet: &Wallet,
+    legs: impl Iterator<Item = (u8, Leg)>,
+) -> anyhow::Result<()> {
+    let checks = legs.map(|(index, leg)| async move {
+        wallet.check_recipient(leg.to).await.with_context(|| format!("leg {index}"))
+    });
+    try_join_all(checks).await.map(drop)
+}
+
 impl LegArguments {
-    /// Returns the legs. It refuses a closed recipient, and one whose decline would use up the payment id.
-    pub async fn load_legs(
-        &self,
-        wallet: &Wallet,
-        payment: &PaymentArguments,
-    ) -> anyhow::Result<Legs> {
+    pub async fn load_legs(&self, wallet: &Wallet) -> anyhow::Result<Legs> {
         let parse_legs = || {
             let legs = self.legs.iter().enumerate();
             let legs = legs.map(|(index, text)| {
@@ -57,16 +64,7 @@ impl LegArguments {
             });
             Ok(Legs::new(legs.collect::<anyhow::Result<Vec<_>>>()?)?)
         };
-        let legs = wallet.apply_timeout(wallet.parse_with_current_currencies(parse_legs)).await?;
-        let from = legs[0].from;
-        let checks = legs.iter_indexed().map(|(index, leg)| async move {
-            wallet
-                .check_recipient(payment, from, leg.to)
-                .await
-                .with_context(|| format!("leg {index}"))
-        });
-        wallet.apply_timeout(try_join_all(checks)).await?;
-        Ok(legs)
+        wallet.apply_timeout(wallet.parse_with_current_currencies(parse_legs)).await
     }
 
     /// Returns the sender of `legs` with the keys of all debited accounts.
@@ -117,8 +115,8 @@ pub struct PayArguments {
 
 pub async fn send_payment(arguments: PayArguments) -> anyhow::Result<Output> {
     let reference = arguments.reference.read_reference()?;
-    let wallet = Wallet::open(&arguments.network)?;
-    let loaded = arguments.legs.load_legs(&wallet, &arguments.payment).await;
+    let wallet = arguments.payment.open_wallet(&arguments.network)?;
+    let loaded = arguments.legs.load_legs(&wallet).await;
     let legs = loaded.map_err(|error| arguments.payment.classify_error(error))?;
     let has_cosigner = legs.iter().any(|leg| leg.from != legs[0].from);
     let valid_until_ms = match arguments.valid_until {
@@ -129,17 +127,13 @@ pub async fn send_payment(arguments: PayArguments) -> anyhow::Result<Output> {
     };
     let description = describe_legs(wallet.spec(), &legs);
     let operation = Operation::from(Payment { legs: legs.clone(), valid_until_ms, reference });
-    if let Some(output) =
-        wallet.write_proposal(&arguments.payment, legs[0].from, &operation, &[]).await?
-    {
-        return Ok(output);
-    }
-    let sender = arguments
-        .legs
-        .load_signers(&wallet, &legs)
-        .await
-        .map_err(|error| arguments.payment.classify_error(error))?;
-    let receipt = wallet.execute_operation(&sender, &arguments.payment, operation).await?;
+    let order = Order::new(&arguments.payment, legs[0].from, operation);
+    let check = check_recipients(&wallet, legs.iter_indexed());
+    let receipt =
+        match wallet.send_order(order, check, arguments.legs.load_signers(&wallet, &legs)).await? {
+            ControlFlow::Continue(receipt) => receipt,
+            ControlFlow::Break(proposal) => return Ok(proposal),
+        };
     let verb = if receipt.is_repeat { "Already paid" } else { "Paid" };
     let text = format!("{verb}: {}{description}", describe_status(receipt.id, &receipt.status));
     Ok(build_receipt_output(wallet.spec(), text, &receipt))

@@ -102,7 +102,14 @@ async fn show_payment(
     PaymentKey { from, payment_id }: PaymentKey,
     is_checked: bool,
 ) -> anyhow::Result<Output> {
-    let status = wallet.client.get_payment(from, payment_id).await?;
+    let mut status = wallet.client.get_payment(from, payment_id).await?;
+    if status == PaymentStatus::Expired {
+        match wallet.client.find_order(from, payment_id, None).await {
+            Ok((_, executed @ PaymentStatus::Executed(_))) => status = executed,
+            Ok(_) | Err(basalt_client::ClientError::TooManySuccessors { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
     let description = match &status {
         PaymentStatus::Executed(receipt) => {
             let operation = Some(&receipt.operation);
@@ -115,7 +122,7 @@ async fn show_payment(
             "pending; it has not executed so far and may be in flight, so repeat it only with this id"
         }
         PaymentStatus::Expired => {
-            "expired; this id has not executed and never will. Its successor may have, so repeat \
+            "expired; this id has not executed and never will. Its successor may execute, so repeat \
              the order only with --use-successor"
         }
     };

@@ -1,15 +1,16 @@
 //! `basalt transfer`.
 
-use std::path::PathBuf;
+use std::{ops::ControlFlow, path::PathBuf};
 
 use anyhow::{Context, bail};
 use basalt_types::{CurrencyId, Operation, Reference};
 use clap::Args;
 
 use crate::{
+    order::Order,
     output::Output,
     status::describe_status,
-    wallet::{NetworkArguments, PaymentArguments, Wallet, build_receipt_output},
+    wallet::{NetworkArguments, PaymentArguments, build_receipt_output},
 };
 
 #[derive(Debug, Args)]
@@ -59,7 +60,7 @@ pub struct TransferArguments {
 
 pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Output> {
     let reference = arguments.reference.read_reference()?;
-    let wallet = Wallet::open(&arguments.network)?;
+    let wallet = arguments.payment.open_wallet(&arguments.network)?;
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
     let to = wallet.parse_account_argument("--to", &arguments.to)?;
     let currency = match &arguments.currency {
@@ -73,20 +74,16 @@ pub async fn send_transfer(arguments: TransferArguments) -> anyhow::Result<Outpu
     let amount = wallet
         .parse_amount(&arguments.amount, currency)
         .with_context(|| format!("--amount is {:?}", arguments.amount))?;
-    arguments.payment.verify_key(from)?;
-    wallet
-        .apply_timeout(wallet.check_recipient(&arguments.payment, from, to))
-        .await
-        .map_err(|error| arguments.payment.classify_error(error))?;
-    let operation = Operation::Transfer { to, currency, amount, reference };
-    if let Some(output) = wallet.write_proposal(&arguments.payment, from, &operation, &[]).await? {
-        return Ok(output);
-    }
-    let sender = wallet
-        .load_sender(from, &arguments.keys)
-        .await
-        .map_err(|error| arguments.payment.classify_error(error))?;
-    let receipt = wallet.execute_operation(&sender, &arguments.payment, operation).await?;
+    let order = Order::new(
+        &arguments.payment,
+        from,
+        Operation::Transfer { to, currency, amount, reference },
+    );
+    let (check, sender) = (wallet.check_recipient(to), wallet.load_sender(from, &arguments.keys));
+    let receipt = match wallet.send_order(order, check, sender).await? {
+        ControlFlow::Continue(receipt) => receipt,
+        ControlFlow::Break(proposal) => return Ok(proposal),
+    };
     let (money, status) =
         (wallet.format_money(amount, currency), describe_status(receipt.id, &receipt.status));
     let verb = if receipt.is_repeat { "Already sent" } else { "Sent" };

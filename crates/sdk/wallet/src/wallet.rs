@@ -2,21 +2,20 @@
 
 use std::{
     path::PathBuf,
-    sync::OnceLock,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
 use basalt_client::{
-    Attempt, Client, ClientError, ClientOptions, Endpoint, PaymentStatus, Receipt, Sender,
-    TransportOptions, apply_deadline,
+    Client, ClientError, ClientOptions, Endpoint, Receipt, Sender, TransportOptions, apply_deadline,
 };
 use basalt_files::{NetworkFile, TestAccounts, read_spec, save_epochs};
-use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId, Operation};
+use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId};
 use clap::Args;
 use serde_json::json;
 
+use crate::order::CheckError;
 use crate::output::{Output, UnknownOutcome, format_money, print_progress};
 use crate::proposal::ProposeArguments;
 use crate::saved_height::SavedHeight;
@@ -61,7 +60,7 @@ pub struct PaymentArguments {
     pub payment_id: Option<PaymentIdText>,
     /// If the payment id has expired unused, continue with its successor; pass it in every repeat
     #[arg(long, requires = "payment_id")]
-    use_successor: bool,
+    pub use_successor: bool,
     #[command(flatten)]
     pub proposal: ProposeArguments,
 }
@@ -75,10 +74,21 @@ impl PaymentArguments {
         Ok(self.payment_id.as_ref().map(|text| text.verify_key(from)).transpose()?)
     }
 
+    /// Like [`Wallet::open`]. Without its files, a repeat cannot look its payment id up.
+    pub fn open_wallet(&self, network: &NetworkArguments) -> anyhow::Result<Wallet> {
+        Wallet::open(network).map_err(|error| self.mark_undecided(error))
+    }
+
+    /// Marks an `error` that has prevented the look-up of the supplied payment id.
+    pub fn mark_undecided(&self, error: anyhow::Error) -> anyhow::Error {
+        let is_marked = error.is::<UnknownOutcome>();
+        if self.payment_id.is_none() || is_marked { error } else { error.context(UnknownOutcome) }
+    }
+
     /// A failed read leaves open whether an earlier command has used the supplied payment id.
     pub fn classify_error(&self, error: anyhow::Error) -> anyhow::Error {
-        match (error.downcast_ref(), &self.payment_id) {
-            (Some(ClientError::Unavailable { .. }), Some(_)) => error.context(UnknownOutcome),
+        match error.downcast_ref() {
+            Some(ClientError::Unavailable { .. }) => self.mark_undecided(error),
             _ => error,
         }
     }
@@ -240,87 +250,32 @@ impl Wallet {
         state.with_context(|| format!("account {account} has not been opened"))
     }
 
-    /// Returns whether the payment id of `from` may have executed. A repeat gets its first outcome, also
-    /// if a new command would be refused.
-    pub async fn may_be_repeat(
-        &self,
-        payment: &PaymentArguments,
-        from: AccountId,
-    ) -> anyhow::Result<bool> {
-        let Some(PaymentKey { mut payment_id, .. }) = payment.verify_key(from)? else {
+    /// Returns whether `account` is closed, and fails unless it has been opened. It may be outside the
+    /// scope of the access token.
+    pub async fn check_account(&self, account: AccountId) -> anyhow::Result<bool> {
+        let missing = CheckError::from_invalidity(format!("account {account} has not been opened"));
+        let client = &self.client;
+        if client.is_outside_scope(account) {
+            let account_count = client.get_account_count(self.spec().get_shard(account)).await?;
+            ensure!(
+                account.get_leaf_index(self.spec().shard_count()) < account_count.into(),
+                missing
+            );
+            return Ok(!client.list_closed_accounts(&[account]).await?.is_empty());
+        }
+        // The comparison of heads excludes a stale node. Only a refusal needs the read barrier.
+        client.get_recent_height().await?;
+        if client.get_recent_authority(account).await?.is_some_and(|state| !state.is_closed) {
             return Ok(false);
-        };
-        if payment.use_successor {
-            payment_id = self.client.resolve_payment_id(from, payment_id).await?;
         }
-        let status = self.client.get_payment(from, payment_id).await?;
-        Ok(matches!(status, PaymentStatus::Executed(_) | PaymentStatus::Unknown))
+        Ok(client.get_authority(account).await?.ok_or(missing)?.is_closed)
     }
 
-    /// Fails unless `account` has been opened. It may be outside the scope of the access token.
-    pub async fn check_account_number(&self, account: AccountId) -> anyhow::Result<()> {
-        let account_count = self.client.get_account_count(self.spec().get_shard(account)).await?;
-        let is_opened = account.get_leaf_index(self.spec().shard_count()) < account_count.into();
-        ensure!(is_opened, "account {account} has not been opened");
+    /// Fails unless `account` is opened and not closed.
+    pub async fn check_recipient(&self, account: AccountId) -> anyhow::Result<()> {
+        let refusal = CheckError::from_refusal(format!("account {account} is closed"));
+        ensure!(!self.check_account(account).await?, refusal);
         Ok(())
-    }
-
-    /// Fails unless `from` should pay `account`. Only a refusal needs the read barrier.
-    pub async fn check_recipient(
-        &self,
-        payment: &PaymentArguments,
-        from: AccountId,
-        account: AccountId,
-    ) -> anyhow::Result<()> {
-        let is_closed = match self.client.get_recent_authority(account).await {
-            Ok(Some(state)) if !state.is_closed => false,
-            Ok(_) => self.get_opened_account(account).await?.is_closed,
-            Err(error) if error.is_forbidden() => {
-                self.check_account_number(account).await?;
-                !self.client.list_closed_accounts(&[account]).await?.is_empty()
-            }
-            Err(error) => return Err(error.into()),
-        };
-        if is_closed && !self.may_be_repeat(payment, from).await? {
-            bail!("account {account} is closed");
-        }
-        Ok(())
-    }
-
-    /// Executes `operation`. It prints the ids first, so that an interrupted user can repeat it.
-    pub async fn execute_operation(
-        &self,
-        sender: &Sender,
-        payment: &PaymentArguments,
-        operation: Operation,
-    ) -> anyhow::Result<Receipt> {
-        ensure!(!payment.is_proposal(), "this command does not support --propose");
-        let printed_id = OnceLock::new();
-        let print_ids = |Attempt { transaction, .. }: &Attempt| {
-            // An interrupted command does not drop the wallet.
-            self.save_epochs();
-            if let Some(key) = PaymentKey::from_transaction(transaction) {
-                print_progress(format_args!("Payment id {}", PaymentIdText::from_key(key)));
-            }
-            let id = transaction.compute_id(self.spec().chain_id());
-            print_progress(format_args!("Submitting transaction {id}"));
-            printed_id.get_or_init(|| id);
-        };
-        let key = payment.verify_key(sender.account())?;
-        let execution = async {
-            match key.map(|key| key.payment_id) {
-                Some(id) if payment.use_successor => {
-                    self.client.execute_order(sender, id, operation, print_ids).await
-                }
-                id => self.client.execute_with_callback(sender, id, operation, print_ids).await,
-            }
-        };
-        let result = self.apply_timeout(execution).await;
-        let receipt = result.map_err(|error| payment.classify_error(error.into()))?;
-        if printed_id.get() != Some(&receipt.id) {
-            print_progress(format_args!("Executed as transaction {}", receipt.id));
-        }
-        Ok(receipt)
     }
 }
 

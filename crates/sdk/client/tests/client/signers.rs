@@ -101,15 +101,16 @@ async fn failed_signer_does_not_deny_an_earlier_execution() {
         (network.create_client(&[Honest]).await, network.create_payment_id(1));
     let attempt = client.prepare_payment(&create_sender(), payment_id, transfer.clone()).await;
     let attempt = attempt.unwrap();
-    let sender = Sender::new(SENDER, create_signer(Fault::SignsOtherBytes));
+    let sender = Sender::new(SENDER, create_signer(Fault::Fails));
     let result = client.execute_payment(&sender, payment_id, transfer.clone()).await;
-    assert_eq!(result.unwrap_err().get_disposition(), Disposition::Rejected);
-    client.submit_attempt(&create_sender(), &attempt).await.unwrap();
-    for result in [
-        client.submit_attempt(&sender, &attempt).await,
-        client.execute_payment(&sender, payment_id, transfer).await,
-    ] {
+    assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
+    let first = client.submit_attempt(&create_sender(), &attempt).await.unwrap();
+    for fault in [Fault::Fails, Fault::SignsOtherBytes] {
+        let sender = Sender::new(SENDER, create_signer(fault));
+        let result = client.submit_attempt(&sender, &attempt).await;
         assert_eq!(result.unwrap_err().get_disposition(), Disposition::Unknown);
+        let repeat = client.execute_payment(&sender, payment_id, transfer.clone()).await.unwrap();
+        assert_eq!((repeat.id, repeat.is_repeat), (first.id, true), "{fault:?}");
     }
 }
 

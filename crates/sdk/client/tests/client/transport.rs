@@ -65,7 +65,8 @@ async fn call_ends_at_its_deadline_with_the_most_specific_cause() {
     let pool = create_pool(&["paused", "pruned", "paused"]);
     assert_eq!(measure_call(&pool, 1).await, (0, TIMEOUT));
     let error = pool.call_any(create_options(), simulate_request).await.unwrap_err();
-    let expected = "no node gave a valid answer; http://pruned.invalid: not_retained: mock";
+    let expected = "no node gave a valid answer; http://pruned.invalid: not_retained: mock; \
+         http://paused.invalid: no response: the deadline of the call passed";
     assert_eq!(ClientError::from(error).to_string(), expected);
 }
 

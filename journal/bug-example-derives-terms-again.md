@@ -1,0 +1,10 @@
+# The example back end derived an order's terms in each run
+
+Found by a model that tested the SDKs.
+
+- **Symptoms.** After a kill and a changed setting, a paid refund was stored as failed and paid again. An order that arrived during an outage executed long after its lifetime.
+  A recovery continued after any failed void.
+- **Cause.** A step stored only its id, and its deadline started at that id.
+- **Fix.** An order stores its deadline on arrival, and a step the accounts and the deadline that it uses. A failed void ends the recovery unless the hold has ended.
+- **Test.** `test_stored_orders_keep_their_settings_and_their_lifetime`.
+- **Cost.** Two more tables. A step of 0.5.0 has no stored settings, and must finish under its configuration.
