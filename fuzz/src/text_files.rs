@@ -112,7 +112,10 @@ pub fn build_trust_seeds() -> Seeds {
 pub fn check_trust_file(input: &[u8]) -> Option<()> {
     let genesis = || LEDGER.spec().genesis().clone();
     let spec = parse_epochs(genesis(), str::from_utf8(input).ok()?).ok().or_else(|| {
-        serde_json::from_slice::<RestartFile>(input).ok()?.apply_to_spec(LEDGER.spec(), false).ok()
+        serde_json::from_slice::<RestartFile>(input)
+            .ok()?
+            .apply_to_spec(LEDGER.spec(), <_>::default())
+            .ok()
     })?;
     let saved = parse_epochs(genesis(), &format_epochs(&spec)).unwrap();
     assert_eq!(saved.incarnation_id(), spec.incarnation_id());

@@ -1215,7 +1215,7 @@ def record_restart(injector: FaultInjector, earlier: Checker) -> Checker | None:
     directory.mkdir()
     homes = [str(node.home) for node in injector.validators if not node.is_retired]
     steps = [
-        ["propose", backup_option, f"--output={restart_file}"],
+        ["propose", backup_option, f"--output={restart_file}", "--pause-blocks=0"],
         ["approve", restart_file, "--home", *homes],
     ]
     steps += [

@@ -137,7 +137,7 @@ class Cluster:
     def restart_chain(self):
         """Undo the blocks after the backup."""
         self.stop_nodes()
-        self.run_command("recovery propose --dir=backup --output=restart.json")
+        self.run_command("recovery propose --dir=backup --output=restart.json --pause-blocks=0")
         self.run_command("recovery approve restart.json --home", *self.homes)
         for home in self.homes:
             self.run_command("recovery join restart.json --dir=backup --home", home)

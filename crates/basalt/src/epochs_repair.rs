@@ -1,19 +1,33 @@
 //! Replaces a damaged `genesis.epochs.json` in a home by the proofs in the node's store.
 
+use std::{thread::sleep, time::Duration};
+
 use anyhow::{Result, ensure};
 use basalt_config::{Home, ProcessLock};
 use basalt_files::{
     FileErrorKind, WithPath, get_epochs_path, read_genesis, read_spec, save_epochs,
 };
-use basalt_types::ChainSpec;
+use basalt_protocol::{load_epochs, read_last_block};
+use basalt_types::{CertificateError, ChainSpec};
 
 use crate::home_setup::open_store;
+
+/// A file that stays unreadable through this many repeated reads counts as damaged.
+const READ_RETRY_COUNT: u32 = 3;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(300);
 
 /// Does nothing unless the home has an intact genesis and a damaged epochs file.
 pub fn repair_epochs_file(home: &Home) -> Result<()> {
     let genesis_path = home.genesis_path();
     let Ok(Ok(spec)) = read_genesis(&genesis_path).map(ChainSpec::new) else { return Ok(()) };
-    let Err(error) = read_spec(&genesis_path) else { return Ok(()) };
+    let mut result = read_spec(&genesis_path);
+    for _ in 0..READ_RETRY_COUNT {
+        if result.as_ref().is_err_and(|error| matches!(error.kind, FileErrorKind::Io(_))) {
+            sleep(READ_RETRY_DELAY);
+            result = read_spec(&genesis_path);
+        }
+    }
+    let Err(error) = result else { return Ok(()) };
     let is_damaged = match &error.kind {
         FileErrorKind::Version { .. } => false,
         FileErrorKind::Io(cause) => cause.kind() != std::io::ErrorKind::PermissionDenied,
@@ -23,13 +37,23 @@ pub fn repair_epochs_file(home: &Home) -> Result<()> {
         return Ok(());
     }
     let _lock = ProcessLock::acquire(&home.lock_path())?;
-    // Without any saved proof, retired keys could show the node another history.
     let store = open_store(home, &spec, &[])?;
     let spec = spec.with_restarts(store.read_restarts()?)?;
-    let epoch_count = basalt_protocol::load_epochs(&spec, &store)?;
+    let epoch_count = load_epochs(&spec, &store)?;
+    let last_block = read_last_block(&store)?;
+    let is_sufficient =
+        match last_block.map(|last| spec.verify_commit(&last.block.header, &last.commit)) {
+            Some(Ok(())) => true,
+            // Without any saved proof, retired keys could show the node another history.
+            None | Some(Err(CertificateError::UnknownEpoch { .. })) => {
+                epoch_count > 0 || !spec.restarts().is_empty()
+            }
+            // The block follows a restart that data/ no longer records.
+            Some(Err(_)) => false,
+        };
     ensure!(
-        epoch_count > 0 || !spec.restarts().is_empty(),
-        "{error}; data/ has no epoch proof, so replace the file by the published one"
+        is_sufficient,
+        "{error}; data/ does not prove its epoch and incarnation, so replace the file by the published one"
     );
     let path = get_epochs_path(&genesis_path);
     let damaged_path = path.with_extension("json.damaged");

@@ -14,10 +14,11 @@ use basalt_config::{
     ValidatorSeeds,
 };
 use basalt_files::{
-    KeySeed, WithPath, create_directory, remove_synced, write_atomically, write_json,
+    KeySeed, WithPath, build_spec, create_directory, load_epochs, remove_synced, write_atomically,
+    write_json,
 };
 use basalt_protocol::{adopt_restarts, reset_vote_record};
-use basalt_types::{Height, ValidatorSet};
+use basalt_types::{ChainSpec, Height, ValidatorSet};
 use clap::Subcommand;
 
 use super::{
@@ -25,7 +26,7 @@ use super::{
     join::JoinOptions,
 };
 use crate::{
-    home_setup::write_empty_vote_record,
+    home_setup::{open_read_only_store, write_empty_vote_record},
     output::{print_chain_summary, print_line},
 };
 
@@ -165,9 +166,24 @@ fn generate_next_keys(home: &Home) -> Result<()> {
     Ok(())
 }
 
+/// Returns the later incarnation of the bundle's `spec` and of a trust file that was restored into `home`.
+fn merge_trust_file(home: &Home, spec: ChainSpec) -> Result<ChainSpec> {
+    let restored = build_spec(spec.genesis().clone(), &home.genesis_path())?;
+    if restored.restarts().is_later_than(spec.restarts()) {
+        return Ok(restored);
+    }
+    // A home with blocks needs `recovery join`, which keeps them for the reconciliation.
+    let store = open_read_only_store(&home.data_directory(), &spec);
+    let has_blocks = store.is_ok_and(|store| store.blocks().get_last_key().is_some());
+    if has_blocks || !spec.restarts().is_later_than(restored.restarts()) {
+        load_epochs(&home.genesis_path(), &spec)?;
+    }
+    Ok(spec)
+}
+
 fn join_network(options: &JoinOptions, is_rejoining: bool) -> Result<()> {
-    let (home, spec) = (options.get_home(), options.read_spec()?);
-    basalt_files::load_epochs(&home.genesis_path(), &spec)?;
+    let home = options.get_home();
+    let spec = merge_trust_file(&home, options.read_spec()?)?;
     home.read_validator_keys()?;
     let _lock = ProcessLock::acquire(&home.lock_path())?;
     let mut config = NodeConfig::default();

@@ -4,10 +4,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use basalt_config::Home;
-use basalt_files::{RestartFile, WithPath, lock_parent, read_genesis, read_spec, write_json};
-use basalt_types::{BlsSecretKey, ChainSpec, Restart, RestartList, ValidatorSet};
+use basalt_files::{
+    Approvals, FileErrorKind, RestartFile, WithPath, lock_parent, read_genesis, read_spec,
+    write_json,
+};
+use basalt_protocol::identify_restarts;
+use basalt_types::{BlsSecretKey, ChainSpec, Height, RestartList, ValidatorSet};
 use clap::Args;
 
+use super::undone_operations::report_undone_operations;
+use super::{UndoLimit, unused_approval};
 use crate::home_setup::{get_unix_ms, open_read_only_store};
 use crate::output::print_line;
 
@@ -25,9 +31,12 @@ pub struct ApproveArguments {
     /// Also add the signatures in these copies of the file
     #[arg(long = "merge", value_name = "COPY", num_args = 1..)]
     copies: Vec<PathBuf>,
+    #[command(flatten)]
+    undo: UndoLimit,
 }
 
-pub fn approve_restart(ApproveArguments { path, homes, copies }: &ApproveArguments) -> Result<()> {
+pub fn approve_restart(arguments: &ApproveArguments) -> Result<()> {
+    let ApproveArguments { path, homes, copies, undo } = arguments;
     let _lock = lock_parent(path)?;
     let mut file = RestartFile::read(path)?;
     let (restart, digest) = (file.restart, file.restart.compute_approval_digest());
@@ -46,20 +55,34 @@ pub fn approve_restart(ApproveArguments { path, homes, copies }: &ApproveArgumen
     let genesis = read_genesis(&Home::new(&homes[0]).genesis_path())?;
     let ancestors = file.verify_ancestors(&genesis).with_path(path)?;
     let validators = ancestors.get_validator_set(restart.height.next());
+    let aggregate_signatures = |approvals: &Approvals| {
+        approvals.aggregate_signatures(&validators, digest, validators.quorum_stake())
+    };
+    let (may_have_run, mut approvers) = (aggregate_signatures(&file.approvals).is_ok(), Vec::new());
     for home in homes.iter().map(Home::new) {
         let find_key = || {
             let spec = read_spec(&home.genesis_path())?;
             ensure!(*spec.genesis() == genesis, "it belongs to another chain, {}", spec.chain_id());
-            check_home(&home, &spec, &restart, ancestors.restarts())?;
+            check_home(&home, &spec, &file, ancestors.restarts(), undo.undo_above)?;
             find_consensus_key(&home, &validators)
         };
         let key =
             find_key().with_context(|| format!("{} cannot approve", home.path().display()))?;
+        approvers.push((home, key));
+    }
+    for (home, key) in approvers {
+        // Copies of a file with this signature may have been merged into a quorum.
+        if !may_have_run && !file.approvals.has_signature(&key.get_public_key()) {
+            // The home may be a read-only copy of the keys.
+            if let Err(error) = unused_approval::write_marker(&home, &restart) {
+                eprintln!("warning: {error}; `join` then needs the validator's intact data/");
+            }
+        }
         file.approvals.add_signature(&key, &digest);
     }
     write_json(path, &file)?;
     super::print_restart(&restart);
-    match file.approvals.aggregate_signatures(&validators, digest, validators.quorum_stake()) {
+    match aggregate_signatures(&file.approvals) {
         Ok(_) => print_line!("Approved by over two-thirds of stake. The nodes can join"),
         Err(error) => print_line!("Approved. More must follow: {error}"),
     }
@@ -82,30 +105,47 @@ fn find_consensus_key(home: &Home, validators: &ValidatorSet) -> Result<BlsSecre
     })
 }
 
-/// Compares `restart` with what the home knows, and prints which of its blocks would be undone.
+/// Compares the restart in `file` with what the home knows, and prints which of its blocks would be undone.
 /// `kept` has the restarts that precede it.
-fn check_home(home: &Home, spec: &ChainSpec, restart: &Restart, kept: &RestartList) -> Result<()> {
-    if spec.restarts().last().is_some_and(|last| last.restart == *restart) {
+fn check_home(
+    home: &Home,
+    spec: &ChainSpec,
+    file: &RestartFile,
+    kept: &RestartList,
+    undo_above: Option<Height>,
+) -> Result<()> {
+    let (restart, name) = (file.restart, home.path().display());
+    if spec.restarts().last().is_some_and(|last| last.restart == restart) {
         return Ok(());
     }
-    if let Some(last) = spec.restarts().last() {
-        ensure!(
-            last.restart.created_ms < restart.created_ms,
-            "it has joined the later restart {}; propose a new one",
-            spec.incarnation_id()
-        );
-    }
-    // After a join, only the trust file still shows the fork.
-    let is_replaced = |one: &Restart| kept.iter().all(|signed| signed.restart != *one);
-    let mut known = spec.restarts().iter().map(|signed| &signed.restart);
-    ensure!(
-        restart.follows_fork || !known.any(|one| one.follows_fork && is_replaced(one)),
-        "the restart replaces one that has ended a fork, whose losing blocks would verify again; propose a new restart with --after-fork"
-    );
     // The approval must also be possible with a lost or unreadable disk.
-    let Ok(store) = open_read_only_store(&home.data_directory(), spec) else { return Ok(()) };
-    let height = restart.height;
-    let has_other_block = *spec.get_signing_domain(height).incarnation_id() == restart.parent
+    let store = open_read_only_store(&home.data_directory(), spec).ok();
+    let stored = store.as_ref().and_then(|store| identify_restarts(spec, store).ok());
+    // A restored trust file may be older than data/.
+    for known in [spec.restarts()].into_iter().chain(&stored) {
+        if let Some(last) = known.last().filter(|last| last.restart != restart) {
+            ensure!(
+                last.restart.created_ms < restart.created_ms,
+                "it has joined the later restart {}; propose a new one",
+                last.restart.compute_id()
+            );
+        }
+        file.check_replaced_restarts(kept, known, undo_above)?;
+    }
+    // Clients may have accepted a restart that no validator has joined.
+    let mut replaced = unused_approval::list_restarts(home);
+    replaced.retain(|one| kept.iter().all(|signed| signed.restart != *one));
+    ensure!(
+        restart.follows_fork || !replaced.iter().any(|one| one.follows_fork),
+        FileErrorKind::ReplacedForkEnd
+    );
+    let known = stored.as_ref().unwrap_or(spec.restarts());
+    let height = known.find_divergence_height(kept).unwrap_or(restart.height).min(restart.height);
+    if height < restart.height {
+        print_line!("{name} shares only the blocks through {height} with the restart's branch");
+    }
+    let Some(store) = store else { return Ok(()) };
+    let has_other_block = height == restart.height
         && (store.blocks().get(&height).ok().flatten())
             .is_some_and(|stored| stored.block.header.compute_hash() != restart.block_hash);
     ensure!(
@@ -113,10 +153,8 @@ fn check_home(home: &Home, spec: &ChainSpec, restart: &Restart, kept: &RestartLi
         "it has seen a fork, whose losing blocks would still verify; propose a new restart with --after-fork"
     );
     if let Some(last_height) = store.blocks().get_last_key().filter(|&last| last > height) {
-        print_line!(
-            "{} has blocks through {last_height}, which the backup lacks",
-            home.path().display()
-        );
+        print_line!("{name} has blocks through {last_height}, which the backup lacks");
+        report_undone_operations(home, spec, &restart, height);
     }
     Ok(())
 }

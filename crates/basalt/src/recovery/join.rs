@@ -4,31 +4,40 @@
 //! command writes the trust file, from which on the node refuses the old one, and then exchanges the two.
 //! A repeat after a crash continues with the complete directory, and the node does not start before that.
 //!
-//! An empty vote record states that the validator has not signed in the new incarnation. It cannot have
-//! while its trust file lacked the restart, so only then does the new directory get one.
+//! An empty vote record states that the validator has not signed in the new incarnation. The new directory
+//! gets one only on evidence of that: an [unused approval](super::unused_approval), or the intact vote record
+//! of an earlier incarnation. A trust file without the restart is none, because it may have been restored.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
-use basalt_audit::RestartBackups;
+use basalt_audit::{AuditError, RestartBackups};
 use basalt_chain::ChainHead;
 use basalt_config::{ConfigError, Home, NodeConfig, NodeRole, ProcessLock};
 use basalt_files::{
     RestartFile, WithPath, create_directory, read_spec, read_trust_confirmation, rename_synced,
     write_trust_confirmation,
 };
-use basalt_protocol::{ProtocolConfig, reset_vote_record};
+use basalt_protocol::{ProtocolConfig, identify_restarts, read_vote_height, reset_vote_record};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{ChainSpec, Height, ShardId, ValidatorId};
+use basalt_types::{ChainSpec, Hash, Height, ShardId, ValidatorId};
 use clap::Args;
 
-use super::ApprovedRestart;
+use super::undone_operations::report_undone_operations;
+use super::{ApprovedRestart, unused_approval};
 use crate::{home_setup::open_read_only_store, output::print_line};
 
 /// Number of digits of the incarnation id in the name of a directory.
 const ID_DIGIT_COUNT: usize = 12;
+/// The state in the name of the old data.
+pub(super) const REPLACED_STATE: &str = "before";
+
+/// Returns the extension of a directory in `state` during the join of `incarnation_id`.
+pub(super) fn format_directory_suffix(state: &str, incarnation_id: &Hash) -> String {
+    format!("{state}-{}", &incarnation_id.to_string()[..ID_DIGIT_COUNT])
+}
 
 #[derive(Args)]
 pub struct JoinArguments {
@@ -86,9 +95,9 @@ impl Directories {
         let link = home.data_directory();
         // The target of a link may be missing, after a lost disk or an interrupted join.
         let data = fs::read_link(&link).map_or(link, |target| home.path().join(target));
-        let id = &spec.incarnation_id().to_string()[..ID_DIGIT_COUNT];
-        let [partial, complete, replaced] = ["partial", "joining", "before"]
-            .map(|state| data.with_added_extension(format!("{state}-{id}")));
+        let id = spec.incarnation_id();
+        let [partial, complete, replaced] = ["partial", "joining", REPLACED_STATE]
+            .map(|state| data.with_added_extension(format_directory_suffix(state, id)));
         Self { data, partial, complete, replaced }
     }
 
@@ -108,7 +117,8 @@ impl Directories {
 }
 
 /// Fails if a join has written the trust file, but has not installed its directory. A repeat would
-/// install an empty vote record, so the node must not vote before it.
+/// install an empty vote record, so the node must not vote before it. Otherwise it deletes the
+/// approvals from which a later join could make one.
 pub fn check_finished_join(home: &Home, spec: &ChainSpec) -> Result<()> {
     let path = Directories::new(home, spec).complete;
     ensure!(
@@ -116,7 +126,7 @@ pub fn check_finished_join(home: &Home, spec: &ChainSpec) -> Result<()> {
         "{} is from an interrupted `basalt recovery join`; repeat that command",
         path.display()
     );
-    Ok(())
+    unused_approval::remove_markers(home, spec)
 }
 
 fn remove_directory(path: &Path) -> Result<()> {
@@ -131,14 +141,18 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
     let config = home.read_config()?;
     let _lock = ProcessLock::acquire(&home.lock_path()).context("stop the node first")?;
     let (file, known) = (RestartFile::read(path)?, read_spec(&home.genesis_path())?);
-    let spec = file.apply_to_spec(&known, arguments.restart.discard_later_validators);
+    let spec = file.apply_to_spec(&known, arguments.restart.get_overrides());
     let spec = Arc::new(spec.with_path(path)?);
     let (is_known, directories) =
         (known.incarnation_id() == spec.incarnation_id(), Directories::new(&home, &spec));
     directories.check_mount_point()?;
 
     let old_store = open_read_only_store(&directories.data, &spec).ok();
-    let old_restarts = old_store.as_ref().and_then(|store| store.read_restarts().ok());
+    let old_restarts = old_store.as_ref().and_then(|store| {
+        identify_restarts(&spec, store).or_else(|_| identify_restarts(&known, store)).ok()
+    });
+    let has_old_votes = old_restarts.is_some()
+        && old_store.as_ref().is_some_and(|store| matches!(read_vote_height(store), Ok(Some(_))));
     let old_first_height = old_store.as_ref().and_then(|store| store.blocks().get_first_key());
     let old_last_height = old_store.as_ref().and_then(|store| store.blocks().get_last_key());
     let is_archive = old_store.is_some_and(|store| store.is_archive().unwrap_or(true));
@@ -147,11 +161,14 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         .as_ref()
         .is_some_and(|old| old.find_divergence_height(spec.restarts()).is_none());
     let has_joined = has_restarts && old_last_height.unwrap_or_default() >= file.restart.height;
+    let shared_height =
+        old_restarts.as_ref().and_then(|old| old.find_divergence_height(spec.restarts()));
     ensure!(
         !old_restarts.is_some_and(|old| old.is_later_than(spec.restarts())),
         "{} belongs to a later restart; join that one",
         directories.data.display()
     );
+    let mut damage = None;
     if !has_joined && (has_restarts || !directories.complete.exists()) {
         ensure!(
             !(directories.data.exists() && directories.replaced.exists()),
@@ -168,15 +185,21 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
             member: &member,
             protocol,
             archived_height,
-            has_never_voted: !is_known && !has_restarts,
+            has_never_voted: !is_known
+                && !has_restarts
+                && (has_old_votes || unused_approval::has_marker(&home, &file.restart)),
         };
         remove_directory(&directories.partial)?;
-        if let Err(error) = copy.write_directory(&directories.partial, &arguments.directories).await
-        {
-            return remove_directory(&directories.partial).and(Err(error));
+        match copy.write_directory(&directories.partial, &arguments.directories).await {
+            Ok(result) => damage = result,
+            Err(error) => return remove_directory(&directories.partial).and(Err(error)),
         }
         remove_directory(&directories.complete)?;
         rename_synced(&directories.partial, &directories.complete)?;
+    }
+
+    if let Some(height) = shared_height {
+        report_undone_operations(&home, &spec, &file.restart, height);
     }
 
     // The approvals show which validators were current when the restart was created.
@@ -186,6 +209,7 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         &spec,
         confirmed_ms.max(file.restart.created_ms),
     )?;
+    unused_approval::remove_markers(&home, &spec)?;
     if has_joined {
         remove_directory(&directories.complete)?;
     } else {
@@ -195,13 +219,14 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         }
         rename_synced(&directories.complete, &directories.data)?;
     }
+    super::print_shared_height(home.path(), &known, &spec);
     let (id, height) = (spec.incarnation_id(), file.restart.height);
     let state = if has_joined { "has already joined" } else { "has joined" };
     print_line!(
         "{} {state} restart {id} at height {height}. Start the node",
         home.path().display()
     );
-    Ok(())
+    damage.map_or(Ok(()), |error| Err(error).context("the node has joined and can run"))
 }
 
 struct DataCopy<'a> {
@@ -215,11 +240,12 @@ struct DataCopy<'a> {
 }
 
 impl DataCopy<'_> {
+    /// Returns the error that names the damaged records of the backups, if the node can run without them.
     async fn write_directory(
         &self,
         directory: &Path,
         backup_directories: &[PathBuf],
-    ) -> Result<()> {
+    ) -> Result<Option<AuditError>> {
         let Self { spec, member, .. } = *self;
         let height = spec.get_restart_height();
         let is_needed = |head: &ChainHead, shard| member.follows_shard(head, shard);
@@ -247,14 +273,17 @@ impl DataCopy<'_> {
         if self.protocol.archive {
             store.mark_archive()?;
         }
-        backups.restore_store(&store, &self.protocol).await?;
+        let damage = match backups.restore_store(&store, &self.protocol).await {
+            Err(error @ AuditError::IncompleteRestore(_)) => Some(error),
+            result => result.map(|()| None)?,
+        };
         match member {
             Member::Validator(_) if self.has_never_voted => {
                 reset_vote_record(&store, height.next())?
             }
             Member::Validator(_) => print_line!(
-                "This home knew the restart before, and may have voted. The node votes after it catches up \
-                 with a running quorum. If a third of stake is in this state, propose a new restart"
+                "These keys may have voted since the restart, so the node votes only after it catches up with \
+                 a running quorum. If a third of stake is in this state, propose and approve a new restart"
             ),
             Member::Observer(_) => {}
             Member::Outsider => print_line!(
@@ -262,6 +291,6 @@ impl DataCopy<'_> {
                  genesis.epochs.json into this home, and only then start the node"
             ),
         }
-        Ok(())
+        Ok(damage)
     }
 }

@@ -4,13 +4,18 @@ mod approve;
 mod join;
 mod propose;
 mod reopen;
+mod replaced_data;
+mod undone_operations;
+mod unused_approval;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use basalt_config::Home;
-use basalt_files::{NetworkFile, RestartFile, accept_restart, read_genesis, read_spec};
-use basalt_types::Restart;
+use basalt_files::{
+    NetworkFile, RestartFile, RestartOverrides, accept_restart, read_genesis, read_spec,
+};
+use basalt_types::{ChainSpec, Height, Restart};
 use clap::{Args, Subcommand};
 
 pub use self::join::check_finished_join;
@@ -45,6 +50,22 @@ pub struct ApprovedRestart {
     /// Follow the restart even if its approvers hold at most a third of the latest known stake
     #[arg(long)]
     discard_later_validators: bool,
+    #[command(flatten)]
+    undo: UndoLimit,
+}
+
+impl ApprovedRestart {
+    fn get_overrides(&self) -> RestartOverrides {
+        let discards_later_validators = self.discard_later_validators;
+        RestartOverrides { discards_later_validators, undo_above: self.undo.undo_above }
+    }
+}
+
+#[derive(Args)]
+struct UndoLimit {
+    /// Allow a restart from the backup of an older branch, which replaces all blocks above this height
+    #[arg(long, value_name = "HEIGHT")]
+    undo_above: Option<Height>,
 }
 
 #[derive(Args)]
@@ -79,8 +100,10 @@ impl RecoveryCommand {
             Self::Accept { restart, trust } => {
                 let path = trust.find_genesis_path()?;
                 check_client_directory(&path, &restart.path)?;
-                let spec = accept_restart(&path, &restart.path, restart.discard_later_validators)?;
+                let known = read_spec(&path)?;
+                let spec = accept_restart(&path, &restart.path, restart.get_overrides())?;
                 spec.restarts().last().iter().for_each(|last| print_restart(&last.restart));
+                print_shared_height(&path, &known, &spec);
                 print_line!("Accepted. Restart the programs that read {}", path.display());
                 Ok(())
             }
@@ -109,6 +132,21 @@ fn check_client_directory(genesis_path: &Path, restart_path: &Path) -> Result<()
         genesis_path.display()
     );
     Ok(())
+}
+
+/// Prints from where the readers of `path`, which has trusted `known`, must reconcile, if that is below
+/// the latest restart of `spec`.
+fn print_shared_height(path: &Path, known: &ChainSpec, spec: &ChainSpec) {
+    let (known_ids, name) = (known.restarts().list_ids(), path.display());
+    match spec.find_shared_height(&known_ids, spec.get_restart_height(), |_| None) {
+        Some(height) if height == spec.get_restart_height() => {}
+        Some(height) => print_line!(
+            "{name} shares only the blocks through {height} with the restarted chain. Reconcile all later ones"
+        ),
+        None => print_line!(
+            "{name} may have followed the losing branch of a fork. Reconcile from the height of that fork"
+        ),
+    }
 }
 
 /// Prints what an approval of `restart` agrees to.

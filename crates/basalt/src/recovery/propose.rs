@@ -13,6 +13,10 @@ use crate::{home_setup::get_unix_ms, output::print_line};
 
 /// The block after the restart's height has no chunks.
 const FIRST_CHUNK_OFFSET: u64 = 2;
+/// A restart undoes freezes and key changes that the backup cannot show, so it pauses by default. A wallet
+/// command that starts together with the nodes repeats a freeze within a few blocks, and a payment with the
+/// default timeout outlasts this pause.
+const DEFAULT_PAUSE_BLOCKS: u64 = 60;
 
 #[derive(Args)]
 pub struct ProposeArguments {
@@ -25,8 +29,8 @@ pub struct ProposeArguments {
     /// The last block to keep [default: the last that all backups have]
     #[arg(long)]
     height: Option<Height>,
-    /// Execute only freezes and the registrars' transactions for this many blocks, while you reconcile
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
+    /// Execute only freezes and the registrars' transactions for this many blocks, in which you repeat the undone freezes
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_PAUSE_BLOCKS, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     pause_blocks: u64,
     /// Validators have finalized two blocks at one height, so earlier blocks need a hash link from now on
     #[arg(long)]

@@ -16,13 +16,13 @@ use basalt_client::{
 use basalt_files::{CsvReader, KeySeed, NetworkFile, parse_account, parse_public_key};
 use basalt_runtime::LOCK_LEAF_INDEX;
 use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Height, Operation, ProvenKey, Reference, SecretKey,
-    ShardId,
+    AccountId, Amount, CurrencyId, Height, Operation, ProvenKey, Reference, SecretKey, ShardId,
 };
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, future::try_join_all, stream};
 
-use crate::{home_setup::open_read_only_store, output::print_line};
+use super::replaced_data::read_account_counts;
+use crate::output::print_line;
 
 /// Limits the accounts that a mistyped number opens on one shard.
 const MAX_RESERVED_ACCOUNTS: u64 = 1_000_000;
@@ -73,40 +73,6 @@ fn read_owners(path: &Path, allows_numbers: bool) -> Result<Owners> {
     Ok(owners)
 }
 
-/// Raises each shard's entry of `account_counts` to its count in the last blocks in `directory`. Returns
-/// whether they reach the replaced branch, without which they show nothing about its numbers.
-fn read_account_counts(
-    directory: &Path,
-    spec: &ChainSpec,
-    account_counts: &mut [u64],
-) -> Result<bool> {
-    let store = open_read_only_store(directory, spec)?;
-    let (name, last_height) =
-        (directory.display(), store.blocks().get_last_key().unwrap_or_default());
-    let kept_height = store.read_restarts()?.find_divergence_height(spec.restarts()).with_context(|| {
-        format!("{name} belongs to the running chain, expected a data.before-ID that `basalt recovery join` has left")
-    })?;
-    print_line!("{name} shows the numbers that were issued through height {last_height}");
-    let mut unseen = Vec::from_iter(spec.iter_shards());
-    for height in store.blocks().iter_keys_descending(Height(0)..=last_height) {
-        let block = store.blocks().get(&height)?;
-        let block = block
-            .with_context(|| format!("{}: block {height} is corrupt", directory.display()))?
-            .block;
-        for header in block.body.chunks.iter().map(|chunk| &chunk.header) {
-            let count = &mut account_counts[header.shard.as_index()];
-            *count = u64::from(header.account_count).max(*count);
-            unseen.retain(|&shard| shard != header.shard);
-        }
-        if unseen.is_empty() {
-            break;
-        }
-    }
-    // The losing branch of a fork may be the shorter one.
-    Ok(last_height >= kept_height
-        || (last_height > Height(0) && spec.precedes_fork_end(last_height)))
-}
-
 pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
     let (network, issued) = (NetworkFile::read(&arguments.network)?, &arguments.issued);
     let spec = Arc::new(network.read_spec()?);
@@ -130,16 +96,10 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
         let count = &mut account_counts[spec.get_shard(*account).as_index()];
         *count = account.get_leaf_index(spec.shard_count()).saturating_add(1).max(*count);
     }
-    let mut has_evidence = issued.accounts.is_some() || issued.reserve.is_some();
+    let mut covered_heights = Vec::new();
     for directory in &issued.replaced_data {
-        has_evidence |= read_account_counts(directory, &spec, &mut account_counts)?;
+        covered_heights.extend(read_account_counts(directory, &spec, &mut account_counts)?);
     }
-    ensure!(
-        has_evidence,
-        "--replaced-data ends below block {}, so it shows no undone opening; name the data of a node \
-         that ran until the restart, or pass --accounts or --reserve",
-        restart.height
-    );
 
     let urls = network.nodes.iter().map(|node| node.api_url.as_str());
     let client = Client::new(spec.clone(), urls, ClientOptions::default())?;
@@ -151,6 +111,19 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
         .zip(account_counts)
         .map(|(shard, count)| registrar.plan_shard(shard, count, margin));
     let plans = try_join_all(plans).await?;
+    if issued.accounts.is_none() && issued.reserve.is_none() {
+        // Several restarts may have come since the openings last resumed.
+        let lock_height = plans.iter().map(|plan| plan.lock_height).min().unwrap_or_default();
+        let heights = spec.restarts().iter().map(|signed| signed.restart.height);
+        for height in heights.filter(|&height| height >= lock_height.min(restart.height)) {
+            ensure!(
+                covered_heights.contains(&height),
+                "--replaced-data ends below block {height} of the branch that the restart at this height \
+                 has replaced, so it shows no undone opening; name the data of a node that ran until that \
+                 restart, or pass --accounts or --reserve"
+            );
+        }
+    }
     let reserved_count: u64 =
         try_join_all(plans.into_iter().map(|plan| registrar.resume_shard(plan)))
             .await?
@@ -167,12 +140,18 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
             height = registrar.client.wait_for_height(height.next()).await?;
         }
     }
-    let rotations =
-        stream::iter(&owned).map(|&(account, key)| registrar.return_account(account, key));
-    let results: Vec<bool> =
-        rotations.buffer_unordered(MAX_CONCURRENT_ROTATIONS).try_collect().await?;
-    let returned_count = results.into_iter().filter(|&has_key| has_key).count();
-    print_line!("{returned_count} of {} listed accounts have their owners' keys", owned.len());
+    let rotations = stream::iter(&owned).map(async |&(account, key)| {
+        let result = registrar.return_account(account, key).await;
+        result.inspect_err(|error| eprintln!("error: cannot return account {account}: {error:#}"))
+    });
+    let results: Vec<_> = rotations.buffer_unordered(MAX_CONCURRENT_ROTATIONS).collect().await;
+    let (listed_count, returned_count) = (owned.len(), results.iter().flatten().count());
+    print_line!("{returned_count} of {listed_count} listed accounts have their owners' keys");
+    ensure!(
+        returned_count == listed_count,
+        "{} listed accounts lack their owners' keys; repeat the command once the errors above are resolved",
+        listed_count - returned_count
+    );
     Ok(())
 }
 
@@ -186,6 +165,8 @@ struct ShardPlan {
     shard: ShardId,
     sender: Sender,
     is_suspended: bool,
+    /// The height at which its openings last resumed, or 0.
+    lock_height: Height,
     /// The number of accounts that the shard must have.
     account_count: u64,
 }
@@ -216,7 +197,9 @@ impl Registrar {
         let signers = self.secret_keys.iter().map(|key| Arc::new(key.clone()) as Arc<dyn Signer>);
         let sender =
             client.create_sender(account, signers.collect()).await?.with_new_keys([own_key]);
-        client.get_sender_account(&sender).await?;
+        let proof = client.get_sender_account(&sender).await?.proof;
+        let lock_height =
+            proof.map_or(Height(0), |proof| proof.account.0.authority.last_lock_height);
         let is_suspended = client.has_suspended_openings(account).await?;
         let current_count = u64::from(client.get_account_count(shard).await?);
         let account_count =
@@ -226,12 +209,12 @@ impl Registrar {
             "shard {shard} would get {} accounts, expected at most {MAX_RESERVED_ACCOUNTS}; check the numbers",
             account_count - current_count
         );
-        Ok(ShardPlan { shard, sender, is_suspended, account_count })
+        Ok(ShardPlan { shard, sender, is_suspended, lock_height, account_count })
     }
 
     /// Returns the number of accounts that it has opened.
     async fn resume_shard(&self, plan: ShardPlan) -> Result<u64> {
-        let (client, ShardPlan { shard, sender, is_suspended, account_count }) =
+        let (client, ShardPlan { shard, sender, is_suspended, account_count, .. }) =
             (&self.client, plan);
         let count_missing = async || {
             Ok::<_, ClientError>(
@@ -269,27 +252,24 @@ impl Registrar {
         Ok(missing_count)
     }
 
-    /// Returns whether `account` then has `key`.
-    async fn return_account(&self, account: AccountId, key: ProvenKey) -> Result<bool> {
+    /// Fails unless `account` then has `key`.
+    async fn return_account(&self, account: AccountId, key: ProvenKey) -> Result<()> {
         let state = self.client.get_account(account).await?;
-        let current_key =
-            state.with_context(|| format!("account {account} has not been opened"))?.public_key;
+        let current_key = state.context("it has not been opened")?.public_key;
         if current_key == key.public_key() {
-            return Ok(true);
+            return Ok(());
         }
         let spec = self.client.spec();
         let is_registrar = account == spec.get_registrar_account(spec.get_shard(account));
         let own_key = self.secret_keys.iter().find(|key| key.get_public_key() == current_key);
-        let Some(own_key) = own_key.filter(|_| !is_registrar) else {
-            eprintln!(
-                "warning: account {account} is not reserved, and keeps its key {current_key}; unless its \
-                 owner has rotated to that key, stop all payments to it"
-            );
-            return Ok(false);
-        };
+        let own_key = own_key.filter(|_| !is_registrar).with_context(|| {
+            format!(
+                "it is not reserved, and keeps its key {current_key}; if its owner has rotated to that \
+                 key, delete its row, and otherwise freeze it and stop all payments to it"
+            )
+        })?;
         let sender = Sender::new(account, own_key.clone()).with_new_keys([key]);
         let rotation = Operation::RotateKey { public_key: key.public_key() };
-        let result = self.client.execute_operation(&sender, rotation).await;
-        result.map(|_| true).with_context(|| format!("cannot return account {account}"))
+        Ok(self.client.execute_operation(&sender, rotation).await.map(drop)?)
     }
 }

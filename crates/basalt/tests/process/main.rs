@@ -29,6 +29,8 @@ mod permissions;
 mod production;
 mod promises;
 mod repair;
+mod restart_evidence;
+mod restart_sequences;
 mod rotation_faults;
 mod shard_recovery;
 mod shutdown;

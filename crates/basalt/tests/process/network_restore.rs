@@ -14,26 +14,28 @@ use crate::harness::{
 
 pub const FAST_BLOCKS: &str = "--block-interval-ms 250";
 
-fn delete_data(network: &Network, home: &str) {
+pub fn delete_data(network: &Network, home: &str) {
     fs::remove_dir_all(network.workspace.resolve_path(home).join("data")).unwrap();
 }
 
-fn list_validators(network: &Network) -> std::ops::Range<usize> {
+pub fn list_validators(network: &Network) -> std::ops::Range<usize> {
     0..network.ledger.spec.genesis().validators.len()
 }
 
-fn list_homes(network: &Network) -> Vec<String> {
+pub fn list_homes(network: &Network) -> Vec<String> {
     list_validators(network).map(|index| network.get_home(index)).collect()
 }
 
-/// Proposes the restart `name` with `arguments`, and approves it with all validators.
-fn approve_restart(network: &Network, name: &str, arguments: &str) {
-    network.workspace.run_command(&format!("recovery propose --output {name} {arguments}"));
+/// Proposes the restart `name` with `arguments`, and approves it with all validators. It has no pause
+/// unless `arguments` set one.
+pub fn approve_restart(network: &Network, name: &str, arguments: &str) {
+    let pause = if arguments.contains("--pause-blocks") { "" } else { "--pause-blocks 0" };
+    network.workspace.run_command(&format!("recovery propose --output {name} {pause} {arguments}"));
     let approval = format!("recovery approve {name} --home {}", list_homes(network).join(" "));
     assert!(network.workspace.run_command(&approval).contains("The nodes can join"));
 }
 
-fn join_validators(network: &Network, name: &str, backup: &str) {
+pub fn join_validators(network: &Network, name: &str, backup: &str) {
     for home in list_homes(network) {
         network
             .workspace
@@ -41,7 +43,7 @@ fn join_validators(network: &Network, name: &str, backup: &str) {
     }
 }
 
-fn accept_restart(network: &mut Network, name: &str) {
+pub fn accept_restart(network: &mut Network, name: &str) {
     network.workspace.run_command(&format!("recovery accept {name} {NETWORK}"));
     network.ledger = Ledger::open(&network.workspace.resolve_path("net/network.json"));
 }
@@ -75,7 +77,7 @@ fn describe_home(network: &Network, path: &str) -> (Vec<std::ffi::OsString>, Str
 }
 
 /// Copies `from` with all that it contains.
-fn copy_directory(network: &Network, from: &str, to: &str) {
+pub fn copy_directory(network: &Network, from: &str, to: &str) {
     let paths = [from, to].map(|path| network.workspace.resolve_path(path));
     assert!(std::process::Command::new("cp").arg("-a").args(paths).status().unwrap().success());
 }
@@ -88,7 +90,7 @@ async fn wait_until_halted(network: &Network, node_index: usize) {
     .await;
 }
 
-async fn start_small_network(init_arguments: &'static str) -> Network {
+pub async fn start_small_network(init_arguments: &'static str) -> Network {
     Network::start(NetworkOptions { validator_count: 4, init_arguments, ..Default::default() })
         .await
 }
@@ -397,7 +399,7 @@ async fn each_step_refuses_wrong_input_without_a_change_and_is_safe_to_repeat() 
     workspace.assert_failure(&format!("recovery propose {damaged} --output first.json"), "chunk");
     assert!(!workspace.resolve_path("first.json").exists());
     let (propose, approve) = (
-        format!("recovery propose {both} --output first.json"),
+        format!("recovery propose {both} --output first.json --pause-blocks 0"),
         format!("recovery approve first.json --home {home}"),
     );
     workspace.run_command(&propose);

@@ -40,6 +40,11 @@ impl Approvals {
         self.0.len()
     }
 
+    /// Returns whether there is a signature of `key`, valid or not.
+    pub fn has_signature(&self, key: &BlsPublicKey) -> bool {
+        self.0.iter().any(|approval| approval.consensus_key == *key)
+    }
+
     /// Signs `digest` with `key`, replacing an earlier signature of that key.
     pub fn add_signature(&mut self, key: &BlsSecretKey, digest: &Hash) {
         let (consensus_key, signature) = (key.get_public_key(), key.sign_share(digest));

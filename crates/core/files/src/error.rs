@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use basalt_types::{GenesisError, Hash, RestartError, SECRET_KEY_PREFIX};
+use basalt_types::{GenesisError, Hash, Height, RestartError, SECRET_KEY_PREFIX};
 
 use crate::{ApprovalError, CsvError};
 
@@ -78,6 +78,17 @@ pub enum FileErrorKind {
          --discard-later-validators"
     )]
     RetiredApprovers { stake: u64, total_stake: u64, epoch: u32 },
+    #[error(
+        "the restart replaces one that has ended a fork, whose losing blocks would verify again; \
+         propose a new restart with --after-fork"
+    )]
+    ReplacedForkEnd,
+    #[error(
+        "the restart keeps block {height} of an older branch, so it replaces all blocks above \
+         {shared_height} of the known incarnation, and revives undone ones; propose a restart from the \
+         newest backup, or pass --undo-above {shared_height}"
+    )]
+    OlderBranch { height: Height, shared_height: Height },
     #[error(
         "the file's restarts do not lead to incarnation {expected}; use the latest restart with \
          `basalt recovery join` for a home, or `basalt recovery accept` for a client or a bundle"

@@ -36,5 +36,5 @@ pub use key_file::{
     parse_public_key, redact_error_message, refuse_unmarked_key,
 };
 pub use network::{NETWORK_FILE_VERSION, NetworkFile, NetworkNode, TestAccounts};
-pub use restart_file::{RestartFile, accept_restart};
+pub use restart_file::{RestartFile, RestartOverrides, accept_restart};
 pub use terms::{TermError, parse_account, parse_currency, parse_positive_amount};

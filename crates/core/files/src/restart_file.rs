@@ -3,7 +3,10 @@
 use std::path::Path;
 
 use basalt_types::encoding::encode;
-use basalt_types::{ChainSpec, Genesis, Hash, Restart, RestartError, RestartProof, SignedRestart};
+use basalt_types::{
+    ChainSpec, Genesis, Hash, Height, Restart, RestartError, RestartList, RestartProof,
+    SignedRestart,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::epochs::decode_digits;
@@ -26,6 +29,15 @@ pub struct RestartFile {
     ancestors: String,
     /// Signatures of [`Restart::compute_approval_digest`].
     pub approvals: Approvals,
+}
+
+/// What an operator allows a restart to undo, beyond the blocks above its height.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestartOverrides {
+    /// Whether the approvers may hold at most a third of the latest known stake.
+    pub discards_later_validators: bool,
+    /// The height above which a restart of an older branch may replace the known blocks.
+    pub undo_above: Option<Height>,
 }
 
 impl RestartFile {
@@ -72,15 +84,44 @@ impl RestartFile {
         Ok(spec)
     }
 
+    /// Fails if the restart, which follows `ancestors`, would revive blocks that the restarts `known` have
+    /// made invalid: those of a fork's losing branch, or, without `undo_above`, those of an older branch.
+    pub fn check_replaced_restarts(
+        &self,
+        ancestors: &RestartList,
+        known: &RestartList,
+        undo_above: Option<Height>,
+    ) -> Result<(), FileErrorKind> {
+        let Restart { height, follows_fork, .. } = self.restart;
+        if known.last().is_some_and(|last| last.restart == self.restart) {
+            return Ok(());
+        }
+        let ends_fork = |list: &RestartList, other| {
+            list.iter_difference(other).any(|restart| restart.follows_fork)
+        };
+        if ends_fork(known, ancestors) && !follows_fork && !ends_fork(ancestors, known) {
+            return Err(FileErrorKind::ReplacedForkEnd);
+        }
+        match known.find_divergence_height(ancestors) {
+            Some(shared_height)
+                if shared_height < undo_above.unwrap_or(height).min(height)
+                    && !ancestors.is_later_than(known) =>
+            {
+                Err(FileErrorKind::OlderBranch { height, shared_height })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Verifies the approvals, and returns `known` after the restart, which it may have already.
     ///
-    /// Keys that have retired could approve a restart below their retirement. Unless
-    /// `discards_later_validators`, the approvers must therefore hold over a third of the latest stake of
-    /// `known`.
+    /// Keys that have retired could approve a restart below their retirement. By default, the approvers
+    /// must therefore hold over a third of the latest stake of `known`. See also
+    /// [`Self::check_replaced_restarts`].
     pub fn apply_to_spec(
         &self,
         known: &ChainSpec,
-        discards_later_validators: bool,
+        overrides: RestartOverrides,
     ) -> Result<ChainSpec, FileErrorKind> {
         let (restart, ancestors) = (self.restart, self.verify_ancestors(known.genesis())?);
         let validators = ancestors.get_validator_set(restart.height.next());
@@ -93,9 +134,10 @@ impl RestartFile {
         let spec = known.accept_restarts(
             &ancestors.build_restart_proof(SignedRestart { restart, approvals }),
         )?;
+        self.check_replaced_restarts(ancestors.restarts(), known.restarts(), overrides.undo_above)?;
         let is_retained = spec.get_latest_validators().epoch() >= latest.epoch()
             && spec.get_validator_set(latest.first_height()).config() == latest.config();
-        if !is_retained && stake <= total_stake / 3 && !discards_later_validators {
+        if !is_retained && stake <= total_stake / 3 && !overrides.discards_later_validators {
             return Err(FileErrorKind::RetiredApprovers {
                 stake,
                 total_stake,
@@ -111,9 +153,9 @@ impl RestartFile {
 pub fn accept_restart(
     genesis_path: &Path,
     restart_path: &Path,
-    discards_later_validators: bool,
+    overrides: RestartOverrides,
 ) -> Result<ChainSpec, FileError> {
     let (file, known) = (RestartFile::read(restart_path)?, read_spec(genesis_path)?);
-    let spec = file.apply_to_spec(&known, discards_later_validators).with_path(restart_path)?;
+    let spec = file.apply_to_spec(&known, overrides).with_path(restart_path)?;
     save_epochs(genesis_path, &spec).map(|()| spec)
 }

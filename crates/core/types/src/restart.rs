@@ -83,6 +83,16 @@ impl RestartList {
         self.get(index).into_iter().chain(other.get(index)).map(|one| one.restart.height).min()
     }
 
+    /// Returns the id and the height of each restart, which suffice to compare two incarnations.
+    pub fn list_ids(&self) -> Vec<(Hash, Height)> {
+        self.iter().map(|signed| (signed.restart.compute_id(), signed.restart.height)).collect()
+    }
+
+    /// Iterates over the restarts that `other` lacks.
+    pub fn iter_difference(&self, other: &Self) -> impl Iterator<Item = &Restart> {
+        self[self.count_common_restarts(other)..].iter().map(|signed| &signed.restart)
+    }
+
     /// Returns whether this list extends `other`, or else ends with a restart that was created later.
     pub fn is_later_than(&self, other: &Self) -> bool {
         let common_count = self.count_common_restarts(other);

@@ -30,7 +30,7 @@ pub use basalt_witness::{
 };
 pub use consensus::Voter;
 pub use consensus::slowness::SpeedReport;
-pub use consensus::write_ahead::{load_epochs, load_head, reset_vote_record};
+pub use consensus::write_ahead::{load_epochs, load_head, read_vote_height, reset_vote_record};
 pub use context::config::{ProtocolConfig, RetentionError};
 pub use context::event::{Event, HeightStep, NodeStatus, OmissionCause, ShardStatus};
 pub use context::interface::{
@@ -45,7 +45,7 @@ pub use peer::message::{
 pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{
     HaltCause, HaltRequest, MAX_TRUST_AGE_MS, NON_VOTING_BLOCK_COUNT, ProcessId, SafetyMessage,
-    VotingState, adopt_restarts,
+    VotingState, adopt_restarts, find_shared_height, identify_restarts, read_last_block,
 };
 pub use replica::TYPICAL_TRANSACTION_BYTES;
 pub use sync::handover::{HistoryReport, HistoryReports};

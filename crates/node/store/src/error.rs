@@ -38,7 +38,9 @@ pub enum StoreError {
         "data/ follows a restart at height {restart_height} that the trust file lacks; install the current genesis.epochs.json"
     )]
     LaterIncarnation { restart_height: Height },
-    #[error("{path} is corrupt, so the incarnation of this data is unknown; move the data aside")]
+    #[error(
+        "{path} is missing or corrupt, so the incarnation of this data is unknown; move the data aside"
+    )]
     CorruptRestarts { path: String },
     #[error("a record of {byte_count} bytes for {path} exceeds the limit of {max_bytes} bytes")]
     RecordTooLarge { path: String, byte_count: usize, max_bytes: usize },

@@ -187,13 +187,16 @@ impl Store {
         self.volume.replace_file(CONFLICTING_COMMITS_PATH, proof).map(drop)
     }
 
-    /// Returns the restarts that lead to the incarnation of the stored data.
+    /// Returns the recorded restarts of the stored data. The list is also empty if its file is lost.
     pub fn read_restarts(&self) -> Result<RestartList> {
         let Some(file) = self.volume.open_file(RESTARTS_PATH)? else { return Ok(<_>::default()) };
         let value_file = ValueFile::new(&self.volume, RESTARTS_PATH, RESTARTS_MAGIC);
-        value_file.decode_value(&file.read_contents()?).ok_or_else(|| StoreError::CorruptRestarts {
-            path: self.volume.describe_path(RESTARTS_PATH),
-        })
+        value_file.decode_value(&file.read_contents()?).ok_or_else(|| self.build_restarts_error())
+    }
+
+    /// Returns the error for data whose incarnation is unknown.
+    pub fn build_restarts_error(&self) -> StoreError {
+        StoreError::CorruptRestarts { path: self.volume.describe_path(RESTARTS_PATH) }
     }
 
     /// Durably replaces those restarts. No stored record may be above the height at which the lists diverge.

@@ -122,7 +122,7 @@ pub async fn verify_backup(backup: Backup, budget: MemoryBudget) -> Result<Audit
         }
         let (report, head) =
             build_backup_replay(&backup, &first_base, shards, budget).audit_history().await?;
-        backup.check_saved_epochs().await?;
+        backup.check_saved_trust(&head)?;
         check_pending_chunks(&backup, shards, &base, &head).await?;
         Ok(report)
     };

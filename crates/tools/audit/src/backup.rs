@@ -12,11 +12,14 @@ use std::sync::Arc;
 
 use basalt_chain::ChainHead;
 use basalt_config::GENESIS_FILE_NAME;
-use basalt_files::{FileError, FileErrorKind, load_epochs};
+use basalt_files::{FileError, FileErrorKind, WithPath, build_spec, load_epochs, read_genesis};
+use basalt_protocol::{find_shared_height, identify_restarts};
 use basalt_runtime::{ShardState, VerifiedBatch};
-use basalt_store::{DiskFileSystem, Store, StoreError, StoreOptions};
+use basalt_store::{DiskFileSystem, Store, StoreOptions};
 use basalt_types::encoding::{decode, encode};
-use basalt_types::{ChainSpec, Feature, FinalizedBlock, Height, ReceiptDelivery, ShardId};
+use basalt_types::{
+    ChainSpec, Feature, FinalizedBlock, Height, ReceiptDelivery, RestartList, ShardId,
+};
 use rayon::prelude::*;
 
 use crate::credits::list_inbox_entries;
@@ -61,6 +64,17 @@ pub(crate) fn open_read_only_store(
 pub(crate) fn encode_base(head: &ChainHead, in_flight: &[VerifiedBatch]) -> Vec<u8> {
     let deliveries: Vec<_> = in_flight.iter().map(VerifiedBatch::delivery).collect();
     encode(&(encode(head.state()), deliveries))
+}
+
+/// Returns the chain after the authentic block `finalized`, and adds any epoch that it starts to `spec`.
+pub(crate) fn decode_checkpoint(
+    spec: Arc<ChainSpec>,
+    finalized: &FinalizedBlock,
+    checkpoint: &[u8],
+) -> std::result::Result<ChainHead, Box<dyn std::error::Error>> {
+    let head = ChainHead::from_checkpoint(spec, &finalized.block.header, checkpoint)?;
+    head.record_epoch(finalized)?;
+    Ok(head)
 }
 
 /// The authenticated chain at one height.
@@ -125,32 +139,30 @@ impl Backup {
         }
     }
 
+    /// Returns the restarts of the stored blocks, unless neither trust file identifies them.
+    fn identify_restarts(&self) -> Option<RestartList> {
+        let saved = self.read_saved_spec().ok();
+        let mut specs = Vec::from_iter([&*self.spec].into_iter().chain(&saved));
+        if saved.as_ref().is_some_and(|saved| saved.restarts().is_later_than(self.spec.restarts()))
+        {
+            specs.reverse();
+        }
+        specs.into_iter().find_map(|spec| identify_restarts(spec, &self.store).ok())
+    }
+
+    /// Returns the trusted genesis with the backup's own trust file.
+    fn read_saved_spec(&self) -> Result<ChainSpec> {
+        Ok(build_spec(self.spec.genesis().clone(), &self.directory.join(GENESIS_FILE_NAME))?)
+    }
+
     fn hide_replaced_heights(self) -> Result<Self> {
         let (restarts, last_height) = (self.spec.restarts(), self.manifest.last_height);
-        let stored = match self.store.read_restarts() {
-            // Each block is verified anyway, and the next export writes the list again.
-            Err(StoreError::CorruptRestarts { .. }) => return Ok(self),
-            result => result?,
-        };
-        let Some(height) = stored.find_divergence_height(restarts) else { return Ok(self) };
-        if stored.is_later_than(restarts) {
-            return if last_height <= height {
-                Ok(self)
-            } else {
-                Err(AuditError::UnacceptedRestart { height })
-            };
-        }
-        let kept_height = last_height.min(height);
-        let mut added =
-            restarts.iter().filter(|signed| stored.iter().all(|one| one.restart != signed.restart));
-        if let Some(fork_end) = added.find(|signed| signed.restart.follows_fork) {
-            // Only the restart's own block shows which branch the backup has.
-            let block = self.store.blocks().get(&kept_height)?;
-            if block
-                .is_none_or(|one| one.block.header.compute_hash() != fork_end.restart.block_hash)
-            {
-                return Err(AuditError::BackupBeforeFork { last_height: kept_height });
-            }
+        // Each block is verified anyway, and the next export writes the list again.
+        let Some(stored) = self.identify_restarts() else { return Ok(self) };
+        let height = find_shared_height(&self.spec, &self.store, &stored, last_height);
+        let height = height.ok_or(AuditError::BackupBeforeFork { last_height })?;
+        if height < last_height && stored.is_later_than(restarts) {
+            return Err(AuditError::UnacceptedRestart { height });
         }
         if last_height <= height {
             return Ok(self);
@@ -209,15 +221,15 @@ impl Backup {
         self.get_source().advance_head(base, self.manifest.last_height).await
     }
 
-    /// Fails if the backup's own epochs file lacks the epoch or the incarnation of the last block, which a restart needs.
-    pub(crate) async fn check_saved_epochs(&self) -> Result<()> {
-        let (genesis_path, height) =
-            (self.directory.join(GENESIS_FILE_NAME), self.manifest.last_height);
-        let saved = basalt_files::build_spec(self.spec.genesis().clone(), &genesis_path)?;
-        let epoch = match height {
-            Height(0) => 0,
-            _ => self.get_source().fetch_block(&self.spec, height).await?.block.header.epoch,
-        };
+    /// Fails unless the backup's own genesis and trust file suffice for a restart at `head`, its last height.
+    pub(crate) fn check_saved_trust(&self, head: &ChainHead) -> Result<()> {
+        let (height, epoch) = (head.height(), head.validators().epoch());
+        let path = self.directory.join(GENESIS_FILE_NAME);
+        let (chain_id, expected) = (read_genesis(&path)?.compute_chain_id(), *self.spec.chain_id());
+        if chain_id != expected {
+            Err(FileErrorKind::ChainId { chain_id, expected }).with_path(&path)?;
+        }
+        let saved = self.read_saved_spec()?;
         if epoch <= saved.get_latest_validators().epoch()
             && saved.get_signing_domain(height) == self.spec.get_signing_domain(height)
         {
@@ -261,9 +273,7 @@ impl Backup {
     ) -> std::result::Result<Base, Box<dyn std::error::Error>> {
         let (checkpoint, deliveries): (Vec<u8>, Vec<ReceiptDelivery>) = decode(bytes)?;
         let head = Arc::new(match &finalized {
-            Some(finalized) => {
-                ChainHead::from_checkpoint(self.spec.clone(), &finalized.block.header, &checkpoint)?
-            }
+            Some(finalized) => decode_checkpoint(self.spec.clone(), finalized, &checkpoint)?,
             None => ChainHead::from_genesis(self.spec.clone()),
         });
         let entries = list_inbox_entries(head.ledger(), &self.manifest.shards);

@@ -337,8 +337,9 @@ impl StoppedHome {
         network: Option<PathBuf>,
     ) -> Result<()> {
         let last_height = backup.manifest.last_height;
-        // The chain cannot have advanced beyond the endorsers' retention since a recent block.
-        if last_height > Height(0) {
+        // The chain cannot have advanced beyond the endorsers' retention since a recent block, but a
+        // restart has discarded their chunks.
+        if last_height >= self.spec.get_restart_height().max(Height(1)) {
             let block = backup.get_source().fetch_block(&self.spec, last_height).await?.block;
             let retention_ms =
                 MIN_ENDORSED_RETENTION_BLOCKS * u64::from(self.spec.parameters().block_interval_ms);

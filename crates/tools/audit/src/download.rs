@@ -14,7 +14,7 @@ use basalt_types::{ChainSpec, Chunk, ChunkPointer, FinalizedBlock, Height, Shard
 use futures::future::{join_all, try_join_all};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
-use crate::backup::Base;
+use crate::backup::{Base, decode_checkpoint};
 use crate::credits::list_inbox_entries;
 use crate::history::{Source, get_shard_store, verify_chunk};
 use crate::node_pool::reject_response;
@@ -196,8 +196,7 @@ async fn download_checkpoint(pool: &Arc<NodePool>, height: Height) -> Result<Cha
     let finalized = &Source::Network(pool.clone()).fetch_block(&pool.spec, height).await?;
     let request = |node: NodeClient| async move {
         let checkpoint = node.get_checkpoint(height).await?;
-        ChainHead::from_checkpoint(pool.spec.clone(), &finalized.block.header, &checkpoint)
-            .map_err(reject_response)
+        decode_checkpoint(pool.spec.clone(), finalized, &checkpoint).map_err(reject_response)
     };
     pool.fetch_record(Record::Checkpoint(height), request).await
 }

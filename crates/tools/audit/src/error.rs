@@ -42,6 +42,54 @@ impl fmt::Display for Record {
     }
 }
 
+/// Limits the length of an error message.
+const MAX_NAMED_RECORDS: usize = 100;
+
+/// The records of a backup that a copy has skipped.
+#[derive(Debug, Default)]
+pub struct DamagedRecords {
+    named: Vec<(Record, String)>,
+    unnamed_count: u64,
+}
+
+impl DamagedRecords {
+    /// Records `result` and returns `None` if it reports damage. Any other error ends the copy.
+    pub(crate) fn record_result<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Err(AuditError::CorruptBackup { record, cause }) => self.add_record(record, cause),
+            Err(AuditError::IncompleteRestore(other)) => {
+                other.named.into_iter().for_each(|(record, cause)| self.add_record(record, cause));
+                self.unnamed_count += other.unnamed_count;
+            }
+            result => return result.map(Some),
+        }
+        Ok(None)
+    }
+
+    fn add_record(&mut self, record: Record, cause: String) {
+        match self.named.iter().find(|named| named.0 == record) {
+            Some(_) => {}
+            None if self.named.len() < MAX_NAMED_RECORDS => self.named.push((record, cause)),
+            None => self.unnamed_count += 1,
+        }
+    }
+
+    pub(crate) fn into_result(self) -> Result<()> {
+        if self.named.is_empty() { Ok(()) } else { Err(AuditError::IncompleteRestore(self)) }
+    }
+}
+
+impl fmt::Display for DamagedRecords {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = self.named.iter().map(|(record, cause)| format!("{record} ({cause})"));
+        write!(formatter, "the backup cannot supply {}", Vec::from_iter(names).join(", "))?;
+        match self.unnamed_count {
+            0 => Ok(()),
+            count => write!(formatter, " and {count} further records"),
+        }
+    }
+}
+
 /// A violated rule, a gap in the data, or a failure of the environment.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
@@ -66,7 +114,7 @@ pub enum AuditError {
     )]
     UnacceptedRestart { height: Height },
     #[error(
-        "the backup ends at height {last_height}, before a restart that ended a fork, so it may hold the losing branch; export to a new directory"
+        "the backup, which ends at height {last_height}, lacks the block that a restart has kept after a fork, so it may hold the losing branch; export to a new directory"
     )]
     BackupBeforeFork { last_height: Height },
     #[error("no backup has the shards {missing:?}; name each backup with its own --dir")]
@@ -94,7 +142,7 @@ pub enum AuditError {
     #[error("the backup cannot supply {record}: {cause}")]
     CorruptBackup { record: Record, cause: String },
     #[error("the state and the readable history were copied, but {0}")]
-    IncompleteRestore(Box<AuditError>),
+    IncompleteRestore(DamagedRecords),
     #[error("{} holds no backup, or its first export has not completed", path.display())]
     NoBackup { path: PathBuf },
     #[error("cannot print the result: {0}")]

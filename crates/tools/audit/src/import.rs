@@ -45,7 +45,14 @@ pub async fn import_history(
         download_state(pool, store, shard, base.head.ledger().shards()[shard.as_index()])
     });
     let states = downloads.buffered(count_cores()).try_collect().await?;
-    let copy = HistoryCopy { source, source_shards: &source_shards, store, config, last_height };
+    let copy = HistoryCopy {
+        source,
+        source_shards: &source_shards,
+        store,
+        config,
+        last_height,
+        skips_damaged_chunks: false,
+    };
     copy.copy_records(base).await?;
     copy.write_snapshots(base, states, last_height).await.map(|()| last_height)
 }
@@ -59,6 +66,8 @@ pub(crate) struct HistoryCopy<'a> {
     pub config: &'a ProtocolConfig,
     /// The last height to copy.
     pub last_height: Height,
+    /// Whether the copy continues past a backup's damaged chunks of the shards of `store`.
+    pub skips_damaged_chunks: bool,
 }
 
 impl HistoryCopy<'_> {
@@ -85,10 +94,12 @@ impl HistoryCopy<'_> {
     /// Yields each group of heights only once its last block is linked, because a block that retired
     /// keys have forged fails only at its successor, and would by then have replaced the node's own.
     fn stream_final_records(&self, base: &Base) -> impl Stream<Item = Result<HeightRecord>> {
-        let (stored_shards, other_shards): (Vec<_>, Vec<_>) =
-            self.source_shards.iter().partition(|&&shard| self.store.get_shard(shard).is_some());
+        let is_required =
+            |shard| self.store.get_shard(shard).is_some() && !self.skips_damaged_chunks;
+        let (required_shards, other_shards): (Vec<_>, Vec<_>) =
+            self.source_shards.iter().partition(|&&shard| is_required(shard));
         let source = self.source.clone();
-        let records = source.stream_history(base.head.clone(), self.last_height, &stored_shards);
+        let records = source.stream_history(base.head.clone(), self.last_height, &required_shards);
         let add_chunks = move |record| {
             spawn_task(add_source_chunks(source.clone(), record, other_shards.clone()))
         };
@@ -164,8 +175,8 @@ impl HistoryCopy<'_> {
     }
 }
 
-/// Adds the chunks of `shards` to `record`. They only supply the transfers behind credits, so damage
-/// to one of them in a backup leaves a gap in those, and does not end the copy.
+/// Adds the chunks of `shards` to `record`. Damage to one of them in a backup leaves a gap,
+/// also in the transfers behind its credits, and does not end the copy.
 async fn add_source_chunks(
     source: Source,
     mut record: HeightRecord,

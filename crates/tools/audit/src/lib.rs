@@ -33,7 +33,7 @@ pub use commands::{
     AuditArguments, SnapshotCommand, TrialBalanceArguments, run_audit, run_snapshot,
     run_trial_balance,
 };
-pub use error::{AuditError, Record, Result};
+pub use error::{AuditError, DamagedRecords, Record, Result};
 pub use export::{ExportOptions, Exporter};
 pub use import::import_history;
 pub use manifest::{BACKUP_VERSION, Manifest};

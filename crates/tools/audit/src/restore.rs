@@ -3,7 +3,7 @@
 //! The result equals an old disk of that node, from which it catches up as usual. Existing data
 //! stays, and the vote log is never written: a validator that lost it must know that it did.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_api::{NodeStatusResponse, ReadQuery};
 use basalt_chain::ChainHead;
@@ -16,12 +16,12 @@ use futures::TryStreamExt;
 
 use crate::backup::Base;
 use crate::continuity::check_common_block;
-use crate::download::download_in_flight;
+use crate::download::{complete_base, download_in_flight};
 use crate::history::{get_shard_store, put_missing, sync_history};
 use crate::import::HistoryCopy;
 use crate::pending::list_pending_chunks;
 use crate::tasks::run_blocking;
-use crate::{AuditError, Backup, NodePool, Record, Result};
+use crate::{AuditError, Backup, DamagedRecords, NodePool, Record, Result};
 
 type Heights = std::ops::RangeInclusive<Height>;
 
@@ -58,7 +58,15 @@ struct Restore<'a> {
 impl Restore<'_> {
     fn create_copy<'a>(&'a self, source_shards: &'a [ShardId]) -> HistoryCopy<'a> {
         let (source, last_height) = (self.backup.get_source(), self.backup.manifest.last_height);
-        HistoryCopy { source, source_shards, store: self.store, config: self.config, last_height }
+        let (store, config) = (self.store, self.config);
+        HistoryCopy {
+            source,
+            source_shards,
+            store,
+            config,
+            last_height,
+            skips_damaged_chunks: false,
+        }
     }
 
     fn get_retention_start(&self) -> Height {
@@ -77,21 +85,22 @@ impl Restore<'_> {
         let head = copy.copy_records(&base).await?;
         copy.write_snapshots(&base, states, copy.last_height).await?;
 
-        let pending_result = self.copy_pending_chunks(&base, &head).await;
-        let window_result = self.copy_window(&base).await;
-        let oldest_base = window_result.as_ref().ok().and_then(Option::as_ref).unwrap_or(&base);
-        self.copy_earlier_records(oldest_base).await?;
+        let mut damage = DamagedRecords::default();
+        damage.record_result(self.copy_pending_chunks(&base, &head).await)?;
+        let window_base = damage.record_result(self.copy_window(&base).await)?;
+        if window_base.is_none() {
+            damage.record_result(self.copy_damaged_window().await)?;
+        }
+        let oldest_base = window_base.flatten().unwrap_or(base);
+        damage.record_result(self.copy_earlier_records(&oldest_base).await)?;
         sync_history(self.store).await?;
-        pending_result.and(window_result.map(drop)).map_err(|error| match error {
-            AuditError::CorruptBackup { .. } => AuditError::IncompleteRestore(error.into()),
-            error => error,
-        })
+        damage.into_result()
     }
 
     /// Copies the chunks with credits in flight at `head`, and the blocks with which the API serves them.
     /// Without such a chunk, it copies that chunk's batches from `base`.
     async fn copy_pending_chunks(&self, base: &Base, head: &ChainHead) -> Result<()> {
-        let (source, mut result) = (self.backup.get_source(), Ok(()));
+        let (source, mut damage) = (self.backup.get_source(), DamagedRecords::default());
         for pending in list_pending_chunks(head, self.shards) {
             let (stored, height) = (get_shard_store(self.store, pending.shard), pending.height);
             if let Ok(finalized) = source.fetch_block(head.spec(), height).await {
@@ -102,10 +111,10 @@ impl Restore<'_> {
                 (Err(_), Some(batches)) => {
                     batches.into_iter().try_for_each(|batch| stored.write_restored_batch(batch))?;
                 }
-                (Err(error), None) => result = result.and(Err(error)),
+                (result, None) => drop(damage.record_result(result)?),
             }
         }
-        result
+        damage.into_result()
     }
 
     /// Copies the node's retention window with its states, and with the transfers behind the credits
@@ -126,6 +135,20 @@ impl Restore<'_> {
         sync_history(self.store).await?;
         copy.write_snapshots(&base, states, backup.manifest.base_height).await?;
         result.map(|_| Some(base))
+    }
+
+    /// Copies the window up to its first damaged block, without states. Unlike
+    /// [`Self::copy_earlier_records`], this derives the transfers behind the credits.
+    async fn copy_damaged_window(&self) -> Result<()> {
+        let (manifest, source) = (&self.backup.manifest, self.backup.get_source());
+        let mut base = self.backup.load_base(manifest.get_first_height()).await?;
+        let start_height = self.get_retention_start();
+        if start_height > base.head.height() {
+            base = complete_base(&source, source.advance_head(base.head, start_height).await?, &[])
+                .await?;
+        }
+        let copy = HistoryCopy { skips_damaged_chunks: true, ..self.create_copy(&manifest.shards) };
+        copy.copy_records(&base).await.map(drop)
     }
 
     /// Advances the first base and its states to `height`.
@@ -159,31 +182,58 @@ impl Restore<'_> {
         Ok((base, states))
     }
 
-    /// Copies the blocks and chunks from `base` back to the start of the retention window, as far as
+    /// Copies the intact blocks and chunks from `base` back to the start of the retention window, as far as
     /// the backup has them. No state depends on them, but the outcomes of transactions do.
+    ///
+    /// Either its block or its successor authenticates a chunk, so a damaged record costs only itself.
     async fn copy_earlier_records(&self, base: &Base) -> Result<()> {
-        let source = self.backup.get_source();
-        let first_height = self.get_retention_start().max(Height(1));
-        let mut block = base.finalized.clone();
-        while let Some(child) =
-            block.take().filter(|child| child.block.header.height > first_height)
-        {
-            let (height, hash) =
-                (child.block.header.height.saturating_sub(1), child.block.header.parent_hash);
-            let parent = source.fetch_block(&self.backup.spec, height).await.ok();
-            block = parent.filter(|parent| parent.block.header.compute_hash() == hash);
-            block.iter().try_for_each(|parent| put_missing(self.store.blocks(), height, parent))?;
-        }
-        for &shard in self.shards {
-            let mut pointer = base.head.ledger().shards()[shard.as_index()].last_chunk;
-            while pointer.height >= first_height
-                && let Ok(chunk) = source.fetch_chunk(shard, pointer).await
-            {
-                put_missing(get_shard_store(self.store, shard).chunks(), pointer.height, &chunk)?;
-                pointer = chunk.header.previous;
+        let (source, mut damage) = (self.backup.get_source(), DamagedRecords::default());
+        let summaries = base.head.ledger().shards();
+        let pointers = self.shards.iter().map(|&one| (one, summaries[one.as_index()].last_chunk));
+        let (mut pointers, mut next_hash) = (BTreeMap::from_iter(pointers), Some(base.head.hash()));
+        let heights = self.get_retention_start().max(Height(1)).0..=base.head.height().0;
+        for height in heights.rev().map(Height) {
+            // Below its first height, a backup has only what a base has needed.
+            let is_expected = height > self.backup.manifest.get_first_height();
+            let mut block = None;
+            if is_expected {
+                block =
+                    damage.record_result(source.fetch_block(&self.backup.spec, height).await)?;
+            } else if next_hash.is_some() {
+                block = source.fetch_block(&self.backup.spec, height).await.ok();
+            } else if pointers.is_empty() {
+                break;
+            }
+            if let Some(finalized) = &block {
+                if next_hash.is_some_and(|hash| hash != finalized.block.header.compute_hash()) {
+                    let cause = "it is not the parent of the next block".into();
+                    let error = AuditError::CorruptBackup { record: Record::Block(height), cause };
+                    damage.record_result::<()>(if is_expected { Err(error) } else { Ok(()) })?;
+                    break;
+                }
+                put_missing(self.store.blocks(), height, finalized)?;
+            }
+            next_hash = block.as_ref().map(|finalized| finalized.block.header.parent_hash);
+            for &shard in self.shards {
+                let included = block.as_ref().and_then(|one| one.block.body.find_chunk(shard));
+                let result = match (included, pointers.get(&shard)) {
+                    (Some(one), _) => source.clone().fetch_included_chunk(one.header.clone()).await,
+                    (None, Some(&pointer)) if pointer.height == height => {
+                        source.fetch_chunk(shard, pointer).await
+                    }
+                    (None, _) => continue,
+                };
+                let chunk = if is_expected { damage.record_result(result)? } else { result.ok() };
+                let header = chunk.as_ref().map(|chunk| &chunk.header);
+                match header.or(included.map(|one| &one.header)) {
+                    Some(header) => pointers.insert(shard, header.previous),
+                    None => pointers.remove(&shard),
+                };
+                let chunks = get_shard_store(self.store, shard).chunks();
+                chunk.iter().try_for_each(|chunk| put_missing(chunks, height, chunk))?;
             }
         }
-        Ok(())
+        damage.into_result()
     }
 }
 
@@ -207,17 +257,16 @@ pub async fn check_restored_shards(
     let mut gaps = Vec::new();
     for &shard in shards {
         let overviews = listings.iter().flat_map(|listing| &listing.shards);
-        // Endorsers keep the newest chunks, and from version 3 all after the certified snapshot.
+        // Endorsers keep the newest chunks, and from version 3 all after the certified snapshot. A restart
+        // discards all that they had.
         let dropped_heights =
             overviews.filter(|overview| overview.shard == shard).map(|overview| {
                 let height =
                     overview.last_chunk_height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS);
                 let certified_height = overview.certified_snapshot_height.unwrap_or_default();
-                if version.has(Feature::SnapshotCycles) {
-                    height.min(certified_height)
-                } else {
-                    height
-                }
+                let has_cycles = version.has(Feature::SnapshotCycles);
+                let height = if has_cycles { height.min(certified_height) } else { height };
+                height.max(overview.last_chunk_height.min(pool.spec.get_restart_height()))
             });
         let stored_height = get_shard_store(store, shard).chunks().get_last_key();
         let first_height = stored_height.unwrap_or_default().max(last_height).next();

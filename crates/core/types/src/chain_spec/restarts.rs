@@ -60,6 +60,30 @@ impl ChainSpec {
         self.iter_restarts_from(height).any(|restart| restart.follows_fork)
     }
 
+    /// Returns the height through which data counts: its last block that this chain shares. The data ends
+    /// at `last_height`, and belongs to the incarnation with the restarts `known_ids`. `get_hash` returns the
+    /// hash of its block at a height, if it has that block.
+    ///
+    /// Returns `None` if the data may be of a fork's losing branch, which only a trusted hash excludes.
+    pub fn find_shared_height(
+        &self,
+        known_ids: &[(Hash, Height)],
+        last_height: Height,
+        get_hash: impl FnOnce(Height) -> Option<Hash>,
+    ) -> Option<Height> {
+        let ids = self.restarts.list_ids();
+        let count = ids.iter().zip(known_ids).take_while(|(own, known)| own == known).count();
+        let restart_heights = ids.get(count).into_iter().chain(known_ids.get(count));
+        let height = restart_heights.map(|&(_, height)| height).fold(last_height, Height::min);
+        let added = &self.restarts[count..];
+        let kept = added.first().filter(|first| first.restart.height == height);
+        let is_shared = match kept.and_then(|kept| Some((kept.restart, get_hash(height)?))) {
+            Some((restart, hash)) => hash == restart.block_hash,
+            None => height == Height(0) || !added.iter().any(|signed| signed.restart.follows_fork),
+        };
+        is_shared.then_some(height)
+    }
+
     /// Iterates over the restarts that keep the block at `height`.
     pub(super) fn iter_restarts_from(&self, height: Height) -> impl Iterator<Item = &Restart> {
         self.restarts[self.count_restarts_below(height)..].iter().map(|signed| &signed.restart)

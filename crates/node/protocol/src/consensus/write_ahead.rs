@@ -50,6 +50,11 @@ impl VoteRecord {
     }
 }
 
+/// Returns the height of the vote record, unless that is missing, corrupt or outdated.
+pub fn read_vote_height(store: &Store) -> Result<Option<Height>, StoreError> {
+    Ok(VoteRecord::load(store)?.map(|record| record.height))
+}
+
 /// Records that the validator has signed nothing at `height` or above. If that is false, it may
 /// sign twice and counts as faulty stake.
 pub fn reset_vote_record(store: &Store, height: Height) -> Result<(), StoreError> {

@@ -3,7 +3,9 @@
 //! because retired keys can approve one.
 
 use basalt_store::{Store, StoreError};
-use basalt_types::{ChainSpec, Height, PeerId, RestartError, RestartNotice};
+use basalt_types::{
+    ChainSpec, FinalizedBlock, Height, PeerId, RestartError, RestartList, RestartNotice,
+};
 
 use super::{HaltCause, Recovery};
 use crate::Lane;
@@ -13,14 +15,12 @@ use crate::context::{Context, job::JobResult};
 /// Makes `store` a store of the incarnation of `spec`. It fails, and changes nothing, unless `store`
 /// already is one, or is of an earlier incarnation and holds only heights that both have in common.
 pub fn adopt_restarts(spec: &ChainSpec, store: &Store) -> Result<(), StoreError> {
-    let stored = match store.read_restarts() {
-        Err(StoreError::CorruptRestarts { .. }) if has_latest_incarnation(spec, store)? => {
-            return store.write_restarts(spec.restarts());
-        }
-        result => result?,
-    };
+    let stored = identify_restarts(spec, store)?;
     let Some(restart_height) = spec.restarts().find_divergence_height(&stored) else {
-        return Ok(());
+        // An unreadable file may be intact.
+        let is_kept =
+            store.read_restarts().map_or_else(|error| error.is_read_error(), |list| list == stored);
+        return if is_kept { Ok(()) } else { store.write_restarts(&stored) };
     };
     if !spec.restarts().is_later_than(&stored) {
         return Err(StoreError::LaterIncarnation { restart_height });
@@ -30,7 +30,12 @@ pub fn adopt_restarts(spec: &ChainSpec, store: &Store) -> Result<(), StoreError>
     if stored_height > restart_height {
         return Err(StoreError::ReplacedData { stored_height, restart_height });
     }
-    check_last_block(spec, store, stored_height)?;
+    // A node leaves only the heads below a restart to the head check.
+    if spec.starts_incarnation(stored_height.next())
+        && find_shared_height(spec, store, &stored, stored_height).is_none()
+    {
+        return Err(StoreError::ReplacedBlock { height: stored_height });
+    }
     // These may be about the next heights. The first block restarts the snapshot cycles.
     store.endorsed_chunks().clear()?;
     store.slice_parts().clear()?;
@@ -40,27 +45,63 @@ pub fn adopt_restarts(spec: &ChainSpec, store: &Store) -> Result<(), StoreError>
     store.write_restarts(spec.restarts())
 }
 
-/// Fails if `height` is that of a restart, and `store` may have another block there. A node leaves only
-/// the heads below a restart to the head check.
-fn check_last_block(spec: &ChainSpec, store: &Store, height: Height) -> Result<(), StoreError> {
-    let restart = spec.find_restart(height.next());
-    let Some(restart) = restart.filter(|one| one.height == height && height > Height(0)) else {
-        return Ok(());
-    };
-    let is_kept = match store.blocks().get(&height)? {
-        Some(stored) => stored.block.header.compute_hash() == restart.block_hash,
-        // The block may be readable later, and the other records may be of the losing branch.
-        None => !restart.follows_fork,
-    };
-    is_kept.then_some(()).ok_or(StoreError::ReplacedBlock { height })
+/// Returns the restarts that lead to the incarnation of the data in `store`.
+///
+/// The file that records them may be lost, damaged or outdated, and the first incarnation has none. Unless it
+/// agrees with `spec`, the signatures of the last block therefore decide. Fails if they leave it unknown.
+pub fn identify_restarts(spec: &ChainSpec, store: &Store) -> Result<RestartList, StoreError> {
+    let recorded = store.read_restarts();
+    if recorded.as_ref().is_ok_and(|list| list.find_divergence_height(spec.restarts()).is_none()) {
+        return recorded;
+    }
+    let Some(last) = read_last_block(store)? else { return recorded };
+    match (recorded, find_signing_restarts(spec, store, &last)?) {
+        (Ok(list), Some(signing)) if signing.is_later_than(&list) => Ok(signing),
+        (Ok(list), None) if list.is_empty() => Err(store.build_restarts_error()),
+        (Err(StoreError::CorruptRestarts { .. }), Some(signing)) => Ok(signing),
+        // An unreadable file may have the restarts that follow the last block.
+        (Err(error), Some(signing)) if error.is_read_error() && signing == *spec.restarts() => {
+            Ok(signing)
+        }
+        (recorded, _) => recorded,
+    }
 }
 
-/// Returns whether the last stored block is signed in the latest incarnation of `spec`.
-fn has_latest_incarnation(spec: &ChainSpec, store: &Store) -> Result<bool, StoreError> {
-    load_epochs(spec, store)?;
-    let height = store.blocks().get_last_key().filter(|&last| last > spec.get_restart_height());
-    let last = height.map(|height| store.blocks().get(&height)).transpose()?.flatten();
-    Ok(last.is_some_and(|last| spec.verify_commit(&last.block.header, &last.commit).is_ok()))
+/// Returns the highest readable block of `store`.
+pub fn read_last_block(store: &Store) -> Result<Option<FinalizedBlock>, StoreError> {
+    let mut heights = store.blocks().iter_keys_descending(Height(0)..=Height(u64::MAX));
+    heights.find_map(|height| store.blocks().get(&height).transpose()).transpose()
+}
+
+/// Returns those restarts of `spec` that lead to the incarnation in which `finalized` is signed.
+fn find_signing_restarts(
+    spec: &ChainSpec,
+    store: &Store,
+    finalized: &FinalizedBlock,
+) -> Result<Option<RestartList>, StoreError> {
+    let header = &finalized.block.header;
+    let max_count = spec.restarts().partition_point(|signed| signed.restart.height < header.height);
+    for count in (0..=max_count).rev() {
+        let restarts = spec.restarts()[..count].iter().cloned().collect();
+        let Ok(candidate) = spec.with_restarts(restarts) else { continue };
+        load_epochs(&candidate, store)?;
+        if candidate.verify_commit(header, &finalized.commit).is_ok() {
+            return Ok(Some(candidate.restarts().clone()));
+        }
+    }
+    Ok(None)
+}
+
+/// Like [`ChainSpec::find_shared_height`], for the blocks of `store`, whose incarnation has `restarts`.
+pub fn find_shared_height(
+    spec: &ChainSpec,
+    store: &Store,
+    restarts: &RestartList,
+    last_height: Height,
+) -> Option<Height> {
+    spec.find_shared_height(&restarts.list_ids(), last_height, |height| {
+        Some(store.blocks().get(&height).ok()??.block.header.compute_hash())
+    })
 }
 
 /// Returns the cause for which an earlier process has halted, if it still holds.

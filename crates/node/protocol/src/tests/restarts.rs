@@ -208,6 +208,30 @@ fn opens_the_data_of_an_earlier_incarnation_only_through_the_lowest_diverging_he
 }
 
 #[test]
+fn data_counts_through_its_last_shared_block_and_after_a_fork_only_with_the_kept_one() {
+    let old = build_old_branch();
+    let first = old.restart(2, 1).extend(&[5000, 6000, 7000]);
+    let [second, sibling] = [4, 5].map(|height| first.restart(height, height));
+    let fork_end = old.apply_restart(Restart { follows_fork: true, ..old.build_restart(3, 9) });
+    let kept_hash = Some(old.heads[3].hash());
+    for (trusted, known, last_height, hash, expected) in [
+        (&second, &second, 9, None, Some(9)),
+        (&second, &old, 9, None, Some(2)),
+        (&second, &old, 1, None, Some(1)),
+        (&sibling, &first, 9, None, Some(5)),
+        (&sibling, &second, 9, None, Some(4)),
+        (&fork_end, &old, 9, kept_hash, Some(3)),
+        (&fork_end, &old, 9, Some(Hash::default()), None),
+        (&fork_end, &old, 9, None, None),
+        (&fork_end, &old, 2, kept_hash, None),
+    ] {
+        let known_ids = known.spec().restarts().list_ids();
+        let actual = trusted.spec().find_shared_height(&known_ids, Height(last_height), |_| hash);
+        assert_eq!(actual, expected.map(Height), "known={known_ids:?} last_height={last_height}");
+    }
+}
+
+#[test]
 fn refuses_data_that_ends_with_the_losing_block_at_the_restart_height() {
     let [kept, losing] =
         [2000, 2001].map(|time| Branch::from_genesis(ProtocolVersion::V5, &[1000, time]));
@@ -225,8 +249,9 @@ fn never_overwrites_unreadable_restarts_and_repairs_corrupt_ones_only_from_a_sig
     let old = build_old_branch();
     let new = old.restart(2, 1).extend(&[3000]);
     for (stored, is_read_error, is_repaired) in
-        [(&new, true, false), (&new, false, true), (&old, false, false)]
+        [(&new, true, false), (&old, true, false), (&new, false, true), (&old, false, false)]
     {
+        let is_current = std::ptr::eq(stored, &new);
         let disk = Arc::new(MemoryFileSystem::new());
         let store = Store::open(disk.clone(), new.spec().chain_id(), &[], StoreOptions::default());
         let store = store.unwrap();
@@ -239,8 +264,8 @@ fn never_overwrites_unreadable_restarts_and_repairs_corrupt_ones_only_from_a_sig
         }
         let sync_count = disk.get_sync_count();
         let result = adopt_restarts(new.spec(), &store);
-        assert_eq!(result.is_ok(), is_repaired, "{result:?}");
-        assert_eq!(result.is_err_and(|error| error.is_read_error()), is_read_error);
+        assert_eq!(result.is_ok(), is_current, "{result:?}");
+        assert_eq!(result.is_err_and(|error| error.is_read_error()), is_read_error && !is_current);
         assert_eq!(disk.get_sync_count() > sync_count, is_repaired);
         assert_eq!(store.read_restarts().ok().as_ref(), is_repaired.then(|| new.spec().restarts()));
     }

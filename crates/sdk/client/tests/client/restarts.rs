@@ -9,8 +9,8 @@ use basalt_client::{
     Attempt, BatchEntry, BatchJournal, Client, ClientError, ClientOptions, Receipt,
 };
 use basalt_files::{
-    FileErrorKind, RestartFile, accept_restart, format_epochs, parse_epochs, read_spec,
-    read_trust_confirmation, save_epochs, write_json, write_trust_confirmation,
+    FileErrorKind, RestartFile, RestartOverrides, accept_restart, format_epochs, parse_epochs,
+    read_spec, read_trust_confirmation, save_epochs, write_json, write_trust_confirmation,
 };
 use basalt_runtime::testing::derive_consensus_key;
 use basalt_types::{ChainSpec, Height, ReplayKey, Restart, RestartNotice};
@@ -21,10 +21,15 @@ use crate::mock_node::{Behavior::Honest, MockNetwork, create_sender, start_serve
 
 /// Returns a network that has restarted at height 1, and has finalized the next block.
 fn create_restarted_network() -> (Arc<MockNetwork>, RestartNotice) {
+    restart_network(false)
+}
+
+fn restart_network(follows_fork: bool) -> (Arc<MockNetwork>, RestartNotice) {
     let network = MockNetwork::new();
     let mut chain = network.chain.lock();
     let (height, hash) = (chain.height(), chain.ledger.context.parent_hash);
-    chain.ledger.context.spec = restart_spec(chain.ledger.spec(), height, hash, false).into();
+    chain.ledger.context.spec =
+        restart_spec(chain.ledger.spec(), height, hash, follows_fork).into();
     chain.finalize_blocks(1);
     let head = chain.heights.last().unwrap().block.to_finalized_header();
     let notice = chain.ledger.spec().build_restart_notice(&head).unwrap();
@@ -70,6 +75,14 @@ async fn one_valid_notice_stops_the_client_although_other_nodes_answer() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn no_height_is_known_to_be_kept_after_a_fork() {
+    let spec = MockNetwork::new().chain.lock().ledger.spec().clone();
+    let client = create_client(&spec, &[start_refusing_node(restart_network(true).1).await]);
+    let result = client.get_head_height().await;
+    assert!(matches!(result, Err(ClientError::ChainRestarted { height: Height(0) })), "{result:?}");
 }
 
 /// A node that is cut off cannot know of the restart, and keeps answering.
@@ -160,10 +173,11 @@ fn trust_file_takes_a_restart_by_retired_keys_only_on_request_and_never_loses_it
     let restart = notice.proof.restarts[0].restart;
     write_restart(&path, &old_spec, restart);
 
-    let error = accept_restart(&genesis_path, &path, false).unwrap_err();
+    let error = accept_restart(&genesis_path, &path, RestartOverrides::default()).unwrap_err();
     assert!(matches!(error.kind, FileErrorKind::RetiredApprovers { stake: 100, .. }), "{error}");
     assert_eq!(read_spec(&genesis_path).unwrap().get_latest_validators().epoch(), 1);
-    accept_restart(&genesis_path, &path, true).unwrap();
+    let overrides = RestartOverrides { discards_later_validators: true, undo_above: None };
+    accept_restart(&genesis_path, &path, overrides).unwrap();
     // A client that started before the restart saves what it knows.
     save_epochs(&genesis_path, &old_spec).unwrap();
     let saved = read_spec(&genesis_path).unwrap();

@@ -10,7 +10,7 @@ use basalt_audit::{
 use basalt_protocol::ProtocolConfig;
 use basalt_runtime::{VerifiedBatch, derive_deliveries};
 use basalt_store::{MemoryFileSystem, Store};
-use basalt_types::{ChainSpec, Height, ShardId};
+use basalt_types::{ChainSpec, Edit, Height, ShardId, ValidatorId};
 
 use crate::backup::{Setup, get_range};
 use crate::support::*;
@@ -224,6 +224,56 @@ async fn restores_all_records_around_a_lost_one_and_names_it_for_its_own_shard()
     let (chunks, heights) = (store.get_shard(ShardId(0)).unwrap().chunks(), Height(1)..=Height(28));
     assert_eq!(chunks.list_gaps(heights.clone()), [Height(15)..=Height(15)]);
     assert_eq!(store.blocks().list_gaps(heights), []);
+}
+
+#[tokio::test]
+async fn restores_the_records_between_several_lost_ones_and_names_each() {
+    let setup = Setup::with_long_backup().await;
+    [7, 14, 22].into_iter().for_each(|height| setup.corrupt_chunk(ShardId(0), height));
+    for height in [17, 20] {
+        let header = setup.chain.read().unwrap().blocks[&Height(height)].block.header.clone();
+        corrupt_record(&setup.directory.path().join("store/blocks"), &header);
+    }
+    let store = setup.open_node_store(&MemoryFileSystem::new(), ShardId(0));
+    let result = restore_backup(&setup.open_backup(), &store, &ProtocolConfig::default()).await;
+    let message = result.unwrap_err().to_string();
+    for name in ["chunk 7 of", "chunk 14 of", "chunk 22 of", "block 17 ", "block 20 "] {
+        assert!(message.contains(name), "{message}");
+    }
+    let (stored, heights) = (store.get_shard(ShardId(0)).unwrap(), Height(1)..=Height(28));
+    let build_gap = |height| Height(height)..=Height(height);
+    assert_eq!(stored.chunks().list_gaps(heights.clone()), [7, 14, 22].map(build_gap));
+    assert_eq!(store.blocks().list_gaps(heights), [17, 20].map(build_gap));
+    assert!(stored.credit_details().contains(&Height(13)));
+}
+
+#[tokio::test]
+async fn verify_refuses_a_backup_whose_genesis_is_damaged() {
+    let setup = Setup::with_long_backup().await;
+    let mut genesis = setup.spec.genesis().clone();
+    genesis.parameters.block_interval_ms += 1;
+    basalt_files::write_json(&setup.directory.path().join("genesis.json"), &genesis).unwrap();
+    let error = verify_backup(setup.open_backup(), Default::default()).await.unwrap_err();
+    assert!(error.to_string().contains("genesis.json: the genesis has chain id"), "{error}");
+}
+
+#[tokio::test]
+async fn a_backup_that_starts_at_the_last_block_of_an_epoch_has_the_next_one() {
+    let setup = Setup::new().await;
+    {
+        let (mut chain, region) = (setup.chain.write().unwrap(), "north".into());
+        chain.next_edits = Some(vec![Edit::SetRegion { validator: ValidatorId(0), region }]);
+        while chain.get_head().validators().epoch() == 0 {
+            chain.add_blocks(1, &[]);
+        }
+        chain.take_snapshots();
+    }
+    let nodes = serve_nodes(&[MockNode::new(&setup.chain)]).await;
+    let spec = setup.spec.clone_without_epochs().into();
+    let pool = NodePool::new(spec, &nodes, Duration::ZERO).unwrap();
+    run_export(&pool, setup.directory.path(), &setup.options, None).await.unwrap();
+    let saved = basalt_files::read_spec(&setup.directory.path().join("genesis.json")).unwrap();
+    assert_eq!(saved.get_latest_validators().epoch(), 1);
 }
 
 #[tokio::test]

@@ -1,0 +1,91 @@
+//! Lists the undone operations whose repetition is urgent, as far as a node's old data shows them.
+//!
+//! After a restart, an old key pays again unless its account is frozen during the pause, and a hold
+//! expires unless its settlement is repeated.
+
+use std::io::Write;
+use std::{path::Path, sync::Arc};
+
+use anyhow::Result;
+use basalt_config::Home;
+use basalt_files::{AtomicFile, WithPath};
+use basalt_store::{DiskFileSystem, Store};
+use basalt_types::{
+    AccountChange, AccountId, ChainSpec, Height, Operation, Outcome, Restart, Transaction,
+};
+
+use super::join::format_directory_suffix;
+use crate::output::print_line;
+
+const HEADER: &str = "height,operation,account,payment_id,hold_expires_at_ms";
+
+/// Writes the operations above `shared_height` in the data of `home` to a CSV file beside it. A restart
+/// must also be possible with an unreadable disk, so a failure is only a warning.
+pub fn report_undone_operations(
+    home: &Home,
+    spec: &ChainSpec,
+    restart: &Restart,
+    shared_height: Height,
+) {
+    let name = format_directory_suffix("undone", &restart.compute_id());
+    let path = home.path().join(format!("{name}.csv"));
+    match write_operations(&path, &home.data_directory(), spec, shared_height) {
+        Ok(0) => {}
+        Ok(row_count) => print_line!(
+            "{} lists {row_count} undone freezes, key changes and settlements of this node's shards. \
+             Freeze those accounts below height {}, from which their old keys can pay",
+            path.display(),
+            restart.resume_height
+        ),
+        Err(error) => eprintln!("warning: cannot list the undone operations: {error:#}"),
+    }
+}
+
+/// Returns the number of rows. It writes no file without any.
+fn write_operations(path: &Path, data: &Path, spec: &ChainSpec, height: Height) -> Result<u64> {
+    let shards = spec.iter_shards().filter(|shard| data.join(format!("shards/{shard}")).is_dir());
+    let files = Arc::new(DiskFileSystem::new_read_only(data));
+    let store = Store::open(files, spec.chain_id(), &Vec::from_iter(shards), <_>::default())?;
+    let (mut file, mut row_count) = (AtomicFile::create(path)?, 0);
+    writeln!(file, "{HEADER}").with_path(path)?;
+    for stored in store.iter_shards() {
+        for height in stored.chunks().list_keys(height.next()..) {
+            let Some(chunk) = stored.chunks().get(&height)? else {
+                eprintln!("warning: chunk {height} of shard {} is corrupt", stored.shard());
+                continue;
+            };
+            let transactions = chunk.body.transactions.iter().zip(&chunk.body.outcomes);
+            let applied = transactions.filter(|(_, outcome)| **outcome == Outcome::Applied);
+            for row in applied.filter_map(|(signed, _)| format_row(&signed.transaction)) {
+                writeln!(file, "{height},{row}").with_path(path)?;
+                row_count += 1;
+            }
+        }
+    }
+    if row_count > 0 {
+        file.commit()?;
+    }
+    Ok(row_count)
+}
+
+fn format_row(transaction: &Transaction) -> Option<String> {
+    let (name, account, expires_at_ms): (_, AccountId, _) = match &transaction.operation {
+        Operation::RotateKey { .. } => ("key_change", transaction.from, None),
+        Operation::ChangeAccount { account, change } => match change {
+            AccountChange::Freeze => ("freeze", *account, None),
+            AccountChange::Unfreeze => ("unfreeze", *account, None),
+            AccountChange::SetKeys(_) | AccountChange::CompleteRecovery(_) => {
+                ("key_change", *account, None)
+            }
+            _ => return None,
+        },
+        Operation::Settle(settlement) => {
+            let name = if settlement.is_void() { "void" } else { "settlement" };
+            (name, transaction.from, Some(settlement.hold.terms.expires_at_ms.to_string()))
+        }
+        _ => return None,
+    };
+    let payment_id = transaction.replay_key.get_payment_id().map(|id| id.to_string());
+    let [payment_id, expires_at_ms] = [payment_id, expires_at_ms].map(Option::unwrap_or_default);
+    Some(format!("{name},{account},{payment_id},{expires_at_ms}"))
+}

@@ -1,0 +1,278 @@
+//! What the recovery commands conclude from homes, backups and trust files that are old or incomplete.
+
+use std::fs;
+
+use basalt_protocol::read_vote_height;
+use basalt_types::{Height, ShardId};
+use serde_json::Value;
+
+use crate::epochs::NETWORK;
+use crate::harness::{Network, NetworkOptions, open_store, wait_until};
+use crate::network_restore::*;
+
+pub fn has_vote_record(network: &Network, home: &str) -> bool {
+    read_vote_height(&open_store(&network.workspace.resolve_path(home))).unwrap().is_some()
+}
+
+/// Saves `home` as `name`, without its data.
+pub fn save_home(network: &Network, home: &str, name: &str) {
+    copy_directory(network, home, name);
+    for entry in fs::read_dir(network.workspace.resolve_path(name)).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("data") {
+            fs::remove_dir_all(entry.path()).unwrap();
+        }
+    }
+}
+
+pub fn replace_home(network: &Network, home: &str, name: &str) {
+    fs::remove_dir_all(network.workspace.resolve_path(home)).unwrap();
+    copy_directory(network, name, home);
+}
+
+pub fn read_last_height(network: &Network, backup: &str) -> Height {
+    let manifest = network.workspace.read_file(&format!("{backup}/manifest.json"));
+    Height(manifest.parse::<Value>().unwrap()["last_height"].as_u64().unwrap())
+}
+
+/// Returns the paths in `home` whose names start with `prefix`, separated by spaces.
+pub fn list_paths(network: &Network, home: &str, prefix: &str) -> String {
+    let entries = fs::read_dir(network.workspace.resolve_path(home)).unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let paths = names.filter(|name| name.starts_with(prefix)).map(|name| format!("{home}/{name}"));
+    Vec::from_iter(paths).join(" ")
+}
+
+/// Returns the new account of shard 0, and the public key that it has.
+pub fn open_account(network: &Network, name: &str) -> (String, String) {
+    let key = network.workspace.run_command(&format!("key generate {name}.key"));
+    let opening = format!("account open {NETWORK} --shard 0 --public-key {key}");
+    (network.workspace.run_command(&opening).trim().into(), key.trim().into())
+}
+
+#[tokio::test]
+async fn a_restored_home_gets_no_empty_vote_record() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    let (homes, workspace) = (list_homes(&network), &network.workspace);
+    save_home(&network, &homes[0], "before-approval");
+    delete_data(&network, &homes[0]);
+    approve_restart(&network, "restart.json", "--dir backup");
+    save_home(&network, &homes[0], "after-approval");
+    // The approval is evidence for the first validator, and the old vote record for the second.
+    fs::remove_file(workspace.resolve_path(&list_paths(&network, &homes[1], "unused"))).unwrap();
+    join_validators(&network, "restart.json", "backup");
+    assert!(homes.iter().all(|home| has_vote_record(&network, home)));
+    accept_restart(&mut network, "restart.json");
+
+    let (home, workspace) = (&homes[0], &network.workspace);
+    for name in ["before-approval", "after-approval"] {
+        replace_home(&network, home, name);
+        workspace.run_command(&format!("recovery approve restart.json --home {home}"));
+        workspace.run_command(&format!("recovery join restart.json --home {home} --dir backup"));
+        assert!(!has_vote_record(&network, home), "{name}");
+    }
+    replace_home(&network, home, "before-approval");
+    workspace.run_command(&format!("validator join --home {home} --bundle net --rejoin"));
+    assert!(!has_vote_record(&network, home));
+    assert!(workspace.read_file(&format!("{home}/genesis.epochs.json")).contains("restarts"));
+}
+
+#[tokio::test]
+async fn a_restart_from_an_older_branch_needs_the_height_above_which_it_undoes() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    let shared_height = network.ledger.wait_for_blocks(1).await;
+    network.ledger.wait_for_blocks(4).await;
+    export_backup(&network, "old");
+    network.stop_all_nodes().await;
+    copy_directory(&network, "net", "missed");
+    approve_restart(&network, "first.json", &format!("--dir old --height {shared_height}"));
+    join_validators(&network, "first.json", "old");
+    accept_restart(&mut network, "first.json");
+    network.start_nodes(list_validators(&network)).await;
+    network.ledger.wait_for_height(shared_height.saturating_add(4)).await;
+    export_backup(&network, "new");
+    network.stop_all_nodes().await;
+
+    // A client that has missed the first restart learns from where it must reconcile.
+    let (workspace, homes) = (&network.workspace, list_homes(&network));
+    approve_restart(&network, "continued.json", "--dir new");
+    let output =
+        workspace.run_command("recovery accept continued.json --genesis missed/genesis.json");
+    assert!(output.contains(&format!("only the blocks through {shared_height} ")), "{output}");
+
+    workspace.run_command("recovery propose --dir old --output second.json");
+    for command in [
+        format!("recovery approve second.json --home {}", homes.join(" ")),
+        format!("recovery join second.json --home {} --dir old", homes[0]),
+        format!("recovery accept second.json {NETWORK}"),
+    ] {
+        let option = format!("--undo-above {shared_height}");
+        workspace.assert_failure(&command, &option);
+        workspace
+            .assert_failure(&format!("{command} --undo-above {}", shared_height.next()), &option);
+        let output = workspace.run_command(&format!("{command} {option}"));
+        assert!(output.contains(&format!("only the blocks through {shared_height} ")), "{output}");
+    }
+}
+
+#[tokio::test]
+async fn no_command_replaces_a_restart_that_ends_a_fork_by_one_that_does_not() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    approve_restart(&network, "fork.json", "--dir backup --after-fork");
+    accept_restart(&mut network, "fork.json");
+    let (workspace, homes) = (&network.workspace, list_homes(&network));
+    workspace.run_command("recovery propose --dir backup --output plain.json");
+    let approve = format!("recovery approve plain.json --home {}", homes.join(" "));
+    workspace.assert_failure(&approve, "--after-fork");
+    for home in &homes {
+        fs::remove_file(workspace.resolve_path(&list_paths(&network, home, "unused"))).unwrap();
+    }
+    workspace.run_command(&approve);
+    workspace.assert_failure(&format!("recovery accept plain.json {NETWORK}"), "--after-fork");
+    let join = format!("--home {} --dir backup", homes[0]);
+    workspace.run_command(&format!("recovery join fork.json {join}"));
+    workspace.assert_failure(&format!("recovery join plain.json {join}"), "--after-fork");
+}
+
+#[tokio::test]
+async fn the_last_block_replaces_a_lost_list_of_restarts_or_a_corrupt_trust_file() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    let home = network.get_home(0);
+    let trust_path = format!("{home}/genesis.epochs.json");
+    network.ledger.wait_for_blocks(2).await;
+    network.stop_node(0).await;
+    network.workspace.write_file(&trust_path, [0; 16]);
+    network.start_nodes([0]).await;
+
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    restart_validators(&mut network, "backup");
+    network.start_nodes(list_validators(&network)).await;
+    network.ledger.send_transfer(0, 1, 7).await;
+    export_backup(&network, "backup");
+    network.stop_node(0).await;
+    let workspace = &network.workspace;
+    for path in ["backup/store/restarts".to_owned(), format!("{home}/data/restarts")] {
+        fs::remove_file(workspace.resolve_path(&path)).unwrap();
+    }
+    workspace.run_command("snapshot verify --dir backup");
+    let output = workspace.run_command("recovery propose --dir backup --output second.json");
+    let expected = format!("keeps block {},", read_last_height(&network, "backup"));
+    assert!(output.contains(&expected), "{output}");
+
+    // Without both files, the data must not count as that of the first incarnation.
+    let trust = workspace.read_file(&trust_path);
+    workspace.write_file(&trust_path, [0; 16]);
+    workspace.assert_failure(&format!("node --home {home}"), "by the published one");
+    workspace.write_file(&trust_path, trust);
+    network.start_nodes([0]).await;
+}
+
+#[tokio::test]
+async fn reopen_needs_evidence_of_the_last_restart_and_continues_past_a_frozen_account() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    let (home, reopen) = (network.get_home(0), format!("recovery reopen {NETWORK}"));
+    export_backup(&network, "first");
+    network.ledger.select_node(0).wait_for_blocks(2).await;
+    network.stop_all_nodes().await;
+    restart_validators(&mut network, "first");
+    network.start_nodes(list_validators(&network)).await;
+    let old_data = list_paths(&network, &home, "data.before-");
+    network.workspace.run_command(&format!("{reopen} --replaced-data {old_data}"));
+    export_backup(&network, "second");
+    let owners = ["alice", "bob"].map(|name| open_account(&network, name));
+    network.stop_all_nodes().await;
+
+    // This data ends at the restart's height only because it comes from the same backup.
+    delete_data(&network, &home);
+    network
+        .workspace
+        .run_command(&format!("snapshot restore --dir second --home {home} --offline"));
+    restart_validators(&mut network, "second");
+    network.start_nodes(list_validators(&network)).await;
+    let (workspace, old_data) = (&network.workspace, list_paths(&network, &home, "data.before-"));
+    workspace.assert_failure(&format!("{reopen} --replaced-data {old_data}"), "no undone opening");
+
+    workspace.run_command(&format!("{reopen} --reserve 2"));
+    let rows = owners.clone().map(|(account, key)| format!("{account},{key}\n"));
+    workspace.write_file("issued.csv", format!("account,public_key\n{}", rows.concat()));
+    workspace.run_command(&format!("account freeze {} {NETWORK}", owners[0].0));
+    let output = workspace.create_command(&format!("{reopen} --accounts issued.csv")).output();
+    let output = output.unwrap();
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(stdout.contains("1 of 2 listed") && stderr.contains(&owners[0].0), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_default_restart_lists_an_undone_freeze_and_pauses_until_it_is_repeated() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    let freeze = format!("account freeze 10 {NETWORK}");
+    network.workspace.run_command(&freeze);
+    network.ledger.wait_for_blocks(2).await;
+    network.stop_all_nodes().await;
+    let (workspace, homes) = (&network.workspace, list_homes(&network));
+    workspace.run_command("recovery propose --dir backup --output restart.json");
+    workspace.run_command(&format!("recovery approve restart.json --home {}", homes.join(" ")));
+    let paths = homes.iter().map(|home| list_paths(&network, home, "undone-"));
+    let lists = paths.filter(|path| !path.is_empty()).map(|path| workspace.read_file(&path));
+    assert!(lists.collect::<String>().contains(",freeze,BP"));
+    join_validators(&network, "restart.json", "backup");
+    accept_restart(&mut network, "restart.json");
+    let restart = network.ledger.spec.restarts()[0].restart;
+    assert_eq!(restart.resume_height, restart.height.saturating_add(62));
+}
+
+#[tokio::test]
+async fn a_shard_without_replicas_stalls_no_other_shard_after_a_restart() {
+    let init_arguments = FAST_BLOCKS;
+    let options = NetworkOptions {
+        validator_count: 12,
+        shard_count: 4,
+        init_arguments,
+        ..Default::default()
+    };
+    let mut network = Network::start(options).await;
+    let spec = network.ledger.spec.clone();
+    let get_replicas = |shard| spec.genesis_placement().get_replicas(shard).to_vec();
+    let sum_stake = |shard| spec.genesis_validators().sum_stake(get_replicas(shard));
+    let absent_shard = spec.iter_shards().min_by_key(|&shard| sum_stake(shard)).unwrap();
+    let absent = get_replicas(absent_shard);
+    let running = Vec::from_iter(
+        list_validators(&network).filter(|&index| absent.iter().all(|id| id.as_index() != index)),
+    );
+    let count_running =
+        |&shard: &ShardId| get_replicas(shard).iter().filter(|id| !absent.contains(id)).count();
+    let destination = spec.iter_shards().max_by_key(count_running).unwrap();
+    export_backup(&network, "outdated");
+    // The restart keeps the debit's block, whose batch is still in the destination's inbox.
+    let status = network.ledger.send_transfer(absent_shard.0.into(), destination.0.into(), 5).await;
+    let height = status.debit_height.unwrap();
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    approve_restart(&network, "restart.json", &format!("--dir backup --height {height}"));
+    join_validators(&network, "restart.json", "backup");
+    accept_restart(&mut network, "restart.json");
+    network.start_nodes(running.clone()).await;
+    let node = &network.ledger.nodes[running[0]];
+    wait_until("the destination has applied its inbox", async || {
+        node.list_shards(Default::default()).await.is_ok_and(|listing| {
+            let shard = &listing.shards[destination.as_index()];
+            shard.inbox_credit_count == 0 && shard.last_chunk_height > height.saturating_add(12)
+        })
+    })
+    .await;
+
+    // No endorser has the chunks between the outdated backup and the restart.
+    let is_replica = |index: usize| network.ledger.file.nodes[index].shards.contains(&absent_shard);
+    let home =
+        network.get_home(list_validators(&network).find(|&index| is_replica(index)).unwrap());
+    delete_data(&network, &home);
+    let restore = format!("snapshot restore --dir outdated --home {home}");
+    network.workspace.assert_failure(&restore, &format!("shard {absent_shard} lacks heights"));
+}
