@@ -5,7 +5,10 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::{Network, NetworkOptions, Reply, WebhookReceiver, wait_until};
-use crate::network_restore::{FAST_BLOCKS, export_backup, restart_validators};
+use crate::network_restore::{
+    FAST_BLOCKS, accept_restart, approve_restart, export_backup, join_validators,
+    restart_validators,
+};
 use crate::payouts::{Fault, start_faulty_node};
 use crate::wallet::NETWORK;
 
@@ -122,6 +125,36 @@ async fn stops_at_a_restart_of_the_chain_and_announces_it_once_it_is_accepted() 
     let events = receiver.list_events();
     let balances = Vec::from_iter(events.iter().map(|event| &event["balance"]));
     assert_eq!(balances, ["1000000001", "1000000003", "1000000004"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_fork_needs_its_height_and_delivers_the_kept_events_under_new_ids() {
+    let options =
+        NetworkOptions { validator_count: 4, init_arguments: FAST_BLOCKS, ..Default::default() };
+    let mut network = Network::start(options).await;
+    let receiver = WebhookReceiver::start(&network.workspace).await;
+    let fork_height = network.ledger.send_transfer(0, 1, 1).await.credit_height.unwrap();
+    let to_height = network.ledger.send_transfer(0, 1, 2).await.credit_height.unwrap();
+    let arguments = format!("--account 1 --from-height 1 --to-height {to_height}");
+    let command = format!("{} {NETWORK} {arguments}", receiver.format_command());
+    assert!(network.workspace.spawn_command("relay", &command).wait_for_exit().await.success());
+    export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    approve_restart(&network, "restart.json", "--dir backup --after-fork");
+    join_validators(&network, "restart.json", "backup");
+    accept_restart(&mut network, "restart.json");
+    network.start_nodes(0..4).await;
+
+    network.workspace.assert_failure(&command, "--undo-above");
+    let command = format!("{command} --undo-above {fork_height}");
+    for _ in 0..2 {
+        assert!(network.workspace.spawn_command("relay", &command).wait_for_exit().await.success());
+    }
+    // The receiver drops each message whose id it has seen.
+    let messages = receiver.list_messages();
+    let heights = Vec::from_iter(messages.iter().map(|message| &message["data"]["height"]));
+    assert_eq!(heights, [fork_height.0, to_height.0, fork_height.0, to_height.0]);
+    assert_eq!(messages[2]["type"], "chain.restarted");
 }
 
 #[tokio::test(flavor = "multi_thread")]

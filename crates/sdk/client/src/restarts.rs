@@ -31,8 +31,12 @@ impl RestartMonitor {
         if let NodeError::Problem(problem) = error
             && let Some(notice) = &problem.restart_notice
             && let Ok(height) = self.spec.verify_restart_notice(&notice.0)
+            && let Ok(later) = self.spec.with_restarts(notice.0.proof.restarts.clone())
         {
-            self.height.get_or_init(|| height);
+            // After a fork, any earlier answer may be of the losing branch.
+            let shared_height =
+                later.find_shared_height(&self.spec.restarts().list_ids(), height, |_| None);
+            self.height.get_or_init(|| shared_height.unwrap_or_default());
         }
     }
 

@@ -46,21 +46,21 @@ pub struct CursorFile {
 }
 
 impl CursorFile {
-    /// Locks and reads the cursor at `path`. If there is none, it starts at `from_height`.
+    /// Locks and reads the cursor at `path`. If there is none, it starts at `from_height`. After a
+    /// fork, the receiver keeps only the events through `fork_height`.
     pub fn open(
         path: &Path,
         spec: &ChainSpec,
         query: &FeedQuery,
         from_height: Option<Height>,
+        fork_height: Option<Height>,
     ) -> anyhow::Result<Self> {
         let path = basalt_files::resolve_link(path)?;
         let (lock, name) = (lock_cursor(&path)?, path.display());
         let shards = query.shards.as_ref().map(|ids| ids.iter().map(|shard| shard.0).collect());
         let feed = FeedIdentity { chain_id: *spec.chain_id(), shards, account: query.account };
-        let restarts = Vec::from_iter(spec.restarts().iter().map(|signed| KnownRestart {
-            id: signed.restart.compute_id(),
-            height: signed.restart.height,
-        }));
+        let restart_ids = spec.restarts().list_ids().into_iter();
+        let restarts = Vec::from_iter(restart_ids.map(|(id, height)| KnownRestart { id, height }));
         let is_new = !path.try_exists().with_path(&path)?;
         let (next_height, restart_height) = if is_new {
             let context = || format!("{name} does not exist; a new cursor needs --from-height");
@@ -74,7 +74,7 @@ impl CursorFile {
                  another --cursor",
                 serde_json::json!(stored.feed)
             );
-            let kept_height = find_restart_height(&stored.restarts, &restarts)?;
+            let kept_height = find_restart_height(&stored, spec, fork_height)?;
             let next_height = kept_height.map_or(stored.next_height, Height::next);
             (next_height.min(stored.next_height), kept_height)
         };
@@ -113,34 +113,35 @@ fn lock_cursor(path: &Path) -> anyhow::Result<File> {
     }
 }
 
-/// Returns the last height that the histories `known` and `trusted` share, unless they are equal.
+/// Returns the height above which the receiver must undo its events, unless `cursor` has the restarts of `spec`.
+///
+/// A relay may have followed both branches of a fork in turn, so not even the hash of its last block would
+/// show that the earlier ones are kept. Only the operator's `fork_height` does.
 fn find_restart_height(
-    known: &[KnownRestart],
-    trusted: &[KnownRestart],
+    cursor: &Cursor,
+    spec: &ChainSpec,
+    fork_height: Option<Height>,
 ) -> anyhow::Result<Option<Height>> {
-    let shared_count = known.iter().zip(trusted).take_while(|(one, other)| one == other).count();
-    let (known, trusted) = (&known[shared_count..], &trusted[shared_count..]);
+    let known = Vec::from_iter(cursor.restarts.iter().map(|restart| (restart.id, restart.height)));
+    let trusted = spec.restarts().list_ids();
+    if known == trusted {
+        return Ok(None);
+    }
     ensure!(
-        known.is_empty() || !trusted.is_empty(),
+        !known.starts_with(&trusted),
         "the cursor follows a restart that the trust file lacks; run `basalt recovery accept`"
     );
-    Ok(known.iter().chain(trusted).map(|restart| restart.height).min())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn finds_the_last_height_that_both_histories_share() {
-        let [first, second, sibling] = [(1, 10), (2, 20), (3, 30)]
-            .map(|(byte, height)| KnownRestart { id: Hash([byte; 32]), height: Height(height) });
-        let (history, branch) = ([first.clone(), second], [first, sibling]);
-        let find_height = |known, trusted| find_restart_height(known, trusted).unwrap();
-        assert_eq!(find_height(&history[..], &history[..]), None);
-        assert_eq!(find_height(&[], &history), Some(Height(10)));
-        assert_eq!(find_height(&history[..1], &branch), Some(Height(30)));
-        assert_eq!(find_height(&history, &branch), Some(Height(20)));
-        assert!(find_restart_height(&history, &history[..1]).is_err());
+    let max_height = spec.get_restart_height();
+    if let Some(height) = spec.find_shared_height(&known, max_height, |_| None) {
+        return Ok(Some(height));
     }
+    let fork_height = fork_height.context(
+        "a restart has ended a fork, so the receiver may have events of the losing branch; pass \
+         --undo-above with a height below the fork",
+    )?;
+    let restart_heights =
+        known.iter().chain(&trusted).filter(|&one| known.contains(one) != trusted.contains(one));
+    // A partly delivered block is delivered again, under new ids.
+    let max_height = fork_height.min(cursor.next_height.saturating_sub(1));
+    Ok(Some(restart_heights.map(|&(_, height)| height).fold(max_height, Height::min)))
 }

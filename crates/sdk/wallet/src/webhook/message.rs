@@ -22,9 +22,10 @@ impl Message {
     ) -> impl Iterator<Item = Self> {
         events.chunks(MAX_MESSAGE_EVENTS).enumerate().map(|(part_index, events)| {
             let LedgerEvent { account, height, timestamp_ms, .. } = events[0];
-            // A height that a restart has replaced gets new ids.
-            let incarnation_id = spec.get_signing_domain(height).incarnation_id();
-            let id = format_id(incarnation_id, &format!("{height}_{account}_{part_index}"));
+            let id = format_id(
+                &find_branch_id(spec, height),
+                &format!("{height}_{account}_{part_index}"),
+            );
             let data = json!({"account": account, "height": height, "events": events});
             Self::new(id, "account.events", timestamp_ms, data)
         })
@@ -43,6 +44,14 @@ impl Message {
         body["data"] = data;
         Self { id, body: body.to_string() }
     }
+}
+
+/// Returns an id that differs between all blocks of `height`: that of its incarnation, or of the last later
+/// restart that has ended a fork, whose branches have one incarnation.
+fn find_branch_id(spec: &ChainSpec, height: Height) -> Hash {
+    let mut restarts = spec.restarts().iter().map(|signed| signed.restart);
+    let fork_end = restarts.rfind(|restart| restart.follows_fork && restart.height >= height);
+    fork_end.map_or(*spec.get_signing_domain(height).incarnation_id(), |one| one.compute_id())
 }
 
 fn format_id(incarnation_id: &Hash, suffix: &str) -> String {

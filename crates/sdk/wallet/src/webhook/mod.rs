@@ -39,6 +39,9 @@ pub struct WebhookArguments {
     /// The first height, if the cursor file does not exist yet
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
+    /// After a restart that ends a fork: the receiver undoes the events above this height, and gets the kept ones
+    #[arg(long, value_name = "HEIGHT")]
+    undo_above: Option<Height>,
     /// Exit after this height [default: follow the chain]
     #[arg(long, value_name = "HEIGHT")]
     to_height: Option<Height>,
@@ -97,8 +100,9 @@ impl Relay {
 
     /// Reopens the feed at the cursor after each error that may be temporary.
     async fn deliver_with_retries(&self) -> anyhow::Result<()> {
-        let WebhookArguments { cursor, from_height, .. } = &self.arguments;
-        let mut cursor = CursorFile::open(cursor, self.wallet.spec(), &self.query, *from_height)?;
+        let WebhookArguments { cursor, from_height, undo_above, .. } = &self.arguments;
+        let mut cursor =
+            CursorFile::open(cursor, self.wallet.spec(), &self.query, *from_height, *undo_above)?;
         let mut backoff = Backoff::default();
         loop {
             let from_height = cursor.get_next_height();
