@@ -167,6 +167,17 @@ tests:
             exp_annotations: {summary: "The chain time differs from the clocks. Correct wrong clocks now: restarted validators follow them after 10 minutes."}
           - exp_labels: {job: ahead, severity: critical}
             exp_annotations: {summary: "The chain time differs from the clocks. Correct wrong clocks now: restarted validators follow them after 10 minutes."}
+  - name: reports the wrong clock of one node
+    interval: 1m
+    input_series:
+      - {series: 'basalt_clock_offset_seconds{instance="behind"}', values: -7200x3}
+      - {series: 'basalt_clock_offset_seconds{instance="right"}', values: 1x3}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: BasaltClockWrong
+        exp_alerts:
+          - exp_labels: {instance: behind, severity: warning}
+            exp_annotations: {summary: "The clock of behind differs from the validators' clocks."}
   - name: reports a repair that does not finish, but not one that does
     interval: 1m
     input_series:

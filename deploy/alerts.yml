@@ -115,6 +115,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The chain time differs from the clocks. Correct wrong clocks now: restarted validators follow them after 10 minutes."
+      - alert: BasaltClockWrong
+        expr: abs(basalt_clock_offset_seconds) > 30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the validators' clocks."
       - alert: BasaltVoteLogRolledBack
         expr: basalt_detected_rollbacks_total > 0
         labels: {severity: warning}

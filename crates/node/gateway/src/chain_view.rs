@@ -8,7 +8,7 @@ use basalt_api::{Encoded, ErrorCode, Problem, ShardProof};
 use basalt_runtime::{LedgerState, build_shards_trie};
 use basalt_trie::Trie;
 use basalt_types::{ChainPosition, FinalizedBlock, Height, ShardId, ShardLeaf, ShardSummary};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 /// Number of blocks kept in memory. It exceeds the credit delay of a shard that is not stalled.
 const RECENT_BLOCK_COUNT: usize = 32;
@@ -61,6 +61,7 @@ pub(crate) struct Head {
 #[derive(Default)]
 struct RecentBlocks {
     head: Option<Head>,
+    head_received_at: Option<Instant>,
     /// Newest first.
     views: VecDeque<Arc<BlockView>>,
 }
@@ -80,6 +81,7 @@ impl ChainView {
             recent.views.truncate(RECENT_BLOCK_COUNT - 1);
             recent.views.push_front(view.clone());
             recent.head = Some(Head { view, ledger });
+            recent.head_received_at = Some(Instant::now());
             true
         });
     }
@@ -90,6 +92,15 @@ impl ChainView {
 
     pub fn get_head(&self) -> Option<Head> {
         self.0.borrow().head.clone()
+    }
+
+    /// Returns the head's timestamp plus the time since its arrival, which the true time has passed.
+    pub fn estimate_time_ms(&self) -> u64 {
+        let recent = self.0.borrow();
+        recent.head.as_ref().zip(recent.head_received_at).map_or(0, |(head, received_at)| {
+            let timestamp_ms = head.view.finalized.block.header.timestamp_ms;
+            timestamp_ms.saturating_add(received_at.elapsed().as_millis() as u64)
+        })
     }
 
     pub fn get_head_position(&self) -> Option<ChainPosition> {

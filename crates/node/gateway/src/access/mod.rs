@@ -1,9 +1,9 @@
 //! Who may call the API: tokens, their scopes and their rate limits.
 
+mod clock;
 mod token;
 
 use std::collections::HashMap;
-use std::time::UNIX_EPOCH;
 use std::{num::NonZeroU32, sync::Arc};
 
 use basalt_api::{ErrorCode, Problem};
@@ -16,7 +16,8 @@ pub use token::{
     read_token_id,
 };
 
-use crate::concurrency::RateLimit;
+use crate::{Gateway, concurrency::RateLimit};
+use clock::TokenClock;
 
 /// The state that the requests of one listener share. Without a policy, it refuses every token.
 #[derive(Default)]
@@ -37,6 +38,11 @@ impl AccessControl {
             let detail = "the node cannot read its api.access_file; use another node";
             Problem::new(ErrorCode::NodeBehind, detail)
         })
+    }
+
+    /// Fails while the node would refuse valid tokens.
+    pub(crate) fn check_readiness(&self, gateway: &Gateway) -> Result<(), Problem> {
+        self.get_policy().and(TokenClock::from_gateway(gateway).check_agreement())
     }
 
     pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Arc<Grant>, Problem> {
@@ -65,9 +71,14 @@ impl Caller {
     }
 
     /// Fails once the token has expired or is revoked.
-    pub fn check_validity(&self) -> Result<(), Problem> {
+    pub fn check_validity(&self, gateway: &Gateway) -> Result<(), Problem> {
         let Self::Holder(access, grant) = self else { return Ok(()) };
-        access.get_policy()?.check_grant(grant, UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())
+        let (policy, clock) = (access.get_policy()?, TokenClock::from_gateway(gateway));
+        policy.check_grant(grant, clock.chain_seconds)?;
+        if grant.claims.expiry_unix_seconds > clock.wall_seconds {
+            return Ok(());
+        }
+        clock.check_agreement().and(policy.check_grant(grant, clock.wall_seconds))
     }
 
     pub fn has_role(&self, role: Role) -> bool {
@@ -113,7 +124,7 @@ impl Caller {
         Problem { detail, ..problem }
     }
 
-    /// Charges the rate limit for `transaction`: one transfer for each credit, and at least one.
+    /// Charges the rate limit for `transaction`: one transfer for each leg that it names, and at least one.
     pub fn charge_transfers(&self, transaction: &Transaction) -> Result<(), Problem> {
         let Self::Holder(access, grant) = self else { return Ok(()) };
         let Claims { subject, transfers_per_second, .. } = &grant.claims;
@@ -127,7 +138,7 @@ impl Caller {
             let entry_count = limits.len();
             limits.reserve(entry_count + 1);
         }
-        let transfer_count = transaction.list_credits().count().max(1);
+        let transfer_count = transaction.operation.find_legs().map_or(1, |legs| legs.len());
         let limit = limits.entry(subject.clone()).or_default();
         limit.admit_units(transfer_count, rate).map_err(|delay| {
             let detail = format!("the access token has transfers_per_second {rate}");

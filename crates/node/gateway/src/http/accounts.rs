@@ -9,7 +9,7 @@ use basalt_types::AccountId;
 
 use super::GatewayState;
 use super::codec::{ApiResult, Body, Format, Path, Query};
-use crate::access::Caller;
+use crate::access::{Caller, Role};
 
 /// Get an account's balances, keys, status and nonces
 #[utoipa::path(get, path = routes::ACCOUNT, tag = "accounts",
@@ -18,10 +18,14 @@ use crate::access::Caller;
 )]
 pub(super) async fn get_account(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<AccountId>,
     Query(query): Query<AccountQuery>,
 ) -> ApiResult<Json<AccountResponse>> {
-    Ok(Json(gateway.read_account(id, query).await?))
+    Ok(Json(match caller.has_role(Role::Ledger) {
+        true => gateway.read_account(id, query).await?,
+        false => Box::pin(gateway.read_private_account(id, query)).await?,
+    }))
 }
 
 /// List which of many accounts are frozen or closed

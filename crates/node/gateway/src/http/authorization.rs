@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 
 use super::codec::take_query_parameter;
+use crate::Gateway;
 use crate::access::{AccessControl, Caller, Grant, Role};
 
 const SECURITY_SCHEME: &str = "access_token";
@@ -73,9 +74,15 @@ impl Authenticator {
     }
 
     /// Returns the caller, or `None` if the route needs none. Fails unless the route admits it.
-    pub fn authorize_request(&self, request: &mut Request) -> Result<Option<Caller>, Problem> {
+    pub fn authorize_request(
+        &self,
+        gateway: &Gateway,
+        request: &mut Request,
+    ) -> Result<Option<Caller>, Problem> {
         let requirement = get_requirement(request.method(), get_route(request));
         if requirement == Requirement::Nothing {
+            // The readiness of a listener depends on it.
+            request.extensions_mut().insert(self.access.clone());
             return Ok(None);
         }
         let token = take_token(request).ok_or_else(|| {
@@ -93,7 +100,7 @@ impl Authenticator {
             }
         };
         let caller = Caller::Holder(self.access.clone(), grant);
-        caller.check_validity()?;
+        caller.check_validity(gateway)?;
         match requirement {
             Requirement::Nothing | Requirement::Token | Requirement::ListedAccounts => {}
             Requirement::PathAccount => caller.check_accounts([parse_path_account(request)?])?,

@@ -9,8 +9,8 @@ use basalt_api::{ErrorCode, Problem, routes};
 use http_body_util::BodyExt;
 
 use super::authorization::Authenticator;
-use crate::access::Caller;
 use crate::concurrency::{ClientId, ConnectionLease, Requester, compute_class_id};
+use crate::{Gateway, access::Caller};
 
 /// The class of an established connection.
 #[derive(Hash)]
@@ -40,10 +40,10 @@ impl Drop for ActivityGuard {
 impl ActivityGuard {
     /// Gives `request` its [`Caller`], and attributes its connection, if it arrived on one, to its client
     /// and route. Fails if it is unauthorized, or if the connection is new and the node has no capacity.
-    pub fn start(request: &mut Request) -> Result<Option<Self>, Problem> {
+    pub fn start(gateway: &Gateway, request: &mut Request) -> Result<Option<Self>, Problem> {
         let connection = request.extensions_mut().remove::<Arc<Connection>>();
         let caller = match connection.as_ref().and_then(|one| one.authenticator.as_ref()) {
-            Some(authenticator) => authenticator.authorize_request(request)?,
+            Some(authenticator) => authenticator.authorize_request(gateway, request)?,
             None => Some(Caller::Unrestricted),
         };
         let claims = caller.as_ref().and_then(Caller::get_claims);

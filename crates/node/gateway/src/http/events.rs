@@ -57,27 +57,26 @@ pub(super) async fn stream_events(
         Some(shard) => (Some(gateway.limits.shard_streams.acquire(shard, 1).await), None),
         None => (None, Some(gateway.account_stream_token.clone())),
     };
-    let shutdown = gateway.shutdown.clone().cancelled_owned();
+    let (shutdown, shared_gateway) = (gateway.shutdown.clone().cancelled_owned(), gateway.clone());
 
     // The first event has only an id, so that a client can resume before it has received any data.
     let start = stream::iter([Event::default().id(cursor.to_string())]);
     let source = EventSource { gateway, shard, account: query.account, cursor, page_lease: None };
-    let pages = stream::unfold(Some((source, lease, token, caller)), async |state| {
-        let (mut source, lease, token, caller) = state?;
+    let pages = stream::unfold(Some((source, lease, token)), async |state| {
+        let (mut source, lease, token) = state?;
         // An unread stream stops requesting pages, and so is evicted first.
         lease.iter().for_each(Lease::renew);
         let page = tokio::select! {
             page = source.fetch_next_page() => page,
             problem = wait_for_eviction() => Err(problem),
         };
-        let checks =
-            caller.check_validity().and(source.gateway.check_branch(ErrorCode::NodeBehind));
-        let (events, page_lease) = match checks.and(page) {
-            Ok(page) => page,
-            Err(problem) => {
-                return Some((stream::iter([build_event("problem", &problem)]).boxed(), None));
-            }
-        };
+        let (events, page_lease) =
+            match source.gateway.check_branch(ErrorCode::NodeBehind).and(page) {
+                Ok(page) => page,
+                Err(problem) => {
+                    return Some((stream::iter([build_event("problem", &problem)]).boxed(), None));
+                }
+            };
         let spec = source.gateway.spec.clone();
         // A reader that stays behind has no page that ends with a height.
         let mut previous_height = None;
@@ -90,9 +89,19 @@ pub(super) async fn stream_events(
             completed_height.map(build_height_event).into_iter().chain([event])
         });
         let progress = source.get_completed_height().map(build_height_event);
-        Some((stream::iter(events.chain(progress)).boxed(), Some((source, lease, token, caller))))
+        Some((stream::iter(events.chain(progress)).boxed(), Some((source, lease, token))))
     });
-    let events = start.chain(pages.flatten()).take_until(shutdown).map(Ok::<_, Infallible>);
+    // A slow reader takes the events of a page long after it was read.
+    let events =
+        stream::unfold(Some((pages.flatten().boxed(), caller, shared_gateway)), async |state| {
+            let (mut events, caller, gateway) = state?;
+            let event = events.next().await?;
+            Some(match caller.check_validity(&gateway) {
+                Ok(()) => (event, Some((events, caller, gateway))),
+                Err(problem) => (build_event("problem", &problem), None),
+            })
+        });
+    let events = start.chain(events).take_until(shutdown).map(Ok::<_, Infallible>);
     // nginx otherwise withholds events until they fill a buffer.
     let headers = [("x-accel-buffering", "no")];
     Ok((headers, Sse::new(events).keep_alive(KeepAlive::default())).into_response())

@@ -1,15 +1,16 @@
 //! Routes that prove history. Their responses are always binary.
 
-use axum::extract::State;
+use axum::{Extension, extract::State};
 use basalt_api::{AccountHistoryQuery, LockQuery, ShardHistoryQuery, TimeQuery, routes, schema};
 use basalt_api::{ErrorCode, Problem, limits::MAX_BINARY_RESPONSE_BYTES};
-use basalt_types::encoding::{count_encoded_bytes, encode};
+use basalt_types::encoding::{count_encoded_bytes, encode, encode_exactly};
 use basalt_types::{AccountId, Height, ShardId};
 use borsh::BorshSerialize;
 
 use super::GatewayState;
 use super::codec::{ApiResult, Path, Query};
 use super::shards::check_shard;
+use crate::access::{Caller, Role};
 
 /// Encodes a page, unless clients would refuse its size. Only a single height makes one that large.
 fn encode_page(page: &impl BorshSerialize) -> ApiResult<Vec<u8>> {
@@ -21,7 +22,7 @@ fn encode_page(page: &impl BorshSerialize) -> ApiResult<Vec<u8>> {
         );
         return Err(Problem::new(ErrorCode::RequestTooLarge, detail).into());
     }
-    Ok(encode(page))
+    Ok(encode_exactly(page))
 }
 
 /// Prove the events and balances of an account in a range of heights
@@ -31,10 +32,14 @@ fn encode_page(page: &impl BorshSerialize) -> ApiResult<Vec<u8>> {
 )]
 pub(super) async fn get_account_history(
     State(gateway): GatewayState,
+    Extension(caller): Extension<Caller>,
     Path(id): Path<AccountId>,
     Query(query): Query<AccountHistoryQuery>,
 ) -> ApiResult<Vec<u8>> {
-    encode_page(&gateway.prove_account_history(id, query).await?)
+    encode_page(&match caller.has_role(Role::Ledger) {
+        true => gateway.prove_account_history(id, query).await?,
+        false => gateway.prove_private_history(id, query).await?,
+    })
 }
 
 /// Prove the payout locks of an account, newest first
@@ -85,9 +90,6 @@ pub(super) async fn get_chunk_credits(
     Path((shard, height)): Path<(ShardId, Height)>,
 ) -> ApiResult<Vec<u8>> {
     check_shard(&gateway.spec, shard)?;
-    // The wait for a future block, or the search for a pruned one, must not hold a permit.
-    gateway.load_block(height).await?;
-    let _permit = gateway.limits.downloads.acquire().await?;
     Ok(gateway.encode_credit_details(shard, height).await?)
 }
 

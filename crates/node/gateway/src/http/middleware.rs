@@ -38,7 +38,7 @@ pub(super) async fn track_request(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let (started_at, activity) = (Instant::now(), ActivityGuard::start(&mut request));
+    let (started_at, activity) = (Instant::now(), ActivityGuard::start(&gateway, &mut request));
     let route = request.extensions().get().map_or("unmatched", MatchedPath::as_str).to_owned();
     let (response, activity) = match activity {
         Ok(activity) => (next.run(request).await, activity),

@@ -110,13 +110,17 @@ pub(super) async fn check_health() -> &'static str {
     "ok\n"
 }
 
-/// Check that the node has caught up with the chain
+/// Check that the node has caught up with the chain, and can check tokens
 #[utoipa::path(get, path = routes::READINESS, tag = "node",
     responses((status = 200, description = "The node is ready", body = str)),
 )]
-pub(super) async fn check_readiness(State(gateway): GatewayState) -> ApiResult<&'static str> {
+pub(super) async fn check_readiness(
+    State(gateway): GatewayState,
+    access: Option<axum::Extension<std::sync::Arc<crate::AccessControl>>>,
+) -> ApiResult<&'static str> {
     let NodeHealth { is_ready, phase, .. } = gateway.backend.get_health();
     if is_ready {
+        access.map_or(Ok(()), |access| access.check_readiness(&gateway))?;
         return Ok("ready\n");
     }
     Err(ApiError::new(

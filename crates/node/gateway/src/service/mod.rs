@@ -19,6 +19,7 @@ mod past_account;
 mod payment_set;
 mod payments;
 mod period;
+mod private_proofs;
 mod records;
 mod refusal;
 mod remote_chunks;

@@ -4,16 +4,21 @@ use std::{net::Ipv4Addr, sync::Arc};
 
 use basalt_api::ErrorCode::{Forbidden, NodeBehind, RateLimited, Unauthenticated};
 use basalt_api::{
-    BatchRequest, BatchResponse, BinaryBatch, ErrorCode, PaymentStatusRequest, Problem,
-    StatusRequest, SubmitRequest, TransactionJson, routes,
+    AccountHistoryProof, AccountHistoryQuery, AccountResponse, BatchRequest, BatchResponse,
+    BinaryBatch, ErrorCode, PaymentStatusRequest, Problem, StatusRequest, SubmitRequest,
+    TransactionJson, routes,
 };
 use basalt_gateway::{
     AccessControl, AccessFile, AccessFileError, Claims, Role, ServerOptions, TokenIssuer,
     TokenPolicy,
 };
-use basalt_types::{AccountId, Hash, TransactionId, encoding::encode};
+use basalt_runtime::testing::build_hold;
+use basalt_types::encoding::{decode, encode};
+use basalt_types::{AccountId, Hash, Height, TransactionId};
+use basalt_verify::ProofVerifier;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
 use crate::Cluster;
@@ -57,6 +62,10 @@ fn create_claims() -> Claims {
         roles: Vec::new(),
         transfers_per_second: 1000,
     }
+}
+
+fn read_wall_seconds() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs()
 }
 
 async fn find_error_code(request: RequestBuilder) -> Option<ErrorCode> {
@@ -103,6 +112,13 @@ impl Server {
 
     fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
         self.cluster.client.request(method, format!("{}{path}", self.url))
+    }
+
+    /// Finalizes a block whose timestamp is `offset_seconds` ahead of the wall clock.
+    fn set_chain_time(&mut self, offset_seconds: i64) {
+        let time_ms = 1000 * read_wall_seconds().strict_add_signed(offset_seconds);
+        self.cluster.ledger.context.parent_timestamp_ms = time_ms;
+        self.cluster.finalize_blocks(1);
     }
 
     async fn get_path(&self, path: &str, token: &str) -> Option<ErrorCode> {
@@ -184,7 +200,8 @@ impl Server {
 /// A new route fails this test unless it refuses the token, or is added to the exceptions above.
 #[tokio::test]
 async fn token_reaches_nothing_outside_its_scope_on_any_route() {
-    let server = Server::start().await;
+    let mut server = Server::start().await;
+    server.set_chain_time(3600);
     let token = server.sign_token(&create_claims());
     for (method, route) in server.list_operations().await {
         let is_public = PUBLIC_ROUTES.contains(&&route[..]);
@@ -389,4 +406,118 @@ async fn refusal_does_not_reveal_the_threshold_of_a_cosigner_outside_the_scope()
     };
     assert_eq!(get_detail(&[OWN], 1).await, get_detail(&[OWN], 2).await);
     assert!(get_detail(&[OWN, OTHER], 1).await.contains("expected exactly 1"));
+}
+
+#[tokio::test]
+async fn wrong_clock_revives_no_token_and_refuses_none_finally() {
+    let mut server = Server::start().await;
+    let [past_token, future_token] = [-3600, 3600].map(|offset| {
+        let expiry_unix_seconds = read_wall_seconds().strict_add_signed(offset);
+        server.sign_token(&Claims { expiry_unix_seconds, ..create_claims() })
+    });
+    for (chain_offset, expected) in [
+        (-7200, [Some(NodeBehind), None, Some(NodeBehind)]),
+        (600, [Some(Unauthenticated), None, None]),
+        (7200, [Some(Unauthenticated), Some(Unauthenticated), None]),
+    ] {
+        server.set_chain_time(chain_offset);
+        let actual = [
+            server.get_path(routes::HEAD, &past_token).await,
+            server.get_path(routes::HEAD, &future_token).await,
+            server.get_path(routes::READINESS, "").await,
+        ];
+        assert_eq!(actual, expected, "chain_offset={chain_offset}");
+    }
+    server.access.set_policy(None);
+    assert_eq!(server.get_path(routes::READINESS, "").await, Some(NodeBehind));
+}
+
+#[tokio::test]
+async fn revocation_ends_a_stream_within_its_page() {
+    const TRANSFER_COUNT: u64 = 4000;
+    let mut server = Server::start().await;
+    let sign_transfer = |nonce| server.cluster.ledger.sign_transfer(OWN, OWN, 1, nonce);
+    let transfers = Vec::from_iter((1..=TRANSFER_COUNT / 2).map(sign_transfer));
+    server.cluster.finalize_block(&transfers, &[]);
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    let address = server.url.trim_start_matches("http://").parse().unwrap();
+    let mut stream = socket.connect(address).await.unwrap();
+    let (token, height) = (server.sign_token(&create_claims()), server.cluster.history.len());
+    let path =
+        format!("{}?access_token={token}&account={OWN}&from_height={height}", routes::EVENTS);
+    let request = format!("GET {path} HTTP/1.1\r\nConnection: close\r\n\r\n");
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.read_exact(&mut [0; 4096]).await.unwrap();
+    server.set_file(|file| _ = file.revoked_ids.insert("first".into()));
+    let mut text = String::new();
+    stream.read_to_string(&mut text).await.unwrap();
+    // The sockets' buffers hold a few hundred events.
+    let event_count = text.matches("event: transaction").count() as u64;
+    assert!(text.contains("is revoked") && event_count < TRANSFER_COUNT / 4, "{event_count}");
+}
+
+#[tokio::test]
+async fn charges_each_leg_of_a_hold() {
+    let server = Server::start().await;
+    let hold = build_hold(&[(OWN.0, OTHER.0, 0, 1); 16], OWN, 60_000);
+    let sign_hold = |number| {
+        let id = create_key(OWN.0, number).payment_id;
+        server.cluster.ledger.sign_payment(OWN, id, hold.clone().into()).signed.clone()
+    };
+    let transactions = Vec::from_iter((1..=3).map(sign_hold));
+    let batch = encode(&BinaryBatch { chain_id: *server.cluster.spec().chain_id(), transactions });
+    let token = server.sign_token(&Claims { transfers_per_second: 4, ..create_claims() });
+    let request = server.build_request(Method::POST, routes::TRANSACTION_BATCH).bearer_auth(token);
+    let request = request.header("content-type", routes::BINARY_MEDIA_TYPE).body(batch);
+    let response: BatchResponse = crate::send_request(request).await.unwrap();
+    let codes = response.results.iter().map(|item| item.error.as_ref().map(|error| error.code));
+    assert_eq!(Vec::from_iter(codes), [None, Some(RateLimited), Some(RateLimited)]);
+}
+
+#[tokio::test]
+async fn proofs_for_one_account_have_no_credit_of_another() {
+    let mut server = Server::start().await;
+    let (token, verifier) =
+        (server.sign_token(&create_claims()), ProofVerifier::new(server.cluster.spec().clone()));
+    let mut nonces = 1..;
+    let mut finalize_credits = |cluster: &mut Cluster, recipients: &[AccountId]| {
+        let sign_transfer =
+            |&to| cluster.ledger.sign_transfer(AccountId(1), to, 7, nonces.next().unwrap());
+        let transfers = Vec::from_iter(recipients.iter().map(sign_transfer));
+        cluster.finalize_block(&transfers, &[]);
+        Height(cluster.history.len() as u64)
+    };
+    let check_history = |history: &AccountHistoryProof| {
+        let batches = &history.leaf.as_ref().unwrap().inbox.batches;
+        assert!(batches.is_empty() && history.last_entry.is_some());
+    };
+    let account_path = routes::format_account_path(OWN) + "?proof=true";
+    let history_path = routes::format_account_history_path(OWN);
+    for path in [&account_path, &format!("{account_path}&height=6"), &history_path] {
+        let height = finalize_credits(&mut server.cluster, &[OTHER]);
+        let request = server.build_request(Method::GET, path).bearer_auth(&token).send();
+        let advance_chain = async {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            finalize_credits(&mut server.cluster, &[OTHER])
+        };
+        let response = tokio::join!(request, advance_chain).0.unwrap().error_for_status().unwrap();
+        let bytes = response.bytes().await.unwrap();
+        if *path != history_path {
+            let account: AccountResponse = serde_json::from_slice(&bytes).unwrap();
+            assert_eq!((account.height, verifier.verify_account(OWN, &account)), (height, Ok(())));
+            let proof = account.proof.unwrap();
+            assert!(proof.inbox.is_none());
+            check_history(&proof.history.unwrap().0);
+            continue;
+        }
+        let mut proof: AccountHistoryProof = decode(&bytes).unwrap();
+        check_history(&proof);
+        let query = AccountHistoryQuery::default();
+        assert_eq!(verifier.verify_account_history(OWN, &query, &proof).unwrap().to_height, height);
+        // The omitted inbox could hide a credit of the next height.
+        proof.to_height = height.next();
+        let expected = basalt_verify::ProofError::Mismatch { field: "watermark" };
+        assert_eq!(verifier.verify_account_history(OWN, &query, &proof), Err(expected));
+    }
 }

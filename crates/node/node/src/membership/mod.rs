@@ -4,11 +4,12 @@
 
 mod addresses;
 mod announcer;
+mod config_watcher;
 mod own_record;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use basalt_chain::{ChainHead, Retirements};
 use basalt_config::LoadedHome;
@@ -79,7 +80,7 @@ impl MembershipHandle {
 
 pub(crate) struct Membership {
     home: LoadedHome,
-    config_modified_at: Option<SystemTime>,
+    config_watcher: config_watcher::ConfigWatcher,
     pub retirements: Arc<Mutex<Arc<Retirements>>>,
     /// The latest set that a proof shows.
     validators: Arc<ValidatorSet>,
@@ -120,10 +121,6 @@ pub(crate) fn find_retirement(
     Some(if dependencies.is_empty() { Retirement::Released } else { Retirement::Pending })
 }
 
-fn read_modification_time(home: &LoadedHome) -> Option<SystemTime> {
-    home.home.config_path().metadata().and_then(|metadata| metadata.modified()).ok()
-}
-
 impl Membership {
     /// `home.spec` must have the epochs of the store.
     pub fn new(home: LoadedHome) -> Self {
@@ -133,7 +130,7 @@ impl Membership {
         Self {
             retirements: Arc::default(),
             // The first poll reads the file again, which may have changed since it was loaded.
-            config_modified_at: None,
+            config_watcher: Default::default(),
             address_records: Arc::new(book.list_records(validators.iter_validators()).into()),
             pending_config: None,
             stored_epoch: 0,
@@ -316,16 +313,13 @@ impl Membership {
 
     /// Returns whether the peers in `config.toml` have changed.
     fn reload_config(&mut self) -> bool {
-        let modified_at = read_modification_time(&self.home);
-        if std::mem::replace(&mut self.config_modified_at, modified_at) == modified_at {
-            return false;
+        let path = self.home.home.config_path();
+        let has_changed =
+            self.config_watcher.reload_if_changed(&path, || self.home.reload_peer_settings());
+        if has_changed {
+            tracing::info!("peer settings reloaded");
         }
-        match self.home.reload_peer_settings() {
-            Ok(false) => return false,
-            Ok(true) => tracing::info!("peer settings reloaded"),
-            Err(error) => tracing::warn!(%error, "keeping the previous peer settings"),
-        }
-        true
+        has_changed
     }
 
     fn find_own_id(&self) -> Option<ValidatorId> {

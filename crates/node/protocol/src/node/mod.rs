@@ -538,7 +538,7 @@ impl Node {
                 silent_validators: self.context.peers.reachability.build_silent_set(),
                 has_hung_write,
                 is_disk_full: self.context.is_disk_full,
-                clock_offset_ms: self.context.estimate_clock_offset_ms(),
+                clock_offset_ms: self.context.estimate_clock_offset_ms(is_caught_up),
                 shards,
             }));
         }

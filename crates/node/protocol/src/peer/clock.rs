@@ -78,9 +78,17 @@ impl Context {
         })
     }
 
-    /// Returns by how much the local wall clock is ahead of the network time.
-    pub fn estimate_clock_offset_ms(&self) -> i64 {
-        self.timers.unix_ms().wrapping_sub(self.estimate_network_time_ms()) as i64
+    /// Returns by how much the local wall clock is ahead of the network time. An observer knows no
+    /// validator's clock, and uses the scheduled start of the height while it `is_caught_up`.
+    pub fn estimate_clock_offset_ms(&self, is_caught_up: bool) -> i64 {
+        let network_time_ms = match self.chain.validator_id() {
+            None if is_caught_up && self.chain.head.timestamp_ms() > 0 => {
+                let elapsed_ms = self.get_time_since_height_start().as_millis() as u64;
+                self.chain.head.get_next_timestamp_ms().saturating_add(elapsed_ms)
+            }
+            _ => self.estimate_network_time_ms(),
+        };
+        self.timers.unix_ms().wrapping_sub(network_time_ms) as i64
     }
 }
 
