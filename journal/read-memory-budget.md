@@ -25,6 +25,14 @@ number of clients.
 **Wrong guesses.** The first draft woke every waiter at each release, which is quadratic in a flood; now one read of each route listens. It also
 reserved while holding the permit for a peer's chunk, which the overdraft's holder needs for its next chunk. That permit now follows the reservation.
 
-**Not reserved.** A value between its load and its measurement: at most 8 disk reads, and about 85 replies of peers for each route of a client.
-The caches have their own limits in decoded bytes: 48 MiB of event pages, 32 MiB of peers' chunks, and 32 MiB of chunks for each stored shard. Each
+**The first abuse run** had 32 connections for each of 19 reads, at a validator that was capped at 480 MB. It aborted. With `MALLOC_ARENA_MAX=2` the same
+run peaked at 314 MB: glibc keeps the peak of each of 16 blocking threads, so 47 MB of live past reads had added 237 MB. Fewer arenas [can block the event
+loop](api-sharing.md), so the gateway uses fewer threads: 4 disk reads and 2 expansions instead of 8 and 3. In that run a small read from the flood's address also
+starved for 80 s, behind the other routes and the permits for downloads. Small reservations now have their own class and a minimum share, and chunks need no such permit.
+
+In three groups, the reads peak at 312, 299 and 350 MB (one run, development build). **All 19 at once still exceed that cap,** at over 440 MB resident. Requests,
+responses and reads have separate budgets, which add up to 512 MiB.
+
+**Not reserved.** A value between its load and its measurement: at most 4 disk reads, and about 85 replies of peers for each route of a client.
+The caches have their own limits in decoded bytes: 32 MiB of event pages, 16 MiB of peers' chunks, and 16 MiB of chunks for each stored shard. Each
 keeps its newest value, whatever its size. A height is expanded whole, at 136 bytes an event, because cursors and balances depend on all of it.

@@ -95,6 +95,6 @@ pub use state::{ShardState, StateUpdate};
 pub use units::{CreditCount, MemoryBytes, Quantity, TransactionCount, WitnessBytes};
 pub use witness::{WITNESS_VERSION, WitnessError, validate_prefetched_witness, validate_witness};
 pub use witness_size::{
-    WitnessLimitError, compute_max_mandatory_witness_bytes, get_max_witness_bytes,
+    WitnessLimitError, compute_max_mandatory_witness_bytes, get_max_witness_bytes, may_fit_witness,
     validate_added_currencies, validate_witness_limit,
 };

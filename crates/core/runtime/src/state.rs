@@ -14,6 +14,7 @@ use crate::partial_state::{PartialState, find_leaf_index, list_leaf_accesses};
 use crate::payments::{ChunkPayments, is_pruning_due};
 use crate::signatures::verify_signatures;
 use crate::witness::{count_witness_bytes, validate_witness_bytes};
+use crate::witness_size::estimate_credit_bytes;
 use crate::{
     Account, AccountProof, Authority, ChunkContext, ExecutionError, HeaderError, ParentState,
     PaymentSet,
@@ -162,6 +163,7 @@ impl ShardState {
 
     /// Like [`Self::execute_certified`], for an untrusted `chunk` that the block after `context` may
     /// include. Execution relies on the header's version and heights, so those are validated first.
+    /// It refuses a chunk with so many accounts that their witness would usually be twice the limit.
     /// The update may be committed only once a finalized block has the chunk.
     pub fn execute_includable(
         &self,
@@ -172,6 +174,11 @@ impl ShardState {
         let error = HeaderError::Height { actual: header.height, expected };
         header.set_inclusion_height(expected).ok_or(error)?;
         context.ledger.validate_header(&context.spec, &header)?;
+        let input = self.build_certified_input(&context.spec, chunk)?;
+        // The work grows with the accounts, which an invented body names without their paths.
+        let leaf_count = list_leaf_accesses(&input).len();
+        let usual_bytes = leaf_count * estimate_credit_bytes(self.trie.leaf_count(), leaf_count);
+        validate_witness_bytes(context, usual_bytes / 2)?;
         self.execute_certified(&context.spec, chunk)
     }
 

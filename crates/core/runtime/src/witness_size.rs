@@ -5,8 +5,8 @@ use basalt_trie::{ProofSizeCounter, count_max_proof_hashes, count_path_hashes};
 use basalt_types::ed25519::SignatureHint;
 use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    ChainSpec, Credit, Currency, Feature, Genesis, Height, MAX_ACCOUNTS_PER_SHARD, ProtocolVersion,
-    SignedTransaction,
+    ChainSpec, Chunk, Credit, Currency, Feature, Genesis, Height, MAX_ACCOUNTS_PER_SHARD,
+    MAX_CHUNK_ITEMS, ProtocolVersion, SignedTransaction,
 };
 use smallvec::SmallVec;
 
@@ -44,6 +44,16 @@ pub(crate) fn estimate_credit_bytes(leaf_count: u32, credit_count: usize) -> usi
     const CREDIT_AND_LEAF_BYTES: usize = 2 * HASH_BYTES;
     let unshared_levels = (leaf_count as usize / credit_count.max(1)).max(1).ilog2();
     CREDIT_AND_LEAF_BYTES + unshared_levels as usize * HASH_BYTES
+}
+
+/// Returns false if the size of the untrusted `chunk` shows that no valid witness has it. It also does
+/// for more credits than a chunk applies in practice, so the caller may only postpone work on it.
+pub fn may_fit_witness(spec: &ChainSpec, Chunk { header, body }: &Chunk) -> bool {
+    let credit_count: usize = body.incoming.iter().map(|batch| batch.credits.len()).sum();
+    // A witness has the key or the authority's hash of each changed account.
+    let min_bytes = count_encoded_bytes(&body.transactions).max(body.records.len() * HASH_BYTES);
+    credit_count <= MAX_CHUNK_ITEMS
+        && min_bytes <= get_max_witness_bytes(spec, header.version) as usize
 }
 
 fn count_max_empty_witness_bytes(shard_count: usize) -> usize {

@@ -5,7 +5,8 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{
-    build_invalid_data, read_value, read_varint, read_varints, write_varint, write_varints,
+    build_invalid_data, read_bounded_list, read_value, read_varint, read_varints, write_varint,
+    write_varints,
 };
 use crate::{
     AccountId, Balances, BatchId, CreditKey, Feature, GenesisShard, Hash, HashDomain, Height,
@@ -25,6 +26,14 @@ const DEADLINE_FLAG: u8 = 1 << 7;
 const HEADER_HOLDS_FLAG: u8 = 1 << 6;
 /// Set in the encoded `account_count` of a summary that ends with a `hold_count` above 0.
 const SUMMARY_HOLDS_FLAG: u32 = 1 << 30;
+
+/// Bounds the lists of a chunk and the transfers of a batch. Each transaction, batch and changed account
+/// takes at least 32 bytes of a witness, which has about 8 MiB at most.
+pub const MAX_CHUNK_ITEMS: usize = (9 << 20) / 32;
+
+pub(crate) fn read_chunk_list<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Vec<T>> {
+    read_bounded_list::<MAX_CHUNK_ITEMS, _, _>(reader)
+}
 
 fn write_hold_count(hold_count: u32, writer: &mut impl Write) -> io::Result<()> {
     if hold_count > 0 { write_varint(&hold_count, writer) } else { Ok(()) }
@@ -326,10 +335,11 @@ impl BorshDeserialize for ChunkBody {
         let flagged_count: u32 = read_value(reader)?;
         let batches = (0..flagged_count & !RECORDS_FLAG).map(|_| read_value(reader));
         let incoming = batches.collect::<io::Result<_>>()?;
-        let (transactions, outcomes) = read_value(reader)?;
+        let (transactions, outcomes) = (read_chunk_list(reader)?, read_chunk_list(reader)?);
         let mut body = Self { incoming, transactions, outcomes, ..Self::default() };
         if flagged_count & RECORDS_FLAG != 0 {
-            (body.credit_heights, body.records) = read_value(reader)?;
+            (body.credit_heights, body.records) =
+                (read_chunk_list(reader)?, read_chunk_list(reader)?);
             if body.credit_heights.is_empty() && body.records.is_empty() {
                 return Err(build_invalid_data("empty credit_heights and records must be omitted"));
             }

@@ -77,6 +77,7 @@ pub struct ReceiptDelivery {
     /// The batch's origin and destination.
     pub id: BatchId,
     /// The debited transfers, in execution order.
+    #[borsh(deserialize_with = "crate::chunk::read_chunk_list")]
     pub transfers: Vec<Transaction>,
     /// Merkle path from the batch to the source chunk's `receipts_root`.
     pub proof: Vec<Hash>,

@@ -6,7 +6,7 @@
 //! node if it stores the shard and otherwise on a peer.
 //!
 //! Clients take turns in the queues for 8 concurrent downloads, 512 statements and block ranges,
-//! 128 MiB of decoded data, 8 disk reads, 1 replay and 1,024 queries to peers. A request that has
+//! 128 MiB of decoded data, 4 disk reads, 1 replay and 1,024 queries to peers. A request that has
 //! waited for 2 s, or 8 s in the first three queues, gets `overloaded`.
 
 mod access;

@@ -8,12 +8,12 @@ use basalt_types::{Height, ShardId, encoding::decode};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rand::seq::SliceRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::replica::{
     Audience, ObserverEntry, ObserverListQuery, Query, address_request, encode_query,
 };
-use crate::sources::{Source, SourceList};
+use crate::sources::{RelayDelays, Source, SourceList};
 use crate::{Gateway, peer_ranking::Penalty};
 
 /// Maximum size of a query or a reply between two gateways. It fits the largest chunk, whose
@@ -66,6 +66,7 @@ pub(crate) struct Route<'a> {
     has_hidden_effect: bool,
     /// A peer that takes longer is asked last for a while.
     slow_duration: Duration,
+    relay_delays: RelayDelays,
     problem: Option<Problem>,
 }
 
@@ -84,6 +85,7 @@ impl<'a> Route<'a> {
             missing_heights: None,
             has_hidden_effect: false,
             slow_duration: SLOW_PEER_DURATION,
+            relay_delays: RelayDelays::default(),
             problem: None,
         }
     }
@@ -275,6 +277,7 @@ impl<'a> Route<'a> {
         self.attempt_count += 1;
         self.has_hidden_effect = true;
         let _permit = gateway.limits.outgoing_queries.acquire().await?;
+        let started_at = Instant::now();
         let reply = gateway.backend.query_peer(peer, address_request(source, request));
         let watch_delay = async {
             sleep(PING_DELAY).await;
@@ -290,6 +293,10 @@ impl<'a> Route<'a> {
             () = gateway.wait_for_failed_probe(peer) => None,
             () = watch_delay => None,
         };
+        if let Some(relay) = self.relay_delays.add_delay(gateway, source, started_at.elapsed()) {
+            self.queue.retain(|source| source.get_relay() != Some(relay));
+            self.deferred.retain(|source| source.get_relay() != Some(relay));
+        }
         let label = match result {
             Some(Ok(_)) => "answered",
             Some(Err(_)) => "refused",

@@ -14,12 +14,16 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::replica::{Audience, ObserverEntry, ObserverListQuery};
-use crate::{Gateway, routing::Route};
+use crate::routing::{Route, SLOW_PEER_DURATION};
+use crate::{Gateway, peer_ranking::Penalty};
 
 /// Number of validators through which an observer asks. One honest one prevents a false `NotRetained`.
 const RELAY_COUNT: usize = 3;
 /// Time for which a relay's reply about observers is reused. It is shorter than a node's restart.
 pub(crate) const RELAYED_REPLY_LIFETIME: Duration = Duration::from_secs(1);
+
+/// A longer list of observers is invalid.
+const MAX_LISTED_OBSERVERS: usize = 1024;
 
 /// A node that can answer a query, and the way to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,6 +39,10 @@ pub(crate) enum Source {
 }
 
 impl Source {
+    pub fn get_relay(self) -> Option<PeerId> {
+        if let Self::Relayed { relay, .. } = self { Some(relay) } else { None }
+    }
+
     /// Returns the peer that receives the query.
     pub fn get_peer(self) -> Option<PeerId> {
         match self {
@@ -58,6 +66,29 @@ impl SourceList {
     pub fn append(&mut self, other: Self) {
         self.reachable.extend(other.reachable);
         self.unreachable_count += other.unreachable_count;
+    }
+}
+
+/// The time that one search has waited for each relay. A relay can invent observers and delay their replies.
+#[derive(Clone, Default)]
+pub(crate) struct RelayDelays(BTreeMap<PeerId, Duration>);
+
+impl RelayDelays {
+    /// Adds `delay` to the relay of `source`, if it has one. Returns the relay once it has used up its
+    /// time. The search must then count its other observers as unreachable.
+    pub fn add_delay(
+        &mut self,
+        gateway: &Gateway,
+        source: Source,
+        delay: Duration,
+    ) -> Option<PeerId> {
+        let relay = source.get_relay()?;
+        let total_delay = self.0.entry(relay).or_default();
+        *total_delay += delay;
+        (*total_delay > SLOW_PEER_DURATION).then(|| {
+            gateway.peer_penalties.penalize_peer(relay, Penalty::Failed);
+            relay
+        })
     }
 }
 
@@ -175,8 +206,11 @@ impl Gateway {
             Some((entries, _)) => entries,
             None => {
                 let mut route = Route::new_to_source(self, ShardId(0), Source::Direct(relay));
-                let Some(entries) = route.fetch_observer_list(ObserverListQuery(shard)).await
-                else {
+                let mut entries = route.fetch_observer_list(ObserverListQuery(shard)).await;
+                if entries.take_if(|entries| entries.len() > MAX_LISTED_OBSERVERS).is_some() {
+                    route.reject_reply();
+                }
+                let Some(entries) = entries else {
                     return SourceList { reachable: Vec::new(), unreachable_count: 1 };
                 };
                 let value = (entries.clone(), Instant::now());

@@ -275,3 +275,32 @@ fn early_execution_refuses_a_header_with_an_older_version_or_execution_height() 
         fixture.include_chunks(&[]);
     }
 }
+
+#[test]
+fn early_execution_refuses_a_body_that_no_witness_could_have() {
+    let parameters = basalt_types::Parameters { max_witness_bytes: 1 << 20, ..Default::default() };
+    let config = TestConfig {
+        shard_count: 2,
+        accounts_per_shard: 40_000,
+        parameters,
+        ..TestConfig::default()
+    };
+    let mut fixture = TestLedger::new(&config);
+    fixture.advance(&[fixture.sign_transfer(SENDER, RECIPIENT, 1, 10)]);
+    let valid = fixture.build_chunk(DESTINATION, &[], usize::MAX).chunk;
+    let state = &fixture.states[DESTINATION.as_index()];
+    assert!(state.execute_includable(&fixture.context, &valid).is_ok());
+
+    let (mut chunk, credit) = (valid.clone(), valid.body.incoming[0].credits[0]);
+    let build_credit =
+        |index: u64| basalt_types::Credit { account: AccountId(2 * index + 1), ..credit };
+    chunk.body.incoming[0].credits = (0..40_000).map(build_credit).collect();
+    let error = state.execute_includable(&fixture.context, &chunk).unwrap_err();
+    assert!(matches!(error, ExecutionError::WitnessTooLarge { .. }), "{error}");
+
+    let mut chunks = [(); 3].map(|()| valid.clone());
+    chunks[1].body.incoming[0].credits = vec![credit; basalt_types::MAX_CHUNK_ITEMS + 1];
+    chunks[2].body.records = vec![Default::default(); 40_000];
+    let results = chunks.map(|chunk| basalt_runtime::may_fit_witness(fixture.spec(), &chunk));
+    assert_eq!(results, [true, false, false]);
+}

@@ -4,6 +4,7 @@ mod batcher;
 mod connections;
 mod cpu;
 mod lease;
+mod peer_pool;
 mod queue;
 mod rate;
 mod read_memory;
@@ -19,6 +20,7 @@ pub(crate) use batcher::{Batch, Batcher, Member};
 pub(crate) use connections::{ConnectionLease, ConnectionPool};
 pub(crate) use cpu::PollThrottle;
 pub(crate) use lease::{Lease, LeasePool, compute_class_id, get_size_class};
+use peer_pool::PeerPool;
 pub(crate) use queue::Limit;
 pub(crate) use rate::RateLimit;
 pub(crate) use read_memory::{ReadMemory, run_in_memory_scope};
@@ -37,7 +39,8 @@ pub(crate) struct Limits {
     /// Each stream of a shard holds at most one page of events.
     pub shard_streams: LeasePool,
     pub expensive_polls: PollThrottle,
-    /// Requests whose response can have megabytes: chunks, snapshot parts and checkpoints.
+    /// Requests whose response can have megabytes, and whose size no block shows: snapshot parts and
+    /// checkpoints.
     pub downloads: Limit,
     /// Encodings of chunks, and expansions of chunks or records into events.
     pub chunk_encodings: Limit,
@@ -52,13 +55,16 @@ pub(crate) struct Limits {
     pub stream_pages: Limit,
     /// Reads of a page for shard streams.
     pub shard_pages: Limit,
+    /// The allocator keeps the peak of each thread that has run such a job, up to about 20 MB.
     pub disk_reads: Limit,
     pub state_replays: Limit,
     /// Searches that ask many validators at once.
     pub block_searches: Limit,
     /// Checks of a change of the validator set.
     pub change_checks: Limit,
-    pub incoming_queries: Limit,
+    pub incoming_queries: PeerPool,
+    /// Queries that this validator passes from one observer to another.
+    pub relayed_queries: PeerPool,
     pub outgoing_queries: Limit,
 }
 
@@ -75,7 +81,7 @@ impl Limits {
             shard_streams: create_pool("streams", 512),
             expensive_polls: PollThrottle::new(thread_count),
             downloads: Limit::new("concurrent downloads", 8, DOWNLOAD_QUEUE_TIMEOUT),
-            chunk_encodings: Limit::new("concurrent chunk encodings", 3, DOWNLOAD_QUEUE_TIMEOUT),
+            chunk_encodings: Limit::new("concurrent chunk encodings", 2, DOWNLOAD_QUEUE_TIMEOUT),
             remote_chunks: Limit::new("chunks from peers", 32, DOWNLOAD_QUEUE_TIMEOUT),
             shard_remote_chunks: (0..shard_count)
                 .map(|_| Limit::new("chunks of one shard from peers", 8, DOWNLOAD_QUEUE_TIMEOUT))
@@ -87,11 +93,12 @@ impl Limits {
                 16,
                 DOWNLOAD_QUEUE_TIMEOUT,
             ),
-            disk_reads: Limit::new("concurrent disk reads", 8, QUEUE_TIMEOUT),
+            disk_reads: Limit::new("concurrent disk reads", 4, QUEUE_TIMEOUT),
             state_replays: Limit::new("concurrent replay of a past state", 1, QUEUE_TIMEOUT),
             block_searches: Limit::new("concurrent search for a block", 1, QUEUE_TIMEOUT),
             change_checks: Limit::new("concurrent check of a change", 1, QUEUE_TIMEOUT),
-            incoming_queries: Limit::new("queries from peers", 2048, QUEUE_TIMEOUT),
+            incoming_queries: PeerPool::new("queries from peers", 2048),
+            relayed_queries: PeerPool::new("relayed queries", 512),
             outgoing_queries: Limit::new("queries to peers", 1024, QUEUE_TIMEOUT),
         }
     }

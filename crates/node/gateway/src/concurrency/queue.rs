@@ -79,10 +79,13 @@ impl Limit {
         self.semaphore.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
-    /// Passes a FIFO queue of the current client's route, which does not lead to a permit.
-    pub(super) async fn lock_route_queue(&self) -> OwnedMutexGuard<()> {
-        let Requester { client, route_id, .. } = Requester::get_current();
-        self.get_queue(QueueKey::Separate(client, route_id)).lock_owned().await
+    /// Passes a FIFO queue that does not lead to a permit.
+    pub(super) async fn lock_class_queue(
+        &self,
+        client: ClientId,
+        class_id: u64,
+    ) -> OwnedMutexGuard<()> {
+        self.get_queue(QueueKey::Separate(client, class_id)).lock_owned().await
     }
 
     fn get_queue(&self, key: QueueKey) -> Arc<AsyncMutex<()>> {

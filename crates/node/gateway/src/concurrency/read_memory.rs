@@ -6,6 +6,8 @@
 //!
 //! A client may hold as much as it leaves free, and one of its routes as much as the client could still
 //! add. So one route gets a third of the budget, one client half, and the next client always finds some.
+//! A route's small and large reservations count separately, and each kind has a minimum share, so that
+//! the programs at one address do not starve each other.
 //!
 //! A scope must not reserve while it holds a permit that a scope with reservations can need.
 
@@ -16,7 +18,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use super::lease::{Holder, LeaseKey, LeaseTable};
-use super::{DOWNLOAD_QUEUE_TIMEOUT, Limit, Requester};
+use super::{ClientId, DOWNLOAD_QUEUE_TIMEOUT, Limit, Requester, compute_class_id};
+
+const MAX_SMALL_BYTES: usize = 256 << 10;
+/// The budget divided by this is the minimum share, while a quarter of the budget is free.
+const MIN_SHARE_DIVISOR: usize = 32;
 
 tokio::task_local! {
     static CURRENT: Arc<Scope>;
@@ -67,6 +73,11 @@ impl Drop for Reservation {
     }
 }
 
+fn get_current_class(byte_count: usize) -> (ClientId, u64) {
+    let Requester { client, route_id, .. } = Requester::get_current();
+    (client, compute_class_id((route_id, byte_count <= MAX_SMALL_BYTES)))
+}
+
 /// The budget of all reads.
 pub(crate) struct ReadMemory {
     capacity: usize,
@@ -104,7 +115,10 @@ impl ReadMemory {
             let value = Box::pin(load()).await?;
             let byte_count = count_bytes(&value);
             if byte_count <= expected_bytes {
-                reservation = reservation.map(|_| self.add_reservation(byte_count));
+                reservation = reservation.map(|_replaced| {
+                    let table = &mut self.reservations.table.lock();
+                    self.insert_reservation(table, byte_count)
+                });
             } else if let Some(excess) = self.try_reserve(byte_count - expected_bytes) {
                 scope.reservations.lock().push(excess);
             } else if !scope.has_overdraft() {
@@ -128,8 +142,9 @@ impl ReadMemory {
             return Ok(reservation);
         }
         let wait_for_release = async {
-            // A release wakes only one read of each route.
-            let _guard = self.overdraft.lock_route_queue().await;
+            // A release wakes only one read of each class.
+            let (client, class_id) = get_current_class(byte_count);
+            let _guard = self.overdraft.lock_class_queue(client, class_id).await;
             loop {
                 let released = self.reservations.released.notified();
                 match self.try_reserve(byte_count) {
@@ -164,25 +179,23 @@ impl ReadMemory {
     }
 
     fn try_reserve(&self, byte_count: usize) -> Option<Reservation> {
-        let Requester { client, route_id, eviction, .. } = Requester::get_current();
+        let (client, class_id) = get_current_class(byte_count);
         let mut table = self.reservations.table.lock();
-        let (client_bytes, route_bytes) = table.count_units(client, route_id);
-        // The new bytes count toward all three sums.
-        let required_bytes = byte_count
-            .saturating_mul(3)
-            .saturating_add(table.unit_count + client_bytes + route_bytes);
-        (required_bytes <= self.capacity).then(|| {
-            let holder = Holder { unit_count: byte_count, eviction };
-            Reservation(self.reservations.clone(), table.insert_holder(client, route_id, holder))
-        })
+        let (client_bytes, class_bytes) = table.count_units(client, class_id);
+        let [total_bytes, client_bytes, class_bytes] =
+            [table.unit_count, client_bytes, class_bytes].map(|sum| sum.saturating_add(byte_count));
+        let has_share =
+            total_bytes.saturating_add(client_bytes).saturating_add(class_bytes) <= self.capacity;
+        let has_minimum = class_bytes <= self.capacity / MIN_SHARE_DIVISOR
+            && total_bytes <= self.capacity / 4 * 3;
+        (has_share || has_minimum).then(|| self.insert_reservation(&mut table, byte_count))
     }
 
-    /// Ignores the shares, so it may only replace a reservation of at least `byte_count`.
-    fn add_reservation(&self, byte_count: usize) -> Reservation {
-        let Requester { client, route_id, eviction, .. } = Requester::get_current();
-        let holder = Holder { unit_count: byte_count, eviction };
-        let key = self.reservations.table.lock().insert_holder(client, route_id, holder);
-        Reservation(self.reservations.clone(), key)
+    /// Ignores the shares.
+    fn insert_reservation(&self, table: &mut LeaseTable, byte_count: usize) -> Reservation {
+        let (client, class_id) = get_current_class(byte_count);
+        let holder = Holder { unit_count: byte_count, eviction: Default::default() };
+        Reservation(self.reservations.clone(), table.insert_holder(client, class_id, holder))
     }
 
     fn build_problem(&self) -> Problem {
@@ -201,7 +214,6 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
-    use crate::concurrency::ClientId;
 
     const CAPACITY: usize = 3000;
     const STEP: Duration = Duration::from_millis(10);
@@ -237,6 +249,18 @@ mod tests {
             run_in_memory_scope(memory.reserve_bytes(10 * CAPACITY)).await
         };
         assert_eq!(run_read(0, 0, read).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn small_read_passes_a_flood_of_its_own_client_on_many_routes() {
+        let memory = ReadMemory::new(CAPACITY);
+        let hold_bytes = async || {
+            _ = memory.reserve_bytes(100).await;
+            sleep(2 * DOWNLOAD_QUEUE_TIMEOUT).await;
+        };
+        let flood = join_all((0..50).map(|index| run_read(0, index % 10, hold_bytes())));
+        let small_read = run_read(0, 10, memory.reserve_bytes(CAPACITY / MIN_SHARE_DIVISOR));
+        assert_eq!(futures::join!(flood, small_read).1, Ok(()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -76,9 +76,6 @@ pub(super) async fn get_chunk(
     format: Format,
 ) -> ApiResult<Response> {
     check_shard(&gateway.spec, shard)?;
-    // The wait for a future block, or the search for a pruned one, must not hold a permit.
-    gateway.load_block(height).await?;
-    let _permit = gateway.limits.downloads.acquire().await?;
     let (chunk, spec) = (gateway.load_chunk(shard, height).await?, gateway.spec.clone());
     let mut debit_heights = Vec::new();
     for batch in chunk.body.incoming.iter().filter(|_| format == Format::Json) {

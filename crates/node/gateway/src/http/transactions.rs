@@ -38,6 +38,9 @@ pub(super) fn resolve_wait(query: &TransactionQuery) -> Option<(WaitStage, Insta
     query.wait.map(|stage| (stage, Instant::now() + resolve_wait_timeout(query.timeout_ms)))
 }
 
+/// The memory of one id's look-up, status and JSON.
+const STATUS_BYTES: usize = 512;
+
 /// Submit a transaction
 ///
 /// Submitting the same transaction or payment again is always safe, and returns the first outcome.
@@ -186,6 +189,7 @@ pub(super) async fn get_statuses(
     check_item_count("ids", texts.len(), MAX_STATUS_IDS)?;
     caller.check_accounts(texts.iter().map(|text| text.id.from))?;
     let view = gateway.select_head(query.min_height).await?.view;
+    gateway.limits.read_memory.reserve_bytes(texts.len() * STATUS_BYTES).await?;
     let ids = Vec::from_iter(texts.iter().map(|text| text.id));
     let statuses = gateway.read_statuses(&ids, &view, Confirmation::ExpiredOnly).await;
     let statuses = statuses.into_iter().zip(texts).map(|(status, text)| {

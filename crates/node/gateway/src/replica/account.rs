@@ -175,6 +175,13 @@ impl PastStateCache {
     ) -> Result<Option<AccountReply>, StoreError> {
         let Some(key) = query.get_subtree_key(replica) else { return Ok(None) };
         let (store, spec, pointer) = (replica.get_store(), &replica.spec, query.summary.last_chunk);
+        // The summary decides how much is loaded, and a peer may have invented it.
+        if store.snapshots().find_latest(pointer.height) != Some(query.summary) {
+            let chunk = store.chunks().get(&pointer.height)?;
+            if chunk.is_none_or(|chunk| chunk.header.compute_summary() != query.summary) {
+                return Ok(None);
+            }
+        }
         let reply_with_roots = |roots| -> Result<_, StoreError> {
             let cached = self.subtrees.lock().pop(&key).map(|subtree| subtree.replay);
             let replay = store.replay_subtree(spec, key.1.clone(), cached, pointer.height)?;

@@ -99,7 +99,7 @@ impl Gateway {
             let detail = format!("the retired validator {peer} may only supply history");
             return Err(Problem::new(ErrorCode::ShardUnavailable, detail));
         }
-        let _permit = self.limits.incoming_queries.acquire().await?;
+        let _permit = self.limits.incoming_queries.try_acquire()?;
         let mut kind = take_kind(&mut request)?;
         let is_stored = matches!(kind, QueryKind::Stored);
         if is_stored {
@@ -177,7 +177,7 @@ impl Gateway {
             QueryKind::Relayed if self.validator.is_some() => {
                 let observer =
                     PeerId::deserialize(&mut request).map_err(build_malformed_problem)?;
-                self.relay_request(observer, request).await
+                self.relay_request(peer, observer, request).await
             }
             QueryKind::Stored | QueryKind::ObserverList | QueryKind::Relayed => {
                 Err(build_malformed_problem("the query cannot be passed on"))

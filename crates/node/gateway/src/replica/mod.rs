@@ -71,7 +71,7 @@ const DEFAULT_QUERY_TIMEOUT: Duration = Duration::from_millis(2000);
 const BULK_QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_QUEUED_CHUNKS: usize = 32;
 const CACHED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(6).unwrap();
-const MAX_CACHED_CHUNK_BYTES: usize = 32 << 20;
+const MAX_CACHED_CHUNK_BYTES: usize = 16 << 20;
 /// The reservation for a page of records, events or a snapshot, until its size is known.
 const EXPECTED_PAGE_BYTES: usize = 512 << 10;
 /// The hash, the nodes of the tries and the items of records that a transaction or a credit adds.

@@ -20,7 +20,7 @@ const MIN_CHUNK_COST: usize = 500;
 /// A smaller look-up counts as memory of its connection, because it may then wait for a block.
 const MIN_RESERVED_ITEMS: usize = 16;
 /// A transaction also appears in a status and in a proof, each as a value and as JSON.
-const RESPONSE_SIZE_FACTOR: usize = 6;
+const RESPONSE_SIZE_FACTOR: usize = 10;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OutcomesQuery {

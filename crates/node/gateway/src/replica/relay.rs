@@ -60,6 +60,7 @@ impl Gateway {
     /// Returns the encoded reply of `observer` to `request`.
     pub(super) async fn relay_request(
         &self,
+        requester: PeerId,
         observer: PeerId,
         request: &[u8],
     ) -> Result<Vec<u8>, Problem> {
@@ -67,10 +68,10 @@ impl Gateway {
             let detail = "an allowed observer that may have the history did not answer";
             Problem::new(ErrorCode::HistoryUnavailable, detail)
         };
-        if !self.backend.list_allowed_observers().contains(&observer) {
+        if observer == requester || !self.backend.list_allowed_observers().contains(&observer) {
             return Err(build_problem());
         }
-        let _permit = self.limits.outgoing_queries.acquire().await?;
+        let _permit = self.limits.relayed_queries.try_acquire()?;
         let reply = self.backend.query_peer(observer, Bytes::copy_from_slice(request));
         let reply = timeout(BULK_QUERY_TIMEOUT, reply).await.ok().flatten();
         reply.map(Vec::from).ok_or_else(build_problem)

@@ -1,7 +1,12 @@
 //! The search for a block that this node does not retain. Every node stores blocks, so the block is
 //! `NotRetained` only if all validators and allowed observers lack it.
 
-use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use basalt_api::{ErrorCode, HeightRange, Problem};
 use basalt_types::{FinalizedBlock, Height, ShardId};
@@ -13,7 +18,7 @@ use tokio::time::Instant;
 use crate::replica::{
     BlockQuery, BlockReply, find_missing_blocks, has_unreadable_blocks, read_block,
 };
-use crate::sources::{RELAYED_REPLY_LIFETIME, Source, SourceList};
+use crate::sources::{RELAYED_REPLY_LIFETIME, RelayDelays, Source, SourceList};
 use crate::{Gateway, routing::Route};
 
 /// Time for which a peer is not asked again about heights that it lacks, unless it reconnects. Only
@@ -142,6 +147,7 @@ impl Gateway {
         search.unavailable_count += unreachable_count;
         self.remove_known_misses(search, &mut queue);
         let (height, mut fan_out, mut permit) = (search.height, 1, None);
+        let mut relay_delays = RelayDelays::default();
         while !queue.is_empty() {
             if fan_out > FAN_OUT_GROWTH_FACTOR && permit.is_none() {
                 permit = Some(self.limits.block_searches.acquire().await?);
@@ -149,13 +155,21 @@ impl Gateway {
                 self.remove_known_misses(search, &mut queue);
             }
             let sources = queue.drain(..fan_out.min(queue.len()));
-            let mut results = FuturesUnordered::from_iter(
-                sources.map(|source| self.query_block(source, height, is_final)),
-            );
-            while let Some(result) = results.next().await {
+            let query_source =
+                async |source| (source, self.query_block(source, height, is_final).await);
+            let mut results = FuturesUnordered::from_iter(sources.map(query_source));
+            let (mut delays, started_at) = (BTreeMap::new(), Instant::now());
+            while let Some((source, result)) = results.next().await {
+                delays.insert(source.get_relay(), (source, started_at.elapsed()));
                 match result {
                     Ok(block) => return Ok(Some(block)),
                     Err(heights) => search.record_miss(heights.as_ref()),
+                }
+            }
+            for (source, delay) in delays.into_values() {
+                if let Some(relay) = relay_delays.add_delay(self, source, delay) {
+                    let omitted = queue.extract_if(.., |source| source.get_relay() == Some(relay));
+                    search.unavailable_count += omitted.count();
                 }
             }
             fan_out = (fan_out * FAN_OUT_GROWTH_FACTOR).min(MAX_FAN_OUT);

@@ -25,7 +25,7 @@ use crate::{Gateway, routing::Route, sized_cache::SizedCache};
 pub(super) const MAX_CONCURRENT_CHUNKS_PER_REQUEST: usize = 8;
 /// The streams of one shard read the same chunks at about the same time.
 const CACHED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-const MAX_CACHED_CHUNK_BYTES: usize = 32 << 20;
+const MAX_CACHED_CHUNK_BYTES: usize = 16 << 20;
 /// Holds about 75 default validity windows at 400 transactions per chunk.
 const MAX_FINGERPRINT_BYTES: usize = 16 << 20;
 /// Limits of one scan. It leaves its fingerprints in the cache, so a retry gets further.

@@ -186,7 +186,7 @@ impl Gateway {
             );
             return Err(Problem::new(ErrorCode::MalformedRequest, detail));
         }
-        let _permit = self.limits.downloads.acquire().await?;
+        let _permit = self.limits.listings.acquire().await?;
         let mut proof = Box::pin(self.build_shard_page(shard, query, view)).await?;
         let heights = query.from_height..=proof.anchor.header.0.height;
         let result = self.add_history_path(&mut proof.history).await;

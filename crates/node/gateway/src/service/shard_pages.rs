@@ -18,7 +18,7 @@ use crate::decoded_size::{DecodedSize, count_event_bytes};
 use crate::{Gateway, chain_view::BlockView, sized_cache::SizedCache};
 
 const CACHED_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
-const MAX_CACHED_BYTES: usize = 48 << 20;
+const MAX_CACHED_BYTES: usize = 32 << 20;
 /// A stream that reads a page for longer builds it again.
 const PAGE_LIFETIME: Duration = Duration::from_secs(10);
 
@@ -77,12 +77,12 @@ impl Gateway {
         if let Some(page) = cache.find_page(shard, height) {
             return Ok(page);
         }
-        let _permit = self.limits.shard_pages.acquire().await?;
         let _guard = cache.get_build_lock((shard, height)).lock_owned().await;
         // Another stream may have read the page meanwhile.
         if let Some(page) = cache.find_page(shard, height) {
             return Ok(page);
         }
+        let _permit = self.limits.shard_pages.acquire().await?;
         run_in_memory_scope(async {
             let (page, byte_count) = self.build_event_page(shard, height, view).await?;
             cache.insert_page((shard, height, page.to_height), page.clone(), byte_count);

@@ -5,6 +5,7 @@ mod cluster;
 mod coalitions;
 mod divided_batches;
 mod false_listings;
+mod faulty_peers;
 mod gaps;
 mod history;
 mod incarnations;

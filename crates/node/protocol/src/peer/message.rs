@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use basalt_types::encoding::read_bounded_list;
 use basalt_types::{
     BatchId, Bitmap, Block, Chunk, ChunkHeader, ChunkPointer, EpochProof, FinalizedBlock, Hash,
-    HashDomain, Height, IncludedChunk, ReceiptDelivery, Round, ShardId, ShardSummary, Signature,
-    SignatureShare, SignedChange, SignedTransaction, SigningDomain, SliceCertificate, SliceId,
-    Vote, VoteCertificate,
+    HashDomain, Height, IncludedChunk, MAX_VALIDATOR_COUNT, ReceiptDelivery, Round, ShardId,
+    ShardSummary, Signature, SignatureShare, SignedChange, SignedTransaction, SigningDomain,
+    SliceCertificate, SliceId, Vote, VoteCertificate,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -75,7 +76,11 @@ pub enum HeightMessage {
     /// Relay or chunk producer to committee member, with the roles of its region's relays.
     WitnessPart { part: Arc<WitnessPart>, roles: PartRoles },
     /// Chunk producer to relay, and a relay of the producer's region to that of another.
-    RelayPart { part: Arc<WitnessPart>, routes: Vec<Route> },
+    RelayPart {
+        part: Arc<WitnessPart>,
+        #[borsh(deserialize_with = "read_bounded_list::<MAX_VALIDATOR_COUNT, _, _>")]
+        routes: Vec<Route>,
+    },
     /// Relay to chunk producer, which then copies the part itself.
     RelayRefusal { payload_id: PayloadId, index: u16 },
     /// Committee member to standby or chunk producer.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, sync::Arc};
 
 use basalt_kernel::Retry;
-use basalt_runtime::{ExecutionError, FrozenState, ShardState, StateUpdate};
+use basalt_runtime::{ExecutionError, FrozenState, ShardState, StateUpdate, may_fit_witness};
 use basalt_store::{ShardStore, Store};
 use basalt_types::{
     ChainSpec, Chunk, ChunkHeader, ChunkPointer, CreditDetails, Hash, Height, PeerId, ShardId,
@@ -186,7 +186,7 @@ impl Follower {
         }
     }
 
-    /// Keeps a finalized chunk, or an includable one from its producer.
+    /// Keeps a finalized chunk, or an includable one of a possible size from its producer.
     pub fn handle_chunk(&mut self, context: &mut Context, from: PeerId, mut chunk: Arc<Chunk>) {
         let is_finalized = self.headers.convert_to_finalized(&mut chunk);
         let height = chunk.header.height;
@@ -204,7 +204,7 @@ impl Follower {
         }
         if is_finalized {
             self.insert_chunk(chunk);
-        } else {
+        } else if may_fit_witness(&context.chain.spec, &chunk) {
             self.unfinalized_chunks.insert((height, from), chunk);
         }
     }

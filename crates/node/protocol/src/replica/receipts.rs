@@ -169,11 +169,13 @@ impl ReceiptPool {
         let is_trusted = chain.is_upcoming_producer(from, id.source, id.height)
             || (replicas.contains(&ValidatorId(from.0))
                 && id.height <= chain.head.height().saturating_add(MAX_LEAD_BLOCKS));
-        let byte_count = count_encoded_bytes(&delivery);
+        let encoded_bytes = count_encoded_bytes(&delivery);
+        // A usual transfer takes four times its encoding in memory, and an invented one much more.
+        let byte_count = encoded_bytes.max(size_of_val(&delivery.transfers[..]) / 4);
         let first_copy = self.unverified.get(&(id, from, false)).map(|(copy, _)| copy);
         let is_second_copy = first_copy.is_some();
         if !is_trusted
-            || byte_count > MAX_PUSHED_BATCH_BYTES
+            || encoded_bytes > MAX_PUSHED_BATCH_BYTES
             || first_copy == Some(&delivery)
             || self.unverified.contains_key(&(id, from, true))
         {

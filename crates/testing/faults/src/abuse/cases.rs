@@ -26,8 +26,12 @@ pub(super) enum Case {
     UnreadDownloads,
     /// 256 event streams over large chunks are never read
     UnreadStreams,
-    /// 32 connections for each of 19 reads over 18,000 payments with 16 legs
-    LargestReads,
+    /// 256 connections read past states, statements, histories and streams of accounts with 18,000 payments of 16 legs
+    AccountReads,
+    /// 288 connections read the blocks, chunks, histories and streams of those accounts' shards
+    ShardReads,
+    /// 64 connections look up the most transactions and payments that a request may have
+    LargestLookups,
     /// 16 connections declare a body of 4 MiB and send none
     DeclaredBodies,
     /// 4,100 long polls
@@ -72,7 +76,9 @@ impl Case {
                 let height = fill_nonce_ranges(target, 200).await?;
                 (256, format_get(&format!("/v1/events?shard=0&from_height={height}")))
             }
-            Self::LargestReads => return super::reads::start_readers(target).await,
+            Self::AccountReads | Self::ShardReads | Self::LargestLookups => {
+                return super::reads::start_readers(self, target).await;
+            }
             Self::DeclaredBodies => (16, post_header),
             Self::LongPolls => (4100, format_get("/v1/head?min_height=999999&timeout_ms=30000")),
             Self::IdleSockets | Self::FewDescriptors => (8200, String::new()),

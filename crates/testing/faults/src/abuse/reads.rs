@@ -13,7 +13,7 @@ use basalt_types::{
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::cases::{SECOND, SETUP_TIMEOUT, submit_batch};
+use super::cases::{Case, SECOND, SETUP_TIMEOUT, submit_batch};
 use super::{largest::execute_transaction, target::Target};
 
 const BATCH_COUNT: u16 = 6;
@@ -54,7 +54,7 @@ async fn execute_payments(target: &Target) -> Result<Vec<Transaction>> {
 }
 
 /// Executes the payments, and returns the tasks that read them until they are aborted.
-pub(super) async fn start_readers(target: &Arc<Target>) -> Result<JoinSet<()>> {
+pub(super) async fn start_readers(case: Case, target: &Arc<Target>) -> Result<JoinSet<()>> {
     let setup = timeout(SETUP_TIMEOUT, execute_payments(target)).await;
     let transactions = setup.context("the setup was not accepted")??;
     let blocks = target.client.list_blocks(BlockRangeQuery::default()).await?.blocks;
@@ -63,33 +63,44 @@ pub(super) async fn start_readers(target: &Arc<Target>) -> Result<JoinSet<()>> {
     let last_height = counts.filter(|&(count, _)| count > Some(0)).map(|(_, height)| height).max();
     let past_height = last_height.unwrap_or(Height(1)).saturating_sub(1);
 
-    let mut paths = vec![format!("{}?limit={MAX_RANGE_BLOCKS}", routes::BLOCKS)];
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let format_url = |path: &str| format!("{}{path}", target.api_url);
+    let mut paths = Vec::new();
     // The validator stores shard 0, and reads shard 1 from its peers.
     for (shard, account) in [(0, target.get_account(0, 0)), (1, target.get_account(1, 1))] {
         let (shard, statement) = (ShardId(shard), routes::format_statement_path(account));
-        paths.extend([
-            format!("{}?height={past_height}", routes::format_account_path(account)),
-            format!(
-                "{statement}?from_height={largest_height}&to_height={past_height}&balances=true"
-            ),
-            format!("{}?limit=1000&order=descending", routes::format_account_history_path(account)),
-            format!("{}?from_height=1", routes::format_shard_history_path(shard)),
-            format!("{}?shard={shard}&from_height=1", routes::EVENTS),
-            format!("{}?account={account}&from_height=1", routes::EVENTS),
-            routes::format_chunk_path(shard, largest_height),
-            routes::format_chunk_credits_path(shard, largest_height.next()),
-        ]);
+        match case {
+            Case::AccountReads => paths.extend([
+                format!("{}?height={past_height}", routes::format_account_path(account)),
+                format!("{statement}?to_height={past_height}&order=descending&balances=true"),
+                format!(
+                    "{}?limit=1000&order=descending",
+                    routes::format_account_history_path(account)
+                ),
+                format!("{}?account={account}&from_height=1", routes::EVENTS),
+            ]),
+            Case::ShardReads => paths.extend([
+                format!("{}?from_height=1", routes::format_shard_history_path(shard)),
+                format!("{}?shard={shard}&from_height=1", routes::EVENTS),
+                routes::format_chunk_path(shard, largest_height),
+                routes::format_chunk_credits_path(shard, largest_height.next()),
+            ]),
+            _ => {}
+        }
     }
-    let client = reqwest::Client::builder().no_proxy().build()?;
-    let format_url = |path: &str| format!("{}{path}", target.api_url);
+    paths.extend(
+        (case == Case::ShardReads).then(|| format!("{}?limit={MAX_RANGE_BLOCKS}", routes::BLOCKS)),
+    );
     let mut requests = Vec::from_iter(paths.iter().map(|path| client.get(format_url(path))));
-    let ids = transactions.iter().map(|one| one.compute_id(target.spec.chain_id()));
-    let ids = StatusRequest { ids: ids.take(MAX_STATUS_IDS).collect() };
-    requests.push(client.post(format_url(routes::TRANSACTION_STATUS)).json(&ids));
-    let keys = transactions.iter().step_by(4).filter_map(PaymentKey::from_transaction);
-    let keys = PaymentStatusRequest { payments: keys.take(MAX_STATUS_PAYMENTS).collect() };
-    let url = format_url(routes::PAYMENT_STATUS);
-    requests.push(client.post(url).query(&[("proof", true)]).json(&keys));
+    if case == Case::LargestLookups {
+        let ids = transactions.iter().map(|one| one.compute_id(target.spec.chain_id()));
+        let ids = StatusRequest { ids: ids.take(MAX_STATUS_IDS).collect() };
+        requests.push(client.post(format_url(routes::TRANSACTION_STATUS)).json(&ids));
+        let keys = transactions.iter().step_by(4).filter_map(PaymentKey::from_transaction);
+        let keys = PaymentStatusRequest { payments: keys.take(MAX_STATUS_PAYMENTS).collect() };
+        let url = format_url(routes::PAYMENT_STATUS);
+        requests.push(client.post(url).query(&[("proof", true)]).json(&keys));
+    }
 
     let requests = requests.into_iter().map(Arc::new);
     let copies = requests.flat_map(|request| vec![request; CONNECTIONS_PER_REQUEST]);
