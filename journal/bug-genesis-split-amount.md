@@ -6,6 +6,6 @@ Found by a model that tested the operator's tools.
 
 **Cause.** Only payouts called `CsvRow::check_split_amount`.
 
-**Fix.** Opening balances, supplies and stakes call it too.
+**Fix.** Opening balances, supplies and stakes call it too. That first refused `USD,2,500.00`, whose other reading has no decimals, so a reading now needs a field for each required column.
 
 **Tests.** `refuses_an_amount_or_a_supply_that_a_comma_has_split_into_the_next_column`.

@@ -235,6 +235,9 @@ mod tests {
             anyhow::Ok(OpeningBalances::read(file.path(), &currencies)?.rows[0].amount)
         };
         assert_eq!(read_files("9000.00,", "1250.00,vip").unwrap(), Amount(125_000));
+        let text = format!("code,decimals,supply,treasury_key,note\nUSD,2,500.00,{key},x\n");
+        std::fs::write(&file, text).unwrap();
+        assert_eq!(read_currencies(file.path()).unwrap()[0].currency.supply, Amount(50_000));
         for (supply, amount, expected) in [
             ("9000.00,", "1,250.00", "1,250.00"),
             ("9000.00,", "12,50", "12,50"),

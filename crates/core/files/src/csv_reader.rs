@@ -6,6 +6,7 @@
 //! every row whose fields or quotes could have been meant in another way.
 
 use std::{
+    cmp::Ordering,
     fmt::Display,
     fs::File,
     io::{self, Cursor, Read},
@@ -390,7 +391,13 @@ impl CsvRow {
             |pair: &&[&str]| pair[0].ends_with(is_digit) && pair[1].starts_with(is_digit);
         let min_first = index - fields[..=index].windows(2).rev().take_while(is_split).count();
         let max_last = index + fields[index..].windows(2).take_while(is_split).count();
-        for first in (min_first..=index).rev() {
+        // The other reading cannot omit a required column.
+        let required = self.cells.iter().filter(|cell| cell.is_required);
+        let sides = required.filter_map(|cell| Some(cell.field_index?.cmp(&index)));
+        let [before_count, after_count] = [Ordering::Less, Ordering::Greater]
+            .map(|side| sides.clone().filter(|&one| one == side).count());
+        let max_last = max_last.min(fields.len() - 1 - after_count);
+        for first in (min_first.max(before_count)..=index).rev() {
             for last in index.max(first + 1)..=max_last {
                 let others = if key_index < index { &fields[..first] } else { &fields[last + 1..] };
                 if let Some(text) = join_amount(&fields[first..=last], index - first, currency)
