@@ -97,5 +97,5 @@ pub use scan::ScanProgress;
 pub use sender::{Attempt, Sender};
 pub use signer::{SignedAttempt, Signer, SignerError, prove_key};
 pub use submission::{SubmissionError, SubmissionResult};
-pub use transport::{TransportOptions, build_http_client, redact_url};
+pub use transport::{TransportOptions, build_http_client, is_plaintext_url, redact_url};
 pub use verdict::{FailureCause, Verdict, declare_new_id};

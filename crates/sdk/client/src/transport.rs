@@ -1,11 +1,13 @@
 //! HTTP connections, and response bodies of bounded size.
 
-use std::{env, fmt, time::Duration};
+use std::{env, fmt, net::IpAddr, time::Duration};
 
 use basalt_api::routes::BINARY_MEDIA_TYPE;
 use basalt_types::encoding;
 use borsh::BorshDeserialize;
-use reqwest::{Certificate, Identity, NoProxy, Proxy, RequestBuilder, Response, header, redirect};
+use reqwest::{
+    Certificate, Identity, NoProxy, Proxy, RequestBuilder, Response, Url, header, redirect,
+};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,6 +24,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Ends an event stream whose node has stopped sending. It exceeds every server-side wait.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// With the value `1`, this environment variable lets a token travel over `http` beyond loopback.
+const PLAINTEXT_TOKEN_VARIABLE: &str = "BASALT_ALLOW_HTTP_TOKEN";
+
 /// How a client reaches its nodes.
 #[derive(Clone)]
 pub struct TransportOptions {
@@ -33,7 +38,7 @@ pub struct TransportOptions {
     /// The URL of the proxy for `https` nodes that `NO_PROXY` does not exclude. By default it is
     /// `HTTPS_PROXY` or `https_proxy`. Connections to `http` nodes are always direct.
     pub https_proxy: Option<String>,
-    /// Is sent to every node whose URL has no password. By default it is `BASALT_TOKEN`.
+    /// Is sent to every node whose URL has no password, and needs `https` beyond loopback. By default it is `BASALT_TOKEN`.
     pub token: AccessToken,
 }
 
@@ -81,6 +86,26 @@ impl TransportOptions {
 /// Builds a connection pool with the default [`TransportOptions`].
 pub fn build_http_client() -> Result<reqwest::Client, NodeError> {
     TransportOptions::default().build_http_client()
+}
+
+/// Returns whether a request to `url` leaves this machine unencrypted.
+pub fn is_plaintext_url(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = |ip: IpAddr| ip.to_canonical().is_loopback() || ip.is_unspecified();
+    url.scheme() != "https" && host != "localhost" && !host.parse().is_ok_and(is_local)
+}
+
+fn refuse_plaintext_token(request: &reqwest::Request) -> Result<(), NodeError> {
+    let credentials = request.headers().get(header::AUTHORIZATION);
+    if credentials.is_some_and(|value| value.as_bytes().starts_with(b"Bearer "))
+        && is_plaintext_url(request.url())
+        && env::var_os(PLAINTEXT_TOKEN_VARIABLE).is_none_or(|value| value != "1")
+    {
+        return Err(NodeError::Configuration(format!(
+            "the access token would travel unencrypted; use https, or set {PLAINTEXT_TOKEN_VARIABLE}=1"
+        )));
+    }
+    Ok(())
 }
 
 /// Returns `url` without its user name, password and query, for messages and logs.
@@ -136,6 +161,7 @@ async fn start_request(builder: RequestBuilder) -> Result<(Response, IdleTimeout
     // Nothing is decompressed, so the size limits hold.
     let (http_client, request) = builder.header(header::ACCEPT_ENCODING, "identity").build_split();
     let mut request = request?;
+    refuse_plaintext_token(&request)?;
     let timeout = request.timeout_mut().take().unwrap_or(READ_TIMEOUT);
     let idle_timeout = IdleTimeout { timeout, deadline: Instant::now() + timeout };
     let response = idle_timeout.wait_for(http_client.execute(request)).await?;
@@ -177,4 +203,32 @@ pub(crate) async fn fetch_binary<T: BorshDeserialize>(
 ) -> Result<T, NodeError> {
     let body = fetch_bytes(request.header(header::ACCEPT, BINARY_MEDIA_TYPE)).await?;
     encoding::decode(&body).map_err(NodeError::from_invalid_response)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_a_token_only_over_http_beyond_loopback() {
+        let client = build_http_client().unwrap();
+        for (url, is_refused) in [
+            ("http://192.0.2.1:7100", true),
+            ("http://gateway.example", true),
+            ("http://localhost.example", true),
+            ("https://gateway.example", false),
+            ("http://localhost:7100", false),
+            ("http://127.0.0.2:7100", false),
+            ("http://[::1]:7100", false),
+        ] {
+            let check_request =
+                |builder: RequestBuilder| refuse_plaintext_token(&builder.build().unwrap());
+            assert_eq!(
+                check_request(client.get(url).bearer_auth("token")).is_err(),
+                is_refused,
+                "{url}"
+            );
+            assert_eq!(check_request(client.get(url)), Ok(()), "{url}");
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! HTTP delivery of one message, until the receiver acknowledges it.
 
 use std::time::{Duration, UNIX_EPOCH};
-use std::{fs, net::IpAddr, path::PathBuf};
+use std::{fs, path::PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use basalt_client::build_http_client;
@@ -86,10 +86,9 @@ impl Receiver {
 fn parse_url(text: &str, allows_http: bool) -> anyhow::Result<Url> {
     let url = Url::parse(text).context("--url is no valid URL")?;
     ensure!(matches!(url.scheme(), "http" | "https"), "--url must start with https:// or http://");
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    let host = url.host_str().unwrap_or_default();
     ensure!(
-        url.scheme() == "https" || is_loopback || allows_http,
+        allows_http || !basalt_client::is_plaintext_url(&url),
         "--url would send the events unencrypted to {host}; use https or --allow-http"
     );
     Ok(url)
