@@ -40,8 +40,8 @@ async fn collects_approvals_in_copies_and_keeps_backups_and_receipts_verifiable(
     workspace.assert_failure(&submit("a.json other.json"), "has another change");
     let total_stake = network.ledger.spec.genesis_validators().total_stake();
     for (name, edits, expected) in [
-        ("version.json", "--activate-version 6", (5 * total_stake).div_ceil(6)),
-        ("forced.json", "--activate-version 6 --force-version", 2 * total_stake / 3 + 1),
+        ("version.json", "--activate-version 7", (5 * total_stake).div_ceil(6)),
+        ("forced.json", "--activate-version 7 --force-version", 2 * total_stake / 3 + 1),
     ] {
         let output = workspace.run_command(&propose(name, edits));
         assert!(output.contains(&format!("approvals of stake {expected} of")), "{output}");

@@ -17,10 +17,14 @@ use crate::{
 pub const HEIGHT: Height = Height(1);
 
 /// Eight validators with equal stakes, and two shards.
-/// The tests rely on the duties that this genesis draws, and its version is part of the seed.
+/// Some tests rely on the duties that this genesis draws.
 pub static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| {
-    let config = TestConfig { shard_count: 2, replicas_per_shard: 4, ..TestConfig::default() };
-    TestLedger::from_version(&config, ProtocolVersion::V5)
+    TestLedger::new(&TestConfig {
+        shard_count: 2,
+        accounts_per_shard: 15,
+        replicas_per_shard: 4,
+        ..TestConfig::default()
+    })
 });
 pub static GENESIS: LazyLock<ChainHead> =
     LazyLock::new(|| ChainHead::from_genesis(LEDGER.spec().clone()));
