@@ -10,6 +10,8 @@
 //! head's time, or after a confirmed time. Its operator can confirm a time at once, and its wall clock
 //! does so after [`STEADY_CLOCK_DURATION`]. A step needs the claims of over a third of stake, one of
 //! which is honest. Until then no chunk has transactions, which would be dated at the halt.
+//! Its clocks may also have resumed at the halt, and agree with the chain until they are corrected. A step
+//! within [`STEADY_CLOCK_DURATION`] of its first measurement therefore makes a process new again.
 //! See `journal/chain-time.md`.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -61,6 +63,10 @@ pub(crate) struct TimeGuard {
     steady_clock: Option<(i128, Duration)>,
     /// Whether this process has seen the chain time agree with the network time.
     is_measured: bool,
+    /// The origin that the stored head gave this process.
+    start_origin_ms: i128,
+    /// When its first measurement becomes final. `None` before that measurement.
+    provisional_until: Option<Duration>,
     /// Number of blocks whose proposals this process has seen.
     live_block_count: u32,
     /// The origin and `is_measured` of each peer's latest claim since that last happened.
@@ -95,7 +101,13 @@ impl Context {
             return origin_ms;
         }
         let window_ms = self.chain.spec.parameters().get_payment_id_window_ms();
-        origin_ms.max(confirmed_origin_ms) + i128::from(MAX_DOWNTIME_MS.min(window_ms / 2))
+        // A process that is new again claims no second downtime.
+        let halt_origin_ms = match self.time_guard.provisional_until {
+            Some(_) => self.time_guard.start_origin_ms,
+            None => origin_ms,
+        };
+        let downtime_ms = i128::from(MAX_DOWNTIME_MS.min(window_ms / 2));
+        origin_ms.max(halt_origin_ms.max(confirmed_origin_ms) + downtime_ms)
     }
 
     /// Returns the claim that this validator sends to its peers.
@@ -222,6 +234,7 @@ impl Context {
     /// Accepts the time of the stored head, and records the time that the operator has confirmed.
     pub fn start_time_guard(&mut self) {
         self.accept_time(self.chain.head.get_next_timestamp_ms());
+        self.time_guard.start_origin_ms = self.time_guard.origin_ms;
         // The next timestamp can still be in the future, which proposers would take for lost time.
         self.time_guard.held_origin_ms = self.compute_origin_ms(self.chain.head.timestamp_ms());
         let confirmed_seconds = self.chain.config.confirmed_unix_seconds.unwrap_or(0);
@@ -300,7 +313,12 @@ impl Context {
             guard.is_measured |= is_current && chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
             if guard.is_measured {
                 guard.claims.clear();
+                // No downtime precedes the first block.
+                let delay = STEADY_CLOCK_DURATION * (self.chain.head.height().0 > 1).into();
+                guard.provisional_until.get_or_insert(self.timers.now() + delay);
             }
+        } else if guard.provisional_until > Some(self.timers.now()) {
+            guard.is_measured = false;
         }
         guard.held_origin_ms = guard.held_origin_ms.max(chain_origin_ms);
         self.time_guard.min_proposed_ms = self.compute_held_time_ms();

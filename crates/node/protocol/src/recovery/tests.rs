@@ -25,6 +25,19 @@ fn build_time(time_ms: u64) -> Now {
     Now { monotonic: Duration::from_millis(time_ms), unix_ms: time_ms }
 }
 
+#[test]
+fn trust_expires_if_the_wall_clock_is_corrected_before_the_first_confirmation() {
+    let is_expired_after_step = |reply_count: u16| {
+        let mut context = Fixture::start_process(0, true).context;
+        let mut trust = trust::Trust::new(&context, 0);
+        (1..=reply_count).for_each(|id| trust.handle_reply(ValidatorId(id), Height(0)));
+        trust.poll(&mut context);
+        context.timers.set_time(Now { unix_ms: trust::MAX_TRUST_AGE_MS, ..build_time(1) });
+        trust.is_expired(&context)
+    };
+    assert_eq!([0, 3].map(is_expired_after_step), [true, false]);
+}
+
 impl Fixture {
     /// Starts a process at `start_ms`, with a vote log that has signed nothing at height 1.
     fn start_process(start_ms: u8, has_log: bool) -> Self {

@@ -5,7 +5,7 @@
 //! that its validators were current. It knows that once a third of their stake, which includes an
 //! honest validator, reports no block above its head.
 //!
-//! The wall clock counts only at the start, so that a jump of all clocks halts no running network.
+//! The wall clock counts only until the first confirmation, so that a jump of all clocks halts no running network.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -24,6 +24,8 @@ const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Trust {
     expires_at: Duration,
+    /// The same by the wall clock, which may be corrected after the start. `None` after a confirmation.
+    expires_at_unix_ms: Option<u64>,
     /// When the next confirmation is due, or its replies are evaluated again.
     evaluate_at: Duration,
     query_at: Duration,
@@ -37,9 +39,11 @@ impl Trust {
         let (now, unix_ms) = (context.timers.now(), context.timers.unix_ms());
         let is_plausible = confirmed_ms <= unix_ms.saturating_add(MAX_CONFIRMATION_LEAD_MS);
         let confirmed_ms = if is_plausible { confirmed_ms } else { 0 };
-        let age_ms = unix_ms.saturating_sub(confirmed_ms.max(context.chain.head.timestamp_ms()));
+        let confirmed_ms = confirmed_ms.max(context.chain.head.timestamp_ms());
+        let age_ms = unix_ms.saturating_sub(confirmed_ms);
         Self {
             expires_at: now + Duration::from_millis(MAX_TRUST_AGE_MS.saturating_sub(age_ms)),
+            expires_at_unix_ms: Some(confirmed_ms.saturating_add(MAX_TRUST_AGE_MS)),
             evaluate_at: now,
             // The node's first probe gets the first replies.
             query_at: now + QUERY_INTERVAL,
@@ -49,6 +53,7 @@ impl Trust {
 
     pub fn is_expired(&self, context: &Context) -> bool {
         context.timers.now() >= self.expires_at
+            || self.expires_at_unix_ms.is_some_and(|end_ms| context.timers.unix_ms() >= end_ms)
     }
 
     pub fn handle_reply(&mut self, from: ValidatorId, height: Height) {
@@ -68,9 +73,11 @@ impl Trust {
         if has_honest_stake(&validators, stake) {
             self.reported_heights.clear();
             self.expires_at = now + Duration::from_millis(MAX_TRUST_AGE_MS);
+            self.expires_at_unix_ms = None;
             self.evaluate_at = now + CONFIRMATION_INTERVAL;
             self.query_at = self.evaluate_at;
-            let unix_ms = context.timers.unix_ms();
+            // A reset clock must not make the saved confirmation older than the head.
+            let unix_ms = context.timers.unix_ms().max(context.chain.head.timestamp_ms());
             context.outbox.report_event(Event::TrustConfirmed { unix_ms });
         } else if now >= self.query_at {
             self.query_at = now + QUERY_INTERVAL;

@@ -451,6 +451,32 @@ fn steady_clocks_end_an_unmeasured_halt_of_weeks_after_ten_minutes() -> TestResu
 }
 
 #[test]
+fn correction_of_clocks_that_resumed_at_the_halt_pauses_transactions_until_the_step() -> TestResult
+{
+    for (halt_seconds, awaiting_count) in [(7200, 7), (600, 0)] {
+        let mut simulation = start_idle_network(Duration::MAX)?;
+        let (halt, offset_ms) = (halt_seconds * SECOND, -1000 * i64::from(halt_seconds));
+        simulation.inject_fault(FaultKind::Outage(Outage::PowerLoss), (0..7).map(PeerId), halt);
+        simulation.run_for(SECOND)?;
+        inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms }, halt + 20 * SECOND);
+        simulation.run_for(halt + 40 * SECOND)?;
+        assert_eq!(count_awaiting_validators(&simulation), awaiting_count);
+        simulation.run_for(600 * SECOND * (awaiting_count > 0).into())?;
+        assert_chain_time_is_true(&simulation);
+    }
+    Ok(())
+}
+
+#[test]
+fn step_of_all_clocks_ten_minutes_after_a_restart_pauses_nothing() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    restart_validators(&mut simulation, 7, SECOND)?;
+    simulation.run_for(600 * SECOND)?;
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: DAY_MS }, WHOLE_RUN);
+    check_hold(&mut simulation, 1, 0)
+}
+
+#[test]
 fn transfer_that_a_surviving_replica_accepts_is_not_dated_at_the_halt() -> TestResult {
     let mut simulation = start_idle_network(Duration::MAX)?;
     let survivor = list_replicas(&simulation, ShardId(0))[0];

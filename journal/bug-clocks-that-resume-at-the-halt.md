@@ -1,0 +1,18 @@
+# Clocks that resumed at the halt let payments execute hours late
+
+Found by two models that tested the operator's procedures.
+
+**Symptoms.** After an outage of 2 hours, machines started with their saved time, which was corrected 5 s later. The chain time stayed 2 hours behind without limit, transfers executed, and an expired hold paid.
+A node whose trust had expired also ran on after such a start, and a clock in 1970 overwrote the saved confirmation.
+
+**Cause.** The first live block that agreed with the clocks counted as a measurement for good, so the correction looked like a wrong step. Trust read the wall clock only once.
+
+**Fix.** For 10 minutes that measurement is provisional, except at a chain's first block. A step within them makes the process new again, so it behaves as if the clocks had been corrected before its start.
+It claims its downtime from the stored head, so the bound of 31 minutes for each restart holds. Trust follows the wall clock until its first confirmation, which is never saved as older than the head.
+
+**Limit.** Until the correction, no node can know that its clock is wrong. `deploy/basalt.service` waits for the clock.
+
+**Tests.** `correction_of_clocks_that_resumed_at_the_halt_pauses_transactions_until_the_step`, `step_of_all_clocks_ten_minutes_after_a_restart_pauses_nothing` and
+`trust_expires_if_the_wall_clock_is_corrected_before_the_first_confirmation`.
+
+**Cost.** A wrong step of most clocks within 10 minutes of a restart of two-thirds of stake now pauses payments, and is followed after 10 further minutes, like wrong clocks at the start.
