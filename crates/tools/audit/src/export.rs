@@ -10,7 +10,9 @@ use basalt_chain::ChainHead;
 use basalt_config::GENESIS_FILE_NAME;
 use basalt_files::{WithPath, build_spec, get_epochs_path, save_epochs, write_json};
 use basalt_store::{DiskFileSystem, Store, StoreOptions};
-use basalt_types::{ChainSpec, Feature, FinalizedBlock, Height, ShardId, ShardSummary};
+use basalt_types::{
+    ChainSpec, Feature, FinalizedBlock, Height, MAX_INCLUSION_DELAY_BLOCKS, ShardId, ShardSummary,
+};
 use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -300,9 +302,10 @@ impl Exporter {
             stored.chunks().prune(|&height| height >= first_height || is_pending(height))?;
         }
         let pending_heights = BTreeSet::from_iter(pending_chunks.iter().map(|chunk| chunk.0));
+        let first_block_height = get_first_pointer_height(first_height);
         store
             .blocks()
-            .prune(|height| *height >= first_height || pending_heights.contains(height))?;
+            .prune(|height| *height >= first_block_height || pending_heights.contains(height))?;
         Ok(store.checkpoints().prune(|&height| height >= first_height)?)
     }
 }
@@ -340,6 +343,12 @@ async fn load_last_head(backup: &Backup, pool: &Arc<NodePool>) -> Result<Arc<Cha
         }
         result => result,
     }
+}
+
+/// Returns the first block that a listing from above `base_height` needs. A record's pointer names an
+/// execution height, and only the blocks from there on show that its chunk precedes the listing.
+fn get_first_pointer_height(base_height: Height) -> Height {
+    base_height.next().saturating_sub(MAX_INCLUSION_DELAY_BLOCKS.into()).max(Height(1))
 }
 
 type BaseTask = BoxFuture<'static, Result<Arc<ChainHead>>>;
@@ -402,6 +411,9 @@ impl BaseWriter {
             let finalized = download_final_block(&self.pool, height).await?;
             put_missing(self.store.blocks(), height, &finalized)?;
         }
+        for height in (get_first_pointer_height(height).0..height.0).map(Height) {
+            self.write_optional_block(height).await?;
+        }
         self.write_pending_chunks(&head).await?;
         let local = Source::Backup(self.store.clone());
         let in_flight = download_in_flight(&local, &head, &self.shards).await?;
@@ -414,6 +426,17 @@ impl BaseWriter {
         sync_history(&self.store).await.map(|()| head)
     }
 
+    /// Downloads the block at `height` if the store lacks it. Only the API of a restored node needs it,
+    /// so a network that lacks it still gets its backup.
+    async fn write_optional_block(&self, height: Height) -> Result<()> {
+        if self.store.blocks().get(&height)?.is_none()
+            && let Ok(finalized) = download_final_block(&self.pool, height).await
+        {
+            put_missing(self.store.blocks(), height, &finalized)?;
+        }
+        Ok(())
+    }
+
     /// Downloads the chunks with credits in flight at `head` that the store lacks, with their blocks.
     pub async fn write_pending_chunks(&self, head: &ChainHead) -> Result<()> {
         let writes = list_pending_chunks(head, &self.shards)
@@ -424,7 +447,7 @@ impl BaseWriter {
 
     async fn write_pending_chunk(self, pending: PendingChunk) -> Result<()> {
         if pending.read_chunk(&Source::Backup(self.store.clone())).await.is_ok() {
-            return Ok(());
+            return self.write_optional_block(pending.height).await;
         }
         let finalized = download_final_block(&self.pool, pending.height).await?;
         put_missing(self.store.blocks(), pending.height, &finalized)?;

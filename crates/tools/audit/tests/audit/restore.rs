@@ -81,6 +81,16 @@ async fn restores_the_source_chunks_of_credits_that_are_older_than_the_backup() 
 }
 
 #[tokio::test]
+async fn restores_the_block_before_a_first_base_to_which_later_records_can_point() {
+    let options = ExportOptions { skip_history: true, ..Default::default() };
+    let setup = Setup { options, ..Setup::new().await };
+    setup.export_backup(None).await.unwrap();
+    let store = setup.restore_shard(ShardId(0)).await.unwrap();
+    let base_height = setup.chain.read().unwrap().ledger.ledger().height();
+    assert_eq!(store.blocks().list_gaps(base_height.saturating_sub(1)..=base_height), []);
+}
+
+#[tokio::test]
 async fn restores_the_batches_of_a_lost_pending_chunk_from_the_base() {
     let options = ExportOptions { skip_history: true, ..Default::default() };
     let (setup, _) = create_stalled_setup(options, false).await;
