@@ -18,6 +18,8 @@ use crate::{Client, ClientError, NodeClient, history::PageRequest, scan::Scanner
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 /// The heights of a round double while it has under half this many events, and halve above it.
 const MAX_ROUND_EVENTS: usize = 1 << 17;
+/// A shard's buffer with fewer events gets its next page before it is empty.
+const MAX_REFILLED_EVENTS: usize = 1024;
 const MIN_ROUND_HEIGHTS: u64 = 2;
 const MAX_ROUND_HEIGHTS: u64 = 1024;
 /// No node limits the size of a scanned window.
@@ -222,7 +224,7 @@ impl<'a> Feed<'a> {
         }
     }
 
-    /// Fetches the next page of each shard that has none left.
+    /// Fetches the next page of each shard that has few events left.
     async fn fill_buffers(&mut self) -> Result<(), ClientError> {
         let (client, from_height) = (self.client, self.height.next());
         let head_height = client.wait_for_height(from_height).await?;
@@ -236,15 +238,26 @@ impl<'a> Feed<'a> {
             return Ok(());
         }
         let to_height = to_height.min(self.height.saturating_add(self.round_heights));
-        let empty_buffers = self.buffers.iter().filter(|(_, one)| one.to_height < from_height);
-        let reads = Vec::from_iter(empty_buffers.map(|(&shard, _)| async move {
-            let page = client.fetch_shard_page(shard, from_height, to_height).await?;
-            let buffer = Buffer { to_height: page.to_height, events: page.events.into() };
-            Ok::<_, ClientError>((shard, buffer))
+        // Pages end at different heights. If only empty buffers were filled, the shards would take turns.
+        let short_buffers = self.buffers.iter().filter(|(_, buffer)| {
+            buffer.to_height < to_height && buffer.events.len() < MAX_REFILLED_EVENTS
+        });
+        let reads = Vec::from_iter(short_buffers.map(|(&shard, buffer)| {
+            let first_height = buffer.to_height.next();
+            async move {
+                match client.fetch_shard_page(shard, first_height, to_height).await {
+                    // The heights before the error are yielded first.
+                    Err(_) if first_height > from_height => Ok(None),
+                    result => result.map(|page| Some((shard, page))),
+                }
+            }
         }));
         let mut reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REQUESTS);
-        while let Some((shard, buffer)) = reads.try_next().await? {
-            self.buffers.insert(shard, buffer);
+        while let Some(read) = reads.try_next().await? {
+            let Some((shard, page)) = read else { continue };
+            let buffer = self.buffers.entry(shard).or_default();
+            buffer.to_height = page.to_height;
+            buffer.events = buffer.events.drain(..).chain(page.events).collect();
         }
         let event_count: usize = self.buffers.values().map(|buffer| buffer.events.len()).sum();
         let height_count = to_height.count_blocks_since(self.height);

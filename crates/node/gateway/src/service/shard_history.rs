@@ -10,7 +10,7 @@ use basalt_api::{
 use basalt_types::encoding::{count_encoded_bytes, encode};
 use basalt_types::{Chunk, CreditDetails, Height, ShardId};
 use basalt_verify::{TARGET_SHARD_PAGE_EVENTS, count_max_events};
-use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
+use futures::{StreamExt, stream::FuturesOrdered};
 use tokio::time::Instant;
 
 use super::remote_chunks::MAX_CONCURRENT_CHUNKS_PER_REQUEST;
@@ -23,6 +23,8 @@ const TARGET_PAGE_BYTES: usize = 4 << 20;
 const TARGET_PAGE_HEIGHTS: u64 = 128;
 /// The size of the chunks that a page requests at once, if they resemble its latest one.
 const TARGET_READ_AHEAD_BYTES: usize = 1 << 20;
+/// Twice the chunks that a shard may download at once, so that the next ones have their blocks.
+const MAX_READ_AHEAD_HEIGHTS: usize = 2 * MAX_CONCURRENT_CHUNKS_PER_REQUEST;
 
 /// The chunks of a page so far.
 struct PageChunks {
@@ -72,57 +74,53 @@ impl Gateway {
         let (chunks, last_entry, end_height) = Default::default();
         let mut page = PageChunks { chunks, last_entry, watermark: from_height, end_height };
         let (mut byte_count, mut event_count, mut empty_count) = (0, 0, 0);
-        let (mut height, mut read_count, started_at) = (from_height, 1, Instant::now());
+        let (mut height, mut next_read_height, mut read_count) = (from_height, from_height, 1);
+        let (mut reads, started_at) = (FuturesOrdered::new(), Instant::now());
         while height <= last_height {
-            // Each height takes several round trips, so small chunks are read concurrently.
+            // Each height takes several round trips, so small chunks are read ahead.
             let end = last_height.min(to_height.map_or(last_height, Height::next).max(height));
-            let heights = (height.0..=end.0).map(Height).take(read_count);
-            let read_chunk =
-                |height| self.load_page_chunk(shard, height).map(move |one| (height, one));
-            let mut reads = FuturesOrdered::from_iter(heights.map(read_chunk));
-            while let Some((read_height, result)) = reads.next().await {
-                height = read_height;
-                match result {
-                    Ok(Some((entry, cached))) => {
-                        let details = cached.credit_details.get().cloned().unwrap_or_default();
-                        event_count += count_max_events(&cached.chunk, &details);
-                        let chunk = page.chunks.push_mut(((*cached.chunk).clone(), details));
-                        let chunk_bytes = count_encoded_bytes(chunk);
-                        (byte_count, empty_count) = (byte_count + chunk_bytes, 0);
-                        read_count = (TARGET_READ_AHEAD_BYTES / chunk_bytes)
-                            .clamp(1, MAX_CONCURRENT_CHUNKS_PER_REQUEST);
-                        (page.watermark, page.last_entry) =
-                            (entry.chunk.inbox.watermark, Some(entry));
-                    }
-                    Ok(None) => {
-                        empty_count += 1;
-                        page.pass_empty_heights(height..height.next());
-                    }
-                    Err(_) if page.watermark > from_height => {
-                        return Ok(PageChunks {
-                            end_height: Some(height.saturating_sub(1)),
-                            ..page
-                        });
-                    }
-                    Err(problem) => return Err(problem),
-                }
-                let is_full = byte_count >= TARGET_PAGE_BYTES
-                    || event_count >= TARGET_SHARD_PAGE_EVENTS
-                    || height.count_blocks_since(from_height) >= TARGET_PAGE_HEIGHTS
-                    || started_at.elapsed() > SLOW_PEER_DURATION;
-                let is_complete = to_height.is_some_and(|to_height| page.watermark > to_height);
-                if height < last_height && (is_complete || is_full && page.watermark > from_height)
-                {
-                    return Ok(PageChunks { end_height: Some(height), ..page });
-                } else if should_skip_stall(empty_count) {
-                    break;
-                }
+            while reads.len() < read_count && next_read_height <= end {
+                reads.push_back(self.load_page_chunk(shard, next_read_height));
+                next_read_height = next_read_height.next();
             }
-            drop(reads);
-            let next_height =
-                self.find_next_height(shard, (height, empty_count), last_height).await;
-            page.pass_empty_heights(height.next()..next_height);
-            height = next_height;
+            match reads.next().await.expect("the read of height has started") {
+                Ok(Some((entry, cached))) => {
+                    let details = cached.credit_details.get().cloned().unwrap_or_default();
+                    event_count += count_max_events(&cached.chunk, &details);
+                    let chunk = page.chunks.push_mut(((*cached.chunk).clone(), details));
+                    let chunk_bytes = count_encoded_bytes(chunk);
+                    (byte_count, empty_count) = (byte_count + chunk_bytes, 0);
+                    read_count =
+                        (TARGET_READ_AHEAD_BYTES / chunk_bytes).clamp(1, MAX_READ_AHEAD_HEIGHTS);
+                    (page.watermark, page.last_entry) = (entry.chunk.inbox.watermark, Some(entry));
+                }
+                Ok(None) => {
+                    empty_count += 1;
+                    page.pass_empty_heights(height..height.next());
+                }
+                Err(_) if page.watermark > from_height => {
+                    return Ok(PageChunks { end_height: Some(height.saturating_sub(1)), ..page });
+                }
+                Err(problem) => return Err(problem),
+            }
+            let is_full = byte_count >= TARGET_PAGE_BYTES
+                || event_count >= TARGET_SHARD_PAGE_EVENTS
+                || height.count_blocks_since(from_height) >= TARGET_PAGE_HEIGHTS
+                || started_at.elapsed() > SLOW_PEER_DURATION;
+            let is_complete = to_height.is_some_and(|to_height| page.watermark > to_height);
+            if height < last_height && (is_complete || is_full && page.watermark > from_height) {
+                return Ok(PageChunks { end_height: Some(height), ..page });
+            }
+            let empty_height = height;
+            height = height.next();
+            if should_skip_stall(empty_count) {
+                // Reads that are not polled would keep their permits.
+                reads = FuturesOrdered::new();
+                let next_height =
+                    self.find_next_height(shard, (empty_height, empty_count), last_height).await;
+                page.pass_empty_heights(height..next_height);
+                (height, next_read_height) = (next_height, next_height);
+            }
         }
         Ok(page)
     }

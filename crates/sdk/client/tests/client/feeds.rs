@@ -192,3 +192,13 @@ async fn keeps_only_one_page_of_the_events_that_a_node_sends() {
     assert_eq!(counts.try_collect::<Vec<_>>().await.unwrap(), expected);
     assert_eq!(*network.page_heights.lock(), [1, 3, 7, 9, 11].map(Height));
 }
+
+#[tokio::test]
+async fn reads_all_shards_together_although_their_pages_end_at_different_heights() {
+    let network = HistoryNetwork::new(TestChain::generate(2, Height(1), HEIGHT_COUNT));
+    let client = network.create_client(&[Fault::EndsPagesEarly]).await;
+    let events = list_events(&client, FeedQuery::default()).await.unwrap();
+    check_events(&network.get_chain(), &events, Height(1));
+    // Only a shard that is read before its buffer is empty starts above a later request.
+    assert!(!network.page_heights.lock().is_sorted());
+}

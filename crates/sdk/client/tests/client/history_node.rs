@@ -29,6 +29,12 @@ pub enum Fault {
     LacksPastStates,
     /// Also lacks the records of this height.
     LacksPastStatesAndRecord(Height),
+    /// Like `LacksPastStatesAndRecord`, but an unavailable node may have that record.
+    AwaitsRecord(Height),
+    /// Lacks the blocks after this height, which every path from its head to an earlier one needs.
+    HasGapAfter(Height),
+    /// Ends the pages of each shard after a different number of heights.
+    EndsPagesEarly,
     /// Has no block, chunk or state below this height.
     PrunedBelow(Height),
     /// Cannot reach a shard's replicas before this time.
@@ -113,7 +119,10 @@ async fn get_account(
     let head = network.get_chain();
     let chain = head.clone_through(query.height.unwrap_or(head.height()));
     require_retained(fault, chain.height())?;
-    let lacks_state = matches!(fault, Fault::LacksPastStates | Fault::LacksPastStatesAndRecord(_));
+    let lacks_state = matches!(
+        fault,
+        Fault::LacksPastStates | Fault::LacksPastStatesAndRecord(_) | Fault::AwaitsRecord(_)
+    );
     require(!lacks_state || query.height.is_none(), ErrorCode::NotRetained)?;
     chain.prove_account(id).map(Json).ok_or_else(|| {
         let proof = Some(Box::new(chain.prove_shard(chain.spec().get_shard(id))));
@@ -176,7 +185,19 @@ async fn get_account_history(
     Path(account): Path<AccountId>,
     Query(query): Query<AccountHistoryQuery>,
 ) -> Reply<Vec<u8>> {
-    let mut proof = network.get_chain().prove_account_history(account, &query);
+    let mut chain = network.get_chain();
+    if let Fault::HasGapAfter(height) = fault
+        && query.from_height <= Some(height)
+    {
+        require(
+            query.past_leaf == Some(true) && query.min_height <= Some(height),
+            ErrorCode::NotRetained,
+        )?;
+        chain = chain.clone_through(height);
+    }
+    let mut proof = chain.prove_account_history(account, &query);
+    let is_awaited = |record: &ProvedRecord| fault == Fault::AwaitsRecord(record.entry.height);
+    require(!proof.records.iter().any(is_awaited), ErrorCode::HistoryUnavailable)?;
     proof.records.iter().try_for_each(|record| require_retained(fault, record.entry.height))?;
     let is_lost =
         |record: &ProvedRecord| fault == Fault::LacksPastStatesAndRecord(record.entry.height);
@@ -211,8 +232,12 @@ async fn get_time(State((network, fault)): Node, Query(query): Query<TimeQuery>)
 async fn get_shard_history(
     State((network, fault)): Node,
     Path(shard): Path<ShardId>,
-    Query(query): Query<ShardHistoryQuery>,
+    Query(mut query): Query<ShardHistoryQuery>,
 ) -> Reply<Vec<u8>> {
+    if fault == Fault::EndsPagesEarly {
+        query.to_height =
+            query.to_height.min(Some(query.from_height.saturating_add(shard.0.into())));
+    }
     let is_outage = matches!(fault, Fault::LacksReplicasUntil(time) if Instant::now() < time);
     require(!is_outage, ErrorCode::ShardUnavailable)?;
     network.page_heights.lock().push(query.from_height);

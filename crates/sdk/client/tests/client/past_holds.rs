@@ -1,8 +1,9 @@
 //! Held amounts at past heights, for an account whose later events fill several pages.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use basalt_api::StatementQuery;
+use basalt_api::{ErrorCode, StatementQuery};
+use basalt_client::ClientOptions;
 use basalt_runtime::testing::{TestConfig, build_hold, build_transfer};
 use basalt_types::{AccountId, Amount, Height, OpenHold, Operation, PaymentId};
 use basalt_types::{ProtocolVersion, Settlement};
@@ -111,4 +112,33 @@ async fn omits_the_held_amounts_that_a_later_gap_hides() {
     let client = network.create_client(&[gap, Fault::None]).await;
     let page = client.get_statement(ACCOUNT, build_query(2, 2)).await.unwrap();
     assert_eq!(page.closing_held.as_ref(), Some(&expected[2]));
+}
+
+#[tokio::test]
+async fn fails_while_an_unavailable_node_may_have_the_held_amounts() {
+    let options = ClientOptions { read_timeout: Duration::from_secs(3), ..Default::default() };
+    let network = HistoryNetwork::new(build_chain().0);
+    let client = network.create_client_with(&[Fault::AwaitsRecord(Height(6))], options).await;
+    let error = client.get_account_at(ACCOUNT, Height(2)).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::HistoryUnavailable));
+}
+
+#[tokio::test]
+async fn reads_the_figures_below_a_gap_from_an_earlier_anchor() {
+    let (chain, expected) = build_chain();
+    let client = HistoryNetwork::new(chain).create_client(&[Fault::HasGapAfter(Height(5))]).await;
+    let page = client.get_statement(ACCOUNT, build_query(3, HEIGHT_COUNT)).await.unwrap();
+    assert_eq!((page.entries[0].height, page.opening_held), (Height(3), Some(expected[2].clone())));
+}
+
+#[tokio::test]
+async fn opening_figures_precede_from_height_even_if_the_period_ends_earlier() {
+    let client = HistoryNetwork::new(build_chain().0).create_client(&[Fault::None]).await;
+    let expected = client.get_statement(ACCOUNT, build_query(9, 9)).await.unwrap();
+    let query = StatementQuery { until_time_ms: Some(2500), ..build_query(9, 9) };
+    let page = client.get_statement(ACCOUNT, query).await.unwrap();
+    assert_eq!(
+        (page.to_height, page.opening_balances, page.opening_held),
+        (Height(2), expected.opening_balances, expected.opening_held)
+    );
 }
