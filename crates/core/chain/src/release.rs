@@ -33,6 +33,9 @@ pub struct Dependencies {
     pub unconfirmed_history: BTreeMap<Option<ShardId>, Vec<ValidatorId>>,
     /// Its access until the release.
     pub access: Access,
+    /// Whether it is restricted and has not answered this node since its removal. It then counts as
+    /// no source of history, although it may return and supply some.
+    pub is_gone: bool,
 }
 
 impl Dependencies {
@@ -69,6 +72,11 @@ impl Retirements {
     /// Iterates over the validators that may not connect.
     pub fn iter_refused(&self) -> impl Iterator<Item = ValidatorId> {
         self.0.keys().copied().filter(|&validator| self.get_access(validator) == Access::Refused)
+    }
+
+    /// Iterates over the validators that a search for history does not wait for: the released and the gone.
+    pub fn iter_absent(&self) -> impl Iterator<Item = ValidatorId> {
+        self.0.iter().filter(|(_, one)| one.is_empty() || one.is_gone).map(|(&id, _)| id)
     }
 
     /// Iterates over the released validators.

@@ -97,7 +97,7 @@ impl RelayDelays {
 pub struct Departures {
     /// The validators that may still have history of a shard from which they have departed.
     pub former_replicas: BTreeMap<ShardId, Vec<ValidatorId>>,
-    /// The removed validators whose connections are refused.
+    /// The removed validators that are released or gone.
     pub released_validators: BTreeSet<ValidatorId>,
 }
 
@@ -106,7 +106,7 @@ impl Departures {
         let get_entry = |shard| (shard, head.state().get_former_replicas(shard).to_vec());
         Self {
             former_replicas: head.spec().iter_shards().map(get_entry).collect(),
-            released_validators: retirements.iter_released().collect(),
+            released_validators: retirements.iter_absent().collect(),
         }
     }
 }

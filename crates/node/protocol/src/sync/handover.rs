@@ -15,6 +15,7 @@
 //! released, but *restricted*: it is sent nothing but requests, and only a node that lacks some history
 //! admits it. So is one on which the chain had ceased to depend before the node first stored its releases,
 //! because release 0.3.0 refuses it from then on. A restriction ends once the validator supplies history.
+//! One that has never answered is *gone*: its operators have removed it in that state, so reads stop waiting for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -184,6 +185,8 @@ impl Handover {
                             != self.list_unconfirmed_history(&head, validator, Demand::Windows);
                     dependencies.access =
                         if is_source { Access::SupplyOnly } else { Access::Refused };
+                    dependencies.is_gone = !self.retention_blocks.contains_key(&validator)
+                        && self.wait_counts[&validator] >= MIN_UPDATES_BEFORE_RESTRICTION;
                 }
             }
             (validator, dependencies)

@@ -541,3 +541,43 @@ fn removed_validator_with_the_longest_retention_is_released_only_once_another_ha
     assert!(simulation.copy_store(replicas[1]).blocks().contains(&Height(1)));
     Ok(())
 }
+
+#[test]
+fn restricted_validator_is_gone_only_if_it_has_never_answered() -> TestResult {
+    for has_answered in [false, true] {
+        let (mut simulation, validator) = remove_replica(|replicas| replicas[1..].to_vec())?;
+        let (retired, node) = (PeerId::from(validator), PeerId((validator.0 + 1) % 8));
+        simulation.run_for(10 * SECOND)?;
+        simulation.inject_lasting_fault(POWER_LOSS, vec![retired]);
+        if !has_answered {
+            // A node remembers answers only until its restart.
+            simulation.inject_fault(POWER_LOSS, [node], SECOND);
+        }
+        simulation.set_interceptor(None);
+        let is_gone =
+            |state: &Simulation| state.get_retirements(node).unwrap().0[&validator].is_gone;
+        simulation.run_for(250 * SECOND)?;
+        assert!(!is_gone(&simulation));
+        simulation.run_for(90 * SECOND)?;
+        assert_ne!(get_access(&simulation, node, validator), Access::Full);
+        assert_eq!(
+            (is_gone(&simulation), count_releases(&simulation, validator)),
+            (!has_answered, 0)
+        );
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn history_outlasts_the_disks_of_all_replicas_without_an_archive_or_a_backup() {
+    let mut simulation = start_simulation(build_scenario(32, 8)).unwrap();
+    finalize_blocks(&mut simulation, 120).unwrap();
+    let replicas = list_replicas(&simulation, SHARD);
+    simulation.inject_fault(POWER_LOSS, replicas.clone(), SECOND);
+    simulation.run_for(SECOND / 2).unwrap();
+    replicas.iter().for_each(|&node| simulation.erase_disk(node));
+    finalize_blocks(&mut simulation, 40).unwrap();
+    let has_first_chunks = replicas.iter().any(|&node| has_chunk(&simulation, node, 2));
+    assert!(has_first_chunks, "known issue: the chunks below the certified snapshot are lost");
+}
