@@ -199,7 +199,8 @@ impl TokenPolicy {
         }
         if self.file.revoked_subjects.contains(subject)
             || id.as_ref().is_some_and(|id| self.file.revoked_ids.contains(id))
-            || !self.keys.iter().any(|key| key.jwk == grant.issuer)
+            // These parameters are the public key. Its metadata, such as `kid`, may change.
+            || !self.keys.iter().any(|key| key.jwk.algorithm == grant.issuer.algorithm)
         {
             return Err(build_token_problem("is revoked"));
         }

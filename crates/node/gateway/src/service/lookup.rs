@@ -140,26 +140,17 @@ impl Gateway {
             }
             unproved_ids.retain(|id| !found.unretained_ids.contains(id));
             if !unproved_ids.is_empty() && scan_problem.is_none() {
-                match Box::pin(self.scan_validity_windows(shard, &unproved_ids, query.chunk_height))
-                    .await
-                {
-                    Ok((chunks, unretained_ids)) => {
-                        let absent_ids =
-                            unproved_ids.iter().filter(|id| !unretained_ids.contains(id));
-                        found.executions.extend(absent_ids.map(|id| (*id, None)));
-                        found.unretained_ids.extend(unretained_ids);
-                        found.add_executions(self, chunks);
-                        if unproved_ids
-                            .iter()
-                            .any(|id| matches!(found.executions.get(id), Some(Some(_))))
-                        {
-                            route.reject_reply();
-                        }
-                    }
-                    Err(problem) => {
-                        scan_problem = Some(Problem { missing_heights: None, ..problem })
-                    }
+                let scan =
+                    Box::pin(self.scan_validity_windows(shard, &unproved_ids, query.chunk_height))
+                        .await;
+                found.executions.extend(scan.examined_ids.into_iter().map(|id| (id, None)));
+                found.unretained_ids.extend(scan.unretained_ids);
+                found.add_executions(self, scan.executions);
+                if unproved_ids.iter().any(|id| matches!(found.executions.get(id), Some(Some(_)))) {
+                    route.reject_reply();
                 }
+                scan_problem =
+                    scan.problem.map(|problem| Problem { missing_heights: None, ..problem });
             }
             found.add_executions(self, reply.chunks);
             if let Some(problem) = reply.problem {

@@ -14,7 +14,7 @@ use basalt_types::{
 use basalt_verify::check_transfers;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::{task::coop::consume_budget, time::timeout};
 
 use super::gaps::is_history_missing;
 use crate::concurrency::{report_internal_error, run_in_memory_scope};
@@ -28,15 +28,25 @@ const CACHED_CHUNK_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CACHED_CHUNK_BYTES: usize = 16 << 20;
 /// Holds about 75 default validity windows at 400 transactions per chunk.
 const MAX_FINGERPRINT_BYTES: usize = 16 << 20;
-/// Limits of one scan. It leaves its fingerprints in the cache, so a retry gets further.
+/// The limit of one scan. It leaves its fingerprints in the cache, so a retry gets further.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(8);
-const MAX_SCANNED_HEIGHTS: usize = 8192;
 
 /// The first bytes of a transaction hash. A match only causes a download of the chunk.
 type Fingerprint = [u8; 4];
 
 fn get_fingerprint(hash: &Hash) -> Fingerprint {
     *hash.0.first_chunk().expect("a hash is longer than a fingerprint")
+}
+
+/// What a scan has shown about some transactions. The others are undecided.
+#[derive(Default)]
+pub(super) struct WindowScan {
+    pub executions: Vec<ProvedChunk>,
+    /// The transactions whose whole validity windows were examined. Each is absent unless it is in `executions`.
+    pub examined_ids: Vec<TransactionId>,
+    pub unretained_ids: Vec<TransactionId>,
+    /// Why the scan has ended early.
+    pub problem: Option<Problem>,
 }
 
 type ChunkKey = (ShardId, Height);
@@ -76,54 +86,64 @@ impl RemoteChunks {
 }
 
 impl Gateway {
-    /// Examines every chunk through `chunk_height` that could hold one of `ids`, and returns the
-    /// executions. Each other id is absent, unless it is among the returned unretained ones.
+    /// Examines the chunks through `chunk_height` that could hold one of `ids`, from the newest, until
+    /// one is unavailable or the time is up.
     pub(super) async fn scan_validity_windows(
         self: &Arc<Self>,
         shard: ShardId,
         ids: &[TransactionId],
         chunk_height: Height,
-    ) -> Result<(Vec<ProvedChunk>, HashSet<TransactionId>), Problem> {
+    ) -> WindowScan {
         let max_expiry_blocks = self.spec.parameters().max_expiry_blocks.into();
-        let mut heights = Vec::<Height>::new();
-        for expiry_height in BTreeSet::from_iter(ids.iter().map(|id| id.expiry_height)) {
-            let unlisted_from = heights.last().copied().unwrap_or_default().next();
-            let first_height = expiry_height.saturating_sub(max_expiry_blocks).max(unlisted_from);
-            heights.extend((first_height.0..=expiry_height.min(chunk_height).0).map(Height));
-            if heights.len() > MAX_SCANNED_HEIGHTS {
-                let detail =
-                    format!("the validity windows span over {MAX_SCANNED_HEIGHTS} heights");
-                return Err(Problem::new(ErrorCode::HistoryUnavailable, detail));
-            }
+        let get_first_height =
+            |expiry_height: Height| expiry_height.saturating_sub(max_expiry_blocks).max(Height(1));
+        let (mut ranges, mut listed_from) = (Vec::new(), chunk_height.next());
+        for expiry_height in
+            BTreeSet::from_iter(ids.iter().map(|id| id.expiry_height)).into_iter().rev()
+        {
+            let first_height = get_first_height(expiry_height).min(listed_from);
+            ranges.push((first_height.0..=expiry_height.0.min(listed_from.0 - 1)).rev());
+            listed_from = first_height;
         }
         let fingerprints = &HashSet::from_iter(ids.iter().map(|id| get_fingerprint(&id.hash)));
         let hashes = &HashSet::from_iter(ids.iter().map(|id| id.hash));
-        let mut scans = stream::iter(heights)
+        let mut scans = stream::iter(ranges.into_iter().flatten())
             .map(|height| async move {
-                let scan = self.scan_chunk(shard, height, hashes, fingerprints);
-                (height, run_in_memory_scope(scan).await)
+                let scan = self.scan_chunk(shard, Height(height), hashes, fingerprints);
+                (Height(height), run_in_memory_scope(scan).await)
             })
-            .buffer_unordered(MAX_CONCURRENT_CHUNKS_PER_REQUEST);
-        let (mut chunks, mut unretained_heights) = (Vec::new(), BTreeSet::new());
+            .buffered(MAX_CONCURRENT_CHUNKS_PER_REQUEST);
+        let (mut scan, mut unretained_heights) = (WindowScan::default(), BTreeSet::new());
+        let mut scanned_from = chunk_height.next();
         let collect_scans = async {
             while let Some((height, result)) = scans.next().await {
                 match result {
                     Err(problem) if !problem.retryable => _ = unretained_heights.insert(height),
-                    result => chunks.extend(result?),
+                    result => scan.executions.extend(result?),
                 }
+                scanned_from = height;
+                // A cached chunk needs no wait.
+                consume_budget().await;
             }
             Ok(())
         };
-        timeout(SCAN_TIMEOUT, collect_scans).await.unwrap_or_else(|_| {
+        let result = timeout(SCAN_TIMEOUT, collect_scans).await.unwrap_or_else(|_| {
             let detail =
                 format!("the chunks of shard {shard} did not arrive within {SCAN_TIMEOUT:?}");
             Err(Problem::new(ErrorCode::HistoryUnavailable, detail))
-        })?;
-        let unretained_ids = ids.iter().copied().filter(|id| {
-            let window = id.expiry_height.saturating_sub(max_expiry_blocks)..=id.expiry_height;
-            unretained_heights.range(window).next().is_some()
         });
-        Ok((chunks, unretained_ids.collect()))
+        for &id in ids {
+            let first_height = get_first_height(id.expiry_height);
+            let mut later_gaps = unretained_heights.range(first_height..);
+            if result.is_err() && first_height < scanned_from {
+                continue;
+            } else if later_gaps.next().is_some_and(|&height| height <= id.expiry_height) {
+                scan.unretained_ids.push(id);
+            } else {
+                scan.examined_ids.push(id);
+            }
+        }
+        WindowScan { problem: result.err(), ..scan }
     }
 
     /// Returns the transactions at `height` that have one of `hashes`, if there are any.

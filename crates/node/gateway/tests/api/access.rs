@@ -521,3 +521,13 @@ async fn proofs_for_one_account_have_no_credit_of_another() {
         assert_eq!(verifier.verify_account_history(OWN, &query, &proof), Err(expected));
     }
 }
+
+#[tokio::test]
+async fn new_metadata_of_an_issuer_key_revokes_no_token() {
+    let server = Server::start().await;
+    let token = server.sign_token(&create_claims());
+    assert_eq!(server.get_path(routes::HEAD, &token).await, None);
+    server.set_file(|file| file.keys[1].common.key_id = Some("first".into()));
+    // The connection has cached the token's verification.
+    assert_eq!(server.get_path(routes::HEAD, &token).await, None);
+}

@@ -234,6 +234,34 @@ async fn expires_exactly_when_the_expiry_height_is_finalized() {
 }
 
 #[tokio::test]
+async fn decides_the_expired_ids_that_one_scan_reaches_and_the_others_in_later_ones() {
+    let mut cluster = start_gateways();
+    let mut ids = Vec::new();
+    for _ in 0..12 {
+        ids.push(cluster.compute_id(&cluster.ledger.sign_transfer(
+            AccountId(2),
+            AccountId(3),
+            1,
+            0,
+        )));
+        cluster.finalize_blocks(MAX_EXPIRY_BLOCKS as usize + 2);
+    }
+    // A scan then has time for about half of the chunks.
+    let delays = (0..OBSERVER).map(|node| (node, std::time::Duration::from_millis(1000)));
+    cluster.network.lock().reply_delays.extend(delays);
+    let count_expired = async || {
+        let body = encode(&StatusRequest { ids: ids.clone() });
+        let response: StatusResponse =
+            post_binary(&cluster, OBSERVER, routes::TRANSACTION_STATUS, body).await;
+        response.statuses.iter().filter(|status| status.state == Expired).count()
+    };
+    let first_count = count_expired().await;
+    assert!((1..ids.len()).contains(&first_count), "first_count {first_count}");
+    count_expired().await;
+    assert_eq!(count_expired().await, ids.len());
+}
+
+#[tokio::test]
 async fn gives_each_invalid_transaction_its_code() {
     let mut cluster = start_gateways();
     cluster.finalize_block(&[cluster.ledger.sign_transfer(AccountId(2), AccountId(3), 50, 0)], &[]);
