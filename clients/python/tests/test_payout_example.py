@@ -14,6 +14,7 @@ import pytest
 
 from basalt_ledger import (
     BasaltError,
+    ChangeAccount,
     Client,
     RotateKey,
     SigningKey,
@@ -262,3 +263,17 @@ def test_stops_at_sigterm(client, start_example, get_received_amount):
             1,
         )
     assert get_received_amount(recipient) < 200_000
+
+
+def test_refuses_only_an_unpaid_row_with_a_closed_recipient(
+    client, derive_sender, get_received_amount
+):
+    (sender, key), (recipient, recipient_key) = derive_sender(730), derive_sender(731)
+    rows = [Row(Transfer(recipient, "USD", 5))]
+    Payout(client, sender, "before-closure", rows).pay_rows(key)
+    closure = ChangeAccount(recipient, "close")
+    client.submit_attempt(client.prepare_attempt(recipient, recipient_key, closure))
+    assert Payout(client, sender, "before-closure", rows).pay_rows(key)[0].state == "credited"
+    with pytest.raises(ValueError, match=f"account {recipient} is closed"):
+        Payout(client, sender, "after-closure", rows).pay_rows(key)
+    assert get_received_amount(recipient) == 5

@@ -50,9 +50,10 @@ class Payout:
     def pay_rows(self, key: AccountKey) -> list[Receipt | None]:
         """Send the unpaid rows. Return the credit or decline of each row, or None if it is unsent.
 
-        Raises `ValueError` if the payout has other rows or its history is unavailable, and
-        `BasaltError` if the network fails or restarts. Once it has sent a row, any failure is
-        `OutcomeUnknownError` or `ChainRestartedError`. Running a new `Payout` is always safe.
+        Raises `ValueError` if the payout has other rows, an unpaid row has a closed recipient or
+        the history is unavailable, and `BasaltError` if the network fails or restarts. Once it has
+        sent a row, any failure is `OutcomeUnknownError` or `ChainRestartedError`. Running a new
+        `Payout` is always safe.
         """
         return self._create_call(key).run_blocking()
 

@@ -44,6 +44,30 @@ async fn reads_the_quotes_of_the_shared_vectors() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_similar_name_and_reports_paid_rows_without_a_usable_key() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    let payout = "payout rows.csv --from 4 --currency USD --payout-id";
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,2\n");
+    assert_eq!(run_payout(workspace, &format!("{payout} pay-2027-1-11")), [2, 0]);
+    for name in ["pay_2027-1-11", "p.a.y.2027.01.11"] {
+        let command = format!("{payout} {name} --journal {name}.journal");
+        assert_failure(workspace, &command, "differs only in punctuation");
+    }
+    assert_eq!(run_payout(workspace, &format!("{payout} pay-2027-11-1")), [2, 0]);
+
+    run_json(workspace, "account freeze 4");
+    let rerun = format!("{payout} pay-2027-1-11");
+    assert_eq!(run_payout(workspace, &rerun), [0, 2]);
+    assert_eq!(run_payout(workspace, &format!("{rerun} --key missing.key")), [0, 2]);
+    workspace.write_file("rows.csv", "to,amount\n1,1\n2,2\n3,3\n");
+    let output = workspace.create_command(&format!("{rerun} {NETWORK}")).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    let results = workspace.read_file("rows.results.csv");
+    assert_eq!(["credited", "not_sent"].map(|state| results.matches(state).count()), [2, 1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refuses_invalid_and_edited_files() {
     let network = Network::start(NetworkOptions::default()).await;
     let (workspace, payout) =
@@ -93,6 +117,7 @@ async fn refuses_invalid_and_edited_files() {
         (b"to,amount\n1,1\n2,2\nTotal,4\n", "the rows above this total sum to 3.00"),
         (b"name,to,amount,notes\nAnn,1,10,\nBob,,10,Total\n", "line 3: column to"),
         (b"name,to,amount,reference\nAnn,1,10,a\nSum,,10,salary\n", "line 3: column to"),
+        (b"name,to,amount\nAnn,1,10\nSum,,10\n", "may be a payee without an account id"),
         (b"name,to,amount\nAnn,1,10\nBob,Total,10\n", "line 3: column to"),
         (b"to,amount,notes\n1,10,\"Jan\n2,20\"\n", "line 2: a quoted value continues"),
     ] {

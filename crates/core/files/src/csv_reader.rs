@@ -14,7 +14,7 @@ use std::{
     str::FromStr,
 };
 
-use basalt_types::{Currency, has_secret_key_prefix};
+use basalt_types::{AccountId, Currency, has_secret_key_prefix};
 use csv::ByteRecord;
 use encoding_rs::{ISO_2022_JP, UTF_16BE, UTF_16LE};
 use encoding_rs_io::DecodeReaderBytesBuilder;
@@ -23,6 +23,7 @@ use crate::{AmountError, Encoding, FileError, WithPath, csv_input::CsvInput, par
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// These join digits into one number, date, time or account id, as in `2027-10`.
+const DATE_SEPARATORS: [char; 3] = ['-', '/', ':'];
 const DIGIT_JOINERS: [char; 6] = ['-', '/', ':', '.', '\'', '’'];
 /// The header must end within this many bytes from the start of the file.
 const MAX_HEADER_OFFSET_BYTES: u64 = 16 << 10;
@@ -485,9 +486,15 @@ fn join_amount(fields: &[&str], amount_index: usize, currency: &Currency) -> Opt
     let (mut parts, last) = (fields.to_vec(), fields.len() - 1);
     if amount_index > 0 {
         parts[0] = parts[0].rsplit(is_text).next()?.trim_start_matches(DIGIT_JOINERS);
+        if !is_date_or_time(parts[0]) && fields[0].parse::<AccountId>().is_err() {
+            parts[0] = parts[0].rsplit(DATE_SEPARATORS).next()?;
+        }
     }
     if amount_index < last {
         parts[last] = parts[last].split(is_text).next()?.trim_end_matches(DIGIT_JOINERS);
+        if !is_date_or_time(parts[last]) {
+            parts[last] = parts[last].split(DATE_SEPARATORS).next()?;
+        }
     }
     let text = parts.join(",");
     let digit_count = parts[last].bytes().take_while(u8::is_ascii_digit).count();
@@ -497,6 +504,22 @@ fn join_amount(fields: &[&str], amount_index: usize, currency: &Currency) -> Opt
         Err(error) => matches!(error, AmountError::Ambiguous { .. }),
     };
     is_amount.then_some(text)
+}
+
+/// Returns whether `text` is a time, or a date with a valid month. After a year, each part needs two digits.
+fn is_date_or_time(text: &str) -> bool {
+    let parse_part = |part: &str| Some((part.len(), part.parse::<u16>().ok()?));
+    let parts = text.split(DATE_SEPARATORS).map(parse_part).collect::<Option<Vec<_>>>();
+    match (text.contains(':'), &parts.unwrap_or_default()[..]) {
+        (true, [(1..=2, ..=24), (2, ..=59)] | [(1..=2, ..=24), (2, ..=59), (2, ..=59)]) => true,
+        (false, [(4, _), (2, 1..=12)] | [(4, _), (2, 1..=12), (2, 1..=31)]) => true,
+        (false, [(1..=2, 1..=12), (4, _)]) => true,
+        (false, [(2, 1..=12), (2, _)]) => text.contains('/'),
+        (false, [(1..=2, first @ 1..=31), (1..=2, second @ 1..=31), (2 | 4, _)]) => {
+            *first.min(second) <= 12
+        }
+        _ => false,
+    }
 }
 
 /// Returns the separator and the number of records above the header.

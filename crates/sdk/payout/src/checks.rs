@@ -1,7 +1,8 @@
-//! Optional checks that find, before anything is sent, the rows that the ledger would decline.
+//! Checks of the rows before anything is sent. Those for rows that the ledger would decline are optional.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use basalt_client::Sender;
 use basalt_types::{Amount, CurrencyId};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
@@ -29,7 +30,14 @@ impl Payout<'_> {
         report_rows("the payout", &errors)
     }
 
-    /// Checks that no unpaid row has a closed recipient. The rows must be [reconciled](Self::reconcile_rows).
+    /// Checks that `sender` can sign, and that no unpaid row has a closed recipient, which the ledger
+    /// would credit. [`Self::pay_rows`] calls it. The rows must be [reconciled](Self::reconcile_rows).
+    pub async fn check_sending(&self, sender: &Sender) -> Result<(), PayoutError> {
+        self.client.get_sender_account(sender).await?;
+        self.check_closed_recipients().await
+    }
+
+    /// The part of [`Self::check_sending`] that needs no key.
     pub async fn check_closed_recipients(&self) -> Result<(), PayoutError> {
         let recipients = BTreeSet::from_iter(self.iter_unsent_rows().map(|payment| payment.to));
         let closed = BTreeSet::from_iter(

@@ -11,10 +11,15 @@ use std::{
 
 use basalt_api::{ErrorCode, TransactionState};
 use basalt_client::{Attempt, ClientError, PaymentStatus};
-use basalt_types::{Feature, Height, Outcome::Applied, PaymentId, Transaction};
+use basalt_types::{Feature, Height, Outcome::Applied, PaymentId, Transaction, TransactionId};
 use futures::{TryFutureExt, TryStreamExt};
 
-use crate::{Outcome, Payout, PayoutError, ids::Lock, legacy::MISSING_HISTORY_ADVICE};
+use crate::{
+    Outcome, Payout, PayoutError,
+    ids::{Lock, PayoutIds},
+    legacy::MISSING_HISTORY_ADVICE,
+    similar_names::SimilarNames,
+};
 
 /// The heights of one id window in which the payout may have paid.
 struct LockedWindow {
@@ -24,14 +29,30 @@ struct LockedWindow {
 }
 
 /// The ids of a payout's payments, as far as a search has come.
-struct FoundPayments {
+struct FoundPayments<'a> {
     ids: HashSet<PaymentId>,
     new_ids: Vec<PaymentId>,
     /// Whether the sender has used any id of the payout in the searched heights.
     has_used_id: bool,
+    similar_names: SimilarNames<'a>,
+    /// A lock of a similar name that precedes every such id.
+    similar_lock: Option<TransactionId>,
 }
 
-impl FoundPayments {
+impl FoundPayments<'_> {
+    /// Records the sender's transaction `id`. Calls must be in the order of execution.
+    fn add_transaction(&mut self, ids: &PayoutIds, id: TransactionId, transaction: &Transaction) {
+        let Some(payment_id) = transaction.replay_key.get_payment_id() else { return };
+        self.has_used_id |= ids.has_prefix(payment_id);
+        if !self.has_used_id
+            && self.ids.is_empty()
+            && Lock::from_operation(&transaction.operation).is_some()
+            && self.similar_names.has_lock(payment_id, &transaction.operation)
+        {
+            self.similar_lock = Some(id);
+        }
+    }
+
     fn count_through_window(&self, window_start_ms: u64) -> usize {
         self.ids.iter().filter(|id| id.get_created_ms() <= window_start_ms).count()
     }
@@ -75,25 +96,34 @@ impl Payout<'_> {
     }
 
     /// Returns the payments that the run lacks, from `from_height` through `to_height`. Fails unless
-    /// proofs show that there are no others.
+    /// proofs show that there are no others. Without any, it also returns an earlier lock of a similar name.
     pub(crate) async fn prove_new_payments(
         &self,
         from_height: Height,
         to_height: Height,
-    ) -> Result<Vec<Outcome>, PayoutError> {
+    ) -> Result<(Vec<Outcome>, Option<TransactionId>), PayoutError> {
         if from_height > to_height {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), None));
         }
         let ids = self.state.paid.iter().filter_map(|outcome| outcome.payment_id).collect();
-        let mut found = FoundPayments { ids, new_ids: Vec::new(), has_used_id: false };
+        let window_ms = self.client.spec().parameters().get_payment_id_window_ms();
+        let similar_names = SimilarNames::new(self.sender, &self.name, window_ms);
+        let mut found = FoundPayments {
+            ids,
+            new_ids: Vec::new(),
+            has_used_id: false,
+            similar_names,
+            similar_lock: None,
+        };
         let first_record_height = self.client.find_first_record_height().await?;
         let pointer_height = first_record_height.unwrap_or(to_height.next()).max(from_height);
         let scanned_heights = [from_height, pointer_height.saturating_sub(1).min(to_height)];
         self.collect_payments(&mut found, scanned_heights, usize::MAX).await?;
         if pointer_height <= to_height {
             let may_be_locked = found.has_used_id || self.state.checked_height > Height(0);
-            let windows =
-                self.list_locked_windows([pointer_height, to_height], may_be_locked).await?;
+            let windows = self
+                .list_locked_windows(&mut found, [pointer_height, to_height], may_be_locked)
+                .await?;
             for (start_ms, LockedWindow { from_height, max_payment_count }) in windows {
                 let missing_count =
                     max_payment_count.saturating_sub(found.count_through_window(start_ms));
@@ -104,13 +134,15 @@ impl Payout<'_> {
                 }
             }
         }
-        self.fetch_credits(&found.new_ids).await
+        let similar_lock = found.similar_lock.filter(|_| found.ids.is_empty());
+        Ok((self.fetch_credits(&found.new_ids).await?, similar_lock))
     }
 
     /// Returns the windows that have a lock within `heights`, by their start. With `may_be_locked`,
     /// it adds the window that is open before those heights, whose lock may precede them.
     async fn list_locked_windows(
         &self,
+        found: &mut FoundPayments<'_>,
         [from_height, to_height]: [Height; 2],
         may_be_locked: bool,
     ) -> Result<BTreeMap<u64, LockedWindow>, ClientError> {
@@ -121,6 +153,7 @@ impl Payout<'_> {
             windows.insert(ids.compute_window_start_ms(block.header.timestamp_ms), window);
         }
         for event in client.list_locks(self.sender, from_height, to_height).await? {
+            found.add_transaction(ids, event.id, &event.transaction);
             let Transaction { replay_key, operation, .. } = &*event.transaction;
             if let Some(id) = replay_key.get_payment_id().filter(|&id| ids.has_prefix(id)) {
                 let window =
@@ -152,7 +185,7 @@ impl Payout<'_> {
     /// Adds the payments within `heights`. It may stop once `max_count` of them are new.
     async fn collect_payments(
         &self,
-        found: &mut FoundPayments,
+        found: &mut FoundPayments<'_>,
         [from_height, to_height]: [Height; 2],
         max_count: usize,
     ) -> Result<(), ClientError> {
@@ -167,7 +200,7 @@ impl Payout<'_> {
         {
             for event in events {
                 let Some(id) = event.transaction.replay_key.get_payment_id() else { continue };
-                found.has_used_id |= ids.has_prefix(id);
+                found.add_transaction(ids, event.id, &event.transaction);
                 if ids.contains(id) && event.outcome == Applied && found.ids.insert(id) {
                     found.new_ids.push(id);
                 }

@@ -20,7 +20,7 @@ use icu_properties::{
 };
 use unicode_normalization::{UnicodeNormalization, char::canonical_combining_class};
 
-use crate::{Payment, PayoutError};
+use crate::{Payment, PayoutError, similar_names::draw_lock_amount};
 
 /// Maximum number of rows in a file. The position after the last row is the lock's.
 pub const MAX_ROW_COUNT: usize = (1 << 24) - 1;
@@ -95,7 +95,7 @@ fn is_invisible(character: char) -> bool {
 /// Maps the spellings of a name to one string. Capitals can lose or gain accents, as the Turkish `İ`
 /// does, and only the uppercase step joins `ß` with `ss` and `ı` with `i`. Unicode never changes the
 /// decomposition or the combining class of an assigned character, unlike its category.
-fn fold_name(name: &str) -> String {
+pub fn fold_name(name: &str) -> String {
     let uppercase = name.nfkd().flat_map(char::to_lowercase).flat_map(char::to_uppercase);
     let mut folded = String::new();
     for character in uppercase.flat_map(char::to_lowercase) {
@@ -256,12 +256,12 @@ impl Lock {
 
     /// Returns a transfer to an account of the shard of `sender` that can never be opened. The
     /// ledger declines it, so it is in no statement, but it uses its payment id and its terms are
-    /// provable. Its random amount shows a run whether the lock is its own.
-    pub fn to_operation(self, sender: AccountId, shard_count: u16) -> Operation {
+    /// provable. Its amount identifies the payout's `name`, and shows a run whether the lock is its own.
+    pub fn to_operation(self, sender: AccountId, shard_count: u16, name: &str) -> Operation {
         let reference = format!("payout lock {} {:032x}", self.row_count, self.digest);
         let reference = reference.parse().expect("the reference has at most 53 bytes");
         let to = get_lock_account(sender, shard_count);
-        let amount = Amount(rand::random_range(1 << 62..1 << 63));
+        let amount = draw_lock_amount(name);
         Operation::Transfer { to, currency: CurrencyId(0), amount, reference }
     }
 
@@ -294,8 +294,9 @@ mod tests {
     #[test]
     fn lock_goes_to_an_account_that_cannot_be_opened() {
         let (sender, shard_count) = (AccountId(7), 4);
-        let to =
-            Payment::from_operation(&Lock::default().to_operation(sender, shard_count)).unwrap().to;
+        let to = Payment::from_operation(&Lock::default().to_operation(sender, shard_count, "a"))
+            .unwrap()
+            .to;
         assert_eq!(to.get_shard(shard_count), sender.get_shard(shard_count));
         assert_eq!(to.get_leaf_index(shard_count), u64::from(u32::MAX));
 

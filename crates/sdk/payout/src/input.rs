@@ -17,6 +17,8 @@ const DESCRIPTIVE_COLUMNS: &str = "line,row,name,first_name,last_name,full_name,
     employee_name,employee_number,payee_name,recipient_name,email,department,note,notes,comment,comments,\
     remark,remarks";
 const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
+/// The labels that also count outside the column `to`. `Sum` is a surname.
+const NAME_COLUMN_LABELS: [&str; 3] = ["total", "totals", "grand total"];
 
 /// How to read a payout file. Each field is an option of `basalt payout`.
 #[derive(Clone, Debug, Default)]
@@ -184,6 +186,12 @@ fn check_total(spec: &ChainSpec, total_row: &CsvRow, rows: &[PayoutRow]) -> Resu
         _ => total_row.parse_with("currency", |code| parse_currency(spec, code))?,
     };
     let rows = rows.iter().filter(|row| !has_currency || row.payment.currency == currency);
+    if total_row.get("to").is_empty()
+        && !total_row.has_only_label(&NAME_COLUMN_LABELS, &["amount", "currency"])
+    {
+        let cause = "the row may be a payee without an account id; add that, or move the label of a total to this column";
+        return Err(total_row.build_error("to", cause));
+    }
     let expected = Amount(rows.fold(0, |sum, row| row.payment.amount.0.saturating_add(sum)));
     total_row.parse_with("amount", |text| {
         let sum = format_amount(expected, get_currency(spec, currency));

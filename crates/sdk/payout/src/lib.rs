@@ -34,6 +34,7 @@ mod resumption;
 mod rounds;
 mod row;
 mod run;
+mod similar_names;
 
 pub use error::PayoutError;
 pub use ids::PayoutName;

@@ -184,7 +184,7 @@ mod tests {
             let paid = Vec::from_iter(vector.paid.into_iter().map(build_outcome));
             let matcher = RowMatcher::new(ids, &rows);
             let positions = matcher.select_positions(&paid);
-            let operation = matcher.compute_lock(positions).to_operation(vector.sender, 4);
+            let operation = matcher.compute_lock(positions).to_operation(vector.sender, 4, "");
             let lock = Lock::from_operation(&operation).unwrap();
             assert_eq!(matcher.find_positions(lock), Some(positions));
             let Operation::Transfer { reference, .. } = operation else { unreachable!() };

@@ -152,10 +152,10 @@ impl<'a> Payout<'a> {
         self.state.paid.push(credit);
     }
 
-    /// Records what a refused run has proved, which may be pruned before the next one. It does
-    /// nothing unless the journal already has this payout.
+    /// Records what a run has proved without sending, which may be pruned before the next one. It does
+    /// nothing unless the payout is paid or the journal already has it.
     pub fn save_progress(&mut self) -> Result<(), PayoutError> {
-        if self.state.is_recorded && self.start_height.is_some() {
+        if (self.state.is_recorded || self.is_paid()) && self.start_height.is_some() {
             self.save_state()?;
         }
         Ok(())
@@ -184,7 +184,8 @@ impl<'a> Payout<'a> {
         Ok(())
     }
 
-    fn is_paid(&self) -> bool {
+    /// Returns whether every row is proved paid, so that the run needs no key.
+    pub fn is_paid(&self) -> bool {
         self.state.paid.len() == self.matcher.rows.len()
     }
 
@@ -345,7 +346,7 @@ impl<'a> Payout<'a> {
             self.reconcile_rows().await?;
         }
         if !self.is_paid() {
-            self.client.get_sender_account(sender).await?;
+            self.check_sending(sender).await?;
         }
         self.save_state()?;
         let result = self.send_steps(sender).await;
@@ -399,7 +400,7 @@ impl<'a> Payout<'a> {
     async fn adopt_payments(&mut self, height: Height) -> Result<(), PayoutError> {
         let checked_height = self.state.checked_height.max(self.min_height);
         let credits = self.prove_new_payments(checked_height.next(), height).await;
-        let credits = credits.map_err(|error| {
+        let (credits, similar_lock) = credits.map_err(|error| {
             error.explain_missing_history(format_args!(
                 "the ledger cannot show what payout {:?} has paid. It needs nodes or archives \
                  that retain the sender's history from height {}. Run the command again once they \
@@ -408,6 +409,14 @@ impl<'a> Payout<'a> {
                 checked_height.max(Height(1))
             ))
         })?;
+        if let Some(id) = similar_lock {
+            return Err(PayoutError::Refused(format!(
+                "payout {:?} differs only in punctuation from the payout of lock {id}, and would pay \
+                 its rows again; nothing was sent. To continue that payout, restore its exact name. \
+                 A new payout needs other letters or digits",
+                self.name
+            )));
+        }
         credits.into_iter().for_each(|credit| self.add_credit(credit, true));
         self.state.checked_height = height;
         self.match_rows()
@@ -419,7 +428,8 @@ impl<'a> Payout<'a> {
         round: Round,
         lock: Lock,
     ) -> Result<(), PayoutError> {
-        let operation = lock.to_operation(self.sender, self.client.spec().shard_count());
+        let operation =
+            lock.to_operation(self.sender, self.client.spec().shard_count(), &self.name);
         let entry = BatchEntry::Payment(self.matcher.ids.get_lock_id(round), operation);
         self.batch_rows.clear();
         self.execute_batch(sender, round, &[entry]).await.map(drop)

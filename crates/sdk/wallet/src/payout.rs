@@ -6,9 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use basalt_client::ClientError;
 use basalt_files::Encoding;
 use basalt_payout::{
-    FileFormat, Journal, JournalError, Payout, PayoutError, PayoutName, PayoutOptions,
+    FileFormat, Journal, JournalError, Payout, PayoutError, PayoutName, PayoutOptions, RowState,
 };
 use clap::Args;
 
@@ -120,7 +121,6 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
     };
     let wallet = Wallet::open(&arguments.network)?;
     let from = wallet.parse_account_argument("--from", &arguments.from)?;
-    let sender = wallet.load_sender(from, &arguments.keys).await?;
     let format = arguments.format.to_format(&wallet);
     let read_file = || Ok(basalt_payout::read_file(wallet.spec(), file, &format)?);
     let content = wallet.parse_with_current_currencies(read_file).await?;
@@ -137,25 +137,35 @@ pub async fn run_payout(arguments: PayoutArguments) -> anyhow::Result<Output> {
         error => anyhow::Error::from(error).context(describe_journal()),
     })?;
     payout.check_recipients().await.map_err(convert_error)?;
-    wallet.client.get_sender_account(&sender).await?;
-    let totals = async {
-        let totals = payout.check_funds().await?;
-        payout.check_closed_recipients().await.map(|()| totals)
-    };
-    let totals = totals.await;
-    if totals.is_err() && !arguments.dry_run {
+    let totals = payout.check_funds().await;
+    if !arguments.dry_run {
         payout.save_progress().map_err(convert_error)?;
     }
     let totals = totals.map_err(convert_error)?;
+    // A paid payout needs no key, and reports its rows also after a freeze or a key change.
+    let sender = match payout.is_paid() {
+        true => None,
+        false => Some(wallet.load_sender(from, &arguments.keys).await?),
+    };
     if arguments.dry_run {
+        if let Some(sender) = &sender {
+            payout.check_sending(sender).await.map_err(convert_error)?;
+        }
         return Ok(PayoutReport::new(&wallet, name, &payout)
             .describe_plan(&content.skipped_lines, &totals));
     }
     for line in &content.skipped_lines {
         print_progress(format_args!("{}", describe_skipped_line(line)));
     }
-    let error = match payout.pay_rows(&sender).await.map_err(convert_error) {
-        Err(error) if !payout.is_interrupted() => return Err(error),
+    let result = match &sender {
+        Some(sender) => payout.pay_rows(sender).await,
+        None => Ok(()),
+    };
+    // After a freeze, the results are the list of the rows that were paid before it.
+    let has_results = matches!(&result, Err(PayoutError::Client(ClientError::Rejected(_))))
+        && payout.iter_results().any(|row| row.state == RowState::Credited);
+    let error = match result.map_err(convert_error) {
+        Err(error) if !payout.is_interrupted() && !has_results => return Err(error),
         result => result.err().map(|error| format!("{error:#}")),
     };
     Ok(PayoutReport::new(&wallet, name, &payout).write_results(&results_file, error))
