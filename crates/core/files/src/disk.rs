@@ -1,6 +1,7 @@
 //! Atomic, synced file writes and JSON files.
 
 use std::{
+    collections::HashMap,
     fs::{self, File, Permissions},
     io::{self, Write},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
@@ -8,7 +9,10 @@ use std::{
 };
 
 use basalt_types::Genesis;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{
+    Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -31,7 +35,8 @@ pub fn refuse_protected_file(path: &Path) -> Result<(), FileError> {
 }
 
 /// Fails unless a command may replace `path`, which a user has named. It must be absent, empty or
-/// that command's earlier output, which is recognized by all `field_names` in its first kilobyte.
+/// that command's earlier output, which is recognized by all `field_names` in its first kilobyte, or
+/// among the keys of its JSON object.
 pub fn check_output_file(path: &Path, field_names: &[&str]) -> Result<(), FileError> {
     match fs::symlink_metadata(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
@@ -46,7 +51,12 @@ pub fn check_output_file(path: &Path, field_names: &[&str]) -> Result<(), FileEr
     };
     let words = prefix.split(|byte| !byte.is_ascii_alphanumeric() && *byte != b'_');
     let has_name = |name: &&str| words.clone().any(|word| word == name.as_bytes());
-    if prefix.is_empty() || field_names.iter().all(has_name) {
+    let has_keys = || {
+        let reader = io::BufReader::new(File::open(path).ok()?);
+        let object: HashMap<String, IgnoredAny> = serde_json::from_reader(reader).ok()?;
+        Some(field_names.iter().all(|&name| object.contains_key(name)))
+    };
+    if prefix.is_empty() || field_names.iter().all(has_name) || has_keys() == Some(true) {
         return Ok(());
     }
     Err(FileErrorKind::ForeignFile).with_path(path)
@@ -308,6 +318,11 @@ mod tests {
             fs::write(&path, content).unwrap();
             check_path(&path).unwrap();
         }
+        let long_json = format!(r#"{{"line": "{}", "credit_height": 1}}"#, "x".repeat(2000));
+        fs::write(&path, &long_json).unwrap();
+        check_path(&path).unwrap();
+        fs::write(&path, long_json.replace("credit_height", "other")).unwrap();
+        assert!(matches!(check_path(&path).unwrap_err().kind, FileErrorKind::ForeignFile));
         std::os::unix::fs::symlink(&path, &link).unwrap();
         for path in [&link, directory.path()] {
             assert!(matches!(check_path(path).unwrap_err().kind, FileErrorKind::NotRegularFile));
