@@ -28,7 +28,8 @@ class Quote:
     source_amount: int
     target_currency: str
     rate: Decimal | str
-    """Major units of `target_currency` for one of `source_currency`. The result is rounded down."""
+    """Major units of `target_currency` for one of `source_currency`, with at most 38 significant
+    digits. The result is rounded down."""
     valid_until_ms: int
     """In the chain's time. The payment must execute five block intervals earlier."""
     fee: int = 0

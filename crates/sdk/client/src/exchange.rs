@@ -6,13 +6,15 @@ use basalt_types::{AccountId, Amount, ChainSpec, CurrencyId, Leg, Legs, Payment,
 
 use crate::Rejection;
 
-/// A rate with more digits could overflow the conversion.
-const MAX_RATE_DIGITS: usize = 18;
+/// A rate with more significant digits could overflow the conversion.
+const MAX_RATE_DIGITS: usize = 38;
+/// The conversion splits a mantissa after this many digits, so that each part times an amount fits a `u128`.
+const LOW_DIGIT_COUNT: u32 = 19;
 
 /// Major units of the target currency for one major unit of the source currency, such as `17.2531`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rate {
-    mantissa: u64,
+    mantissa: u128,
     decimals: u32,
 }
 
@@ -21,17 +23,18 @@ impl FromStr for Rate {
 
     fn from_str(text: &str) -> Result<Self, Rejection> {
         let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let fraction = fraction.trim_end_matches('0');
         let digits = [whole, fraction].concat();
         let is_decimal = !whole.is_empty()
             && !text.ends_with('.')
-            && digits.len() <= MAX_RATE_DIGITS
+            && digits.trim_start_matches('0').len() <= MAX_RATE_DIGITS
             && digits.bytes().all(|byte| byte.is_ascii_digit());
         match digits.parse() {
             Ok(mantissa @ 1..) if is_decimal => {
                 Ok(Self { mantissa, decimals: fraction.len() as u32 })
             }
             _ => Err(Rejection::InvalidOperation(format!(
-                "rate is {text:?}, expected a positive decimal number of at most {MAX_RATE_DIGITS} digits"
+                "rate is {text:?}, expected a positive decimal number of at most {MAX_RATE_DIGITS} significant digits"
             ))),
         }
     }
@@ -46,14 +49,23 @@ impl Rate {
         source_decimals: u8,
         target_decimals: u8,
     ) -> Option<Amount> {
-        let product = u128::from(amount.0) * u128::from(self.mantissa);
+        // The product is `high * base + low`.
+        let (amount, base) = (u128::from(amount.0), 10_u128.pow(LOW_DIGIT_COUNT));
+        let low = amount * (self.mantissa % base);
+        let (high, low) = (amount * (self.mantissa / base) + low / base, low % base);
         let exponent =
             i64::from(target_decimals) - i64::from(source_decimals) - i64::from(self.decimals);
-        let power = 10_u128.checked_pow(exponent.unsigned_abs() as u32);
-        let converted = match exponent {
-            0.. => product.checked_mul(power?)?,
-            _ => power.map_or(0, |power| product / power),
+        let scale_value = |value: u128, exponent: i64| match (
+            exponent,
+            10_u128.checked_pow(exponent.unsigned_abs() as u32),
+        ) {
+            _ if value == 0 => Some(0),
+            (0.., power) => value.checked_mul(power?),
+            (_, power) => Some(power.map_or(0, |power| value / power)),
         };
+        // If `high` is rounded, `low` is less than one unit of its last digit, and so adds nothing.
+        let converted = scale_value(high, exponent + i64::from(LOW_DIGIT_COUNT))?
+            .checked_add(scale_value(low, exponent)?)?;
         converted.try_into().ok().map(Amount)
     }
 }
@@ -133,6 +145,10 @@ mod tests {
             ("149.5", 199, (2, 0), Some(297)),
             ("0.0066", 1000, (0, 2), Some(660)),
             ("0.5", 1, (2, 2), Some(0)),
+            ("17.253100000000000000", 10_000, (2, 2), Some(172_531)),
+            ("0.00006299926920847718", 1_000_000_000, (2, 2), Some(62_999)),
+            ("0.05796059838521773130625800581", u64::MAX, (2, 2), Some(1069184324771174591)),
+            ("0.99999999999999999999999999999999999999", u64::MAX, (2, 2), Some(u64::MAX - 1)),
             ("1", u64::MAX, (2, 2), Some(u64::MAX)),
             ("1.1", u64::MAX, (2, 2), None),
             ("999999999999999999", u64::MAX, (0, 18), None),
@@ -149,7 +165,7 @@ mod tests {
     #[test]
     fn accepts_only_positive_decimal_rates() {
         for text in
-            ["", "0", "0.00", "-1", "+1", ".5", "5.", "1e3", "1,5", "1.2.3", "1234567890.123456789"]
+            ["", "0", "0.00", "-1", "+1", ".5", "5.", "1e3", "1,5", "1.2.3", &"1".repeat(39)]
         {
             assert!(text.parse::<Rate>().is_err(), "{text:?}");
         }
