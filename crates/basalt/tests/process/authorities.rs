@@ -245,6 +245,27 @@ async fn executes_the_offline_approvals_of_a_proposal_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repeat_under_new_controllers_gets_its_first_outcome() {
+    let network = start_network().await;
+    let (workspace, client) = (&network.workspace, network.ledger.create_client());
+    let payment_id = client.create_payment_id().await.unwrap();
+    let unfreeze = format!("account unfreeze 4 --payment-id {payment_id}");
+    let first_id = run_json(workspace, &unfreeze)["id"].take();
+    run_json(workspace, "account freeze 4");
+    let [first, second] = [10, 11].map(AccountId);
+    activate_change(&network, "change.json", &format!("--set-controllers {first},{second}")).await;
+
+    assert_eq!(run_json(workspace, &unfreeze)["id"], first_id);
+    let sender = basalt_client::Sender::new(first, basalt_types::SecretKey::from_seed(&[1; 32]));
+    let operation = Operation::ChangeAccount { account: OWNER, change: AccountChange::Unfreeze };
+    let repeat = client.execute_payment(&sender, payment_id, operation.clone()).await.unwrap();
+    assert_eq!(json!(repeat.id), first_id);
+    let repeat = client.execute_order(&sender, payment_id, operation, |_| {}).await.unwrap();
+    assert_eq!(json!(repeat.id), first_id);
+    assert!(network.ledger.get_account(OWNER).await.is_frozen);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_replaces_the_controllers() {
     let network = start_network().await;
     let (workspace, client) = (&network.workspace, network.ledger.create_client());

@@ -1,9 +1,12 @@
 //! `basalt pay` and `basalt group` against real nodes.
 
+use std::process::Stdio;
+
+use basalt_types::PaymentId;
 use serde_json::{Value, json};
 
 use crate::harness::{Network, NetworkOptions};
-use crate::wallet::{NETWORK, assert_failure, run_json};
+use crate::wallet::{NETWORK, assert_failure, assert_unknown, run_json};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn exchanges_through_a_group_once_and_passes_the_audit() {
@@ -82,4 +85,69 @@ async fn exchanges_through_a_group_once_and_passes_the_audit() {
     );
     workspace.run_command(&format!("audit {NETWORK}"));
     workspace.run_command(&format!("trial-balance {NETWORK} --output balances.csv"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn opens_one_group_for_each_id_and_only_with_a_usable_output() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let (workspace, client) = (&network.workspace, network.ledger.create_client());
+    let public_key = workspace.run_command("key generate provider.key");
+    let created_ms = client.create_payment_id().await.unwrap().get_created_ms();
+    let build_id = |first, last| PaymentId::new(created_ms, [0, 0, 0, 0, 0, 0, 0, first, 0, last]);
+    let build_opening = |id: PaymentId, output: &str| {
+        format!("group open --public-key {public_key} --payment-id {id} --output {output}")
+    };
+    let open_group = |id, output| run_json(workspace, &build_opening(id, output))["members"].take();
+    let first = open_group(build_id(1, 8), "first.json");
+    assert_ne!(open_group(build_id(1, 9), "second.json")[0], first[0]);
+    assert_eq!(open_group(build_id(1, 8), "first.json"), first);
+
+    // Release 0.5.0 opened the member of shard 0 under the id that ends with two zero bytes.
+    let opening = format!("account open --public-key {public_key} --payment-id {}", build_id(2, 0));
+    let member = run_json(workspace, &opening)["opened_account"].take();
+    assert_eq!(open_group(build_id(2, 9), "third.json")[0], member);
+
+    let group_id = build_id(3, 9);
+    assert_failure(workspace, &build_opening(group_id, "missing/group.json"), "No such file");
+    assert_failure(workspace, &build_opening(group_id, "first.json"), "a group of another id");
+    assert_eq!(client.find_group_members(group_id).await.unwrap(), []);
+    let node = format!("--node http://127.0.0.1:{} --timeout 1", network.get_spare_port());
+    let opening = format!("{} {node}", build_opening(group_id, "fourth.json"));
+    assert_unknown(workspace, &opening, "the outcome is unknown");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_and_interrupted_rebalancings_send_each_transfer_once() {
+    let network = Network::start(NetworkOptions::default()).await;
+    let workspace = &network.workspace;
+    let public_key = workspace.run_command("key generate provider.key");
+    let group =
+        run_json(workspace, &format!("group open --public-key {public_key} --output group.json"));
+    let members = group["members"].as_array().unwrap();
+    let rebalancing =
+        format!("group rebalance group.json --currency USD --key provider.key {NETWORK}");
+    for (round, is_killed) in [(1, false), (2, true)] {
+        let (member, amount) = (members[round - 1].as_str().unwrap(), 100 * members.len());
+        run_json(workspace, &format!("transfer --from 0 --to {member} --amount {amount}"));
+        let mut runs = [(); 3].map(|()| {
+            workspace.create_command(&rebalancing).stdout(Stdio::null()).spawn().unwrap()
+        });
+        if is_killed {
+            network.ledger.wait_for_blocks(3).await;
+            runs.iter_mut().for_each(|run| run.kill().unwrap());
+        }
+        for mut run in runs {
+            assert!(run.wait().unwrap().success() || is_killed);
+        }
+        workspace.run_command(&rebalancing);
+        let mut debit_count = 0;
+        for state in run_json(workspace, "group show group.json")["members"].as_array().unwrap() {
+            assert_eq!(state["balances"]["USD"], (round * 10_000).to_string());
+            let account = state["account"].as_str().unwrap();
+            let statement = run_json(workspace, &format!("statement {account}"));
+            let entries = statement["entries"].as_array().unwrap().iter();
+            debit_count += entries.filter(|entry| entry["direction"] == "debit").count();
+        }
+        assert_eq!(debit_count, round * (members.len() - 1));
+    }
 }

@@ -270,6 +270,29 @@ impl ChainSpec {
         self.read_controllers(height, |controllers, _| controllers.accounts.get(index).copied())?
     }
 
+    /// Returns each known controller of `account` whose term includes a block at or after
+    /// `min_timestamp_ms`, with the last height of that term unless it continues.
+    pub fn list_controllers_since(
+        &self,
+        account: AccountId,
+        min_timestamp_ms: u64,
+    ) -> Vec<(AccountId, Option<Height>)> {
+        let index = self.get_shard(account).as_index();
+        let select_account = |controllers: &Controllers| controllers.accounts.get(index).copied();
+        let mut controller = self.genesis.controllers.as_ref().and_then(select_account);
+        let mut terms = Vec::new();
+        for ProvenEpoch { proof, .. } in self.read_epochs().iter() {
+            if let Some(successors) = proof.change.find_controllers() {
+                let header = &proof.last_header.header;
+                let is_recent = header.timestamp_ms >= min_timestamp_ms;
+                terms.extend(controller.filter(|_| is_recent).zip(Some(Some(header.height))));
+                controller = select_account(successors);
+            }
+        }
+        terms.extend(controller.zip(Some(None)));
+        terms
+    }
+
     /// Returns whether `account` is a registrar, a controller or a treasury at `height`. Such an
     /// account cannot be frozen, closed or recovered, but keeps an earlier freeze or closure.
     pub fn is_system_account(&self, account: AccountId, height: Height) -> bool {

@@ -26,6 +26,9 @@ const SIGNING_GROWTH_FACTOR: f64 = 32.0;
 /// The intended duration of one call of a slow signer, in block intervals.
 const SIGNING_BLOCKS: u32 = 2;
 
+/// Entries that cannot execute occupy the outbox until they expire, so its limit stays above this.
+const MIN_PENDING_COUNT: usize = 64;
+
 type Interruption = Box<dyn Error + Send + Sync>;
 
 /// One operation of a batch.
@@ -88,6 +91,15 @@ impl Client {
                     format!("entry {index} repeats the payment id {id} of an earlier entry");
                 return Err(Rejection::InvalidOperation(cause).into());
             }
+            if let Some(id) = entry.get_payment_id() {
+                let from = self.resolve_sender(sender.account(), id, entry.get_operation()).await?;
+                if from != sender.account() {
+                    let cause = format!(
+                        "controller {from} has used id {id}; execute_payment returns its outcome"
+                    );
+                    return Err(Rejection::InvalidOperation(cause).into());
+                }
+            }
             match entry {
                 BatchEntry::New(_) => unsigned.push_back((index, None)),
                 BatchEntry::Payment(payment_id, operation) => {
@@ -121,6 +133,9 @@ impl Client {
             resumed: attempts.into(),
             outbox: Outbox::new(self, self.spec.get_shard(sender.account())),
             messages_per_call: 1,
+            max_pending_count: MAX_PENDING_TRANSACTIONS,
+            executed_count: 0,
+            executed_counts_at_signing: vec![0; entries.len()],
             attempt_counts: vec![0; entries.len()],
             receipts: vec![None; entries.len()],
             progressed_at: Instant::now(),
@@ -133,7 +148,7 @@ impl Client {
         Ok(receipts)
     }
 
-    fn build_interruption(&self, cause: Interruption) -> ClientError {
+    pub(crate) fn build_interruption(&self, cause: Interruption) -> ClientError {
         self.check_incarnation().err().unwrap_or(ClientError::BatchInterrupted(cause))
     }
 
@@ -169,6 +184,12 @@ struct BatchRun<'a, J> {
     outbox: Outbox<'a>,
     /// The number of transactions that the signer is expected to sign within `SIGNING_BLOCKS`.
     messages_per_call: usize,
+    /// Falls to what the network executes within a signature's lifetime, and rises with each execution.
+    max_pending_count: usize,
+    executed_count: usize,
+    /// For each entry, `executed_count` when its latest attempt was signed.
+    executed_counts_at_signing: Vec<usize>,
+    /// For each entry, the consecutive attempts during which no entry has executed.
     attempt_counts: Vec<u8>,
     receipts: Vec<Option<Receipt>>,
     progressed_at: Instant,
@@ -196,7 +217,7 @@ impl<J: BatchJournal> BatchRun<'_, J> {
         let interval = self.client.get_block_interval();
         let (end_time, max_call_duration) = (Instant::now() + interval, interval * SIGNING_BLOCKS);
         while Instant::now() < end_time {
-            let capacity = MAX_PENDING_TRANSACTIONS.saturating_sub(self.outbox.len());
+            let capacity = self.max_pending_count.saturating_sub(self.outbox.len());
             let (indexes, attempts): (Vec<_>, Vec<_>) =
                 self.start_attempts(capacity.min(self.messages_per_call))?.into_iter().unzip();
             if indexes.is_empty() {
@@ -211,6 +232,7 @@ impl<J: BatchJournal> BatchRun<'_, J> {
             }
             for (index, signed) in indexes.into_iter().zip(signed_attempts) {
                 self.attempt_counts[index] += 1;
+                self.executed_counts_at_signing[index] = self.executed_count;
                 self.outbox.add_transaction(index, signed);
             }
         }
@@ -247,6 +269,17 @@ impl<J: BatchJournal> BatchRun<'_, J> {
                 (receipt.status.state, self.outbox.remove_transaction(index));
             if state.is_executed() && (was_pending || state.is_final()) {
                 self.progressed_at = Instant::now();
+            }
+            if state.is_executed() && was_pending {
+                self.executed_count += 1;
+                self.max_pending_count = (self.max_pending_count + 1).min(MAX_PENDING_TRANSACTIONS);
+            }
+            // A rate limit or a congested destination admits only some of the signed transactions.
+            let admitted_count = self.executed_count - self.executed_counts_at_signing[index];
+            if state == TransactionState::Expired && was_pending && admitted_count > 0 {
+                self.attempt_counts[index] = 0;
+                self.max_pending_count =
+                    self.max_pending_count.min(admitted_count.max(MIN_PENDING_COUNT));
             }
             if state == TransactionState::Expired
                 && self.attempt_counts[index] < MAX_ATTEMPT_COUNT

@@ -3,17 +3,18 @@
 //! A transaction debits only accounts of its sender's shard. A service that takes part in its
 //! customers' payments, such as a liquidity provider, therefore has a member on every shard.
 
-use basalt_types::{
-    AccountId, Amount, ChainSpec, CurrencyId, Leg, Operation, PaymentId, ProvenKey, ShardId,
-};
+use basalt_types::{AccountId, ChainSpec, Operation, PaymentId, ProvenKey, ShardId};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::sender::pin_opening_id;
 use crate::{
-    Client, ClientError, Receipt, Rejection, Sender, declare_new_id, verdict::take_new_id,
+    Client, ClientError, PaymentStatus, Rejection, Sender, declare_new_id, verdict::take_new_id,
 };
 
-const MAX_CONCURRENT_CALLS: usize = 32;
+pub(crate) const MAX_CONCURRENT_CALLS: usize = 32;
+
+/// Returns the id of an opening, given the id of its group and its shard.
+type IdDerivation = fn(PaymentId, ShardId) -> PaymentId;
 
 /// One account on each shard, normally with the same keys.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,31 +51,11 @@ impl AccountGroup {
     }
 }
 
-/// Returns at most one transfer fewer than there are `balances`, after which they differ by at most 1.
-fn plan_transfers(currency: CurrencyId, balances: &[(AccountId, Amount)]) -> Vec<Leg> {
-    let mut balances = balances.to_vec();
-    balances.sort_by_key(|&(_, balance)| std::cmp::Reverse(balance));
-    let (total, count) = (
-        balances.iter().map(|(_, balance)| u128::from(balance.0)).sum::<u128>(),
-        balances.len() as u128,
-    );
-    let (mut surpluses, mut deficits) = (Vec::new(), Vec::new());
-    for (rank, &(account, Amount(balance))) in (0..).zip(&balances) {
-        // The richest keep the remainder, so a balanced group needs no transfer.
-        let target = (total / count) as u64 + u64::from(rank < total % count);
-        let list = if balance > target { &mut surpluses } else { &mut deficits };
-        list.extend((balance != target).then_some((account, balance.abs_diff(target))));
-    }
-    let mut transfers = Vec::new();
-    while let Some(((from, surplus), (to, deficit))) = surpluses.last_mut().zip(deficits.last_mut())
-    {
-        let amount = *surplus.min(deficit);
-        transfers.push(Leg { from: *from, to: *to, currency, amount: Amount(amount) });
-        (*surplus, *deficit) = (*surplus - amount, *deficit - amount);
-        surpluses.pop_if(|(_, surplus)| *surplus == 0);
-        deficits.pop_if(|(_, deficit)| *deficit == 0);
-    }
-    transfers
+/// Returns the id that opens the member of `group_id` on `shard`. It depends on every bit of `group_id`.
+fn derive_member_id(group_id: PaymentId, shard: ShardId) -> PaymentId {
+    let hash = blake3::derive_key("basalt group member", &group_id.0);
+    let random_bytes = *hash.first_chunk().expect("a hash has 32 bytes");
+    pin_opening_id(PaymentId::new(group_id.get_created_ms(), random_bytes), shard)
 }
 
 impl Client {
@@ -87,60 +68,68 @@ impl Client {
         group_id: PaymentId,
     ) -> Result<AccountGroup, ClientError> {
         let is_new = take_new_id(group_id);
+        let derive_id =
+            if is_new { derive_member_id } else { self.select_derivation(group_id).await? };
         let open_member = |shard: ShardId| async move {
+            let member_id = derive_id(group_id, shard);
             if is_new {
-                declare_new_id(pin_opening_id(group_id, shard));
+                declare_new_id(member_id);
             }
             let sender =
                 registrar.with_account(self.spec.get_registrar_account(shard)).with_new_keys([key]);
             let operation = Operation::OpenAccount { public_key: key.public_key() };
-            let receipt = self
-                .execute_order(&sender, pin_opening_id(group_id, shard), operation, |_| {})
-                .await?;
+            let receipt = self.execute_order(&sender, member_id, operation, |_| {}).await?;
             Ok::<_, ClientError>(
                 receipt.status.opened_account.expect("an opening is declined or opens an account"),
             )
         };
         let openings =
             stream::iter(self.spec.iter_shards()).map(open_member).buffered(MAX_CONCURRENT_CALLS);
-        Ok(AccountGroup::new(&self.spec, openings.try_collect::<Vec<_>>().await?)?)
+        Ok(AccountGroup::new(&self.spec, self.combine_results(openings.collect().await)?)?)
     }
 
-    /// Equalizes the balances of `members` in `currency` by transfers among them, and returns those.
-    /// It sends nothing unless the keys of each member control its account. A repeat is safe, because it
-    /// starts from the current balances and no money leaves the members.
-    pub async fn rebalance_group(
+    /// Returns the members that [`Self::open_group`] has opened for `group_id` so far.
+    pub async fn find_group_members(
         &self,
-        members: &[Sender],
-        currency: CurrencyId,
-    ) -> Result<Vec<Receipt>, ClientError> {
-        let code = &basalt_api::get_currency_code(&self.spec, currency);
-        let read_balance = |index: usize| async move {
-            let account = members[index].account();
-            if members[..index].iter().any(|other| other.account() == account) {
-                return Err(
-                    Rejection::InvalidOperation(format!("member {account} occurs twice")).into()
-                );
+        group_id: PaymentId,
+    ) -> Result<Vec<AccountId>, ClientError> {
+        self.find_openings(group_id, self.select_derivation(group_id).await?).await
+    }
+
+    /// Release 0.5.0 replaced the last two bytes of `group_id`. A group that it has begun keeps those ids.
+    async fn select_derivation(&self, group_id: PaymentId) -> Result<IdDerivation, ClientError> {
+        let is_begun = !self.find_openings(group_id, pin_opening_id).await?.is_empty();
+        Ok(if is_begun { pin_opening_id } else { derive_member_id })
+    }
+
+    async fn find_openings(
+        &self,
+        group_id: PaymentId,
+        derive_id: IdDerivation,
+    ) -> Result<Vec<AccountId>, ClientError> {
+        let find_member = |shard: ShardId| async move {
+            let registrar = self.spec.get_registrar_account(shard);
+            match self.find_order(registrar, derive_id(group_id, shard), None).await?.1 {
+                PaymentStatus::Executed(receipt) => Ok(receipt.status.opened_account),
+                _ => Ok::<_, ClientError>(None),
             }
-            let state = self.get_sender_account(&members[index]).await?;
-            let state = self.get_account(account).await?.unwrap_or(state);
-            Ok::<_, ClientError>((account, state.balances.get(code).copied().unwrap_or_default()))
         };
-        let reads = stream::iter(0..members.len()).map(read_balance).buffered(MAX_CONCURRENT_CALLS);
-        let balances: Vec<_> = reads.try_collect().await?;
-        let send_transfer = |Leg { from, to, currency, amount }| {
-            let sender = members.iter().find(|member| member.account() == from);
-            let operation = Operation::Transfer {
-                to,
-                currency,
-                amount,
-                reference: "rebalance".parse().expect("it is short"),
-            };
-            self.execute_operation(sender.expect("the plan has only members"), operation)
-        };
-        // A member that has spent its surplus meanwhile must not cancel the other transfers.
-        let transfers = stream::iter(plan_transfers(currency, &balances)).map(send_transfer);
-        transfers.buffered(MAX_CONCURRENT_CALLS).collect::<Vec<_>>().await.into_iter().collect()
+        let lookups =
+            stream::iter(self.spec.iter_shards()).map(find_member).buffered(MAX_CONCURRENT_CALLS);
+        Ok(lookups.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the values of concurrent transactions. An error is a rejection only if all are: otherwise
+    /// some may have executed, and only the whole call may be repeated.
+    pub(crate) fn combine_results<T>(
+        &self,
+        results: Vec<Result<T, ClientError>>,
+    ) -> Result<Vec<T>, ClientError> {
+        let is_rejected = results.iter().all(|one| matches!(one, Err(ClientError::Rejected(_))));
+        let values: Result<_, _> = results.into_iter().collect();
+        values.map_err(
+            |error| if is_rejected { error } else { self.build_interruption(error.into()) },
+        )
     }
 }
 
@@ -148,18 +137,13 @@ impl Client {
 mod tests {
     use super::*;
 
-    fn plan_amounts(balances: &[u64]) -> Vec<(u64, u64, u64)> {
-        let balances =
-            Vec::from_iter((0..).map(AccountId).zip(balances.iter().copied().map(Amount)));
-        let transfers = plan_transfers(CurrencyId(0), &balances);
-        transfers.iter().map(|leg| (leg.from.0, leg.to.0, leg.amount.0)).collect()
-    }
-
     #[test]
-    fn moves_only_the_surpluses() {
-        assert_eq!(plan_amounts(&[10, 0, 0]), [(0, 2, 3), (0, 1, 3)]);
-        assert_eq!(plan_amounts(&[1, 9, 6, 0]), [(2, 3, 2), (1, 3, 2), (1, 0, 3)]);
-        assert_eq!(plan_amounts(&[3, 4, 3]), []);
-        assert_eq!(plan_amounts(&[]), []);
+    fn member_id_depends_on_the_last_bytes_and_selects_its_shard() {
+        let [first, second] = [1, 2].map(|byte| {
+            let group_id = PaymentId::new(1000, [7, 7, 7, 7, 7, 7, 7, 7, 7, byte]);
+            derive_member_id(group_id, ShardId(3))
+        });
+        assert_ne!(first, second);
+        assert_eq!((first.get_created_ms(), &first.0[14..]), (1000, &[0, 3][..]));
     }
 }

@@ -139,10 +139,11 @@ impl Client {
         operation: Operation,
         mut before_submit: impl FnMut(&Attempt),
     ) -> Result<Receipt, ClientError> {
-        let (from, timeout) = (sender.account(), self.options.transaction_timeout);
-        let is_new = take_new_id(first_id);
+        let (is_new, timeout) = (take_new_id(first_id), self.options.transaction_timeout);
         apply_deadline(timeout, async {
-            let mut signed_height = None;
+            let used_id = (!is_new).then_some(first_id);
+            let sender = &self.select_order_sender(sender, used_id, &operation).await?;
+            let (from, mut signed_height) = (sender.account(), None);
             let mut before_submit = |attempt: &Attempt| {
                 signed_height.get_or_insert(attempt.created_after);
                 before_submit(attempt);

@@ -295,6 +295,8 @@ impl Client {
         let is_new = take_new_id(payment_id);
         self.validate_operation(sender.account, &operation)?;
         apply_deadline(self.options.read_timeout, async {
+            let used_id = (!is_new).then_some(payment_id);
+            let sender = &self.select_order_sender(sender, used_id, &operation).await?;
             let rejection = match self.build_checked_attempt(sender, payment_id, &operation).await {
                 Err(ClientError::Rejected(rejection)) if !is_new => rejection,
                 result => return result,

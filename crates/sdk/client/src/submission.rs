@@ -74,6 +74,7 @@ impl Client {
     ) -> Result<Receipt, ClientError> {
         let used_id = payment_id.filter(|&id| !take_new_id(id));
         apply_deadline(self.options.transaction_timeout, async {
+            let sender = &self.select_order_sender(sender, used_id, &operation).await?;
             let mut signed_height = None;
             let before_submit = |attempt: &Attempt| {
                 signed_height.get_or_insert(attempt.created_after);

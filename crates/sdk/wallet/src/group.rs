@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use basalt_api::{OperationJson, PaymentIdText};
-use basalt_client::AccountGroup;
-use basalt_files::{check_output_file, parse_public_key, read_json, write_json};
+use basalt_client::{AccountGroup, ClientError};
+use basalt_files::{
+    AtomicFile, check_output_file, lock_parent, parse_public_key, read_json, write_json,
+};
 use basalt_types::{AccountId, Hash, Leg, Operation, ShardId};
 use clap::{Args, Subcommand};
 use futures::future::try_join_all;
@@ -13,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
-    output::{Output, format_table, print_progress},
+    output::{Output, UnfinishedGroup, UnknownOutcome, format_table, print_progress},
     status::describe_leg,
     wallet::{NetworkArguments, Wallet},
 };
@@ -110,37 +112,57 @@ pub async fn run_group_command(arguments: GroupArguments) -> anyhow::Result<Outp
 }
 
 async fn open_group(arguments: OpenArguments) -> anyhow::Result<Output> {
-    let (wallet, path) = (Wallet::open(&arguments.network)?, &arguments.output);
+    let (path, supplied_id) = (&arguments.output, arguments.payment_id.as_ref());
+    // An earlier run with the supplied id may have opened members.
+    let mark_undecided = |error: anyhow::Error| match supplied_id {
+        Some(_) => error.context(UnknownOutcome),
+        None => error,
+    };
+    let wallet = Wallet::open(&arguments.network).map_err(mark_undecided)?;
     let key = parse_public_key(&arguments.public_key).context("--public-key")?;
     check_output_file(path, &["chain_id", "members"])?;
-    let existing = read_json::<GroupFile>(path).ok();
-    let group_id = match arguments.payment_id {
-        Some(text) => text.get_unverified_id(),
-        None => {
-            ensure!(
-                existing.is_none(),
-                "{} already has a group; choose another --output",
-                path.display()
-            );
-            wallet.apply_timeout(wallet.client.create_payment_id()).await?
-        }
-    };
+    // The directory must be writable before any account exists.
+    AtomicFile::create(path)?;
+    let supplied_id = supplied_id.map(PaymentIdText::get_unverified_id);
+    if let Ok(existing) = read_json::<GroupFile>(path) {
+        let members = match supplied_id {
+            Some(id) => wallet.apply_timeout(wallet.client.find_group_members(id)).await,
+            None => Ok(Vec::new()),
+        };
+        let members = members.map_err(|error| mark_undecided(error.into()))?;
+        ensure!(
+            existing.chain_id == *wallet.spec().chain_id()
+                && !members.is_empty()
+                && members.iter().all(|member| existing.members.contains(member)),
+            "{} already has a group of another id; choose another --output",
+            path.display()
+        );
+    }
     let registrar = wallet.spec().get_registrar_account(ShardId(0));
-    let registrar = wallet.load_sender(registrar, &arguments.keys).await?;
+    let registrar = wallet.load_sender(registrar, &arguments.keys).await.map_err(mark_undecided)?;
+    let group_id = match supplied_id {
+        Some(id) => id,
+        None => wallet.apply_timeout(wallet.client.create_payment_id()).await?,
+    };
     print_progress(format_args!("Payment id {group_id}"));
-    let advice =
-        format!("some members may be open; repeat the command with --payment-id {group_id}");
-    let group = wallet
-        .apply_timeout(wallet.client.open_group(&registrar, key, group_id))
-        .await
-        .context(advice)?;
-    let file = GroupFile { chain_id: *wallet.spec().chain_id(), members: group.members().to_vec() };
-    ensure!(
-        existing.is_none_or(|existing| existing == file),
-        "{} has another group; repeat the command with another --output",
-        path.display()
-    );
-    write_json(path, &file)?;
+    let opening = async {
+        let group =
+            wallet.apply_timeout(wallet.client.open_group(&registrar, key, group_id)).await?;
+        let file =
+            GroupFile { chain_id: *wallet.spec().chain_id(), members: group.members().to_vec() };
+        let _lock = lock_parent(path)?;
+        ensure!(
+            read_json::<GroupFile>(path).ok().is_none_or(|existing| existing == file),
+            "{} has another group; choose another --output",
+            path.display()
+        );
+        write_json(path, &file)?;
+        Ok(file)
+    };
+    let file = opening.await.map_err(|error| match error.downcast_ref() {
+        Some(ClientError::Rejected(_)) => error,
+        _ => error.context(UnfinishedGroup(group_id)).context(UnknownOutcome),
+    })?;
     Ok(Output::new(Vec::from_iter(file.members.iter().map(AccountId::to_string)).join("\n"), &file))
 }
 

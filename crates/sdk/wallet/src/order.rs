@@ -51,10 +51,16 @@ impl Wallet {
     /// `load_sender`. A repeat gets its first outcome, also if either of the two fails.
     pub async fn send_order(
         &self,
-        order: Order<'_>,
+        mut order: Order<'_>,
         check: impl Future<Output = anyhow::Result<()>>,
         load_sender: impl Future<Output = anyhow::Result<Sender>>,
     ) -> anyhow::Result<ControlFlow<Output, Receipt>> {
+        if let Some(text) = &order.payment.payment_id {
+            let sender =
+                self.client.resolve_sender(order.from, text.get_unverified_id(), &order.operation);
+            let sender = self.apply_timeout(sender).await;
+            order.from = sender.map_err(|error| order.payment.mark_undecided(error.into()))?;
+        }
         let Order { payment, from, ref operation, new_keys, .. } = order;
         let key = payment.verify_key(from)?;
         let check_result = self.apply_timeout(check).await;

@@ -7,7 +7,7 @@ use std::{
 
 use basalt_api::{Disposition, PaymentIdText, PaymentKey};
 use basalt_client::{ClientError, Rejection};
-use basalt_types::{Amount, Currency};
+use basalt_types::{Amount, Currency, PaymentId};
 use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
@@ -25,6 +25,11 @@ pub struct RepeatAdvice {
     pub key: PaymentKey,
     pub uses_successor: bool,
 }
+
+/// The context of an error after which the group with this id may have members.
+#[derive(Debug, thiserror::Error)]
+#[error("some members may be open")]
+pub struct UnfinishedGroup(pub PaymentId);
 
 /// The exit status of a wallet command. Status 2 is a usage error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,12 +81,13 @@ impl Output {
             ) => (Some(id), None),
             _ => (None, None),
         };
+        let group_id = error.downcast_ref().map(|&UnfinishedGroup(id)| id);
         let message = basalt_files::redact_error_message(format!("{error:#}"));
         let mut value = json!({"error": {
             "disposition": disposition,
             "message": message,
             "id": id,
-            "payment_id": payment_key.map(|key| key.payment_id),
+            "payment_id": group_id.or(payment_key.map(|key| key.payment_id)),
             "decline_reason": decline.map(|(reason, _)| reason),
         }});
         if let Some((_, Some(leg))) = decline {
@@ -91,7 +97,8 @@ impl Output {
         if disposition != Disposition::Unknown {
             return output.with_exit_status(ExitStatus::Failure);
         }
-        if let Some(id) = payment_key.map(PaymentIdText::from_key) {
+        let payment_id = payment_key.map(|key| PaymentIdText::from_key(key).to_string());
+        if let Some(id) = group_id.map(|id| id.to_string()).or(payment_id) {
             output.text += &format!("\nRepeat the command only with --payment-id {id}");
             if advice.is_some_and(|advice| advice.uses_successor) {
                 output.text += " --use-successor";

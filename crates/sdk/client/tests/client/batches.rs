@@ -1,4 +1,4 @@
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::HashSet, io, sync::Arc, time::Duration};
 
 use basalt_api::{Disposition, ErrorCode, TransactionState};
 use basalt_client::{Attempt, BatchEntry, BatchJournal, Client, ClientOptions, Receipt};
@@ -107,6 +107,17 @@ async fn stops_signing_after_the_attempt_limit() {
     let client = MockNetwork::new().create_client(&[Drops]).await;
     let states = execute_batch(client, vec![BatchEntry::New(build_transfer(RECIPIENT, 1))]).await;
     assert_eq!(states, [TransactionState::Expired]);
+}
+
+#[tokio::test]
+async fn continues_under_a_rate_limit_and_signs_few_entries_again() {
+    let (network, entry_count) = (MockNetwork::new(), 420);
+    let entries = vec![BatchEntry::New(build_transfer(RECIPIENT, 1)); entry_count];
+    let states = execute_batch(network.create_client(&[LimitsRate(6)]).await, entries).await;
+    assert_eq!(states, vec![TransactionState::Credited; entry_count]);
+    let submissions = network.submissions.lock();
+    let signed = HashSet::<_>::from_iter(submissions.iter().map(|(_, one)| &one.transaction));
+    assert!(signed.len() < 4 * entry_count, "{} signatures", signed.len());
 }
 
 #[tokio::test]

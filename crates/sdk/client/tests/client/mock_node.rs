@@ -66,6 +66,8 @@ pub enum Behavior {
     ChangesExpiry,
     /// Reports this error and drops the submission.
     Refuses(ErrorCode),
+    /// Admits this many transactions for each block, and refuses the others as `rate_limited`.
+    LimitsRate(usize),
     /// Reports acceptance and drops the submission.
     Drops,
     /// Retains no block below height 20.
@@ -200,6 +202,9 @@ impl MockNetwork {
         let code = match behavior {
             Behavior::Drops | Behavior::ForgesSuccess | Behavior::SwapsPayment => return Ok(()),
             Behavior::Refuses(code) => return Err(MockError(code)),
+            Behavior::LimitsRate(count) if chain.mempool.len() >= count => {
+                return Err(MockError(ErrorCode::RateLimited));
+            }
             Behavior::RejectsFalsely(code) => code,
             Behavior::ChangesExpiry => {
                 let mut transaction = signed.transaction;
