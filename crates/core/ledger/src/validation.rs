@@ -3,7 +3,7 @@
 use basalt_types::{
     AccountChange, AccountId, Amount, ChainSpec, CurrencyId, Feature, Height,
     MAX_APPROVAL_LIFETIME_MS, MAX_HOLD_LIFETIME_MS, OpenHold, Operation, PaymentId,
-    ProtocolVersion, PublicKey, ReplayKey, Sequence, ShardId, Transaction,
+    ProtocolVersion, PublicKey, ReplayKey, Sequence, Settlement, ShardId, Transaction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -246,6 +246,34 @@ pub fn validate_sender(
         return Err(TransactionError::Restricted { resume_height: restart.resume_height });
     }
     Ok(())
+}
+
+/// Number of block intervals before a hold's expiry from which a restart's pause admits its settlement.
+const EXPIRING_HOLD_BLOCKS: u64 = 60;
+
+/// Like [`validate_sender`], for a chunk of `version` that executes at `time`.
+///
+/// A restart may have undone a settlement, whose hold would expire while the repeat waits for the end of the
+/// pause. Other settlements still wait, because a freeze that is not yet repeated would stop them.
+#[inline]
+pub fn validate_sender_at_time(
+    spec: &ChainSpec,
+    transaction: &Transaction,
+    version: ProtocolVersion,
+    time: ExecutionTime,
+) -> Result<(), TransactionError> {
+    let is_expiring = |settlement: &Settlement| {
+        let margin_ms = EXPIRING_HOLD_BLOCKS * u64::from(spec.parameters().block_interval_ms);
+        version.has(Feature::ExpiringSettlements)
+            && !settlement.is_void()
+            && settlement.hold.terms.expires_at_ms <= time.timestamp_ms.saturating_add(margin_ms)
+    };
+    match (validate_sender(spec, transaction, time.height), &transaction.operation) {
+        (Err(TransactionError::Restricted { .. }), Operation::Settle(one)) if is_expiring(one) => {
+            Ok(())
+        }
+        (result, _) => result,
+    }
 }
 
 /// Checks that `from`, which has `authority`, is not frozen at `height`. A decline would let its

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use basalt_ledger::{
     AccountStatus, AccountStore, ChunkItems, Effect, ExecutionTime, HoldList, LedgerView,
     RecordError, apply_record, apply_transaction_posting, resolve_signing_keys, use_replay_key,
-    validate_feature, validate_hold_lifetime, validate_release, validate_sender,
+    validate_feature, validate_hold_lifetime, validate_release, validate_sender_at_time,
     validate_sender_status, validate_sequence_time, visit_signature_claims,
 };
 use basalt_trie::{ProofError, Trie};
@@ -205,7 +205,8 @@ impl<'a> ChunkInput<'a> {
         for height in [self.height, self.get_last_inclusion_height()] {
             validate_expiry(self.spec, transaction.expiry_height, height)?;
         }
-        validate_sender(self.spec, transaction, self.height)?;
+        let time = ExecutionTime { height: self.height, timestamp_ms: self.parent_timestamp_ms };
+        validate_sender_at_time(self.spec, transaction, self.version, time)?;
         let list_timestamps =
             || [self.parent_timestamp_ms, self.get_last_inclusion_ms()].into_iter();
         match transaction.replay_key {

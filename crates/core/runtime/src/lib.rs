@@ -51,8 +51,8 @@ pub use basalt_ledger::{
     ExecutionTime, LOCK_LEAF_INDEX, MAX_NONCE_RANGES, NonceError, NonceSet, Permanence, Posting,
     SigningKey, SigningKeys, TransactionError, TransactionRules, VerifiedTransaction,
     resolve_signing_keys, validate_expiry, validate_feature, validate_hold_lifetime,
-    validate_sender, validate_sender_status, validate_sequence_time, validate_transaction,
-    verify_signatures, visit_signature_claims,
+    validate_sender, validate_sender_at_time, validate_sender_status, validate_sequence_time,
+    validate_transaction, verify_signatures, visit_signature_claims,
 };
 use basalt_ledger::{append_encoded, hashing};
 pub use basalt_types::Balances;

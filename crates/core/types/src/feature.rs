@@ -82,6 +82,8 @@ pub enum Feature {
     TurnCycles,
     /// The completion of a recovery needs the proofs of its keys too.
     CompletionKeyProofs,
+    /// The pause after a restart admits the settlement of a hold that is about to expire.
+    ExpiringSettlements,
 }
 
 impl Feature {
@@ -121,7 +123,9 @@ impl Feature {
             | Self::Controllers
             | Self::Holds
             | Self::KeyProofs => ProtocolVersion::V5,
-            Self::TurnCycles | Self::CompletionKeyProofs => ProtocolVersion::V6,
+            Self::TurnCycles | Self::CompletionKeyProofs | Self::ExpiringSettlements => {
+                ProtocolVersion::V6
+            }
         }
     }
 }

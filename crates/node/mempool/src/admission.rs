@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use basalt_ledger::{
-    Debit, TransactionRules, resolve_signing_keys, validate_hold_lifetime, validate_sender,
-    validate_sender_status, validate_sequence_time,
+    Debit, ExecutionTime, TransactionRules, resolve_signing_keys, validate_hold_lifetime,
+    validate_sender_at_time, validate_sender_status, validate_sequence_time,
 };
 use basalt_runtime::{
     CostEstimator, MAX_NONCE_RANGES, NonceSet, ParentState, PaymentRecord, PaymentSetError,
@@ -96,7 +96,9 @@ pub fn check_transactions(
         let payment = payment_id.map(|id| (id, records.next().expect("each id has a result")));
         validate_transaction(spec, &signed.transaction)?;
         validate_expiry(spec, expiry_height, height)?;
-        validate_sender(spec, &signed.transaction, height)?;
+        // `state` may predate an outage, so only the builder can tell whether a hold is about to expire.
+        let time = ExecutionTime { height, timestamp_ms: u64::MAX };
+        validate_sender_at_time(spec, &signed.transaction, ProtocolVersion::LATEST, time)?;
         let account =
             state.get_account(spec, from).ok_or(TransactionError::UnknownSender { from })?;
         validate_sender_status(spec, from, &account.authority, height)?;

@@ -3,18 +3,19 @@
 use std::sync::Arc;
 
 use basalt_runtime::testing::{
-    OPENING_BALANCE, TestConfig, TestLedger, build_hold, derive_account_key,
+    OPENING_BALANCE, TestConfig, TestLedger, build_block_body, build_hold, derive_account_key,
 };
 use basalt_runtime::{
-    Account, ExecutionError, ShardState, TransactionError, VerifiedTransaction,
-    count_snapshot_parts, validate_transaction, validate_witness, verify_snapshot_part,
+    Account, ExecutionError, ExecutionTime, ShardState, TransactionError, VerifiedTransaction,
+    count_snapshot_parts, validate_sender_at_time, validate_transaction, validate_witness,
+    verify_snapshot_part,
 };
 use basalt_types::encoding::{decode, encode};
 use basalt_types::{
-    AccountChange, AccountId, Amount, CurrencyId, DeclineReason, Height, Hold, KeySet,
+    AccountChange, AccountId, Amount, CurrencyId, DeclineReason, Hash, Height, Hold, KeySet,
     MAX_CONGESTED_SENDER_HOLDS, MAX_HOLD_LIFETIME_MS, MAX_SENDER_HOLD_BYTES, MAX_SENDER_HOLDS,
-    MAX_SHARD_HOLDS, Nonce, OpenHold, Operation, Outcome, PaymentId, ProtocolVersion, Settlement,
-    ShardId, ShardSummary, SignedTransaction,
+    MAX_SHARD_HOLDS, Nonce, OpenHold, Operation, Outcome, PaymentId, ProtocolVersion, Restart,
+    Settlement, ShardId, ShardSummary, SignedRestart, SignedTransaction,
 };
 
 use crate::authorities::assert_invalid;
@@ -258,6 +259,41 @@ fn pays_only_while_every_including_block_can_precede_the_expiry() {
     assert_eq!(outcome, Outcome::Declined(DeclineReason::HoldExpired));
     assert_eq!(execute(&mut fixture, SETTLER, Settlement::void(second)), APPLIED);
     assert_eq!(get_amounts(&fixture, OWNER), (OPENING - 100, 0));
+}
+
+#[test]
+fn the_pause_after_a_restart_admits_only_the_paying_settlement_of_an_expiring_hold() {
+    let mut fixture = start_ledger();
+    let expires_at_ms = 2 * EXPIRY_MS;
+    assert_eq!(execute(&mut fixture, OWNER, Hold { expires_at_ms, ..build_terms() }), APPLIED);
+    let hold = fixture.get_account(OWNER).authority.get_open_holds()[0].clone();
+    let resume_height = Height(1000);
+    let restart = Restart {
+        parent: *fixture.spec().chain_id(),
+        height: fixture.ledger().height(),
+        block_hash: Hash::default(),
+        epoch: 0,
+        resume_height,
+        follows_fork: false,
+        created_ms: 0,
+        nonce: Hash::default(),
+    };
+    let body = build_block_body(&[fixture.build_chunk(ShardId(0), &[], 0)]);
+    let signed = SignedRestart { restart, approvals: body.chunks[0].endorsements.clone() };
+    fixture.context.spec =
+        Arc::new(fixture.spec().with_restarts([signed].into_iter().collect()).unwrap());
+
+    let (settlement, error) =
+        (Settlement::full(hold.clone()), TransactionError::Restricted { resume_height });
+    fixture.context.parent_timestamp_ms = expires_at_ms - 60_001;
+    assert_invalid(&fixture, &sign(&fixture, SETTLER, 0, settlement.clone()), error.clone());
+    fixture.context.parent_timestamp_ms += 1;
+    assert_invalid(&fixture, &sign(&fixture, SETTLER, 0, Settlement::void(hold)), error.clone());
+    let transaction = &sign(&fixture, SETTLER, 0, settlement.clone()).signed.transaction;
+    let time = ExecutionTime { height: Height(2), timestamp_ms: expires_at_ms };
+    let result = validate_sender_at_time(fixture.spec(), transaction, ProtocolVersion::V5, time);
+    assert_eq!(result, Err(error));
+    assert_eq!(execute(&mut fixture, SETTLER, settlement), APPLIED);
 }
 
 #[test]

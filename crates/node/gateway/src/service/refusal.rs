@@ -12,8 +12,8 @@ use basalt_api::{
     Disposition, ErrorCode, Problem, TransactionState, TransactionStatus, check_suspension,
 };
 use basalt_runtime::{
-    Account, NonceError, TransactionError, TransactionRules, validate_sender,
-    validate_sender_status, validate_sequence_time, verify_signatures,
+    Account, ExecutionTime, NonceError, TransactionError, TransactionRules,
+    validate_sender_at_time, validate_sender_status, validate_sequence_time, verify_signatures,
 };
 use basalt_types::{AccountId, Height, SignedTransaction, Transaction};
 use futures::{StreamExt, stream};
@@ -174,7 +174,7 @@ impl Gateway {
                         .all(|signer| senders.contains_key(signer)) =>
                 {
                     let result = (self.check_expiry(transaction, self.chain.get_head_height()))
-                        .and_then(|()| self.check_restriction(transaction))
+                        .and_then(|()| self.check_restriction(transaction, &view))
                         .and_then(|()| self.check_authority(transactions[index], &senders))
                         .and_then(|()| {
                             Self::check_deadline(transaction, &senders[&transaction.from])
@@ -226,13 +226,19 @@ impl Gateway {
     }
 
     /// Fails if the sender lacks a role, which for most transactions is only needed after a restart.
-    fn check_restriction(&self, transaction: &Transaction) -> Result<(), Problem> {
-        validate_sender(&self.spec, transaction, self.chain.get_head_height().next()).map_err(
-            |error| match error {
+    fn check_restriction(
+        &self,
+        transaction: &Transaction,
+        view: &BlockView,
+    ) -> Result<(), Problem> {
+        let (header, height) = (&view.finalized.block.header, self.chain.get_head_height().next());
+        let time = ExecutionTime { height, timestamp_ms: header.timestamp_ms };
+        validate_sender_at_time(&self.spec, transaction, header.version, time).map_err(|error| {
+            match error {
                 TransactionError::Restricted { .. } => Problem::new(ErrorCode::Congested, error),
                 _ => Problem::new(ErrorCode::NotPermitted, error),
-            },
-        )
+            }
+        })
     }
 
     /// Checks the deadline of a transaction with a sequence against the block that `sender` was read at.

@@ -48,9 +48,19 @@ impl Checker {
                     Operation::ChangeAccount { change: AccountChange::Freeze, .. }
                 )
             };
+            let is_expiring_settlement = |one: &Transaction| {
+                let Operation::Settle(settlement) = &one.operation else { return false };
+                let parent = &self.blocks[execution_height.0 as usize - 2].head;
+                let margin_ms = 60 * u64::from(spec.parameters().block_interval_ms);
+                u16::from(chunk.header.version) >= 6
+                    && !settlement.is_void()
+                    && settlement.hold.terms.expires_at_ms <= parent.timestamp_ms() + margin_ms
+            };
             if execution_height < restart.resume_height
                 && let Some(transaction) = transactions.find(|one| {
-                    (one.from != spec.get_registrar_account(shard) && !is_freeze(one))
+                    (one.from != spec.get_registrar_account(shard)
+                        && !is_freeze(one)
+                        && !is_expiring_settlement(one))
                         || matches!(one.operation, Operation::Release(_))
                 })
             {
