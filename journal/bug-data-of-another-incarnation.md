@@ -8,7 +8,7 @@
 | `accept` replaced a restart that had ended a fork, and the losing receipt verified again | Only `approve` compared the flag, and only with joined restarts | The same function checks it for all three. `approve` also remembers approvals that it has not joined |
 | A backup without `store/restarts` hid all heights since the last restart, and `propose` undid them | A missing file meant the first incarnation | `identify_restarts` verifies the last block in each incarnation of the trust file |
 | A read error of `data/restarts` prevented the start | Only corruption had that fallback | The same function. The file is not overwritten |
-| A node in epoch 0 did not repair its trust file. One without `data/restarts` would have written a file without its restart | The repair required an epoch proof, and ignored the blocks | The last block must verify under the repaired file. A read error is retried before the file is moved |
+| A node in epoch 0 did not repair its trust file. One without `data/restarts` would have written a file without its restart | The repair required an epoch proof, and ignored the blocks | The last block must verify under the repaired file. A read error is retried, and then ends the start without moving the file, which may know more than `data/` |
 | `reopen` took the first restart's old data as evidence for the second, and numbers went to other keys | It compared each directory with its own restart | Each restart since the openings last resumed needs a directory of the incarnation that it ended. One that ends exactly at the height needs votes there, which a restore lacks |
 
 `ChainSpec::find_shared_height` now gives the last shared height for a home, a backup, a trust file and a cursor. After a

@@ -12,7 +12,7 @@ use basalt_types::{CertificateError, ChainSpec};
 
 use crate::home_setup::open_store;
 
-/// A file that stays unreadable through this many repeated reads counts as damaged.
+/// A transient read error must not prevent the start.
 const READ_RETRY_COUNT: u32 = 3;
 const READ_RETRY_DELAY: Duration = Duration::from_millis(300);
 
@@ -30,7 +30,8 @@ pub fn repair_epochs_file(home: &Home) -> Result<()> {
     let Err(error) = result else { return Ok(()) };
     let is_damaged = match &error.kind {
         FileErrorKind::Version { .. } => false,
-        FileErrorKind::Io(cause) => cause.kind() != std::io::ErrorKind::PermissionDenied,
+        // An unreadable file may be intact, and know more than data/. This error is that of invalid UTF-8.
+        FileErrorKind::Io(cause) => cause.kind() == std::io::ErrorKind::InvalidData,
         _ => true,
     };
     if !is_damaged {

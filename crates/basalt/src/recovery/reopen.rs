@@ -16,17 +16,22 @@ use basalt_client::{
 use basalt_files::{CsvReader, KeySeed, NetworkFile, parse_account, parse_public_key};
 use basalt_runtime::LOCK_LEAF_INDEX;
 use basalt_types::{
-    AccountId, Amount, CurrencyId, Height, Operation, ProvenKey, Reference, SecretKey, ShardId,
+    AccountId, Amount, ChainSpec, CurrencyId, Height, Operation, ProvenKey, Reference, SecretKey,
+    ShardId,
 };
 use clap::Args;
 use futures::{StreamExt, future::try_join_all, stream};
 
-use super::replaced_data::read_account_counts;
+use super::replaced_data::ReplacedData;
 use crate::output::print_line;
 
 /// Limits the accounts that a mistyped number opens on one shard.
 const MAX_RESERVED_ACCOUNTS: u64 = 1_000_000;
 const MAX_CONCURRENT_ROTATIONS: usize = 128;
+/// Old data that ends longer before its restart is not enough, because the chain may have run on without its node.
+const MAX_UNSEEN_MS: u64 = 60_000;
+/// The numbers that each shard reserves for each block interval of a shorter time.
+const MARGIN_PER_UNSEEN_BLOCK: u64 = 8;
 
 #[derive(Args)]
 pub struct ReopenArguments {
@@ -73,6 +78,33 @@ fn read_owners(path: &Path, allows_numbers: bool) -> Result<Owners> {
     Ok(owners)
 }
 
+/// Returns how many further numbers each shard reserves if `replaced` is the only evidence. Fails unless that
+/// covers each restart since `lock_height`, at which the openings last resumed, and the last one.
+fn compute_margin(spec: &ChainSpec, lock_height: Height, replaced: &[ReplacedData]) -> Result<u64> {
+    let (first_height, mut max_unseen_ms) = (lock_height.min(spec.get_restart_height()), 0);
+    let restarts = spec.restarts().iter().map(|signed| signed.restart);
+    for restart in restarts.filter(|restart| restart.height >= first_height) {
+        let (height, covering) =
+            (restart.height, replaced.iter().filter(|data| data.covered_restart == Some(restart)));
+        let timestamp_ms = covering.map(|data| data.timestamp_ms).max().with_context(|| {
+            format!(
+                "--replaced-data ends below block {height} of the branch that the restart at this height \
+                 has replaced, so it shows no undone opening; name the data of a node that ran until that \
+                 restart, or pass --accounts or --reserve"
+            )
+        })?;
+        let unseen_ms = restart.created_ms.saturating_sub(timestamp_ms);
+        ensure!(
+            unseen_ms <= MAX_UNSEEN_MS,
+            "--replaced-data ends {} s before the restart at height {height}, and later blocks may have \
+             issued more numbers; add --accounts or --reserve, which is 0 if the chain had stopped by then",
+            unseen_ms / 1000
+        );
+        max_unseen_ms = unseen_ms.max(max_unseen_ms);
+    }
+    Ok(max_unseen_ms / u64::from(spec.parameters().block_interval_ms) * MARGIN_PER_UNSEEN_BLOCK)
+}
+
 pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
     let (network, issued) = (NetworkFile::read(&arguments.network)?, &arguments.issued);
     let spec = Arc::new(network.read_spec()?);
@@ -96,34 +128,28 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
         let count = &mut account_counts[spec.get_shard(*account).as_index()];
         *count = account.get_leaf_index(spec.shard_count()).saturating_add(1).max(*count);
     }
-    let mut covered_heights = Vec::new();
-    for directory in &issued.replaced_data {
-        covered_heights.extend(read_account_counts(directory, &spec, &mut account_counts)?);
+    let replaced =
+        issued.replaced_data.iter().map(|directory| ReplacedData::open(directory, &spec));
+    let replaced = replaced.collect::<Result<Vec<_>>>()?;
+    for data in &replaced {
+        for (count, &other) in account_counts.iter_mut().zip(&data.account_counts) {
+            *count = other.max(*count);
+        }
     }
 
     let urls = network.nodes.iter().map(|node| node.api_url.as_str());
     let client = Client::new(spec.clone(), urls, ClientOptions::default())?;
     let registrar =
         Registrar { client, secret_keys: seeds.iter().map(KeySeed::to_secret_key).collect() };
-    let margin = issued.reserve.unwrap_or_default();
+    let margin = match (issued.reserve, &issued.accounts) {
+        (None, None) => compute_margin(&spec, registrar.read_lock_height().await?, &replaced)?,
+        (reserve, _) => reserve.unwrap_or_default(),
+    };
     let plans = spec
         .iter_shards()
         .zip(account_counts)
         .map(|(shard, count)| registrar.plan_shard(shard, count, margin));
     let plans = try_join_all(plans).await?;
-    if issued.accounts.is_none() && issued.reserve.is_none() {
-        // Several restarts may have come since the openings last resumed.
-        let lock_height = plans.iter().map(|plan| plan.lock_height).min().unwrap_or_default();
-        let heights = spec.restarts().iter().map(|signed| signed.restart.height);
-        for height in heights.filter(|&height| height >= lock_height.min(restart.height)) {
-            ensure!(
-                covered_heights.contains(&height),
-                "--replaced-data ends below block {height} of the branch that the restart at this height \
-                 has replaced, so it shows no undone opening; name the data of a node that ran until that \
-                 restart, or pass --accounts or --reserve"
-            );
-        }
-    }
     let reserved_count: u64 =
         try_join_all(plans.into_iter().map(|plan| registrar.resume_shard(plan)))
             .await?
@@ -131,6 +157,10 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
             .sum();
     print_line!("Reserved {reserved_count} account numbers. Openings have resumed on all shards");
 
+    let mut conflict_count = 0;
+    for data in replaced.iter().filter(|_| restart.follows_fork) {
+        conflict_count += registrar.report_conflicts(data, &owners).await?;
+    }
     let owned =
         Vec::from_iter(owners.into_iter().filter_map(|(account, key)| Some((account, key?))));
     let mut height = registrar.client.get_head_height().await?;
@@ -152,6 +182,7 @@ pub async fn reopen_accounts(arguments: &ReopenArguments) -> Result<()> {
         "{} listed accounts lack their owners' keys; repeat the command once the errors above are resolved",
         listed_count - returned_count
     );
+    ensure!(conflict_count == 0, "both branches of the fork have issued the accounts named above");
     Ok(())
 }
 
@@ -165,8 +196,6 @@ struct ShardPlan {
     shard: ShardId,
     sender: Sender,
     is_suspended: bool,
-    /// The height at which its openings last resumed, or 0.
-    lock_height: Height,
     /// The number of accounts that the shard must have.
     account_count: u64,
 }
@@ -185,6 +214,43 @@ impl BatchJournal for NoJournal {
 }
 
 impl Registrar {
+    /// Returns the lowest height at which the openings of a shard last resumed, or 0.
+    async fn read_lock_height(&self) -> Result<Height> {
+        let spec = self.client.spec();
+        let read_height = async |shard| {
+            let account = self.client.get_account(spec.get_registrar_account(shard)).await?;
+            let proof = account.and_then(|account| account.proof);
+            anyhow::Ok(proof.map_or(Height(0), |proof| proof.account.0.authority.last_lock_height))
+        };
+        Ok(try_join_all(spec.iter_shards().map(read_height))
+            .await?
+            .into_iter()
+            .min()
+            .unwrap_or_default())
+    }
+
+    /// Names each account without a listed owner that the losing branch in `data` has issued, and that is not
+    /// reserved. Returns their number.
+    async fn report_conflicts(&self, data: &ReplacedData, owners: &Owners) -> Result<usize> {
+        let (mut conflict_count, shard_count) = (0, self.client.spec().shard_count());
+        for (shard, indexes) in data.list_forked_indexes(&self.client).await? {
+            let accounts =
+                indexes.map(|index| AccountId::from_leaf_index(shard, index as u32, shard_count));
+            for account in accounts.filter(|account| !matches!(owners.get(account), Some(Some(_))))
+            {
+                let Some(state) = self.client.get_account(account).await? else { continue };
+                if self.secret_keys.iter().all(|key| key.get_public_key() != state.public_key) {
+                    eprintln!(
+                        "error: the losing branch has issued account {account} too; unless both gave it to \
+                         one owner, freeze it and stop all payments to it"
+                    );
+                    conflict_count += 1;
+                }
+            }
+        }
+        Ok(conflict_count)
+    }
+
     /// Checks the key and the size of the task. It sends nothing.
     async fn plan_shard(
         &self,
@@ -197,9 +263,7 @@ impl Registrar {
         let signers = self.secret_keys.iter().map(|key| Arc::new(key.clone()) as Arc<dyn Signer>);
         let sender =
             client.create_sender(account, signers.collect()).await?.with_new_keys([own_key]);
-        let proof = client.get_sender_account(&sender).await?.proof;
-        let lock_height =
-            proof.map_or(Height(0), |proof| proof.account.0.authority.last_lock_height);
+        client.get_sender_account(&sender).await?;
         let is_suspended = client.has_suspended_openings(account).await?;
         let current_count = u64::from(client.get_account_count(shard).await?);
         let account_count =
@@ -209,12 +273,12 @@ impl Registrar {
             "shard {shard} would get {} accounts, expected at most {MAX_RESERVED_ACCOUNTS}; check the numbers",
             account_count - current_count
         );
-        Ok(ShardPlan { shard, sender, is_suspended, lock_height, account_count })
+        Ok(ShardPlan { shard, sender, is_suspended, account_count })
     }
 
     /// Returns the number of accounts that it has opened.
     async fn resume_shard(&self, plan: ShardPlan) -> Result<u64> {
-        let (client, ShardPlan { shard, sender, is_suspended, account_count, .. }) =
+        let (client, ShardPlan { shard, sender, is_suspended, account_count }) =
             (&self.client, plan);
         let count_missing = async || {
             Ok::<_, ClientError>(

@@ -517,6 +517,7 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
             .workspace
             .run_command(&format!("account open {NETWORK} --shard 0 --public-key {key}"))
     };
+    let contested_account = open_account(&network, "carol");
     let losing_account = open_account(&network, "alice");
     export_backup(&network, "losing");
     let losing_height = network.ledger.wait_for_blocks(1).await;
@@ -525,6 +526,7 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     rename_data(&network, "old", "data");
     network.start_nodes(list_validators(&network)).await;
     network.ledger.send_transfer(2, 3, 5).await;
+    assert_eq!(open_account(&network, "bob"), contested_account);
     network.ledger.wait_for_height(losing_height.saturating_add(8)).await;
     export_backup(&network, "winning");
     network.ledger.wait_for_blocks(2).await;
@@ -554,9 +556,10 @@ async fn a_restart_after_a_fork_invalidates_the_losing_blocks_below_its_height()
     accept_restart(&mut network, "restart.json");
     network.workspace.assert_failure(&verify, "may be of the losing branch");
     network.start_nodes(list_validators(&network)).await;
-    network
-        .workspace
-        .run_command(&format!("recovery reopen {NETWORK} --replaced-data {home}/losing"));
+    network.workspace.assert_failure(
+        &format!("recovery reopen {NETWORK} --replaced-data {home}/losing --reserve 0"),
+        &format!("has issued account {} too", contested_account.trim()),
+    );
     assert_ne!(open_account(&network, "mallory"), losing_account);
     pay_with_receipt(&network, "0.07", "receipt.json");
     assert_eq!(network.ledger.get_balance_changes(0..4).await, [-7, 7, -5, 5]);

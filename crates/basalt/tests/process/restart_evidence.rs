@@ -276,3 +276,20 @@ async fn a_shard_without_replicas_stalls_no_other_shard_after_a_restart() {
     let restore = format!("snapshot restore --dir outdated --home {home}");
     network.workspace.assert_failure(&restore, &format!("shard {absent_shard} lacks heights"));
 }
+
+#[tokio::test]
+async fn reopen_covers_the_numbers_that_the_blocks_of_the_old_data_lack() {
+    let mut network = start_small_network("--block-interval-ms 250 --observer 127.0.0.1").await;
+    let home = network.get_home(4);
+    export_backup(&network, "backup");
+    network.ledger.select_node(4).wait_for_blocks(3).await;
+    network.stop_node(4).await;
+    let (account, _) = open_account(&network, "alice");
+    network.stop_all_nodes().await;
+    restart_validators(&mut network, "backup");
+    network.start_nodes(list_validators(&network)).await;
+    network
+        .workspace
+        .run_command(&format!("recovery reopen {NETWORK} --replaced-data {home}/data"));
+    assert_ne!(open_account(&network, "mallory").0, account);
+}

@@ -84,8 +84,9 @@ impl Scenario {
         let (workspace, reopen) = (&self.network.workspace, format!("recovery reopen {NETWORK}"));
         let mut command = workspace.create_command(&format!("{reopen} --replaced-data {old_data}"));
         if !command.output().unwrap().status.success() {
-            // No number exceeds the highest earlier one by more than these.
-            workspace.run_command(&format!("{reopen} --reserve {}", 16 << self.backups.len()));
+            let rows = String::from_iter(self.accounts.iter().map(|one| format!("{one},\n")));
+            workspace.write_file("issued.csv", format!("account,public_key\n{rows}"));
+            workspace.run_command(&format!("{reopen} --accounts issued.csv"));
         }
 
         self.network.stop_node(index).await;

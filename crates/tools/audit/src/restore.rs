@@ -277,7 +277,7 @@ pub async fn check_restored_shards(
         let request = |node: NodeClient| async move { node.get_node_status().await };
         let statuses = pool.query_several_nodes(Record::Chunk(shard, first_height), request).await;
         let mut missing = vec![heights];
-        for status in statuses.unwrap_or_default() {
+        for status in statuses.map_err(build_error)? {
             let held = list_held_chunks(&status, shard);
             let subtract_held = |heights| subtract_ranges(heights, held.clone());
             missing = missing.into_iter().flat_map(subtract_held).collect();

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use basalt_api::{StoredHistory, testing::restart_spec};
+use basalt_api::{ErrorCode, StoredHistory, testing::restart_spec};
 use basalt_audit::{
     AuditError, ExportOptions, NodePool, Record, check_restored_shards, import_history,
     restore_backup, verify_backup,
@@ -348,6 +348,12 @@ async fn restore_names_only_the_heights_that_neither_endorsers_nor_nodes_keep() 
     for (certified_height, held_from) in [(None, None), (Some(12), None), (Some(70), Some(13))] {
         assert_eq!(check_shard(certified_height, held_from).await, None);
     }
+    let edit_response = |path: &str, body| {
+        if path.ends_with("status") { Err(ErrorCode::Forbidden) } else { Ok(body) }
+    };
+    let pool = start_nodes(&[MockNode { edit_response, ..MockNode::new(&setup.chain) }]).await;
+    let result = check_restored_shards(&pool, &store, &[shard], Height(12)).await;
+    assert!(matches!(result, Err(AuditError::UncheckedRestore { .. })), "{result:?}");
 }
 
 #[tokio::test]
