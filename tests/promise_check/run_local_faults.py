@@ -1235,7 +1235,12 @@ def record_restart(injector: FaultInjector, earlier: Checker) -> Checker | None:
         str(path) for node in network.nodes for path in node.home.glob("data.before-*")
     ]
     if not network.run_command(
-        "recovery", "reopen", network_option, "--reserve=0", "--replaced-data", *replaced_directories
+        "recovery",
+        "reopen",
+        network_option,
+        "--reserve=0",
+        "--replaced-data",
+        *replaced_directories,
     ):
         return None
     kept_epochs = [record for record in earlier.records if record["type"] == "chain_epoch"]
