@@ -8,3 +8,5 @@ Found by a model that tested the SDKs.
 - **Fix.** An order stores its deadline on arrival, and a step the accounts and the deadline that it uses. A failed void ends the recovery unless the hold has ended.
 - **Test.** `test_stored_orders_keep_their_settings_and_their_lifetime`.
 - **Cost.** Two more tables. A step of 0.5.0 has no stored settings, and must finish under its configuration.
+
+After a kill, a paid remittance in an added currency was also stored as failed, because the new client lacked the currency. Each order now reads the head first, and a `ValueError` leaves a resumed order undecided.

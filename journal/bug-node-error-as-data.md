@@ -10,3 +10,8 @@ Found by models that tested the SDKs and the wallet.
 - **Tests.** `heads.rs`, `finds_the_key_set_of_a_sender_through_a_slow_node` and `test_forbidden_submission_is_not_temporary`. The message in `call_ends_at_its_deadline_with_the_most_specific_cause` now names both nodes.
 - **Cost.** While a named node is down, pruned history is a temporary error. The wallet signs nothing while the sender's shard answers no read.
 - **Changed test.** `wallet_verifies_every_operation_of_its_accounts_and_reaches_no_other` expects exit status 1 instead of 3 for a sender outside the scope, because nothing is signed now.
+
+## An omitted closure
+
+A model that tested the known issues made the only node omit a closed account, which a payout then paid. Up to 256 accounts are now each proved
+(`test_lying_node_omits_no_closure`). Longer lists still rely on one honest node of three, because a proof costs a request for each account, and a payout may have millions.

@@ -275,10 +275,16 @@ class BackEnd:
         }
         handle_order, transaction_id = handlers.get(terms.pop("type", "")), None
         error = None if handle_order else f"type must be one of {list(handlers)}"
+        is_resumed = self.find_row("steps", order_id) is not None
         while handle_order and transaction_id is None and error is None:
             try:
+                # The client learns any added currencies with the head.
+                await self.client.get_head_height()
                 transaction_id = (await handle_order(order_id, **terms)).id
             except (OrderFailedError, TypeError, ValueError) as failure:
+                if is_resumed and not isinstance(failure, OrderFailedError):
+                    # An earlier run may have paid it, so it keeps neither a result nor an error.
+                    return
                 error = str(failure)
             except (NotAcceptedError, OutcomeUnknownError, UnavailableError):
                 await asyncio.sleep(RETRY_SECONDS)

@@ -266,6 +266,17 @@ def test_stale_node_hides_no_closure(basalt_binary, localnet, start_proxy):
     assert run_wallet(basalt_binary, localnet, *command).returncode == 1
 
 
+def test_lying_node_omits_no_closure(basalt_binary, localnet, client, start_proxy):
+    account = format_account_id(593)
+    assert run_wallet(basalt_binary, localnet, "account", "close", account).returncode == 0
+
+    def omit_closures(handler, response):
+        return response.json() | {"closed": []} if "/flags" in handler.path else response
+
+    with Client(client.genesis, [start_proxy(localnet.api_urls[0], omit_closures).url]) as misled:
+        assert misled.list_closed_accounts([account]) == [account]
+
+
 def test_forbidden_submission_is_not_temporary(client, derive_sender, start_mock_node):
     attempt = client.prepare_attempt(
         *derive_sender(588), Transfer(format_account_id(589), "USD", 1)

@@ -280,3 +280,9 @@ def test_stored_orders_keep_their_settings_and_their_lifetime(
     results = finish_orders("late")
     assert (results["paid"], first["error"]) == (first, None)
     assert results["late"]["error"] == "deadline_passed before the order was sent"
+
+    # An error of the program does not show that the earlier run has not paid.
+    with closing(sqlite3.connect(tmp_path / "orders.sqlite", isolation_level=None)) as database:
+        terms = json.dumps(order | {"rate": "unusable"})
+        database.execute("UPDATE orders SET transaction_id = NULL, terms = ?", (terms,))
+    assert finish_orders("late")["paid"] == {"id": "paid", "transaction_id": None, "error": None}

@@ -64,12 +64,14 @@ impl From<Failure> for CallError {
 
 /// Creates a call that runs `create_future` with the client of this process.
 pub fn create_call<T: Serialize, F: Future<Output = Result<T, CallError>> + 'static>(
-    connection: &Connection,
+    connection: &Arc<Connection>,
     create_future: impl FnOnce(SdkClient, Arc<Progress>) -> F + Send + 'static,
 ) -> Result<Call> {
-    let client = connection.get_client()?;
+    let (client, connection) = (connection.get_client()?, connection.clone());
     Ok(Call::new(move |progress| async move {
-        create_future(client.clone(), progress).await.map_err(|error| match error {
+        let result = create_future(client.clone(), progress).await;
+        connection.save_height(&client);
+        result.map_err(|error| match error {
             CallError::Client(error) => Failure::from_client(client.spec(), error),
             CallError::Other(failure) => failure,
         })
@@ -163,7 +165,7 @@ impl Client {
             },
             ..ClientOptions::default()
         };
-        let connection = Connection::new(&genesis.trusted, endpoints.collect(), options)?.into();
+        let connection = Connection::new(genesis, endpoints.collect(), options)?.into();
         Ok(Self { trusted: genesis.trusted.clone(), connection, token })
     }
 
@@ -174,7 +176,7 @@ impl Client {
 
     /// Returns the genesis with the currencies that this client has learned.
     pub fn get_genesis(&self) -> Genesis {
-        Genesis { trusted: self.trusted.clone(), current: self.connection.spec.clone() }
+        Genesis { trusted: self.trusted.clone(), current: self.connection.spec.clone(), path: None }
     }
 
     /// Returns the greatest verified height, or 0.

@@ -5,11 +5,12 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use basalt_client::{Client, ClientOptions, Endpoint};
+use basalt_client::{Client, ClientOptions, Endpoint, SavedHeight};
 use basalt_types::{ChainSpec, Height};
 
 use crate::{
     failure::{Failure, Result},
+    genesis::Genesis,
     lock_mutex,
 };
 
@@ -19,6 +20,7 @@ pub struct Connection {
     /// Has the epochs that this connection has learned.
     pub spec: Arc<ChainSpec>,
     state: Mutex<ConnectionState>,
+    saved_height: Mutex<Option<SavedHeight>>,
 }
 
 #[derive(Default)]
@@ -48,12 +50,17 @@ impl ConnectionState {
 
 impl Connection {
     pub fn new(
-        trusted: &ChainSpec,
+        genesis: &Genesis,
         endpoints: Vec<Endpoint>,
         options: ClientOptions,
     ) -> Result<Self> {
-        let spec = Arc::new(trusted.clone_through_epoch(u32::MAX));
-        let connection = Self { endpoints, options, spec, state: Mutex::default() };
+        let spec = Arc::new(genesis.trusted.clone_through_epoch(u32::MAX));
+        let saved_height = genesis
+            .path
+            .as_ref()
+            .map(|path| SavedHeight::read(path, *spec.incarnation_id()))
+            .into();
+        let connection = Self { endpoints, options, spec, state: Mutex::default(), saved_height };
         connection.get_client()?;
         Ok(connection)
     }
@@ -69,9 +76,22 @@ impl Connection {
         mem::forget(state.client.take());
         let client = Client::new(self.spec.clone(), self.endpoints.clone(), self.options.clone())
             .map_err(|error| Failure::from_client(&self.spec, error))?;
-        let client = Arc::new(client.with_saved_height(state.height));
+        let saved_height = lock_mutex(&self.saved_height).as_ref().map(|saved| saved.height);
+        let client =
+            Arc::new(client.with_saved_height(state.height.max(saved_height.unwrap_or_default())));
         state.client = Some((client.clone(), process::id()));
         Ok(client)
+    }
+
+    /// Stores the height that `client` has verified, if the genesis has a file. A failure is no error.
+    pub fn save_height(&self, client: &Client) {
+        let height = client.get_verified_height();
+        if let Some(saved) = &mut *lock_mutex(&self.saved_height)
+            && !client.has_conflicting_epochs()
+        {
+            let _ = saved.store_height(height);
+            saved.height = saved.height.max(height);
+        }
     }
 
     /// Returns the greatest verified height and timestamp.

@@ -1,6 +1,9 @@
 //! The genesis, and network files.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use basalt_client::{SavedReceipt, verify_receipt};
 use basalt_files::{NetworkFile, parse_epochs};
@@ -25,12 +28,14 @@ pub struct Genesis {
     pub trusted: Arc<ChainSpec>,
     /// Also the epochs of the client that returned this object, for their currencies.
     pub current: Arc<ChainSpec>,
+    /// The file that a network file names. Its clients share the wallet's saved height.
+    pub(crate) path: Option<PathBuf>,
 }
 
 impl From<ChainSpec> for Genesis {
     fn from(spec: ChainSpec) -> Self {
         let trusted = Arc::new(spec);
-        Self { current: trusted.clone(), trusted }
+        Self { current: trusted.clone(), trusted, path: None }
     }
 }
 
@@ -86,7 +91,7 @@ impl Genesis {
 /// Returns the nodes in random order, which spreads clients over them.
 pub fn read_network_file(path: &Path) -> Result<(Genesis, Vec<EndpointArgument>)> {
     let mut network = NetworkFile::read(path)?;
-    let genesis = network.read_spec()?.into();
+    let genesis = Genesis { path: Some(network.genesis.clone()), ..network.read_spec()?.into() };
     reseed_generator()?;
     network.nodes.shuffle(&mut rand::rng());
     let nodes = network.nodes.into_iter();

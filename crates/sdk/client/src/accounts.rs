@@ -25,6 +25,8 @@ use crate::{
 pub(crate) const MAX_CONCURRENT_READS: usize = 16;
 /// Number of nodes that are asked for closed accounts, so that one of them may omit some.
 const FLAG_CONFIRMATION_COUNT: usize = 3;
+/// With at most this many accounts, each is read, so that no node can omit a closure.
+const MAX_PROVED_ACCOUNTS: usize = 256;
 /// A wait for a recovery notices its cancellation within this time.
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -93,7 +95,7 @@ impl Client {
         self.options.transport.token.excludes_account(account)
     }
 
-    /// Returns those of `accounts` that are proved to be closed. The flag is advisory, so three nodes
+    /// Returns those of `accounts` that are proved to be closed. Among more than 256, three nodes
     /// select the accounts to prove. Outside the scope of the client's token, one's word suffices.
     pub async fn list_closed_accounts(
         &self,
@@ -103,19 +105,27 @@ impl Client {
         if !self.verifier.proofs.has_feature(Feature::Controllers) {
             return Ok(closed);
         }
+        let is_proved =
+            |&id: &AccountId| accounts.len() <= MAX_PROVED_ACCOUNTS && !self.is_outside_scope(id);
         for accounts in accounts.chunks(MAX_FLAG_ACCOUNTS) {
-            let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
-            let request =
-                |node| NodeClient::get_account_flags(node, accounts, ReadQuery { min_height });
-            let answers = self.pool.call_several(FLAG_CONFIRMATION_COUNT, options, request).await?;
-            let stated =
-                HashSet::<AccountId>::from_iter(answers.into_iter().flat_map(|flags| flags.closed));
+            let mut stated = HashSet::new();
+            if !accounts.iter().all(is_proved) {
+                let options = build_call_options(None, self.options.read_timeout, HEDGE_DELAY);
+                let request =
+                    |node| NodeClient::get_account_flags(node, accounts, ReadQuery { min_height });
+                let answers =
+                    self.pool.call_several(FLAG_CONFIRMATION_COUNT, options, request).await?;
+                stated.extend(answers.into_iter().flat_map(|flags| flags.closed));
+            }
             let confirm_closure = |&id| async move {
                 let is_closed = self.is_outside_scope(id)
                     || self.get_recent_authority(id).await?.is_some_and(|one| one.is_closed);
                 Ok::<_, ClientError>(is_closed.then_some(id))
             };
-            let reads = accounts.iter().filter(|id| stated.contains(id)).map(confirm_closure);
+            let reads = accounts
+                .iter()
+                .filter(|&id| is_proved(id) || stated.contains(id))
+                .map(confirm_closure);
             let reads = stream::iter(Vec::from_iter(reads)).buffered(MAX_CONCURRENT_READS);
             closed.extend(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
         }

@@ -84,7 +84,7 @@ impl Client {
         let (mut opening_ids, mut payment_ids) = (Vec::new(), HashSet::new());
         let mut lowered_attempts = Vec::new();
         for (index, entry) in entries.iter().enumerate() {
-            self.validate_operation(sender.account(), entry.get_operation())?;
+            self.validate_operation(sender.account(), entry.get_operation()).await?;
             sender.list_key_proofs(entry.get_operation())?;
             if let Some(id) = entry.get_payment_id().filter(|&id| !payment_ids.insert(id)) {
                 let cause =

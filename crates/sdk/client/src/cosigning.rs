@@ -52,7 +52,7 @@ impl Client {
         } else if transaction.operation != order.payment.clone().into() {
             "payment"
         } else {
-            self.validate_operation(order.sender, &transaction.operation)?;
+            self.validate_operation(order.sender, &transaction.operation).await?;
             return self.cosign_attempt(cosigner, signed).await;
         };
         Err(Rejection::InvalidOperation(format!(

@@ -2,7 +2,7 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering},
+    sync::atomic::{AtomicBool, AtomicI64, Ordering},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -40,7 +40,6 @@ pub(crate) struct HeadCache {
     /// The period of the last refresh. It is locked during one, so that concurrent calls share it.
     refreshed_at: Mutex<Option<Range<Instant>>>,
     has_passed_barrier: AtomicBool,
-    saved_height: AtomicU64,
     /// The local time minus that of a current head.
     clock_lead_ms: AtomicI64,
 }
@@ -157,14 +156,14 @@ impl Client {
 
     /// Continues from the `height` that an earlier process has verified. Reads fail below it. A height
     /// is valid only in the incarnation in which it was saved.
-    pub fn with_saved_height(self, height: Height) -> Self {
-        self.head_cache.saved_height.store(height.0, Ordering::SeqCst);
+    pub fn with_saved_height(mut self, height: Height) -> Self {
+        self.verifier.saved_height = height;
         self
     }
 
     /// Returns the height to save for [`Self::with_saved_height`].
     pub fn get_saved_height(&self) -> Height {
-        Height(self.head_cache.saved_height.load(Ordering::SeqCst)).max(self.get_verified_height())
+        self.verifier.saved_height.max(self.get_verified_height())
     }
 
     fn get_barrier_duration(&self) -> Duration {
@@ -205,6 +204,7 @@ impl Client {
 
     /// Waits until `height` is finalized, and returns the verified height.
     pub async fn wait_for_height(&self, height: Height) -> Result<Height, ClientError> {
+        let height = height.max(self.verifier.saved_height);
         if self.get_verified_height() < height {
             let hedge_delay = self.get_block_interval() + HEDGE_DELAY;
             let options = build_call_options(None, self.options.transaction_timeout, hedge_delay);

@@ -17,6 +17,8 @@ use crate::{
     Client, ClientError, NodeClient, NodeError, Receipt,
     client::{HEDGE_DELAY, build_call_options},
     deadline::apply_deadline,
+    history::PageRequest,
+    scan::Scanner,
     verification::check_min_height,
 };
 
@@ -156,6 +158,9 @@ impl Client {
                 return Ok(None);
             }
             let receipt = self.verify_transaction(node, &response, &id).await?;
+            if receipt.status != response.status {
+                return Err(NodeError::Undecided("the answer lacks a proved credit".to_owned()));
+            }
             let operation =
                 Some(basalt_api::OperationJson::from_operation(&self.spec, &receipt.operation));
             // The proof does not cover `response.height`.
@@ -175,16 +180,40 @@ impl Client {
         };
         if id.expiry_height <= height {
             let window_blocks = u64::from(self.spec.parameters().max_expiry_blocks) + 1;
-            let mut tracker = crate::tracker::Tracker::new(
-                id.from,
-                id.expiry_height.saturating_sub(window_blocks),
-            );
+            let start_height = id.expiry_height.saturating_sub(window_blocks);
+            // One page of the sender's records usually replaces the window's blocks and chunks.
+            if self.may_have_event(id, start_height.next()).await.is_ok_and(|has_event| !has_event)
+            {
+                return Ok(TransactionResponse {
+                    status: TransactionState::Expired.into(),
+                    ..response
+                });
+            }
+            let mut tracker = crate::tracker::Tracker::new(id.from, start_height);
             tracker.add_transaction(id, None);
             tracker.advance_to(self, height).await?;
             response.status =
                 tracker.take_statuses().pop().map_or(response.status, |(_, status)| status);
         }
         Ok(response)
+    }
+
+    /// Returns false if the sender's records from `from_height` through the expiry lack transaction `id`.
+    async fn may_have_event(
+        &self,
+        id: TransactionId,
+        from_height: Height,
+    ) -> Result<bool, ClientError> {
+        let mut request = PageRequest::new(from_height, id.expiry_height);
+        let mut scanner = Scanner::for_sender(self, id.from);
+        while !request.is_empty() {
+            let page = Box::pin(self.fetch_event_page(&mut scanner, id.from, request)).await?;
+            if page.events.iter().any(|event| event.id == id) {
+                return Ok(true);
+            }
+            request.advance(&page);
+        }
+        Ok(false)
     }
 
     /// Returns the status of each of `payment_ids`, at or above the client's verified height.

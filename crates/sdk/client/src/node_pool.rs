@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     NodeClient, NodeError, NodeFailures, NodeHealth, NodeLocation, NodeSelector, TransportOptions,
-    deadline::run_until_deadline, restarts::RestartMonitor,
+    deadline::run_until_deadline, request_limits::RequestLimits, restarts::RestartMonitor,
 };
 
 /// For this long after a failure, a replica also ranks below nodes that must route its requests.
@@ -68,6 +68,7 @@ pub struct NodePool {
     nodes: Vec<NodeClient>,
     request_timeout: Duration,
     selector: NodeSelector,
+    limits: Arc<RequestLimits>,
 }
 
 impl NodePool {
@@ -85,7 +86,9 @@ impl NodePool {
         if endpoints.is_empty() {
             return Err(NodeError::Configuration("the list of nodes is empty".to_owned()));
         }
-        let http_client = transport.build_http_client()?;
+        let limits = Arc::new(RequestLimits::from_file_limit());
+        let max_idle_count = limits.idle_connection_count.div_ceil(endpoints.len());
+        let http_client = transport.build_bounded_client(max_idle_count)?;
         let (mut nodes, mut locations) = (Vec::new(), Vec::new());
         for (index, Endpoint { api_url, shards }) in endpoints.into_iter().enumerate() {
             let url = reqwest::Url::parse(&api_url);
@@ -105,6 +108,7 @@ impl NodePool {
         Ok(Self {
             nodes,
             request_timeout,
+            limits,
             selector: NodeSelector::new(locations, 0, DEMOTION_DURATION),
         })
     }
@@ -197,7 +201,9 @@ impl NodePool {
         options: CallOptions,
         request: impl Fn(NodeClient) -> F,
     ) -> Result<Vec<T>, NodeFailures> {
-        let pool = Self { nodes: self.nodes.clone(), selector: self.selector.clone(), ..*self };
+        let (nodes, selector, limits) =
+            (self.nodes.clone(), self.selector.clone(), self.limits.clone());
+        let pool = Self { nodes, selector, limits, ..*self };
         let started_at = Instant::now();
         let result = pool.call_several(response_count, options, |node| request(node.clone())).await;
         for index in 0..self.nodes.len() {
@@ -214,7 +220,12 @@ impl NodePool {
             Vec::from_iter((0..self.nodes.len()).filter(|&index| predicate(&self.nodes[index])));
         let nodes = Vec::from_iter(indexes.iter().map(|&index| self.nodes[index].clone()));
         let selector = self.selector.filter_nodes(&indexes);
-        (!nodes.is_empty()).then_some(Self { nodes, selector, ..*self })
+        (!nodes.is_empty()).then_some(Self {
+            nodes,
+            selector,
+            limits: self.limits.clone(),
+            ..*self
+        })
     }
 
     pub(crate) fn get_node_count(&self) -> usize {
@@ -279,7 +290,8 @@ impl<'a, T> Call<'a, T> {
                 (last_start, due_count) = (Instant::now(), due_count - 1);
                 self.start_times.insert(index, last_start);
                 probed_index = Some(index).filter(|_| self.is_long_wait && indexes.len() > 0);
-                requests.push(async move { (index, request(&pool.nodes[index]).await) });
+                let response = async move { (index, request(&pool.nodes[index]).await) };
+                requests.push(pool.limits.limit_requests(self.is_long_wait, response));
                 continue;
             }
             let wake_time = if is_due { earliest_start } else { last_start + hedge_delay };

@@ -38,7 +38,7 @@ impl Client {
         if !(1..=MAX_APPROVAL_LIFETIME_MS.into()).contains(&lifetime_ms) {
             return reject(format!("the lifetime is {lifetime:?}, expected 1 ms to 7 days"));
         }
-        self.validate_operation(from, &operation)?;
+        self.validate_operation(from, &operation).await?;
         self.check_feature(Some(Feature::KeySets)).await?;
         self.check_roles(from, &operation).await?;
         let state = self.get_signer_account(from).await?;
@@ -78,6 +78,10 @@ impl Client {
     /// Executes an approved proposal, and waits until it is final. A repeat, from any process, executes
     /// nothing and returns the first outcome. After [`ClientError::Unknown`], repeat this call.
     pub async fn submit_proposal(&self, proposal: &Proposal) -> SubmissionResult {
+        if proposal.operation.to_operation(&self.spec).is_err() {
+            // A change may have added its currency after the client's latest epoch.
+            self.fetch_head_height(None).await?;
+        }
         let transaction = proposal.verify(&self.spec).map_err(ClientError::from)?;
         let mut signed = SignedAttempt {
             attempt: Attempt { transaction, created_after: proposal.created_after },

@@ -269,7 +269,9 @@ impl Client {
         operations: Vec<Operation>,
     ) -> Result<Vec<Attempt>, ClientError> {
         let from = sender.account;
-        operations.iter().try_for_each(|operation| self.validate_operation(from, operation))?;
+        for operation in &operations {
+            self.validate_operation(from, operation).await?;
+        }
         self.refresh_for_signing(sender, &operations).await?;
         for operation in &operations {
             self.check_roles(from, operation).await?;
@@ -293,7 +295,7 @@ impl Client {
         operation: Operation,
     ) -> Result<Attempt, ClientError> {
         let is_new = take_new_id(payment_id);
-        self.validate_operation(sender.account, &operation)?;
+        self.validate_operation(sender.account, &operation).await?;
         apply_deadline(self.options.read_timeout, async {
             let used_id = (!is_new).then_some(payment_id);
             let sender = &self.select_order_sender(sender, used_id, &operation).await?;
@@ -342,7 +344,7 @@ impl Client {
         payment_id: PaymentId,
         operation: &Operation,
     ) -> Result<Attempt, ClientError> {
-        self.validate_operation(sender.account, operation)?;
+        self.validate_operation(sender.account, operation).await?;
         apply_deadline(self.options.read_timeout, async {
             let from = self.select_sender(sender, payment_id, operation);
             if matches!(operation, Operation::OpenAccount { .. })
@@ -640,13 +642,19 @@ impl Client {
     }
 
     /// Checks the rules that do not depend on the ledger's state.
-    pub(crate) fn validate_operation(
+    pub(crate) async fn validate_operation(
         &self,
         from: AccountId,
         operation: &Operation,
-    ) -> Result<(), Rejection> {
+    ) -> Result<(), ClientError> {
         let attempt = self.build_attempt(from, self.generate_payment_id(), operation.clone());
-        basalt_runtime::validate_transaction(&self.spec, &attempt.transaction)
-            .map_err(|error| Rejection::InvalidOperation(error.to_string()))
+        let validate = || basalt_runtime::validate_transaction(&self.spec, &attempt.transaction);
+        let mut result = validate();
+        if let Err(TransactionError::UnknownCurrency { .. }) = result {
+            // A change may have added it after the client's latest epoch.
+            Box::pin(self.fetch_head_height(None)).await?;
+            result = validate();
+        }
+        result.map_err(|error| Rejection::InvalidOperation(error.to_string()).into())
     }
 }

@@ -86,7 +86,7 @@ impl Client {
             ) {
                 (Err(error), Some(payment_id)) => {
                     let key = PaymentKey { from: sender.account(), payment_id };
-                    self.validate_operation(key.from, &operation)?;
+                    self.validate_operation(key.from, &operation).await?;
                     self.resolve_failure(key, &operation, error, signed_height).await
                 }
                 (result, _) => result,

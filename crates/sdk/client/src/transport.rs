@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     AccessToken, NodeError,
     deadline::{compute_transfer_time, record_transfer},
+    request_limits::acquire_permit,
 };
 
 /// Limit of an account, block, chunk, snapshot part, genesis or list. A longer body is an invalid response.
@@ -61,8 +62,17 @@ impl fmt::Debug for TransportOptions {
 impl TransportOptions {
     /// Builds a connection pool for [`crate::NodeClient`]s to share. It follows no redirect.
     pub fn build_http_client(&self) -> Result<reqwest::Client, NodeError> {
+        self.build_bounded_client(usize::MAX)
+    }
+
+    /// Like [`Self::build_http_client`], with at most `max_idle_count` idle connections to a node.
+    pub(crate) fn build_bounded_client(
+        &self,
+        max_idle_count: usize,
+    ) -> Result<reqwest::Client, NodeError> {
         let create_builder = || {
-            let mut builder = reqwest::Client::builder().no_proxy();
+            let mut builder =
+                reqwest::Client::builder().no_proxy().pool_max_idle_per_host(max_idle_count);
             if let Some(url) = &self.https_proxy {
                 // The password of a malformed URL cannot be located, so the URL is not quoted.
                 let error = NodeError::Configuration("HTTPS_PROXY is no valid URL".to_owned());
@@ -184,6 +194,7 @@ pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response, No
 }
 
 async fn fetch_body(request: RequestBuilder, max_bytes: usize) -> Result<Vec<u8>, NodeError> {
+    let _permit = acquire_permit().await;
     let (response, idle_timeout) = start_request(request).await?;
     idle_timeout.read_body(response, max_bytes).await
 }

@@ -1,6 +1,9 @@
 //! Verification of responses, and the greatest height that they have proved.
 
-use std::sync::Arc;
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
 
 use basalt_api::{
     PaymentKey, PaymentStatusResponse, TransactionResponse, TransactionState, TransactionStatus,
@@ -9,6 +12,7 @@ use basalt_types::{
     Block, ChainSpec, Feature, FinalizedBlock, Height, MAX_INCLUSION_DELAY_BLOCKS, TransactionId,
 };
 use basalt_verify::{ProofError, ProofVerifier};
+use parking_lot::Mutex;
 
 use crate::{Client, NodeClient, NodeError, PaymentStatus, Receipt};
 
@@ -22,11 +26,57 @@ impl From<ProofError> for NodeError {
 pub(crate) struct Verifier {
     pub proofs: ProofVerifier,
     spec: Arc<ChainSpec>,
+    /// The height that an earlier process has verified.
+    pub saved_height: Height,
+    credits: Mutex<ProvedCredits>,
+}
+
+/// Number of transactions whose proved credit a client remembers.
+const MAX_REMEMBERED_CREDITS: usize = 65_536;
+
+/// The latest transactions that are proved to be credited. No proof excludes a credit, so a node can
+/// still prove each of them `Debited`.
+#[derive(Default)]
+struct ProvedCredits {
+    heights: HashMap<TransactionId, Option<Height>>,
+    /// The oldest first.
+    ids: VecDeque<TransactionId>,
+}
+
+impl ProvedCredits {
+    /// Returns the later of the proved `status` of transaction `id` and any that was proved before.
+    fn merge_status(
+        &mut self,
+        id: TransactionId,
+        mut status: TransactionStatus,
+    ) -> TransactionStatus {
+        match (status.state, self.heights.get(&id)) {
+            (TransactionState::Debited, Some(&height)) => {
+                (status.state, status.credit_height) = (TransactionState::Credited, height);
+            }
+            (TransactionState::Credited, None) => {
+                if self.ids.len() == MAX_REMEMBERED_CREDITS
+                    && let Some(oldest_id) = self.ids.pop_front()
+                {
+                    self.heights.remove(&oldest_id);
+                }
+                self.ids.push_back(id);
+                self.heights.insert(id, status.credit_height);
+            }
+            _ => {}
+        }
+        status
+    }
 }
 
 impl Verifier {
     pub fn new(spec: Arc<ChainSpec>) -> Self {
-        Self { proofs: ProofVerifier::new(spec.clone()), spec }
+        Self {
+            proofs: ProofVerifier::new(spec.clone()),
+            spec,
+            saved_height: Height(0),
+            credits: Mutex::default(),
+        }
     }
 
     pub fn get_height(&self) -> Height {
@@ -39,7 +89,7 @@ impl Verifier {
 
     /// Returns the `min_height` of a request without a read barrier.
     pub fn get_min_height(&self) -> Height {
-        self.get_height().max(Height(1))
+        self.get_height().max(self.saved_height).max(Height(1))
     }
 
     pub fn verify_block(
@@ -58,7 +108,8 @@ impl Verifier {
     ) -> Result<Receipt, ProofError> {
         self.proofs.verify_transaction(id, response)?;
         let proof = response.proof.as_ref().ok_or(ProofError::Missing)?;
-        Ok(Receipt::new(*id, &proof.transaction.0, response.status))
+        let status = self.credits.lock().merge_status(*id, response.status);
+        Ok(Receipt::new(*id, &proof.transaction.0, status))
     }
 
     pub fn verify_payments(
@@ -74,6 +125,7 @@ impl Verifier {
                     let operation = operation
                         .to_operation(&self.spec)
                         .map_err(|_| ProofError::Mismatch { field: "operation" })?;
+                    let status = self.credits.lock().merge_status(id, status);
                     let payment_id = Some(key.payment_id);
                     PaymentStatus::Executed(Receipt {
                         id,

@@ -13,7 +13,6 @@ mod payout;
 mod payout_report;
 mod proposal;
 mod receipt;
-mod saved_height;
 mod signers;
 mod statement;
 mod status;

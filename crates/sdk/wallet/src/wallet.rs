@@ -8,7 +8,8 @@ use std::{
 use anyhow::{Context, ensure};
 use basalt_api::{AccountResponse, OperationJson, PaymentIdText, PaymentKey};
 use basalt_client::{
-    Client, ClientError, ClientOptions, Endpoint, Receipt, Sender, TransportOptions, apply_deadline,
+    Client, ClientError, ClientOptions, Endpoint, Receipt, SavedHeight, Sender, TransportOptions,
+    apply_deadline,
 };
 use basalt_files::{NetworkFile, TestAccounts, read_spec, save_epochs};
 use basalt_types::{AccountId, Amount, ChainSpec, Currency, CurrencyId};
@@ -18,7 +19,6 @@ use serde_json::json;
 use crate::order::CheckError;
 use crate::output::{Output, UnknownOutcome, format_money, print_progress};
 use crate::proposal::ProposeArguments;
-use crate::saved_height::SavedHeight;
 use crate::signers::load_signer;
 use crate::statement::create_scan_progress;
 

@@ -8,7 +8,9 @@ use axum::{
     routing::{get, post},
 };
 use basalt_api::{ErrorCode, Problem, StatementQuery, routes};
-use basalt_client::{AccessToken, Client, ClientError, ClientOptions, TransportOptions};
+use basalt_client::{
+    AccessToken, Client, ClientError, ClientOptions, PaymentStatus, TransportOptions,
+};
 use basalt_runtime::testing::build_transfer;
 use basalt_types::Height;
 use basalt_verify::testing::TestChain;
@@ -16,7 +18,7 @@ use serde_json::json;
 
 use crate::history_node::{Fault, HistoryNetwork};
 use crate::mock_chain::MockChain;
-use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, create_sender, start_server};
+use crate::mock_node::{Behavior::*, MockNetwork, RECIPIENT, SENDER, create_sender, start_server};
 
 fn create_client(api_urls: &[String], options: ClientOptions) -> Client {
     let spec = MockChain::new().ledger.spec().clone_without_epochs();
@@ -135,4 +137,25 @@ async fn takes_a_closure_on_trust_only_outside_the_scope_of_its_own_token() {
         let client = create_client(&api_urls, ClientOptions { transport, ..Default::default() });
         assert_eq!(client.list_closed_accounts(&[RECIPIENT]).await.ok(), expected, "token={token}");
     }
+}
+
+#[tokio::test]
+async fn no_read_answers_below_the_saved_height() {
+    let network = MockNetwork::new();
+    network.chain.lock().finalize_blocks(4);
+    let create_client =
+        async || network.create_client(&[Stale, Honest]).await.with_saved_height(Height(5));
+    let account = create_client().await.get_recent_authority(RECIPIENT).await.unwrap();
+    assert_eq!(account.unwrap().height, Height(5));
+    assert_eq!(create_client().await.wait_for_height(Height(1)).await.unwrap(), Height(5));
+}
+
+#[tokio::test]
+async fn credited_payment_does_not_become_debited() {
+    let network = MockNetwork::new();
+    let (client, id) =
+        (network.create_client(&[WithholdsCredits]).await, network.create_payment_id(1));
+    let receipt = client.execute_payment(&create_sender(), id, build_transfer(RECIPIENT, 7)).await;
+    let expected = PaymentStatus::Executed(receipt.unwrap());
+    assert_eq!(client.get_payment(SENDER, id).await.unwrap(), expected);
 }

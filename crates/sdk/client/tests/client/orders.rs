@@ -132,3 +132,15 @@ async fn order_is_unpaid_after_its_deadline() {
         assert_eq!(client.get_order_status(&order).await.unwrap(), OrderStatus::Unpaid(None));
     }
 }
+
+#[tokio::test]
+async fn rejects_an_unknown_currency_only_after_reading_the_latest_epoch() {
+    let client = MockNetwork::new().create_client(&[Honest]).await;
+    let (currency, reference) = (CurrencyId(9), Default::default());
+    let transfer = Operation::Transfer { to: RECIPIENT, currency, amount: Amount(1), reference };
+    let error = client.execute_operation(&create_sender(), transfer).await.unwrap_err();
+    assert_eq!(
+        (error.get_disposition(), client.get_verified_height().0),
+        (Disposition::Rejected, 1)
+    );
+}

@@ -1,4 +1,4 @@
-//! The greatest height that earlier commands have verified, in `genesis.height` beside the genesis.
+//! The greatest height that earlier processes have verified, in `genesis.height` beside the genesis.
 //!
 //! The file has one line with the incarnation id and the height. It only adds a check, so a file that is
 //! missing, damaged or of another incarnation counts as height 0, and a failed write is no error.
@@ -11,21 +11,23 @@ use std::{
 
 use basalt_types::{Hash, Height};
 
+/// The file of a genesis.
 pub struct SavedHeight {
     path: PathBuf,
     incarnation_id: Hash,
-    /// The height in the file at the start of the command.
+    /// The height in the file when it was read.
     pub height: Height,
 }
 
 impl SavedHeight {
+    /// Reads the file beside `genesis_path`.
     pub fn read(genesis_path: &Path, incarnation_id: Hash) -> Self {
         let saved =
             Self { path: genesis_path.with_extension("height"), incarnation_id, height: Height(0) };
         Self { height: saved.read_height().unwrap_or_default(), ..saved }
     }
 
-    /// Stores `height` unless a concurrent command has stored a greater one.
+    /// Stores `height` unless another process has stored a greater one.
     pub fn store_height(&self, height: Height) -> io::Result<()> {
         if height <= self.height {
             return Ok(());
