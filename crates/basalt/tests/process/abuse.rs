@@ -27,16 +27,9 @@ async fn validator_survives_each_abuse_and_serves_an_honest_client_meanwhile() {
     assert_eq!(run_light_cases(&workspace, "--skip=largest-payments", 3).await, Ok(()));
 }
 
-/// The peak depends on how much of the flood the machine admits at once, so the flood lengthens.
+/// The peak rises for several blocks, until the mempool and the chunks are full.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn validator_survives_floods_of_the_largest_payments_within_its_memory() {
-    let _reservation = Reservation::acquire().await;
-    for seconds in [6, 15, 30, 60] {
-        let result = run_light_cases(&Workspace::new(), "--cases=largest-payments", seconds).await;
-        if let Err(error) = result {
-            assert_eq!(error, "failed cases: [LargestPayments]");
-            panic!("known issue: the validator exceeds its memory limit");
-        }
-    }
+    let (_reservation, workspace) = (Reservation::acquire().await, Workspace::new());
+    assert_eq!(run_light_cases(&workspace, "--cases=largest-payments", 30).await, Ok(()));
 }

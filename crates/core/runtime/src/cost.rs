@@ -66,10 +66,12 @@ fn count_listed_signatures(signed: &SignedTransaction) -> usize {
 /// Returns an upper bound on the heap memory of the decoded `signed`. A plain transfer has none.
 pub fn count_heap_bytes(signed: &SignedTransaction) -> MemoryBytes {
     let has_terms = !matches!(signed.transaction.operation, Operation::Transfer { .. });
+    // A decoded list grows by doubling.
+    let signature_capacity = count_listed_signatures(signed).next_power_of_two() & !1;
     MemoryBytes(
         usize::from(has_terms) * MAX_TERMS_BYTES
             + count_legs(signed) * (size_of::<Leg>() + size_of::<u64>())
-            + count_listed_signatures(signed) * size_of::<KeySignature>(),
+            + signature_capacity * size_of::<KeySignature>(),
     )
 }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use basalt_api::{Problem, compute_opening_report_height};
-use basalt_types::{AccountId, Height, Operation, Transaction};
+use basalt_types::{AccountId, Height, MAX_ACCOUNTS_PER_SHARD, Operation, Transaction};
 
 use crate::{Gateway, chain_view::BlockView};
 
@@ -28,7 +28,7 @@ impl Gateway {
         self.chain.find_recent_view(head.height().saturating_sub(delay_blocks))
     }
 
-    /// Iterates over the recipients of `transaction` that do not exist at `view`, or else at the genesis.
+    /// Iterates over the recipients of `transaction` that can be opened after `view`, or else after the genesis.
     pub(super) fn iter_new_recipients(
         &self,
         transaction: &Transaction,
@@ -40,7 +40,9 @@ impl Gateway {
                 Some(view) => view.summaries[index].account_count,
                 None => self.spec.genesis().shards[index].account_count,
             };
-            account.get_leaf_index(self.spec.shard_count()) >= account_count.into()
+            // The recipient of a payout's lock can never be opened.
+            let openable_indexes = u64::from(account_count)..MAX_ACCOUNTS_PER_SHARD.into();
+            openable_indexes.contains(&account.get_leaf_index(self.spec.shard_count()))
         })
     }
 

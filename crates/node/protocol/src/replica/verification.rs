@@ -5,7 +5,7 @@
 //! moves to a separate queue with one short job at a time, so it does not delay valid batches.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Add;
+use std::{ops::Add, time::Duration};
 
 use basalt_kernel::HeightJob;
 use basalt_mempool::{AdmissionError, CheckedBatch, Mempool, Origin, check_transactions};
@@ -20,9 +20,13 @@ use crate::{Action, Lane, RequestId, context::Context};
 /// Limit of the memory under verification, for clients together and for each replica. A batch may take half
 /// of what is free, so large batches leave capacity for small ones.
 const MAX_VERIFYING_BYTES: MemoryBytes = MemoryBytes(32_768 * TRANSFER_MEMORY_BYTES.0);
-/// The same for the batches that have only freezes. Anyone can claim urgency, so it is small.
+/// On busy cores, the limit for clients falls to what is verified in this time, but not below the minimum.
+/// A gateway sends a batch that waits for seconds to further replicas, which multiplies the overload.
+const MAX_CLIENT_WAIT_MS: u32 = 1000;
+const MIN_CLIENT_BYTES: MemoryBytes = MemoryBytes(256 * TRANSFER_MEMORY_BYTES.0);
+/// The limit for the batches that have only freezes. Anyone can claim urgency, so it is small.
 const MAX_URGENT_BYTES: MemoryBytes = MemoryBytes(1024 * TRANSFER_MEMORY_BYTES.0);
-/// The same for the number of unverified transactions of batches with an invalid signature.
+/// The limit for the number of unverified transactions of batches with an invalid signature.
 const MAX_SEARCHED_COUNT: usize = 8192;
 /// The number of signatures of such a batch that one job decides.
 const SEARCH_STEP_COUNT: usize = 32;
@@ -143,6 +147,9 @@ struct Reservation {
     quota: Quota,
     memory_bytes: MemoryBytes,
     lane: Lane,
+    /// What its lane must verify until it is finished, including itself.
+    queued_bytes: MemoryBytes,
+    started_at: Duration,
 }
 
 impl Reservation {
@@ -154,6 +161,8 @@ impl Reservation {
 pub(super) struct Verifier {
     shard: ShardId,
     reserved_bytes: BTreeMap<Quota, MemoryBytes>,
+    /// The current limit for clients.
+    max_client_bytes: MemoryBytes,
     /// The batches with an invalid signature, which are served round-robin.
     search_queue: VecDeque<Verification>,
     /// The unverified transactions of the running search job, or 0 without one.
@@ -165,7 +174,14 @@ pub(super) struct Verifier {
 impl Verifier {
     pub fn new(shard: ShardId) -> Self {
         let (reserved_bytes, search_queue) = Default::default();
-        Self { shard, reserved_bytes, search_queue, searching_count: 0, elevated_count: 0 }
+        Self {
+            shard,
+            reserved_bytes,
+            search_queue,
+            searching_count: 0,
+            elevated_count: 0,
+            max_client_bytes: MAX_VERIFYING_BYTES,
+        }
     }
 
     /// Starts the first job, or returns the refusal of all `transactions`.
@@ -180,7 +196,8 @@ impl Verifier {
         if !has_recent_state(context, follower) {
             return Err(AdmissionError::Unavailable);
         }
-        let reservation = self.reserve_batch(&transactions, mempool.has_refusals());
+        let reservation =
+            self.reserve_batch(context.timers.now(), &transactions, mempool.has_refusals());
         let reservation = reservation.ok_or(AdmissionError::Overloaded)?;
         let (check, count) = (prepare_check(context, follower), transactions.len());
         let check = move || check(transactions);
@@ -191,6 +208,7 @@ impl Verifier {
     /// Reserves capacity for a client's batch, if there is any. Every batch fits an idle verifier.
     fn reserve_batch(
         &mut self,
+        now: Duration,
         transactions: &[SignedTransaction],
         is_refusing: bool,
     ) -> Option<Reservation> {
@@ -198,15 +216,15 @@ impl Verifier {
         if transactions.iter().all(|signed| signed.transaction.operation.is_urgent())
             && self.has_capacity(Quota::Urgent, memory_bytes)
         {
-            return Some(self.reserve_capacity(Quota::Urgent, memory_bytes, Lane::Validation));
+            return Some(self.reserve_capacity(now, Quota::Urgent, memory_bytes, Lane::Validation));
         }
         let is_elevated = self.elevated_count < MAX_ELEVATED_BATCHES
             && memory_bytes <= TRANSFER_MEMORY_BYTES * MAX_ELEVATED_COUNT
             && !is_refusing;
         let lane = if is_elevated { Lane::Validation } else { Lane::Background };
         let quota = Quota::Ordinary(Origin::Client);
-        self.has_capacity(quota, memory_bytes.min(MAX_VERIFYING_BYTES.divide_by(2)))
-            .then(|| self.reserve_capacity(quota, memory_bytes, lane))
+        self.has_capacity(quota, memory_bytes.min(self.max_client_bytes.divide_by(4)))
+            .then(|| self.reserve_capacity(now, quota, memory_bytes, lane))
     }
 
     /// Starts the first job for copies. `follower` must have a state. Copies that exceed the limit
@@ -222,7 +240,8 @@ impl Verifier {
         let (quota, memory_bytes) =
             (Quota::Ordinary(Origin::Replica(id)), batch.estimate_memory_bytes());
         if is_awaited || self.has_capacity(quota, memory_bytes) {
-            let reservation = self.reserve_capacity(quota, memory_bytes, lane);
+            let reservation =
+                self.reserve_capacity(context.timers.now(), quota, memory_bytes, lane);
             let sender = Sender::Replica { id, hashes: batch.list_hashes(), is_awaited };
             let check = prepare_check(context, follower);
             let check = move || batch.check_copies(check);
@@ -238,23 +257,43 @@ impl Verifier {
     }
 
     fn has_capacity(&self, quota: Quota, memory_bytes: MemoryBytes) -> bool {
-        let max_bytes = if quota == Quota::Urgent { MAX_URGENT_BYTES } else { MAX_VERIFYING_BYTES };
+        let max_bytes = match quota {
+            Quota::Urgent => MAX_URGENT_BYTES,
+            Quota::Ordinary(Origin::Client) => self.max_client_bytes,
+            Quota::Ordinary(Origin::Replica(_)) => MAX_VERIFYING_BYTES,
+        };
         self.reserved_bytes.get(&quota).copied().unwrap_or_default() + memory_bytes * 2 <= max_bytes
     }
 
     fn reserve_capacity(
         &mut self,
+        now: Duration,
         quota: Quota,
         memory_bytes: MemoryBytes,
         lane: Lane,
     ) -> Reservation {
-        let reservation = Reservation { quota, memory_bytes, lane };
-        *self.reserved_bytes.entry(quota).or_default() += memory_bytes;
+        let reserved_bytes = self.reserved_bytes.entry(quota).or_default();
+        *reserved_bytes += memory_bytes;
+        let queued_bytes = if lane == Lane::Background { *reserved_bytes } else { memory_bytes };
+        let reservation = Reservation { quota, memory_bytes, lane, queued_bytes, started_at: now };
         self.elevated_count += usize::from(reservation.is_elevated());
         reservation
     }
 
-    fn release_capacity(&mut self, reservation: Reservation) {
+    /// Ends `reservation` at `now`, and adapts the limit for clients to the rate that it has seen.
+    fn release_capacity(&mut self, reservation: Reservation, now: Duration, max_wait: Duration) {
+        if reservation.quota == Quota::Ordinary(Origin::Client) {
+            let wait = now.saturating_sub(reservation.started_at);
+            let timely_bytes = reservation.queued_bytes.0 as f64 * max_wait.div_duration_f64(wait);
+            let timely_bytes =
+                MemoryBytes(timely_bytes as usize).clamp(MIN_CLIENT_BYTES, MAX_VERIFYING_BYTES);
+            // A short wait is mostly fixed latency, so it shows only a lower bound of the rate.
+            if wait > max_wait && reservation.lane == Lane::Background
+                || timely_bytes > self.max_client_bytes
+            {
+                self.max_client_bytes = timely_bytes;
+            }
+        }
         *self.reserved_bytes.entry(reservation.quota).or_default() -= reservation.memory_bytes;
         self.elevated_count -= usize::from(reservation.is_elevated());
     }
@@ -305,7 +344,8 @@ impl Verifier {
                 return None;
             }
             Step::VerifyPrefix => {
-                self.release_capacity(verification.reservation);
+                let max_wait = context.timers.scale_ms(MAX_CLIENT_WAIT_MS);
+                self.release_capacity(verification.reservation, context.timers.now(), max_wait);
                 if verification.batch.count_unverified() == 0 {
                     return Some(verification);
                 }
@@ -370,13 +410,35 @@ mod tests {
         let freeze =
             Operation::ChangeAccount { account: AccountId(8), change: AccountChange::Freeze };
         let freeze = ledger.sign_operation(AccountId(4), 0, freeze).signed.clone();
-        while let Some(reservation) = verifier.reserve_batch(std::slice::from_ref(&transfer), true)
+        while let Some(reservation) =
+            verifier.reserve_batch(Duration::ZERO, std::slice::from_ref(&transfer), true)
         {
             assert_eq!(reservation.lane, Lane::Background);
         }
-        assert!(verifier.reserve_batch(&[freeze.clone(), transfer], true).is_none());
-        let reservation = verifier.reserve_batch(&[freeze], true);
+        assert!(
+            verifier.reserve_batch(Duration::ZERO, &[freeze.clone(), transfer], true).is_none()
+        );
+        let reservation = verifier.reserve_batch(Duration::ZERO, &[freeze], true);
         assert_eq!(reservation.map(|reservation| reservation.lane), Some(Lane::Validation));
+    }
+
+    #[test]
+    fn queue_of_clients_shrinks_to_one_second_of_work_on_busy_cores_and_grows_again() {
+        const SECOND: Duration = Duration::from_secs(1);
+        let (ledger, mut verifier) = (TestLedger::default(), Verifier::new(ShardId(0)));
+        let batch =
+            vec![ledger.sign_transfer(AccountId(4), AccountId(5), 1, 0).signed.clone(); 100];
+        let mut count_admitted = |batch_time: Duration| {
+            let reserve_batch = || verifier.reserve_batch(Duration::ZERO, &batch, true);
+            let reservations = Vec::from_iter(std::iter::from_fn(reserve_batch));
+            for (count, &reservation) in (1..).zip(&reservations) {
+                verifier.release_capacity(reservation, count * batch_time, SECOND);
+            }
+            reservations.len()
+        };
+        let counts =
+            [SECOND / 8, SECOND / 8, SECOND / 1000, SECOND / 1000].map(&mut count_admitted);
+        assert_eq!(counts, [326, 7, 7, 326]);
     }
 
     #[test]

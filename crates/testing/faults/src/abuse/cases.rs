@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{interval, sleep, timeout};
 use tokio::{net::TcpStream, task::JoinSet};
 
-use super::largest::{Shape, execute_transaction, set_largest_key_sets};
+use super::largest::{Kind, Shape, execute_transaction, set_largest_key_sets};
 use super::{honest::FIRST_SENDER_INDEX, target::Target};
 
 pub(super) const SECOND: Duration = Duration::from_secs(1);
@@ -52,6 +52,8 @@ pub(super) enum Case {
     LargestPayments,
     /// The same with holds and payments of 17 signers, half of them with 8 of 8 keys each
     LargestApprovals,
+    /// The same with one signature for 16 legs: payments, holds, and settlements of invented holds
+    LargestLegs,
 }
 
 impl Case {
@@ -95,22 +97,39 @@ impl Case {
                 return Ok(JoinSet::from_iter([send_declines(target.clone(), 1000, 10)]));
             }
             Self::LargestPayments => {
-                let shape =
-                    Shape { is_hold: false, has_separate_sender: false, has_key_sets: false };
-                return send_largest_batches(target, [shape; 4], 4).await;
+                let shape = Shape {
+                    kind: Kind::Payment,
+                    has_distinct_debits: true,
+                    has_separate_sender: false,
+                    has_key_sets: false,
+                };
+                return send_largest_batches(target, [shape; 4]).await;
+            }
+            Self::LargestLegs => {
+                let kinds = [Kind::Payment, Kind::Payment, Kind::Hold, Kind::Settlement];
+                let shapes = kinds.map(|kind| Shape {
+                    kind,
+                    has_distinct_debits: kind == Kind::Settlement,
+                    has_separate_sender: false,
+                    has_key_sets: false,
+                });
+                return send_largest_batches(target, shapes).await;
             }
             Self::LargestApprovals => {
                 set_largest_key_sets(target).await?;
-                let shapes = [(false, true), (true, true), (true, false), (true, false)].map(
-                    |(is_hold, has_key_sets)| Shape {
-                        is_hold,
-                        has_separate_sender: true,
-                        has_key_sets,
-                    },
-                );
-                // With 16 connections, the peak is too close to the cap for a test on any machine.
-                let copy_count = if target.is_light { 1 } else { 4 };
-                return send_largest_batches(target, shapes, copy_count).await;
+                let kinds = [
+                    (Kind::Payment, true),
+                    (Kind::Hold, true),
+                    (Kind::Hold, false),
+                    (Kind::Hold, false),
+                ];
+                let shapes = kinds.map(|(kind, has_key_sets)| Shape {
+                    kind,
+                    has_distinct_debits: true,
+                    has_separate_sender: true,
+                    has_key_sets,
+                });
+                return send_largest_batches(target, shapes).await;
             }
             Self::InvalidSignatures => return Ok(start_forgers(target, 48)),
         };
@@ -191,28 +210,30 @@ async fn send_declines(target: Arc<Target>, sender_count: u64, batches_per_secon
     }
 }
 
-/// `copy_count` connections repeat a full batch of each of `shapes`, whose first transaction has executed.
-async fn send_largest_batches(
-    target: &Arc<Target>,
-    shapes: [Shape; 4],
-    copy_count: usize,
-) -> Result<JoinSet<()>> {
+/// Four connections repeat a full batch of each of `shapes`, whose first payment or hold has executed.
+async fn send_largest_batches(target: &Arc<Target>, shapes: [Shape; 4]) -> Result<JoinSet<()>> {
     let (mut batches, mut numbers) = (Vec::new(), 0..);
     for shape in shapes {
         let first =
             shape.sign_transaction(target, numbers.next().expect("the range is endless"))?;
-        execute_transaction(target, &first, &[])
-            .await
-            .context("the largest transaction is invalid")?;
-        let batch_length = MAX_BODY_BYTES / count_encoded_bytes(&first) - 1;
-        let numbers = numbers.by_ref().take(batch_length);
-        batches.push(
-            numbers
-                .map(|number| shape.sign_transaction(target, number))
-                .collect::<Result<Vec<_>>>()?,
-        );
+        if shape.kind != Kind::Settlement {
+            execute_transaction(target, &first, &[])
+                .await
+                .context("the largest transaction is invalid")?;
+        }
+        let (mut batch, mut body_bytes) =
+            (Vec::new(), count_encoded_bytes(&(target.spec.chain_id(), 0_u32)));
+        for number in numbers.by_ref().take(MAX_BATCH_TRANSACTIONS) {
+            let signed = shape.sign_transaction(target, number)?;
+            body_bytes += count_encoded_bytes(&signed);
+            if body_bytes > MAX_BODY_BYTES {
+                break;
+            }
+            batch.push(signed);
+        }
+        batches.push(batch);
     }
-    let copies = batches.into_iter().flat_map(|batch| vec![batch; copy_count]);
+    let copies = batches.into_iter().flat_map(|batch| vec![batch; 4]);
     Ok(copies.map(|batch| repeat_batch(target.clone(), batch)).collect())
 }
 

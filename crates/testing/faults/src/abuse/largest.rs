@@ -7,9 +7,9 @@ use basalt_api::{SubmitRequest, TransactionJson, TransactionQuery, WaitStage};
 use basalt_runtime::TransactionRules;
 use basalt_types::{
     AccountChange, AccountId, Amount, CurrencyId, Height, Hold, KeySet, KeySignature, Leg, Legs,
-    MAX_KEY_COUNT, MAX_LEG_COUNT, MAX_REFERENCE_BYTES, MAX_SIGNER_COUNT, Nonce, Operation, Payment,
-    PaymentId, ProvenKey, SecretKey, Signature, Signatures, SignedTransaction, Transaction,
-    bind_digest,
+    MAX_KEY_COUNT, MAX_LEG_COUNT, MAX_REFERENCE_BYTES, MAX_SIGNER_COUNT, Nonce, OpenHold,
+    Operation, Payment, PaymentId, ProvenKey, SecretKey, Settlement, Signature, Signatures,
+    SignedTransaction, Transaction, TransactionId, bind_digest,
 };
 use futures::future::try_join_all;
 
@@ -21,10 +21,21 @@ const SINGLE_KEY_INDEX_COUNT: u64 = 900;
 const FIRST_KEY_SET_INDEX: u64 = 950;
 const HOLD_LIFETIME_MS: u64 = 3_600_000;
 
+/// An operation with legs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Payment,
+    Hold,
+    /// The settlement of a hold that does not exist. It needs no funds and no co-signer.
+    Settlement,
+}
+
 /// A kind of transaction with 16 legs from shard 0 to shard 1, and the longest reference.
 #[derive(Clone, Copy)]
 pub(super) struct Shape {
-    pub is_hold: bool,
+    pub kind: Kind,
+    /// Whether each leg debits another account.
+    pub has_distinct_debits: bool,
     /// Whether the sender is none of the debited accounts, and so signs in addition to them.
     pub has_separate_sender: bool,
     /// Whether every signer requires 8 of 8 keys, after [`set_largest_key_sets`].
@@ -82,7 +93,7 @@ impl Shape {
         };
         let first_index = sender_index + u64::from(self.has_separate_sender);
         let build_leg = |index| Leg {
-            from: target.get_account(0, index),
+            from: target.get_account(0, if self.has_distinct_debits { index } else { first_index }),
             to: target.get_account(1, index),
             currency: CurrencyId(0),
             amount: Amount(1),
@@ -95,15 +106,22 @@ impl Shape {
             (Some(u64::MAX / 2), "r".repeat(MAX_REFERENCE_BYTES).parse()?);
         let expires_at_ms = created_ms + HOLD_LIFETIME_MS;
         let random_bytes = std::array::from_fn(|index| number.to_le_bytes()[index % 2]);
+        let terms = Hold { legs, settler: from, expires_at_ms, valid_until_ms, reference };
         let transaction = Transaction {
             from,
             replay_key: PaymentId::new(created_ms, random_bytes).into(),
             expiry_height: target.estimate_expiry_height(),
-            operation: match self.is_hold {
-                true => {
-                    Hold { legs, settler: from, expires_at_ms, valid_until_ms, reference }.into()
+            operation: match self.kind {
+                Kind::Payment => {
+                    Payment { legs: terms.legs, valid_until_ms, reference: terms.reference }.into()
                 }
-                false => Payment { legs, valid_until_ms, reference }.into(),
+                Kind::Hold => terms.into(),
+                Kind::Settlement => {
+                    let id =
+                        TransactionId { from, expiry_height: Height(1), hash: Default::default() };
+                    let amounts = terms.legs.iter().map(|leg| leg.amount).collect();
+                    Settlement { hold: OpenHold { id, terms }, amounts }.into()
+                }
             },
         };
         let hash = transaction.compute_hash(target.spec.chain_id());
