@@ -22,15 +22,15 @@ const MAX_BASELINE_STEP_BYTES: u64 = 16 << 20;
 /// ones, at intervals that double from [`TRIM_BACKOFF`] to this.
 const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(640);
 
-/// Keeps freed witness-sized buffers in the process. By default glibc returns them to the kernel,
-/// and every height then pays for page faults, which are slow in a virtual machine. Each thread's
-/// arena keeps its own, so higher thresholds cost hundreds of megabytes: see `journal/api-sharing.md`.
+/// Keeps freed buffers of a usual witness's size in the process, and returns larger ones to the kernel. Page
+/// faults are slow in a virtual machine, but each thread's arena keeps its own peak, so higher thresholds
+/// cost hundreds of megabytes: see `journal/bug-copies-of-large-batches.md`.
 #[allow(unsafe_code)]
 pub(crate) fn configure_allocator() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {
-        const MMAP_THRESHOLD_BYTES: i32 = 4 << 20;
-        const TRIM_THRESHOLD_BYTES: i32 = 8 << 20;
+        const MMAP_THRESHOLD_BYTES: i32 = 1 << 20;
+        const TRIM_THRESHOLD_BYTES: i32 = 2 << 20;
         // SAFETY: `mallopt` takes only integers and locks the allocator while it changes them.
         unsafe {
             libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES);
