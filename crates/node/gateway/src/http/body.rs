@@ -18,7 +18,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const DECODED_SIZE_FACTOR: usize = 12;
 /// The limits on item counts bound that size, except for legs and signatures, which have their own factor.
 const MAX_DECODED_BYTES: usize = 4 << 20;
-const LARGE_ITEM_SIZE_FACTOR: usize = 6;
+const LARGE_ITEM_SIZE_FACTOR: usize = 10;
 /// A request body of at most this size, such as one transfer, counts as memory of its connection.
 const MAX_UNLEASED_BODY_BYTES: usize = 1 << 10;
 /// A response of at most this size needs no lease, and a larger one is sent in frames of this size.

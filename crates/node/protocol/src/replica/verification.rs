@@ -20,10 +20,13 @@ use crate::{Action, Lane, RequestId, context::Context};
 /// Limit of the memory under verification, for clients together and for each replica. A batch may take half
 /// of what is free, so large batches leave capacity for small ones.
 const MAX_VERIFYING_BYTES: MemoryBytes = MemoryBytes(32_768 * TRANSFER_MEMORY_BYTES.0);
-/// On busy cores, the limit for clients falls to what is verified in this time, but not below the minimum.
+/// On busy cores, a client's batch is also refused if those of its size class and below need longer than this
+/// and exceed the minimum.
 /// A gateway sends a batch that waits for seconds to further replicas, which multiplies the overload.
 const MAX_CLIENT_WAIT_MS: u32 = 1000;
 const MIN_CLIENT_BYTES: MemoryBytes = MemoryBytes(256 * TRANSFER_MEMORY_BYTES.0);
+/// The sizes in one class differ by less than a factor of 4.
+const SIZE_CLASS_COUNT: usize = 8;
 /// The limit for the batches that have only freezes. Anyone can claim urgency, so it is small.
 const MAX_URGENT_BYTES: MemoryBytes = MemoryBytes(1024 * TRANSFER_MEMORY_BYTES.0);
 /// The limit for the number of unverified transactions of batches with an invalid signature.
@@ -158,11 +161,18 @@ impl Reservation {
     }
 }
 
+fn get_size_class(memory_bytes: MemoryBytes) -> usize {
+    (memory_bytes.count_multiples(TRANSFER_MEMORY_BYTES).max(1).ilog(4) as usize)
+        .min(SIZE_CLASS_COUNT - 1)
+}
+
 pub(super) struct Verifier {
     shard: ShardId,
     reserved_bytes: BTreeMap<Quota, MemoryBytes>,
-    /// The current limit for clients.
+    /// What is verified within [`MAX_CLIENT_WAIT_MS`].
     max_client_bytes: MemoryBytes,
+    /// The reservations of clients by size class.
+    class_bytes: [MemoryBytes; SIZE_CLASS_COUNT],
     /// The batches with an invalid signature, which are served round-robin.
     search_queue: VecDeque<Verification>,
     /// The unverified transactions of the running search job, or 0 without one.
@@ -181,6 +191,7 @@ impl Verifier {
             searching_count: 0,
             elevated_count: 0,
             max_client_bytes: MAX_VERIFYING_BYTES,
+            class_bytes: Default::default(),
         }
     }
 
@@ -223,7 +234,11 @@ impl Verifier {
             && !is_refusing;
         let lane = if is_elevated { Lane::Validation } else { Lane::Background };
         let quota = Quota::Ordinary(Origin::Client);
-        self.has_capacity(quota, memory_bytes.min(self.max_client_bytes.divide_by(4)))
+        // The largest batches count as half of the limit, so that small ones still fit beside them.
+        let memory_bytes = memory_bytes.min(MAX_VERIFYING_BYTES.divide_by(2));
+        let competing_bytes: MemoryBytes =
+            self.class_bytes[..=get_size_class(memory_bytes)].iter().copied().sum();
+        (competing_bytes < self.max_client_bytes && self.has_capacity(quota, memory_bytes))
             .then(|| self.reserve_capacity(now, quota, memory_bytes, lane))
     }
 
@@ -259,8 +274,7 @@ impl Verifier {
     fn has_capacity(&self, quota: Quota, memory_bytes: MemoryBytes) -> bool {
         let max_bytes = match quota {
             Quota::Urgent => MAX_URGENT_BYTES,
-            Quota::Ordinary(Origin::Client) => self.max_client_bytes,
-            Quota::Ordinary(Origin::Replica(_)) => MAX_VERIFYING_BYTES,
+            Quota::Ordinary(_) => MAX_VERIFYING_BYTES,
         };
         self.reserved_bytes.get(&quota).copied().unwrap_or_default() + memory_bytes * 2 <= max_bytes
     }
@@ -276,6 +290,9 @@ impl Verifier {
         *reserved_bytes += memory_bytes;
         let queued_bytes = if lane == Lane::Background { *reserved_bytes } else { memory_bytes };
         let reservation = Reservation { quota, memory_bytes, lane, queued_bytes, started_at: now };
+        if quota == Quota::Ordinary(Origin::Client) {
+            self.class_bytes[get_size_class(memory_bytes)] += memory_bytes;
+        }
         self.elevated_count += usize::from(reservation.is_elevated());
         reservation
     }
@@ -283,6 +300,7 @@ impl Verifier {
     /// Ends `reservation` at `now`, and adapts the limit for clients to the rate that it has seen.
     fn release_capacity(&mut self, reservation: Reservation, now: Duration, max_wait: Duration) {
         if reservation.quota == Quota::Ordinary(Origin::Client) {
+            self.class_bytes[get_size_class(reservation.memory_bytes)] -= reservation.memory_bytes;
             let wait = now.saturating_sub(reservation.started_at);
             let timely_bytes = reservation.queued_bytes.0 as f64 * max_wait.div_duration_f64(wait);
             let timely_bytes =
@@ -438,7 +456,10 @@ mod tests {
         };
         let counts =
             [SECOND / 8, SECOND / 8, SECOND / 1000, SECOND / 1000].map(&mut count_admitted);
-        assert_eq!(counts, [326, 7, 7, 326]);
+        assert_eq!(counts, [326, 8, 8, 326]);
+        verifier.max_client_bytes = MIN_CLIENT_BYTES;
+        while verifier.reserve_batch(Duration::ZERO, &batch, true).is_some() {}
+        assert!(verifier.reserve_batch(Duration::ZERO, &batch[..10], true).is_some());
     }
 
     #[test]
