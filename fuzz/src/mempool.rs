@@ -8,7 +8,7 @@ pub fn build_scenario_seeds() -> Seeds {
     [5, 7, 11, 13].map(build_seed).into()
 }
 
+/// Any bytes are a scenario. One counts as accepted if it executes a transaction.
 pub fn check_scenario(input: &[u8]) -> Option<()> {
-    run_scenario(input);
-    Some(())
+    (run_scenario(input) > 0).then_some(())
 }

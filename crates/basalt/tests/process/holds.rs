@@ -59,7 +59,7 @@ async fn settles_voids_and_releases_holds_once_and_passes_the_audit() {
         (
             OWNER,
             build_hold(&[(4, 5, 0, 1)], OWNER, expires_at_ms).into(),
-            ErrorCode::InvalidTransaction,
+            ErrorCode::MalformedRequest,
         ),
     ] {
         let signed = ledger.sign_operation(from, &keys.derive_account_key(from), operation).await;

@@ -23,16 +23,20 @@ const MAX_BASELINE_STEP_BYTES: u64 = 16 << 20;
 const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(640);
 
 /// Keeps freed buffers of a usual witness's size in the process, and returns larger ones to the kernel. Page
-/// faults are slow in a virtual machine, but each thread's arena keeps its own peak, so higher thresholds
+/// faults are slow in a virtual machine, but each arena keeps its own peak, so higher thresholds
 /// cost hundreds of megabytes: see `journal/bug-copies-of-large-batches.md`.
+///
+/// For the same reason, all threads share four arenas.
 #[allow(unsafe_code)]
 pub(crate) fn configure_allocator() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     {
         const MMAP_THRESHOLD_BYTES: i32 = 1 << 20;
         const TRIM_THRESHOLD_BYTES: i32 = 2 << 20;
+        const ARENA_COUNT: i32 = 4;
         // SAFETY: `mallopt` takes only integers and locks the allocator while it changes them.
         unsafe {
+            libc::mallopt(libc::M_ARENA_MAX, ARENA_COUNT);
             libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES);
             libc::mallopt(libc::M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES);
         }
