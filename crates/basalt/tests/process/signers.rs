@@ -64,6 +64,8 @@ async fn signs_with_softhsm_and_with_a_signer_command() {
          softhsm2-util --init-token --free --label bank --pin 4711 --so-pin 0815
          openssl genpkey -algorithm ed25519 -out hsm.pem
          softhsm2-util --import hsm.pem --token bank --label payroll --id 01 --pin 4711
+         openssl genpkey -algorithm ed25519 -out hsm.pem
+         softhsm2-util --import hsm.pem --token bank --label second --id 02 --pin 4711
          rm hsm.pem; openssl genpkey -algorithm ed25519 -out key.pem",
     );
     workspace.write_file("signer", SIGNER_SCRIPT);
@@ -81,6 +83,16 @@ async fn signs_with_softhsm_and_with_a_signer_command() {
         &run(&format!("{transfer} {}", token_key.replace("payroll", "other"))),
         "0 Ed25519 objects",
     );
+    let result = run_wallet(workspace, &format!("{transfer} {uri}"), &[("BASALT_PKCS11_PIN", "")]);
+    assert_error(&result, "the token needs a PIN");
+    let second_key = token_key.replace("payroll", "second").replace("pkcs11:", "PKCS11:");
+    let [first_text, second_text] = [&token_key, &second_key].map(|key| show_key(key));
+    run(&format!(
+        "account set-keys 6 --threshold 2 --public-key {first_text} --public-key {second_text}"
+    ));
+    let receipt =
+        run(&format!("transfer --from 6 --to 3 --amount 1 --key {token_key} --key {second_key}"));
+    assert_eq!(receipt["state"], "credited", "{receipt}");
     let receipt =
         run_wallet(workspace, &format!("{transfer} {uri}"), &[("BASALT_PKCS11_PIN", "4711")]);
     assert_eq!(receipt["state"], "credited", "{receipt}");

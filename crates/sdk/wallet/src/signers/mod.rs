@@ -18,7 +18,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 pub async fn connect_signer(key: &Path) -> anyhow::Result<Option<Arc<dyn Signer>>> {
     let connect = async {
         anyhow::Ok(match key.to_str().and_then(|text| text.split_once(':')) {
-            Some(("pkcs11", uri)) => {
+            Some((scheme, uri)) if scheme.eq_ignore_ascii_case("pkcs11") => {
                 let signer = pkcs11::TokenSigner::connect(uri).await;
                 Some(Arc::new(signer.context("cannot use the PKCS#11 key")?) as Arc<dyn Signer>)
             }
