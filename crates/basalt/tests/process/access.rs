@@ -264,4 +264,8 @@ async fn webhook_relay_uses_https_and_a_renewed_token_that_the_receiver_never_se
     workspace.write_file("token", deployment.create_token("--account 3"));
     wait_until("the credit arrives", async || receiver.list_events().len() == 1).await;
     assert_eq!(receiver.list_events()[0]["kind"], "credit");
+    std::fs::remove_file(workspace.resolve_path("token")).unwrap();
+    relay.wait_for_output("keeping the previous token").await;
+    ledger.send_transfer(4, 3, 7).await;
+    wait_until("the next credit arrives", async || receiver.list_events().len() == 2).await;
 }

@@ -78,11 +78,21 @@ async fn print_events(arguments: EventsArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns the JSON of `value` with U+FFFD in place of U+0000, which a payer can put into a reference and
+/// which databases such as PostgreSQL refuse.
+pub(crate) fn format_storable_json(value: &impl serde::Serialize) -> String {
+    let text = serde_json::to_string(value).expect("events have string keys");
+    if !text.contains(r"\u0000") {
+        return text;
+    }
+    // An escaped backslash starts no further escape.
+    Vec::from_iter(text.split(r"\\").map(|part| part.replace(r"\u0000", "\u{fffd}"))).join(r"\\")
+}
+
 fn write_events(events: &[LedgerEvent]) -> io::Result<()> {
     let mut writer = BufWriter::new(io::stdout().lock());
     for event in events {
-        serde_json::to_writer(&mut writer, event)?;
-        writer.write_all(b"\n")?;
+        writeln!(writer, "{}", format_storable_json(event))?;
     }
     writer.flush()
 }

@@ -98,6 +98,13 @@ impl Relay {
         Ok(())
     }
 
+    /// Keeps the previous token while the file is unreadable, as during its replacement.
+    fn reload_token(&self) {
+        if let Err(error) = self.load_token() {
+            print_progress(format_args!("warning: {error:#}; keeping the previous token"));
+        }
+    }
+
     /// Reopens the feed at the cursor after each error that may be temporary.
     async fn deliver_with_retries(&self) -> anyhow::Result<()> {
         let WebhookArguments { cursor, from_height, undo_above, .. } = &self.arguments;
@@ -134,7 +141,7 @@ impl Relay {
 
     async fn deliver_feed(&self, cursor: &mut CursorFile) -> anyhow::Result<()> {
         let (client, spec) = (&self.wallet.client, self.wallet.spec());
-        self.load_token()?;
+        self.reload_token();
         if let Some(height) = cursor.get_restart_height() {
             // An outdated trust file fails here, before the receiver undoes anything.
             client.get_head_height().await?;
@@ -150,7 +157,7 @@ impl Relay {
             let next_height = block.height.next();
             self.deliver_block(block).await;
             cursor.store_height(next_height)?;
-            self.load_token()?;
+            self.reload_token();
             if Instant::now() >= epochs_deadline {
                 self.wallet.save_epochs();
                 epochs_deadline = Instant::now() + EPOCHS_SAVE_INTERVAL;
