@@ -31,6 +31,25 @@ tests:
         exp_alerts:
           - exp_labels: {job: basalt, severity: critical}
             exp_annotations: {summary: No monitored node finalizes blocks.}
+  - name: reports a halt while a node replays old blocks, and corruption that a node found at its start
+    interval: 15s
+    input_series:
+      - {series: 'basalt_height{job="basalt",instance="current"}', values: 9000x20}
+      - {series: 'basalt_height{job="basalt",instance="archive"}', values: 0+75x20}
+      - {series: 'basalt_corrupt_records_total{job="basalt",instance="archive"}', values: 1x300}
+      - {series: 'process_start_time_seconds{job="basalt",instance="archive"}', values: 0x300}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: BasaltFinalityHalted
+        exp_alerts:
+          - exp_labels: {job: basalt, severity: critical}
+            exp_annotations: {summary: No monitored node finalizes blocks.}
+      - eval_time: 2m
+        alertname: BasaltDataCorrupt
+        exp_alerts:
+          - exp_labels: {job: basalt, instance: archive, severity: warning}
+            exp_annotations: {summary: archive found corrupt records. Check its disk.}
+      - {eval_time: 70m, alertname: BasaltDataCorrupt, exp_alerts: []}
   - name: reports the fraction of missing chunks
     interval: 15s
     input_series:

@@ -18,7 +18,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} restarted at least 3 times in 15 minutes."
       - alert: BasaltFinalityHalted
-        expr: max by (job) (changes(basalt_height[1m])) == 0
+        expr: |
+          max by (job) (basalt_height) == max by (job) (basalt_height offset 1m)
+          or max by (job) (changes(basalt_height[1m])) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -150,7 +152,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the {{ $labels.kind }} of {{ $value }} heights. /v1/status lists them."
       - alert: BasaltDataCorrupt
-        expr: increase(basalt_corrupt_records_total[1h]) > 0
+        expr: |
+          increase(basalt_corrupt_records_total[1h]) > 0
+          or basalt_corrupt_records_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found corrupt records. Check its disk."

@@ -35,8 +35,11 @@ pub async fn read_balances(
             let call = Call { caller: Caller::Model, node, timeout: REQUEST_TIMEOUT };
             match client.get_balances(call, Some(client.get_highest_height()), account).await {
                 Ok((height, amounts)) => {
-                    let amount = amounts.get(&get_currency_code(&client.spec, currency));
-                    let balance = Balance { height, amount: amount.copied().unwrap_or_default() };
+                    let code = get_currency_code(&client.spec, currency);
+                    let [available, held] =
+                        amounts.map(|one| one.get(&code).copied().unwrap_or_default());
+                    let amount = basalt_types::Amount(available.0.saturating_add(held.0));
+                    let balance = Balance { height, amount, held };
                     return Some(((account, currency), balance));
                 }
                 Err(_) => nodes.mark_failed(node),

@@ -155,28 +155,22 @@ impl Client {
         Ok(response)
     }
 
-    /// Returns the height of the answer and the available plus the held amounts. An unopened account has none.
+    /// Returns the height of the answer and the available and the held amounts. An unopened account has none.
     pub async fn get_balances(
         &self,
         call: Call,
         min_height: Option<Height>,
         account: AccountId,
-    ) -> Result<(Height, BTreeMap<String, Amount>), NodeError> {
+    ) -> Result<(Height, [BTreeMap<String, Amount>; 2]), NodeError> {
         let (node, request) = (self.get_node(call), || Request::Account { account });
         let response = node.get_account(account, AccountQuery { min_height, ..Default::default() });
         let result = self.record_call(call, min_height, request, response, Clone::clone).await;
         let (height, balances) = match result {
-            Ok(AccountResponse { height, mut balances, held, .. }) => {
-                for (code, amount) in held {
-                    let total = balances.entry(code).or_default();
-                    total.0 = total.0.saturating_add(amount.0);
-                }
-                (height, balances)
-            }
+            Ok(AccountResponse { height, balances, held, .. }) => (height, [balances, held]),
             Err(error) => match get_problem(&error) {
                 Some(&Problem {
                     code: ErrorCode::AccountNotFound, height: Some(height), ..
-                }) => (height, BTreeMap::new()),
+                }) => (height, Default::default()),
                 _ => return Err(error),
             },
         };

@@ -177,9 +177,7 @@ async fn run_schedule(context: &Arc<RunContext>, arguments: &LoadArguments, keys
     let last_height = context.client.get_highest_height();
     let remaining_blocks = record_blocks(context, first_height, last_height);
     if timeout(REMAINING_BLOCKS_TIMEOUT, remaining_blocks).await.is_err() {
-        let Results { record, model, .. } = &mut *context.results.lock();
-        let height = first_height.saturating_add(record.blocks.len() as u64);
-        model.mark_missing_blocks(height);
+        let height = first_height.saturating_add(context.results.lock().record.blocks.len() as u64);
         eprintln!(
             "warning: blocks {height} through {last_height} could not be fetched; the chain figures \
              lack them, and the model accepts any delay of their chunks"

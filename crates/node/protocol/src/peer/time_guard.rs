@@ -327,7 +327,8 @@ impl Context {
         }
         self.confirm_steady_clock(time_ms);
         let lead_ms = chain_time_ms.wrapping_sub(time_ms) as i64;
-        if (is_held || lead_ms > MAX_STEP_MS as i64)
+        // The chain time stays held after a confirmed step below `MIN_CONFIRMED_STEP_MS`, but is right.
+        if (is_held && lead_ms.unsigned_abs() > HELD_MARGIN_MS / 2 || lead_ms > MAX_STEP_MS as i64)
             && self.timers.has_passed(self.time_guard.next_report_at)
         {
             self.time_guard.next_report_at = self.timers.now() + REPORT_INTERVAL;

@@ -468,6 +468,24 @@ fn correction_of_clocks_that_resumed_at_the_halt_pauses_transactions_until_the_s
 }
 
 #[test]
+fn confirmation_of_a_step_of_70_seconds_ends_the_reports() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 7, 2);
+    let (kind, nodes) =
+        (FaultKind::ClockSkew { offset_ms: -70_000 }, scenario.iter_nodes().collect());
+    scenario.faults.push(Fault { start: Duration::ZERO, duration: 20 * SECOND, nodes, kind });
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    simulation.run_for(30 * SECOND)?;
+    restart_validators(&mut simulation, 4, SECOND)?;
+    simulation.run_for(20 * SECOND)?;
+    assert_chain_time_is_true(&simulation);
+    let report_count = simulation.counters().get("node.chain_time_diverged");
+    simulation.run_for(70 * SECOND)?;
+    assert_eq!(simulation.counters().get("node.chain_time_diverged"), report_count);
+    Ok(())
+}
+
+#[test]
 fn step_of_all_clocks_ten_minutes_after_a_restart_pauses_nothing() -> TestResult {
     let mut simulation = start_idle_network(Duration::MAX)?;
     restart_validators(&mut simulation, 7, SECOND)?;

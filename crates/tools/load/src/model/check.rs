@@ -14,7 +14,10 @@ const MAX_LISTED_MISMATCHES: usize = 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Balance {
     pub height: Height,
+    /// Includes `held`.
     pub amount: Amount,
+    #[serde(skip)]
+    pub held: Amount,
 }
 
 /// The observed and the expected change of one balance during a run.

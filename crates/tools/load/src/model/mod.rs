@@ -11,8 +11,8 @@
 //! - A closing balance differs from the opening balance plus the reported outcomes. Unfinished
 //!   transfers that may have executed widen the expected value to a range.
 //! - A checked account is overdrawn at some height, or is declined although it had the funds in
-//!   every order of that height's transfers. A credit from another shard funds the transfers of its
-//!   own chunk only if its debit is below that chunk's execution height.
+//!   every order of that height's transfers, beside all its holds. A credit from another shard funds the
+//!   transfers of later chunks, and may fund those of its own if its debit is below the execution height.
 //! - A credit precedes its debit, a same-shard credit is not at its debit's height, a reported
 //!   debit changes, or an existing recipient is declined as unknown.
 //! - A transfer gets a non-retryable refusal other than `expired` or `payment_expired`.
@@ -62,14 +62,14 @@ struct TrackedBalance {
     movements: BTreeMap<Height, Movements>,
     unfinished_debits: i128,
     unfinished_credits: i128,
+    /// The sum of the holds that may have been open during the run.
+    max_held: i128,
 }
 
 pub struct Model {
     balances: HashMap<BalanceKey, TrackedBalance>,
     /// The `delay_blocks` of each late chunk, by its shard and the height of its block.
     chunk_delays: HashMap<(ShardId, Height), u8>,
-    /// The delays of the chunks from this height on are unknown.
-    first_missing_height: Option<Height>,
     shard_count: u16,
     /// Every account below this number exists.
     account_count: u64,
@@ -86,7 +86,8 @@ impl Model {
         account_count: u64,
         is_partitioned: bool,
     ) -> Self {
-        let track_balance = |opening| TrackedBalance {
+        let track_balance = |opening: Balance| TrackedBalance {
+            max_held: opening.held.0.into(),
             opening,
             movements: BTreeMap::new(),
             unfinished_debits: 0,
@@ -97,7 +98,6 @@ impl Model {
         Self {
             balances: balances.collect(),
             chunk_delays,
-            first_missing_height: None,
             shard_count,
             account_count,
             is_partitioned,
@@ -112,22 +112,20 @@ impl Model {
         }
     }
 
-    /// Records that the chunks of the blocks from `first_height` on may have had any delay.
-    pub fn mark_missing_blocks(&mut self, first_height: Height) {
-        self.first_missing_height = Some(first_height);
-    }
-
-    /// Returns the lowest and the highest possible `delay_blocks` of a chunk.
-    fn get_delay_bounds(&self, shard: ShardId, height: Height) -> [u8; 2] {
-        if self.first_missing_height.is_some_and(|first_height| height >= first_height) {
-            return [0, MAX_INCLUSION_DELAY_BLOCKS];
-        }
-        [self.chunk_delays.get(&(shard, height)).copied().unwrap_or(0); 2]
+    /// Returns the lowest possible `delay_blocks` of a chunk.
+    fn get_min_delay(&self, shard: ShardId, height: Height) -> u8 {
+        self.chunk_delays.get(&(shard, height)).copied().unwrap_or(0)
     }
 
     /// Records the last known state of a transfer.
     pub fn record_result(&mut self, result: &TransferResult) {
         self.check_outcome(result);
+        let transfer = result.transfer;
+        if let Action::Hold { .. } = transfer.action
+            && let Some(sender) = self.balances.get_mut(&(transfer.from, transfer.currency))
+        {
+            sender.max_held += i128::from(transfer.amount.0);
+        }
         result.transfer.iter_legs().for_each(|leg| self.record_leg(result, leg));
     }
 
@@ -242,11 +240,10 @@ impl Model {
         let sum_credits = |credits: &[u64]| credits.iter().copied().map(i128::from).sum::<i128>();
         let mut balance = opening;
         for (height, movements) in &tracked.movements {
-            let [max_inbox_credits, min_inbox_credits] = self
-                .get_delay_bounds(shard, *height)
-                .map(|delay| sum_credits(&movements.remote_credits[usize::from(delay) + 1..]));
+            let min_age = usize::from(self.get_min_delay(shard, *height)) + 1;
+            let max_inbox_credits = sum_credits(&movements.remote_credits[min_age..]);
             balance -= i128::from(movements.debits);
-            let min_balance = (balance + min_inbox_credits - tracked.unfinished_debits).max(0);
+            let min_balance = (balance - tracked.max_held - tracked.unfinished_debits).max(0);
             if let Some(amount) = movements.min_declined_amount
                 && i128::from(amount) <= min_balance
             {

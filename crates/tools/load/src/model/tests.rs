@@ -11,8 +11,6 @@ const KEY: BalanceKey = (AccountId(1), CurrencyId(0));
 
 /// The shard, the block height and the `delay_blocks` of each late chunk.
 const LATE_CHUNKS: [(u16, u64, u8); 3] = [(1, 20, 1), (1, 30, 2), (0, 40, 2)];
-/// The first block that the run could not fetch.
-const FIRST_MISSING_HEIGHT: Height = Height(45);
 
 /// The sender, the recipient, the amount and the reported progress.
 type Row = (u64, u64, u64, Progress);
@@ -45,13 +43,15 @@ fn replay_rows(
     is_partitioned: bool,
 ) -> (CheckResult, Vec<BalanceChange>) {
     let [openings, closings] = [opening, closing].map(|(height, amount)| {
-        BTreeMap::from([(KEY, Balance { height: Height(height), amount: Amount(amount) })])
+        BTreeMap::from([(
+            KEY,
+            Balance { height: Height(height), amount: Amount(amount), held: Amount(0) },
+        )])
     });
     let mut model = Model::new(openings, 2, 10, is_partitioned);
     for (shard, height, delay_blocks) in LATE_CHUNKS {
         model.record_chunk(ShardId(shard), Height(height), delay_blocks);
     }
-    model.mark_missing_blocks(FIRST_MISSING_HEIGHT);
     for &(from, to, amount, progress) in rows {
         let transfer = build_transfer(from, to, amount);
         model.record_result(&TransferResult { transfer, progress, refusal_count: 0 });
@@ -87,10 +87,21 @@ fn widens_the_expected_balance_only_for_transfers_that_may_execute() {
 
 #[test]
 fn detects_a_decline_despite_sufficient_funds() {
-    let build_rows = |amount| [(2, 1, 20, build_credit(2, 3)), (1, 2, amount, build_decline(3))];
+    let build_rows = |amount| [(2, 1, 20, build_credit(2, 3)), (1, 2, amount, build_decline(4))];
     assert!(find_mismatches(&build_rows(121), 120).is_empty());
-    let expected = "BP95-1 had at least 120 at height 3, but amount 120 was declined";
+    let expected = "BP95-1 had at least 120 at height 4, but amount 120 was declined";
     assert_eq!(find_mismatches(&build_rows(120), 120), [expected]);
+}
+
+#[test]
+fn accepts_a_decline_of_funds_that_are_held() {
+    for (amount, expected_count) in [(10, 1), (11, 0)] {
+        let opening = Balance { height: Height(1), amount: Amount(100), held: Amount(90) };
+        let mut model = Model::new(BTreeMap::from([(KEY, opening)]), 2, 10, false);
+        let (transfer, progress) = (build_transfer(1, 2, amount), build_decline(3));
+        model.record_result(&TransferResult { transfer, progress, refusal_count: 0 });
+        assert_eq!(model.replay_outcomes(&BTreeMap::new()).0.mismatches.len(), expected_count);
+    }
 }
 
 #[test]
@@ -129,25 +140,8 @@ fn orders_the_credits_of_a_late_chunk_by_its_execution_height() {
             let rows = [credit, (1, 2, 120, progress)];
             replay_rows((1, 100), &rows, (50, 0), false).0.mismatches.is_empty()
         });
-        assert_eq!(is_accepted, [is_funded, !is_funded], "{debit_height} {height}");
-    }
-}
-
-#[test]
-fn accepts_any_delay_of_a_chunk_in_a_missing_block() {
-    for (debit_height, height, expected) in [
-        (43, 44, [true, false]),
-        (45, 45, [false, true]),
-        (44, 45, [true, true]),
-        (43, 45, [true, true]),
-        (42, 45, [true, false]),
-    ] {
-        let credit = (2, 1, 20, build_credit(debit_height, height));
-        let is_accepted = [build_credit(height, height), build_decline(height)].map(|progress| {
-            let rows = [credit, (1, 2, 120, progress)];
-            replay_rows((1, 100), &rows, (50, 0), false).0.mismatches.is_empty()
-        });
-        assert_eq!(is_accepted, expected, "debit_height={debit_height}, height={height}");
+        // The producer may have lacked a batch that its own block counts.
+        assert_eq!(is_accepted, [is_funded, true], "{debit_height} {height}");
     }
 }
 
