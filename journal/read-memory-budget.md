@@ -31,7 +31,7 @@ loop](api-sharing.md), so the gateway uses fewer threads: 4 disk reads and 2 exp
 starved for 80 s, behind the other routes and the permits for downloads. Small reservations now have their own class and a minimum share, and chunks need no such permit.
 
 In three groups, the reads peak at 312, 299 and 350 MB (one run, development build). **All 19 at once still exceed that cap,** at over 440 MB resident. Requests,
-responses and reads have separate budgets, which add up to 512 MiB.
+responses and reads have separate budgets, which add up to 512 MiB. A test in `concurrency/mod.rs` shows that as a known issue.
 
 **Not reserved.** A value between its load and its measurement: at most 4 disk reads, and about 85 replies of peers for each route of a client.
 The caches have their own limits in decoded bytes: 32 MiB of event pages, 16 MiB of peers' chunks, and 16 MiB of chunks for each stored shard. Each

@@ -140,3 +140,30 @@ pub(crate) fn report_internal_error(error: impl std::fmt::Display) -> Problem {
     tracing::error!(%error, "an API request failed");
     Problem::new(ErrorCode::Internal, "the node's log has the cause")
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue")]
+    async fn requests_responses_and_reads_together_fit_beside_the_largest_documented_state() {
+        /// 1 GB, less 3.1 million accounts.
+        const SPARE_BYTES: usize = 475_000_000;
+        const STEP_BYTES: usize = 1 << 20;
+        let limits = Limits::new(&Metrics::default(), 1);
+        let take_all = async {
+            let mut leases = Vec::new();
+            for pool in [&limits.request_bytes, &limits.response_bytes] {
+                leases.extend(std::iter::from_fn(|| pool.acquire((), STEP_BYTES).now_or_never()));
+            }
+            // The first read beyond the budget has the overdraft.
+            let read = limits.read_memory.reserve_bytes(128 << 20).now_or_never();
+            leases.len() * STEP_BYTES + read.and_then(Result::ok).map_or(0, |()| 128 << 20)
+        };
+        let byte_count = tokio::task::coop::unconstrained(run_in_memory_scope(take_all)).await;
+        assert!(byte_count <= SPARE_BYTES, "known issue: the budgets admit {byte_count} bytes");
+    }
+}
