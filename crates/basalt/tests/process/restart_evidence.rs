@@ -209,6 +209,21 @@ async fn reopen_needs_evidence_of_the_last_restart_and_continues_past_a_frozen_a
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn reopen_reserves_a_number_that_the_operators_list_lacks() {
+    let mut network = start_small_network(FAST_BLOCKS).await;
+    export_backup(&network, "backup");
+    let (account, _) = open_account(&network, "alice");
+    network.stop_all_nodes().await;
+    restart_validators(&mut network, "backup");
+    network.start_nodes(list_validators(&network)).await;
+    network.workspace.write_file("issued.csv", "account,public_key\n");
+    network.workspace.run_command(&format!("recovery reopen {NETWORK} --accounts issued.csv"));
+    let (next_account, _) = open_account(&network, "mallory");
+    assert_ne!(next_account, account, "known issue: the number has two owners");
+}
+
+#[tokio::test]
 async fn a_default_restart_lists_an_undone_freeze_and_pauses_until_it_is_repeated() {
     let mut network = start_small_network(FAST_BLOCKS).await;
     export_backup(&network, "backup");

@@ -261,13 +261,8 @@ fn pays_only_while_every_including_block_can_precede_the_expiry() {
     assert_eq!(get_amounts(&fixture, OWNER), (OPENING - 100, 0));
 }
 
-#[test]
-fn the_pause_after_a_restart_admits_only_the_paying_settlement_of_an_expiring_hold() {
-    let mut fixture = start_ledger();
-    let expires_at_ms = 2 * EXPIRY_MS;
-    assert_eq!(execute(&mut fixture, OWNER, Hold { expires_at_ms, ..build_terms() }), APPLIED);
-    let hold = fixture.get_account(OWNER).authority.get_open_holds()[0].clone();
-    let resume_height = Height(1000);
+/// Restarts the chain at its head, with a pause until `resume_height`.
+fn restart_ledger(fixture: &mut TestLedger, resume_height: Height) {
     let restart = Restart {
         parent: *fixture.spec().chain_id(),
         height: fixture.ledger().height(),
@@ -282,6 +277,27 @@ fn the_pause_after_a_restart_admits_only_the_paying_settlement_of_an_expiring_ho
     let signed = SignedRestart { restart, approvals: body.chunks[0].endorsements.clone() };
     fixture.context.spec =
         Arc::new(fixture.spec().with_restarts([signed].into_iter().collect()).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_undone_settlement_pays_although_its_hold_has_expired_during_the_outage() {
+    let mut fixture = start_ledger();
+    let hold = create_hold(&mut fixture);
+    restart_ledger(&mut fixture, Height(1000));
+    fixture.context.parent_timestamp_ms = EXPIRY_MS + 1;
+    let outcome = execute(&mut fixture, SETTLER, Settlement::full(hold));
+    assert_eq!(outcome, APPLIED, "known issue: the repeat is declined");
+}
+
+#[test]
+fn the_pause_after_a_restart_admits_only_the_paying_settlement_of_an_expiring_hold() {
+    let mut fixture = start_ledger();
+    let expires_at_ms = 2 * EXPIRY_MS;
+    assert_eq!(execute(&mut fixture, OWNER, Hold { expires_at_ms, ..build_terms() }), APPLIED);
+    let hold = fixture.get_account(OWNER).authority.get_open_holds()[0].clone();
+    let resume_height = Height(1000);
+    restart_ledger(&mut fixture, resume_height);
 
     let (settlement, error) =
         (Settlement::full(hold.clone()), TransactionError::Restricted { resume_height });

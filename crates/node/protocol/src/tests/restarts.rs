@@ -340,6 +340,16 @@ fn node_below_the_end_of_a_fork_answers_no_read_until_the_validators_have_its_he
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn node_that_is_cut_off_for_ten_minutes_answers_no_read() {
+    let old = Branch::from_genesis(ProtocolVersion::V5, &[1000, 2000]);
+    let mut node = old.start_node(old.build_store(1));
+    node.advance_time(Duration::from_secs(600));
+    let is_refusing = node.node.may_have_replaced_blocks();
+    assert!(is_refusing, "known issue: it serves blocks that a restart may have replaced");
+}
+
 /// No node can tell that it is cut off from a restart rather than from a halted chain.
 #[test]
 fn cut_off_node_serves_only_blocks_that_the_new_incarnation_rejects_and_halts_on_a_notice() {
