@@ -293,6 +293,30 @@ async fn a_shard_without_replicas_stalls_no_other_shard_after_a_restart() {
 }
 
 #[tokio::test]
+async fn an_undone_opening_gets_no_second_number_under_a_successor_of_its_id() {
+    let mut network =
+        start_small_network("--block-interval-ms 250 --payment-id-window-ms 10000").await;
+    export_backup(&network, "backup");
+    let payment_id = network.ledger.create_client().create_opening_id(ShardId(0)).await.unwrap();
+    let key = network.workspace.run_command("key generate owner.key");
+    let opening = format!(
+        "account open {NETWORK} --public-key {key} --payment-id {payment_id} --use-successor"
+    );
+    network.workspace.run_command(&opening);
+    network.stop_all_nodes().await;
+    restart_validators(&mut network, "backup");
+    network.start_nodes(list_validators(&network)).await;
+    network.workspace.run_command(&format!("recovery reopen {NETWORK} --reserve 1"));
+    let client = network.ledger.create_client();
+    let successor_ms = network.ledger.spec.restarts()[0].restart.created_ms + 12_000;
+    wait_until("the id's successor is dated after the restart", async || {
+        client.get_chain_time_ms().await.is_ok_and(|time_ms| time_ms > successor_ms)
+    })
+    .await;
+    network.workspace.assert_failure(&opening, &format!("{payment_id} precedes a restart"));
+}
+
+#[tokio::test]
 async fn reopen_covers_the_numbers_that_the_blocks_of_the_old_data_lack() {
     let mut network = start_small_network("--block-interval-ms 250 --observer 127.0.0.1").await;
     let home = network.get_home(4);

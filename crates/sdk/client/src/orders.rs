@@ -41,17 +41,20 @@ impl Client {
     async fn find_usable_id(
         &self,
         from: AccountId,
-        mut payment_id: PaymentId,
+        first_id: PaymentId,
     ) -> Result<(PaymentId, PaymentStatus), ClientError> {
+        let mut payment_id = first_id;
         let parameters = self.spec.parameters();
         let closing_ms = (CLOSING_BLOCKS * u64::from(parameters.block_interval_ms))
             .min(parameters.get_payment_id_window_ms() * 3 / 4);
         loop {
             let (id, status) = self.find_order(from, payment_id, None).await?;
             let time_ms = self.get_verified_timestamp_ms() + closing_ms;
-            if matches!(status, PaymentStatus::Executed(_))
-                || !has_window_ended(&self.spec, id, time_ms)
-            {
+            let is_executed = matches!(status, PaymentStatus::Executed(_));
+            if !is_executed && id != first_id {
+                self.check_renewal(from, first_id)?;
+            }
+            if is_executed || !has_window_ended(&self.spec, id, time_ms) {
                 return Ok((id, status));
             }
             self.wait_for_height(self.get_verified_height().next()).await?;

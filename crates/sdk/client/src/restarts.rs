@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use basalt_api::{
     PaymentKey, TransactionState, has_suspended_openings, list_new_keys, may_be_suspended,
 };
-use basalt_types::{AccountId, ChainSpec, Height};
+use basalt_types::{AccountId, ChainSpec, Height, PaymentId};
 
 use crate::{Attempt, Client, ClientError, NodeError, Rejection, Sender, outcomes::get_payment_id};
 
@@ -93,6 +93,22 @@ impl Client {
         let proof = self.get_account(registrar).await?.and_then(|account| account.proof);
         Ok(proof
             .is_some_and(|proof| has_suspended_openings(&self.spec, &proof.account.0.authority)))
+    }
+
+    /// Refuses to continue an unexecuted order of a registrar under a successor of `first_id`, if that id precedes
+    /// the last restart. The successor's later date would hide that a replaced branch may have given it a number.
+    pub(crate) fn check_renewal(
+        &self,
+        from: AccountId,
+        first_id: PaymentId,
+    ) -> Result<(), Rejection> {
+        let restart = self.spec.restarts().last().map(|last| last.restart);
+        if from == self.spec.get_registrar_account(self.spec.get_shard(from))
+            && restart.is_some_and(|restart| first_id.get_created_ms() <= restart.created_ms)
+        {
+            return Err(Rejection::OpeningPrecedesRestart { payment_id: first_id });
+        }
+        Ok(())
     }
 
     /// Refuses the openings among `attempts` that have not executed, and that are suspended or precede the
