@@ -121,6 +121,7 @@ def test_recovers_a_frozen_account_to_several_keys(start_localnet):
     ]
     kinds = ["frozen", "recovery_requested", "recovered", "debit", "closed"]
     assert [event["kind"] for event in events] == kinds
+    assert [event.get("is_account_frozen") for event in events] == [None, None, False, None, None]
 
 
 def test_executes_a_proposal_once(client, derive_sender, get_received_amount):

@@ -205,6 +205,8 @@ export interface LedgerEvent extends HistoryItem {
   declineReason?: string;
   declinedLeg?: number;
   openedAccount?: string;
+  /** For `recovered`: whether `account` is frozen after the block. Absent if no node proves that. */
+  isAccountFrozen?: boolean;
   /** The available balance of `account` after a change of it. */
   balance?: bigint;
 }

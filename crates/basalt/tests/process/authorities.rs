@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Ledger, Network, NetworkOptions, Workspace, wait_until};
 use crate::network_restore::{activate_change, export_backup, restart_validators};
-use crate::wallet::{NETWORK, assert_failure, run_json};
+use crate::wallet::{NETWORK, assert_failure, assert_unknown, run_json};
 
 const OWNER: AccountId = AccountId(4);
 
@@ -401,4 +401,29 @@ async fn no_submitter_of_executed_approvals_gets_the_state_expired() {
         assert_ne!(response.status.state, TransactionState::Expired);
     }
     assert!(ledger.get_balance(5, "USD").await <= 1_000_000_000 + 8);
+
+    let compute_id = |replay_key, block_count| {
+        let expiry_height = height.saturating_add(block_count);
+        Transaction { replay_key, expiry_height, ..transfer.clone() }.compute_id(spec.chain_id())
+    };
+    ledger.wait_for_height(height.saturating_add(26)).await;
+    for node in &ledger.nodes {
+        let error = node
+            .get_transaction(&compute_id(replay_key, 24), Default::default())
+            .await
+            .unwrap_err();
+        assert_eq!(error.get_disposition(), basalt_api::Disposition::Unknown);
+        assert!(
+            error.to_string().contains("its approvals have executed as transaction"),
+            "{error}"
+        );
+        let response =
+            node.get_transaction(&compute_id(transfer.replay_key, 24), Default::default()).await;
+        assert_eq!(response.unwrap().status.state, TransactionState::Expired);
+    }
+    assert_unknown(
+        &network.workspace,
+        &format!("status {}", compute_id(replay_key, 24)),
+        "have executed",
+    );
 }

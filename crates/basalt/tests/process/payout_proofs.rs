@@ -446,3 +446,26 @@ fn new_chain_needs_an_id_window_in_which_a_round_can_finish() {
     workspace.assert_failure(&format!("{init} 5999"), "is 5999, expected at least 6000");
     workspace.run_command(&format!("{init} 6000"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn account_of_version_5_needs_no_history_before_that_version() {
+    let init_arguments = "--block-interval-ms 200 --protocol-version 4";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
+    let workspace = &network.workspace;
+    crate::network_restore::activate_change(&network, "change.json", "--activate-version 5").await;
+    let public_key = workspace.run_command("key generate payer.key");
+    let opening = run_json(workspace, &format!("account open --public-key {public_key}"));
+    let payer = opening["opened_account"].as_str().unwrap();
+    run_json(workspace, &format!("transfer --from 0 --to {payer} --amount 5"));
+    let fault = Fault::Pruned(network.ledger.wait_for_blocks(1).await);
+    let pruned = start_faulty_node(network.ledger.nodes[0].api_url(), fault).await;
+    network.ledger.wait_for_blocks(1).await;
+    workspace.write_file("rows.csv", "to,amount,currency\n1,1,USD\n");
+    let payout = format!(
+        "payout rows.csv --from {payer} --key payer.key --payout-id a --node {pruned} {}",
+        crate::wallet::NETWORK
+    );
+    let output = workspace.create_command(&payout).output().unwrap();
+    assert!(output.status.success(), "known issue: {output:?}");
+}

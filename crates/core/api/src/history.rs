@@ -250,6 +250,10 @@ pub struct LedgerEvent {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::AccountId>)]
     pub opened_account: Option<AccountId>,
+    /// For `recovered`: whether the account is frozen after this block, as its holds keep it. Only the
+    /// SDKs' feeds add it, unless no node proves that state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_account_frozen: Option<bool>,
     /// The account's available balance after a change, in its currency. A node's stream may omit it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Amount>)]

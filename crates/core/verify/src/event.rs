@@ -147,6 +147,7 @@ impl AccountEvent {
             decline_reason: self.outcome.get_decline_reason(),
             declined_leg: self.outcome.get_declined_leg(),
             opened_account,
+            is_account_frozen: None,
             balance: self.balance,
         }
     }

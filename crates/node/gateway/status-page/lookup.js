@@ -21,7 +21,7 @@ const STATE_DESCRIPTIONS = {
   credited: "Paid: the debit and the credit are final",
   applied: "Applied",
   declined: "Declined: no money moved",
-  expired: "Expired: this transaction never executed and never can. Another one may have made the same payment",
+  expired: "Expired: this transaction never executed and never can. Another one may have made the same payment, or still may",
   unknown: "Unknown: no node retains this part of the history, so it may have executed. Use an archive's status page",
 };
 // These errors are answers about the id, like a result. Each maps to whether it is final.

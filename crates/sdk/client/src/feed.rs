@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use basalt_api::{AccountHistoryQuery, LedgerEvent, ShardHistoryProof, ShardHistoryQuery};
+use basalt_api::{
+    AccountHistoryQuery, EventKind, LedgerEvent, ShardHistoryProof, ShardHistoryQuery,
+};
 use basalt_types::{AccountId, Height, ShardId};
 use basalt_verify::{AccountEvent, ShardHistory, TARGET_SHARD_PAGE_EVENTS, count_max_events};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -198,12 +200,25 @@ impl<'a> Feed<'a> {
                 continue;
             };
             let first_events = self.buffers.values().filter_map(|buffer| buffer.events.front());
-            self.height = first_events.map(|one| one.cursor.height).fold(complete_height, Ord::min);
-            let (height, mut events) = (self.height, Vec::new());
+            let height = first_events.map(|one| one.cursor.height).fold(complete_height, Ord::min);
+            let is_due = |event: &AccountEvent| event.cursor.height <= height;
+            let due_events = self
+                .buffers
+                .values()
+                .flat_map(|buffer| buffer.events.iter().take_while(|one| is_due(one)));
+            let mut events =
+                Vec::from_iter(due_events.map(|one| one.to_ledger_event(&self.client.spec)));
+            for event in events.iter_mut().filter(|event| event.kind == EventKind::Recovered) {
+                let (client, account) = (self.client, event.account);
+                let request = |node| client.fetch_account(node, account, Some(height), false);
+                // A feed outlasts the retention of past states, so the flag may stay unknown.
+                let state =
+                    Box::pin(client.call_any(Some(client.spec.get_shard(account)), request)).await;
+                event.is_account_frozen = state.ok().flatten().map(|state| state.is_frozen);
+            }
+            self.height = height;
             for buffer in self.buffers.values_mut() {
-                let event_count = buffer.events.partition_point(|one| one.cursor.height <= height);
-                let block_events = buffer.events.drain(..event_count);
-                events.extend(block_events.map(|event| event.to_ledger_event(&self.client.spec)));
+                buffer.events.drain(..buffer.events.partition_point(is_due));
             }
             if !events.is_empty() || self.query.include_empty {
                 return Ok(Some(BlockEvents { height, events }));

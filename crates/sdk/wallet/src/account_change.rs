@@ -239,7 +239,7 @@ pub fn describe_change(account: AccountId, change: &AccountChange) -> String {
             format!("Recovery request of {account} for {}", describe_keys(keys))
         }
         AccountChange::CompleteRecovery(keys) => {
-            format!("Recovery of {account} to {}", describe_keys(keys))
+            format!("Recovery of {account} to {} (any holds keep it frozen)", describe_keys(keys))
         }
         AccountChange::Close => format!("Closure of {account}"),
         AccountChange::Reopen => format!("Reopening of {account}"),

@@ -72,7 +72,8 @@ pub fn describe_status(id: TransactionId, status: &TransactionStatus) -> String 
         }
         TransactionState::Expired => {
             "expired; it has not executed and never will. Another transaction \
-            may have made the payment, so look up its payment id"
+            may have made the payment, or still may, so do not pay again: look up its payment id, or \
+            submit its proposal again"
                 .to_owned()
         }
         _ => format!("pending; it may execute through height {}", id.expiry_height),

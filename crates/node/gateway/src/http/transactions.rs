@@ -243,6 +243,10 @@ pub(super) async fn get_transaction(
             format!("check the id: {text} has no check digits, and no executed transaction has it");
         return Err(Problem::new(ErrorCode::TransactionNotFound, detail).into());
     }
+    if response.status.state == TransactionState::Expired {
+        let view = gateway.select_head(response.height).await?.view;
+        Box::pin(gateway.check_executed_copies(text.id, &view)).await?;
+    }
     if text.has_check_digits || response.status.state.is_executed() {
         return Ok(Json(response).into_response());
     }

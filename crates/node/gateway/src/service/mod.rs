@@ -4,6 +4,7 @@
 mod account;
 mod account_history;
 mod anchors;
+mod approvals;
 mod block_search;
 mod blocks;
 mod chunk_scan;

@@ -93,6 +93,16 @@ async fn needs_no_proof_before_version_5_but_refuses_a_key_without_any_secret_ke
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn refuses_a_key_without_its_proof_before_version_5() {
+    let cluster = start_version(ProtocolVersion::V4);
+    let rotation = Operation::RotateKey { public_key: create_key().public_key() };
+    let rotation = cluster.ledger.sign_operation(REGISTRAR, 0, rotation);
+    let result = submit_with_proof(&cluster, 0, &rotation, None).await;
+    assert!(result.is_err(), "known issue: the SDKs of 0.5.0 omit key_proof before version 5");
+}
+
+#[tokio::test]
 async fn completion_of_a_recovery_needs_the_proofs_of_its_keys_from_version_6_on() {
     let key = create_key();
     let keys = basalt_types::KeySet::new(1, [key.public_key()]).unwrap();
