@@ -25,6 +25,8 @@ use crate::{
 const SIGNING_GROWTH_FACTOR: f64 = 32.0;
 /// The intended duration of one call of a slow signer, in block intervals.
 const SIGNING_BLOCKS: u32 = 2;
+/// The same for a signer with a large fixed cost, whose calls may take twice as long as its fastest.
+const MAX_SIGNING_BLOCKS: u32 = 8;
 
 /// Entries that cannot execute occupy the outbox until they expire, so its limit stays above this.
 const MIN_PENDING_COUNT: usize = 64;
@@ -133,6 +135,7 @@ impl Client {
             resumed: attempts.into(),
             outbox: Outbox::new(self, self.spec.get_shard(sender.account())),
             messages_per_call: 1,
+            fastest_call: std::time::Duration::MAX,
             max_pending_count: MAX_PENDING_TRANSACTIONS,
             executed_count: 0,
             executed_counts_at_signing: vec![0; entries.len()],
@@ -184,6 +187,7 @@ struct BatchRun<'a, J> {
     outbox: Outbox<'a>,
     /// The number of transactions that the signer is expected to sign within `SIGNING_BLOCKS`.
     messages_per_call: usize,
+    fastest_call: std::time::Duration,
     /// Falls to what the network executes within a signature's lifetime, and rises with each execution.
     max_pending_count: usize,
     executed_count: usize,
@@ -215,7 +219,7 @@ impl<J: BatchJournal> BatchRun<'_, J> {
     /// on later ones.
     async fn sign_next_entries(&mut self) -> Result<(), Interruption> {
         let interval = self.client.get_block_interval();
-        let (end_time, max_call_duration) = (Instant::now() + interval, interval * SIGNING_BLOCKS);
+        let end_time = Instant::now() + interval;
         while Instant::now() < end_time {
             let capacity = self.max_pending_count.saturating_sub(self.outbox.len());
             let (indexes, attempts): (Vec<_>, Vec<_>) =
@@ -225,7 +229,11 @@ impl<J: BatchJournal> BatchRun<'_, J> {
             }
             let started_at = Instant::now();
             let signed_attempts = self.client.sign_attempts(self.sender, attempts).await?;
-            let speed_ratio = max_call_duration.div_duration_f64(started_at.elapsed());
+            let duration = started_at.elapsed();
+            self.fastest_call = self.fastest_call.min(duration);
+            let max_duration = (2 * self.fastest_call)
+                .clamp(interval * SIGNING_BLOCKS, interval * MAX_SIGNING_BLOCKS);
+            let speed_ratio = max_duration.div_duration_f64(duration);
             let count = indexes.len() as f64 * speed_ratio.min(SIGNING_GROWTH_FACTOR);
             if speed_ratio < 1.0 || count as usize > self.messages_per_call {
                 self.messages_per_call = (count as usize).max(1);

@@ -60,6 +60,7 @@ mod proposal_submission;
 mod rebalancing;
 mod receipt;
 mod request_limits;
+mod resolver;
 mod restarts;
 mod saved_height;
 mod scan;

@@ -85,7 +85,9 @@ impl TransportOptions {
             if let Some(pem) = &self.client_identity_pem {
                 builder = builder.identity(Identity::from_pem(pem)?);
             }
-            let builder = builder.redirect(redirect::Policy::none());
+            // A timeout closes an HTTP/1.1 connection, whereas HTTP/2 would retry on the same dead one.
+            let builder = builder.redirect(redirect::Policy::none()).http1_only();
+            let builder = builder.dns_resolver(crate::resolver::Resolver::default());
             Ok::<_, NodeError>(builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT))
         };
         // A system without CA certificates can use `http`, and trusts no `https` node.

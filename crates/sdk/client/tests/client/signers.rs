@@ -25,6 +25,8 @@ enum Fault {
     Hangs,
     /// Takes this long for each message.
     IsSlow(Duration),
+    /// Takes this long for each call.
+    HasFixedCost(Duration),
 }
 
 struct MockSigner {
@@ -53,6 +55,7 @@ impl Signer for MockSigner {
                 Fault::Fails => return Err("the token is locked".into()),
                 Fault::Hangs => std::future::pending().await,
                 Fault::IsSlow(delay) => tokio::time::sleep(delay * messages.len() as u32).await,
+                Fault::HasFixedCost(delay) => tokio::time::sleep(delay).await,
             }
             Ok(signatures)
         })
@@ -117,10 +120,14 @@ async fn failed_signer_does_not_deny_an_earlier_execution() {
 #[tokio::test]
 async fn batch_adapts_its_calls_to_the_speed_of_the_signer() {
     // A block interval is 1 s, so the slow signer fits at most 20 messages into one call.
-    for (delay_ms, entry_count, expected) in [(0, 200, 21..=200), (100, 30, 1..=20)] {
+    for (fault, entry_count, expected) in [
+        (Fault::IsSlow(Duration::ZERO), 200, 21..=200),
+        (Fault::IsSlow(Duration::from_millis(100)), 30, 1..=20),
+        (Fault::HasFixedCost(Duration::from_millis(1100)), 15, 4..=15),
+    ] {
         let network = MockNetwork::new();
         let client = network.create_client(&[Honest]).await;
-        let signer = create_signer(Fault::IsSlow(Duration::from_millis(delay_ms)));
+        let signer = create_signer(fault);
         let entries = vec![BatchEntry::New(build_transfer(RECIPIENT, 1)); entry_count];
         let (sender, mut journal) =
             (Sender::new(SENDER, signer.clone()), MockJournal { is_full: false });
