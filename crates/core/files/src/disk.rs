@@ -196,13 +196,25 @@ pub fn check_version(path: &Path, version: u16, expected: u16) -> Result<(), Fil
 }
 
 /// Returns the file that `path` names after all symbolic links in its last component. It need not exist.
+///
+/// A link must belong to root, to this user or to the owner of its target's directory. Otherwise its owner
+/// could make this process write where it may not.
 pub fn resolve_link(path: &Path) -> Result<PathBuf, FileError> {
     let mut target = path.to_owned();
     for _ in 0..MAX_LINK_COUNT {
         if !target.is_symlink() {
             return Ok(target);
         }
-        target = get_parent(&target).join(fs::read_link(&target).with_path(&target)?);
+        let link = target;
+        target = get_parent(&link).join(fs::read_link(&link).with_path(&link)?);
+        let owner = fs::symlink_metadata(&link).with_path(&link)?.uid();
+        let directory_owner = fs::metadata(get_parent(&target)).with_path(&target)?.uid();
+        if ![0, rustix::process::geteuid().as_raw(), directory_owner].contains(&owner) {
+            let message = format!(
+                "the symbolic link belongs to user {owner}, who does not own its target's directory; name the target"
+            );
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message)).with_path(&link);
+        }
     }
     Err(io::Error::other(format!("it leads through over {MAX_LINK_COUNT} symbolic links")))
         .with_path(path)
@@ -278,6 +290,17 @@ mod tests {
         let _lock = lock_parent(&resolve_path("own/link")).unwrap();
         assert!(File::open(resolve_path("shared")).unwrap().try_lock().is_err());
         assert!(write_atomically(&resolve_path("loop"), b"content").is_err());
+    }
+
+    #[test]
+    fn follows_no_link_of_another_user_into_a_foreign_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let [link, target] = ["link", "target"].map(|name| root.path().join(name));
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        // Only root can give a link away.
+        let is_foreign = std::os::unix::fs::lchown(&link, Some(10_001), None).is_ok();
+        assert_eq!(write_atomically(&link, b"content").is_err(), is_foreign);
+        assert_eq!(target.exists(), !is_foreign);
     }
 
     #[test]
