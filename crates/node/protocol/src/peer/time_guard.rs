@@ -11,12 +11,12 @@
 //! does so after [`STEADY_CLOCK_DURATION`]. A step needs the claims of over a third of stake, one of
 //! which is honest. Until then no chunk has transactions, which would be dated at the halt.
 //! Its clocks may also have resumed at the halt, and agree with the chain until they are corrected. A step
-//! within [`STEADY_CLOCK_DURATION`] of its first measurement therefore makes a process new again.
+//! within [`STEADY_CLOCK_DURATION`] of resuming a halted chain therefore makes a process new again.
 //! See `journal/chain-time.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use basalt_types::ValidatorId;
+use basalt_types::{Height, ValidatorId};
 
 use crate::{Event, TimeClaim, context::Context};
 
@@ -41,6 +41,8 @@ const MAX_DOWNTIME_MS: u64 = 1_800_000;
 /// A new process confirms its wall clock once that has agreed with the monotonic clock and the network
 /// time for this long. Operators have this much time to correct wrong clocks.
 const STEADY_CLOCK_DURATION: Duration = Duration::from_secs(600);
+/// After a halt, the first new block is at most this far above the stored head of a validator that was current.
+const MAX_UNSAVED_BLOCK_COUNT: u64 = 8;
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Each origin is the Unix time at which the monotonic clock was zero.
@@ -65,6 +67,7 @@ pub(crate) struct TimeGuard {
     is_measured: bool,
     /// The origin that the stored head gave this process.
     start_origin_ms: i128,
+    start_height: Height,
     /// When its first measurement becomes final. `None` before that measurement.
     provisional_until: Option<Duration>,
     /// Number of blocks whose proposals this process has seen.
@@ -235,6 +238,7 @@ impl Context {
     pub fn start_time_guard(&mut self) {
         self.accept_time(self.chain.head.get_next_timestamp_ms());
         self.time_guard.start_origin_ms = self.time_guard.origin_ms;
+        self.time_guard.start_height = self.chain.head.height();
         // The next timestamp can still be in the future, which proposers would take for lost time.
         self.time_guard.held_origin_ms = self.compute_origin_ms(self.chain.head.timestamp_ms());
         let confirmed_seconds = self.chain.config.confirmed_unix_seconds.unwrap_or(0);
@@ -297,6 +301,12 @@ impl Context {
         // A fetched block may precede a halt that slow clocks hide. An observer sees no proposals.
         let is_current =
             (is_live || self.chain.validator_id().is_none()) && !self.is_halt_measured_by_peers();
+        // No downtime precedes the first block, and none that blocks or running validators have covered.
+        let height = self.chain.head.height();
+        let may_follow_halt = !is_measured
+            && height.0 > 1
+            && height.count_blocks_since(self.time_guard.start_height) <= MAX_UNSAVED_BLOCK_COUNT
+            && !self.has_honest_claim(|(_, is_measured)| is_measured);
         let guard = &mut self.time_guard;
         guard.live_block_count = guard.live_block_count.saturating_add(is_live.into());
         if !is_held {
@@ -313,8 +323,7 @@ impl Context {
             guard.is_measured |= is_current && chain_time_ms <= time_ms.saturating_add(MAX_STEP_MS);
             if guard.is_measured {
                 guard.claims.clear();
-                // No downtime precedes the first block.
-                let delay = STEADY_CLOCK_DURATION * (self.chain.head.height().0 > 1).into();
+                let delay = STEADY_CLOCK_DURATION * may_follow_halt.into();
                 guard.provisional_until.get_or_insert(self.timers.now() + delay);
             }
         } else if guard.provisional_until > Some(self.timers.now()) {

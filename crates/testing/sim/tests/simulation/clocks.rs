@@ -486,6 +486,17 @@ fn confirmation_of_a_step_of_70_seconds_ends_the_reports() -> TestResult {
 }
 
 #[test]
+fn step_of_all_clocks_just_after_a_rolling_restart_does_not_move_the_chain_time() -> TestResult {
+    let mut simulation = start_idle_network(Duration::MAX)?;
+    for node in (0..7).map(PeerId) {
+        simulation.inject_fault(FaultKind::Outage(Outage::Kill), [node], SECOND / 2);
+        simulation.run_for(10 * SECOND)?;
+    }
+    inject_everywhere(&mut simulation, FaultKind::ClockSkew { offset_ms: 1_500_000 }, WHOLE_RUN);
+    check_hold(&mut simulation, 1, 0)
+}
+
+#[test]
 fn step_of_all_clocks_ten_minutes_after_a_restart_pauses_nothing() -> TestResult {
     let mut simulation = start_idle_network(Duration::MAX)?;
     restart_validators(&mut simulation, 7, SECOND)?;
