@@ -31,6 +31,20 @@ const SUMMARY_HOLDS_FLAG: u32 = 1 << 30;
 /// takes at least 32 bytes of a witness, which has about 8 MiB at most.
 pub const MAX_CHUNK_ITEMS: usize = (9 << 20) / 32;
 
+/// Maximum size of an encoded [`Chunk`] of any version.
+///
+/// A body has at most twice the bytes of its witness, which is below 8.7 MiB:
+///
+/// - A leaf takes at least 33 bytes besides its balances. Its record repeats those, and adds at most 20
+///   bytes of heights and a byte for each of the 32 currencies.
+/// - A credit, a leg or a settled amount is repeated. It lengthens a balance by at most its amount, and
+///   a credit's account has at most 2 bytes more than its leaf index.
+/// - The 64 bytes of a signature or the 32 of a batch's hash cover the outcome, an opened account's
+///   record with the 32 of its key, and the batch's id.
+///
+/// The rest covers the header, and the masked balances of up to 32 treasuries.
+pub const MAX_ENCODED_CHUNK_BYTES: usize = 18 << 20;
+
 pub(crate) fn read_chunk_list<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Vec<T>> {
     read_bounded_list::<MAX_CHUNK_ITEMS, _, _>(reader)
 }

@@ -64,8 +64,8 @@ pub use change::{
     SignedChange, ValidatorKeys,
 };
 pub use chunk::{
-    BorrowedBody, Chunk, ChunkBody, ChunkHeader, ChunkPointer, MAX_CHUNK_ITEMS, ShardSummary,
-    StoredRecord,
+    BorrowedBody, Chunk, ChunkBody, ChunkHeader, ChunkPointer, MAX_CHUNK_ITEMS,
+    MAX_ENCODED_CHUNK_BYTES, ShardSummary, StoredRecord,
 };
 pub use committee_id::{CommitteeId, MAX_SKIPPABLE_REGIONS};
 pub use confirmation::{

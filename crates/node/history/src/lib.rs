@@ -17,8 +17,8 @@ mod record_tables;
 mod retention;
 
 pub use backfill::records::{
-    HistoryKind, HistoryRecords, HistoryRequest, MAX_HISTORY_RECORDS, collect_items,
-    is_full_answer, read_history,
+    HistoryKind, HistoryRecords, HistoryRequest, MAX_ANSWER_BYTES, MAX_HISTORY_RECORDS,
+    build_endorsed_keys, collect_items, is_full_answer, read_history,
 };
 pub use backfill::scan::{HistoryStatus, Scan, Scope};
 pub use backfill::step::{Step, StepResult, derive_transfers};

@@ -200,6 +200,7 @@ impl ShardStore {
     pub fn scrub_records(&self) -> Result<()> {
         self.chunks.scrub_records()?;
         self.credit_details.scrub_records()?;
+        self.subtree_roots.scrub_records()?;
         self.snapshots.resume_snapshots()?;
         let mut position = self.scrub_position.lock();
         let first_summary = self.snapshots.find_earliest(Bound::Included(position.0));

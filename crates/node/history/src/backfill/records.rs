@@ -1,16 +1,21 @@
 //! Requests for ranges of history, and their answers.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use basalt_store::{RecordLog, Store, StoreError};
 use basalt_types::encoding::count_encoded_bytes;
-use basalt_types::{Chunk, CreditDetails, FinalizedBlock, Height, ShardId, ShardSummary};
+use basalt_types::{
+    Chunk, ChunkPointer, CreditDetails, FinalizedBlock, Hash, Height, MAX_ENCODED_CHUNK_BYTES,
+    MAX_INCLUSION_DELAY_BLOCKS, ShardId, ShardSummary, iter_inclusion_heights,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// An answer ends with the item that reaches this size.
-const MAX_ANSWER_BYTES: usize = 1 << 20;
+pub const MAX_ANSWER_BYTES: usize = 1 << 20;
 /// Maximum number of ranges in a request, and of records in an answer.
 pub const MAX_HISTORY_RECORDS: usize = 32;
+/// Maximum number of endorsed chunks that one request inspects.
+const MAX_ENDORSED_KEYS: usize = 4 * MAX_HISTORY_RECORDS;
 
 /// A kind of record of the history.
 #[derive(
@@ -59,10 +64,62 @@ impl HistoryRequest {
         let heights =
             self.ranges.iter().flat_map(|&(first, last)| log.iter_keys_descending(first..=last));
         let read_record = |height| Some(log.get(&height).transpose()?.map(|value| (height, value)));
-        Ok(collect_items(heights.take(MAX_HISTORY_RECORDS).filter_map(read_record))?
-            .into_iter()
-            .collect())
+        // No message carries the credit details of several large batches, and the requester derives those.
+        // They must not hide older records, but an empty answer would deny them.
+        let mut oversized = None;
+        let separate_oversized = |result| match result {
+            Ok(record) if count_encoded_bytes(&record) > MAX_ENCODED_CHUNK_BYTES => {
+                oversized.get_or_insert(record);
+                None
+            }
+            result => Some(result),
+        };
+        let records = heights.take(MAX_HISTORY_RECORDS).filter_map(read_record);
+        let records = collect_items(records.filter_map(separate_oversized))?;
+        Ok(if records.is_empty() {
+            oversized.into_iter().collect()
+        } else {
+            records.into_iter().collect()
+        })
     }
+
+    /// Reads the requested chunks that this node has endorsed, and that its blocks show to be final.
+    pub fn read_endorsed_chunks(&self, store: &Store) -> Result<HistoryRecords, StoreError> {
+        let Some(shard) = self.shard else { return Ok(HistoryRecords::Chunks(BTreeMap::new())) };
+        let keys = self.ranges.iter().take(MAX_HISTORY_RECORDS).flat_map(|&(first, last)| {
+            let first = first.saturating_sub(MAX_INCLUSION_DELAY_BLOCKS.into());
+            store.endorsed_chunks().iter_keys_descending(build_endorsed_keys(shard, first..=last))
+        });
+        let read_record = |key: (ShardId, ChunkPointer)| {
+            for height in iter_inclusion_heights(key.1.height) {
+                if self.contains_height(height)
+                    && let Some(finalized) = store.blocks().get(&height)?
+                    && let Some(included) = finalized.block.body.find_chunk(shard)
+                    && included.header.get_execution_height() == key.1.height
+                {
+                    let pointer = included.header.compute_pointer();
+                    let chunk = store.endorsed_chunks().get(&key)?;
+                    return Ok(chunk
+                        .and_then(|one| one.into_form(pointer))
+                        .map(|one| (height, one)));
+                }
+            }
+            Ok(None)
+        };
+        // Chunks that no block has included must not hide the finalized ones below them.
+        let records = keys.take(MAX_ENDORSED_KEYS).filter_map(|key| read_record(key).transpose());
+        let records = collect_items(records.take(MAX_HISTORY_RECORDS))?;
+        Ok(HistoryRecords::Chunks(records.into_iter().collect()))
+    }
+}
+
+/// Returns the keys of the endorsed chunks of `shard` at `execution_heights`.
+pub fn build_endorsed_keys(
+    shard: ShardId,
+    execution_heights: RangeInclusive<Height>,
+) -> RangeInclusive<(ShardId, ChunkPointer)> {
+    let build_key = |&height, byte| (shard, ChunkPointer { height, hash: Hash([byte; 32]) });
+    build_key(execution_heights.start(), 0)..=build_key(execution_heights.end(), u8::MAX)
 }
 
 /// The unverified answer to a [`HistoryRequest`]. It is empty if the peer has none of the records.

@@ -1,10 +1,11 @@
 //! Compares the store with the history that the node should have.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use basalt_chain::ChainHead;
-use basalt_store::{ShardStore, Store, StoreError, subtract_ranges};
+use basalt_store::{RecordLog, ShardStore, Store, StoreError, subtract_ranges};
 use basalt_types::{Height, ShardId};
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{HistoryKind, HistoryRequest, MAX_HISTORY_RECORDS, RetentionPolicy};
 
@@ -85,6 +86,15 @@ impl Scan {
         }));
     }
 
+    fn add_height_requests<'a>(
+        &mut self,
+        kind: HistoryKind,
+        shard: Option<ShardId>,
+        heights: impl Iterator<Item = &'a Height>,
+    ) {
+        self.add_requests(kind, shard, &Vec::from_iter(heights.map(|&height| height..=height)));
+    }
+
     fn add_status(
         &mut self,
         kind: HistoryKind,
@@ -104,7 +114,32 @@ impl Scan {
     }
 }
 
+/// Extends `heights` and `gaps` down to the first of `missing_heights`, if that is below `heights`.
+fn add_older_gap(
+    heights: Heights,
+    gaps: &[Heights],
+    missing_heights: &BTreeSet<Height>,
+) -> (Heights, Vec<Heights>) {
+    let Some(&first) = missing_heights.range(..heights.start()).next() else {
+        return (heights, gaps.to_vec());
+    };
+    let stored = subtract_ranges(heights.clone(), gaps.iter().cloned());
+    let heights = first..=*heights.end();
+    (heights.clone(), subtract_ranges(heights, stored))
+}
+
 impl Scope {
+    /// Returns the heights of the chunks of `shard`, or of any shard, that have pending credits and no
+    /// record in `log`. A node keeps those chunks and their blocks at any age.
+    fn list_missing_pending_heights<V: BorshSerialize + BorshDeserialize>(
+        &self,
+        log: &RecordLog<Height, V>,
+    ) -> BTreeSet<Height> {
+        let chunks = self.head.ledger().iter_pending_chunks();
+        let chunks = chunks.filter(|&(_, source)| self.shard.is_none_or(|shard| shard == source));
+        chunks.map(|(height, _)| height).filter(|height| !log.contains(height)).collect()
+    }
+
     fn get_retention_start(&self) -> Height {
         self.retention.get_first_height(self.head.height())
     }
@@ -157,9 +192,17 @@ impl Scope {
         let first_height = self.retention.get_checkpoint_height(self.get_retention_start());
         let heights = first_height.max(Height(1))..=last_height;
         let first_block_height = self.retention.get_first_block_height(self.get_retention_start());
+        // The recovery of a shard reads the blocks after its certified snapshot.
+        let cycles = self.head.state().snapshot_cycles();
+        let certified = self.head.spec().iter_shards().filter_map(|id| cycles.find_certified(id));
+        let first_block_height =
+            certified.map(|cycle| cycle.start_height).fold(first_block_height, Ord::min);
         let gaps = store.blocks().list_gaps(first_block_height.max(Height(1))..=last_height);
+        let pending = self.list_missing_pending_heights(store.blocks());
         scan.add_requests(HistoryKind::Blocks, None, &gaps);
-        scan.add_status(HistoryKind::Blocks, None, self.get_window(last_height), &gaps);
+        scan.add_height_requests(HistoryKind::Blocks, None, pending.range(..first_block_height));
+        let (window, gaps) = add_older_gap(self.get_window(last_height), &gaps, &pending);
+        scan.add_status(HistoryKind::Blocks, None, window, &gaps);
         let interval_blocks = self.retention.snapshot_interval_blocks.get();
         let gaps: Vec<_> = (store.checkpoints().iter_gaps(heights))
             .filter(|gap| gap.end().next().count_blocks_since(*gap.start()) >= interval_blocks)
@@ -190,9 +233,11 @@ impl Scope {
             .list_state_gaps(retention_start..=applied_height.max(retention_start), &chunk_gaps);
         let has_base = state_gaps.first().is_none_or(|gap| *gap.start() > retention_start);
         let detail_gaps = self.list_detail_gaps(stored);
+        let pending = self.list_missing_pending_heights(stored.chunks());
 
         if self.applied_height.is_some() {
             scan.add_requests(HistoryKind::Chunks, shard, &chunk_gaps);
+            scan.add_height_requests(HistoryKind::Chunks, shard, pending.range(..floor));
             scan.add_requests(HistoryKind::CreditDetails, shard, &detail_gaps);
             let base_height = if has_base { floor } else { retention_start };
             let base_gap = older.last().map_or(Height(0), |height| height.next())..=retention_start;
@@ -226,7 +271,8 @@ impl Scope {
             chunk_gaps.push(applied_height.next()..=last_chunk.height);
         }
         let state_gaps = stored.list_state_gaps(heights.clone(), &chunk_gaps);
-        scan.add_status(HistoryKind::Chunks, shard, heights.clone(), &chunk_gaps);
+        let (chunk_heights, chunk_gaps) = add_older_gap(heights.clone(), &chunk_gaps, &pending);
+        scan.add_status(HistoryKind::Chunks, shard, chunk_heights, &chunk_gaps);
         scan.add_status(HistoryKind::CreditDetails, shard, heights.clone(), &detail_gaps);
         scan.add_status(HistoryKind::Snapshots, shard, heights, &state_gaps);
         Ok(Some(scan))

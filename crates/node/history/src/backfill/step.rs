@@ -82,6 +82,11 @@ impl Step {
         }
         // No acknowledgement waits for credit details, so they become durable here.
         stored.map_or(Ok(()), |stored| stored.credit_details().sync())?;
+        if scope.shard.is_none() {
+            // Peers find these records through their keys, which only a successful read lists again.
+            store.endorsed_chunks().scrub_records()?;
+            store.slice_parts().scrub_records()?;
+        }
         match stored {
             _ if result.stored_count > 0 => {}
             Some(stored) => stored.scrub_records()?,

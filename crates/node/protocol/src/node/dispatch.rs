@@ -101,6 +101,10 @@ impl Node {
                 };
                 self.server.handle_batch_request(context, peer, ids, find_batch)
             }
+            (Message::Request(request @ Request::Inventory { shard, .. }), Some(from)) => {
+                self.retention.record_recovery(context, from, shard);
+                self.server.handle_request(context, peer, request)
+            }
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),
             (Message::Safety(message), _) => {
                 let (record, consensus) = (self.write_ahead.record(), &self.current.consensus);

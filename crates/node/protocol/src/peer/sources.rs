@@ -2,6 +2,7 @@
 //! serves, even that of an observer or a former replica.
 
 use basalt_types::{PeerId, ShardId};
+use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::context::Context;
@@ -17,6 +18,14 @@ impl Context {
     pub fn choose_shard_source(&mut self, shard: ShardId, attempt_index: u32) -> Option<PeerId> {
         let other = (attempt_index % 4 == 3).then(|| self.choose_other_source(shard)).flatten();
         other.or_else(|| self.choose_replica(shard, attempt_index).map(PeerId::from))
+    }
+
+    /// Chooses another validator by stake, as committees do, because the endorsers of old chunks are unknown.
+    pub fn choose_likely_endorser(&mut self) -> Option<PeerId> {
+        let id = self.chain.head.duties().select_present(self.rng.random());
+        let is_usable =
+            Some(id) != self.chain.find_own_id() && !self.peers.is_banned(&self.timers, id.into());
+        is_usable.then_some(id.into())
     }
 
     /// Chooses whom to ask for past blocks: a current validator in three of four attempts.

@@ -23,6 +23,7 @@ use crate::sync::server::MAX_REQUEST_ITEMS;
 use crate::{Event, Lane, Message, Request, ShardView, SharedShardView, context::Context};
 
 const REQUEST_TIMEOUT_MS: u32 = 250;
+const PAGE_RETRY_MS: u32 = 1000;
 /// The time that a producer's multicast may take for each `part_bytes` of the witness, and in total.
 const MULTICAST_MS_PER_PART: usize = 8;
 const MAX_MULTICAST_MS: usize = 100;
@@ -43,8 +44,6 @@ enum FollowerState {
     Idle,
     /// A job is applying chunks.
     Applying,
-    /// A chunk needs a corrupt page of the payment set, so a snapshot must replace the state.
-    Corrupt,
     /// A finalized chunk did not execute. No further chunk is applied.
     Halted,
 }
@@ -71,6 +70,9 @@ pub(crate) struct Follower {
     prepared_height: Height,
     pub(super) prepared_update: PreparedUpdate,
     retry: Retry,
+    /// Present while the next chunk needs an unreadable or corrupt page of the payment set. It is tried
+    /// again until it executes, or a snapshot replaces the state.
+    page_retry: Option<Retry>,
     state: FollowerState,
 }
 
@@ -85,6 +87,8 @@ pub(crate) struct AppliedChunks {
     pub snapshot: Option<FrozenState>,
     /// The height and error of a chunk that did not execute.
     pub failure: Option<(Height, ExecutionError)>,
+    /// That chunk and the later ones.
+    pub unapplied: Vec<Arc<Chunk>>,
 }
 
 pub(super) fn get_shard_store(store: &Store, shard: ShardId) -> &ShardStore {
@@ -107,6 +111,7 @@ impl Follower {
             prepared_height: Height(0),
             prepared_update: PreparedUpdate::default(),
             retry: Retry::default(),
+            page_retry: None,
             state: FollowerState::Idle,
         }
     }
@@ -159,7 +164,7 @@ impl Follower {
         let target_height = self.headers.get_head_summary(chain).last_chunk.height;
         self.get_applied_height().is_none_or(|height| {
             let block_count = target_height.count_blocks_since(height);
-            self.state == FollowerState::Corrupt
+            self.page_retry.is_some()
                 || block_count > chain.config.get_max_replay_blocks()
                 || (block_count > 0 && self.is_replay_failing())
         })
@@ -233,6 +238,11 @@ impl Follower {
         let view_height =
             first_missing.map_or(context.chain.head.height(), |height| height.saturating_sub(1));
         if view_height > position.view_height {
+            if let Some(retry) = &mut self.page_retry
+                && retry.poll(&mut context.timers, PAGE_RETRY_MS, PAGE_RETRY_MS).is_none()
+            {
+                return;
+            }
             let heights = links.range(..=view_height).map(|(height, _)| height);
             let ready = heights.map_while(|height| self.chunks.remove(height)).collect();
             return self.start_applying(context, ready, view_height);
@@ -299,10 +309,7 @@ impl Follower {
     }
 
     pub(super) fn finish_install(&mut self, outbox: &mut Outbox, position: Position) {
-        self.position = Some(position);
-        if self.state == FollowerState::Corrupt {
-            self.state = FollowerState::Idle;
-        }
+        (self.position, self.page_retry) = (Some(position), None);
         (self.retry, self.headers.retry) = Default::default();
         outbox.report_event(Event::SnapshotInstalled {
             shard: self.shard,
@@ -349,9 +356,15 @@ impl Follower {
                 chunk: chunk.header.compute_pointer(),
                 view_height: chunk.header.height,
             };
+            self.page_retry = None;
         }
         match applied.failure {
-            Some((_, ExecutionError::PaymentSet(_))) => self.state = FollowerState::Corrupt,
+            Some((_, ExecutionError::PaymentSet(_))) => {
+                let chunks = applied.unapplied.iter().cloned();
+                self.chunks.extend(chunks.map(|chunk| (chunk.header.height, chunk)));
+                self.page_retry.get_or_insert_default();
+                self.state = FollowerState::Idle;
+            }
             Some((height, ref error)) => {
                 self.state = FollowerState::Halted;
                 let reason = error.to_string();
@@ -434,14 +447,18 @@ fn apply_chunks(
     let mut applied = AppliedChunks::default();
     // A snapshot may have been installed since the job was queued.
     let start_height = view.read().as_ref().expect(HAS_STATE).height;
-    for chunk in chunks.into_iter().filter(|chunk| chunk.header.height > start_height) {
+    let mut chunks = chunks.into_iter().filter(|chunk| chunk.header.height > start_height);
+    while let Some(chunk) = chunks.next() {
         let height = chunk.header.height;
         let execute =
             || view.read().as_ref().expect(HAS_STATE).state.execute_certified(spec, &chunk);
         let update = prepared.lock().take().and_then(|update| update.into_form(&chunk.header));
         let update = match update.map_or_else(execute, Ok) {
             Ok(update) => update,
-            Err(error) => return AppliedChunks { failure: Some((height, error)), ..applied },
+            Err(error) => {
+                let unapplied = std::iter::once(chunk).chain(chunks).collect();
+                return AppliedChunks { failure: Some((height, error)), unapplied, ..applied };
+            }
         };
         stored.chunks().stage_record(height, &chunk);
         if chunk.body.incoming.is_empty() {

@@ -8,7 +8,8 @@
 //! If a corrupt payment page prevents writing a snapshot, the replica downloads that snapshot from
 //! the others and rebuilds its state from it. It keeps applying chunks meanwhile.
 //!
-//! A replica whose next chunk needs a corrupt page syncs from a snapshot. At a restart it checks
+//! A replica whose next chunk needs a corrupt page syncs from a snapshot, unless the page becomes
+//! readable first. At a restart it checks
 //! every page, and uses an older snapshot of its own if it has one.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
@@ -110,6 +111,16 @@ impl Snapshots {
     /// Returns whether a snapshot that is newer than the state is being downloaded.
     pub fn is_downloading_state(&self) -> bool {
         self.download.as_ref().is_some_and(|download| !download.is_backfill)
+    }
+
+    /// Returns whether the disk allows a snapshot at `height`. A full one gets only those that pruning
+    /// keeps as the bases of the retention window, because each lets it delete the chunks before it.
+    pub(super) fn may_write_snapshot(&self, context: &Context, height: Height) -> bool {
+        let retention = context.chain.config.get_retention();
+        let window_blocks = retention.get_snapshot_window_blocks();
+        !context.is_disk_full
+            || (retention.get_retention_blocks() < u64::MAX
+                && height.0 / window_blocks > self.written_height.0 / window_blocks)
     }
 
     pub(super) fn write_snapshot(&mut self, outbox: &mut Outbox, frozen: FrozenState) {
@@ -352,6 +363,10 @@ impl Snapshots {
             shard: self.shard,
             height: cycle.snapshot_height(),
         });
+        // This makes the endorsers keep the chunks below the snapshot, and needs no answer.
+        let request = Request::Inventory { shard: self.shard, first_height: Height(u64::MAX) };
+        let validators = Vec::from_iter(context.chain.head.validators().iter_validators());
+        context.send(validators, Message::Request(request));
         self.holders.take_if(|holders| holders.cycle != cycle);
         let chain = &context.chain;
         self.holders

@@ -3,7 +3,7 @@
 //! The chain and each stored shard have one task. A task alternates between a disk job, which
 //! stores the last answer, scrubs and looks for gaps, and one request to a peer: a random one, or the
 //! last that had enough to fill an answer. Gaps from a snapshot, a checkpoint, a restore and
-//! corruption are all repaired in this way.
+//! corruption are all repaired in this way. Chunks that the replicas lack may remain at their endorsers.
 //!
 //! The current height never waits for a task: jobs run on [`Lane::Maintenance`] and write to their
 //! own segments, and answers have the lowest priority.
@@ -36,6 +36,10 @@ const MAX_TIMEOUT_FACTOR: u32 = 4;
 const SOURCE_TRIAL_INTERVAL: u32 = 8;
 /// Number of random choices after which a request goes to a peer at which it has timed out.
 const MAX_PEER_CHOICES: usize = 16;
+/// Without a complete answer, one in this many requests for chunks goes to a likely endorser.
+const ENDORSER_TRIAL_INTERVAL: u32 = 3;
+/// Each endorser has only some chunks, so after one has supplied any, this many further ones are asked.
+const ENDORSER_SEARCH_REQUESTS: u32 = 24;
 /// Number of tasks that may await an answer at once, which bounds the rate of an archive.
 const MAX_PENDING_REQUESTS: usize = 8;
 
@@ -67,6 +71,12 @@ struct Task {
     source: Option<PeerId>,
     /// By index in `requests`, the peers at which a request has timed out since its last answer.
     timed_out_peers: BTreeMap<usize, BTreeSet<PeerId>>,
+    /// Whether the latest request went to a likely endorser.
+    is_asking_endorser: bool,
+    /// Number of further requests that go to likely endorsers.
+    endorser_request_count: u32,
+    /// Number of requests for chunks since the last complete answer.
+    chunk_attempt_count: u32,
     /// Number of requests so far.
     request_count: u32,
     next_scan_at: Duration,
@@ -199,14 +209,20 @@ impl Backfill {
         }
         task.inspected_height = result.inspected_height;
         let is_trial = task.source.is_some() && task.source != result.recipient;
+        if std::mem::take(&mut task.is_asking_endorser) && result.stored_count > 0 {
+            task.endorser_request_count = ENDORSER_SEARCH_REQUESTS;
+        } else if task.requests.iter().all(|request| request.kind != HistoryKind::Chunks) {
+            task.endorser_request_count = 0;
+        }
         if has_progressed || task.requests.is_empty() {
             task.failure_count = 0;
         } else if result.recipient.is_some() && !is_trial {
-            task.failure_count = task.failure_count.wrapping_add(1);
+            let is_searching = task.endorser_request_count > 0;
+            task.failure_count = task.failure_count.wrapping_add((!is_searching).into());
             task.request_index += 1;
         }
         if result.is_answer_complete || task.requests.is_empty() {
-            task.attempt_index = 0;
+            (task.attempt_index, task.chunk_attempt_count) = (0, 0);
             task.source = result.recipient.filter(|_| result.is_answer_complete);
         } else if result.recipient.is_some() {
             task.attempt_index = task.attempt_index.wrapping_add(1);
@@ -259,6 +275,9 @@ impl Task {
             attempt_index: 0,
             source: None,
             timed_out_peers: BTreeMap::new(),
+            is_asking_endorser: false,
+            endorser_request_count: 0,
+            chunk_attempt_count: 0,
             request_count: 0,
             next_scan_at: Duration::ZERO,
             inspected_height: None,
@@ -320,12 +339,29 @@ impl Task {
         self.request_count = self.request_count.wrapping_add(1);
         let is_trial = self.request_count.is_multiple_of(SOURCE_TRIAL_INTERVAL);
         let source = self.source.filter(|_| !is_trial);
-        let peer = source.or_else(|| self.choose_peer(context, shard, attempt_index))?;
+        let peer = source
+            .or_else(|| self.choose_endorser(context, request.kind))
+            .or_else(|| self.choose_peer(context, shard, attempt_index))?;
         context.send([peer], Message::Request(Request::History(request.clone())));
         let timeout_ms = REQUEST_TIMEOUT_MS * self.failure_count.clamp(1, MAX_TIMEOUT_FACTOR);
         let deadline = context.timers.compute_deadline(timeout_ms);
         self.phase = Phase::Requesting { peer, request, deadline };
         Some(())
+    }
+
+    /// Returns a likely endorser if a request of `kind` should go to one.
+    fn choose_endorser(&mut self, context: &mut Context, kind: HistoryKind) -> Option<PeerId> {
+        if kind != HistoryKind::Chunks {
+            return None;
+        }
+        self.chunk_attempt_count = self.chunk_attempt_count.wrapping_add(1);
+        let is_due = self.endorser_request_count > 0
+            || self.chunk_attempt_count.is_multiple_of(ENDORSER_TRIAL_INTERVAL);
+        let mut choices = (0..MAX_PEER_CHOICES).take_while(|_| is_due);
+        let endorser = choices.find_map(|_| context.choose_likely_endorser());
+        self.endorser_request_count = self.endorser_request_count.saturating_sub(1);
+        self.is_asking_endorser = endorser.is_some();
+        endorser
     }
 
     /// Chooses a random peer for the current request, preferably not one of its `timed_out_peers`.

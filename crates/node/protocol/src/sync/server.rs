@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use basalt_chain::ChainHead;
-use basalt_history::{MAX_HISTORY_RECORDS, collect_items, read_history};
+use basalt_history::{
+    HistoryKind, MAX_HISTORY_RECORDS, build_endorsed_keys, collect_items, read_history,
+};
 use basalt_runtime::{VerifiedBatch, derive_deliveries};
 use basalt_store::{Store, StoreError};
 use basalt_types::encoding::encode;
@@ -209,7 +211,10 @@ fn read_answer(spec: &ChainSpec, store: &Store, request: Request) -> Answer {
             Ok(read_inventory(store, shard, first_height))
         }
         Request::History(request) => {
-            let (shard, records) = (request.shard, read_history(store, request.clone())?);
+            let (shard, mut records) = (request.shard, read_history(store, request.clone())?);
+            if records.is_empty() && request.kind == HistoryKind::Chunks {
+                records = request.read_endorsed_chunks(store)?;
+            }
             // An empty answer states that this node has none of the records.
             let is_in_doubt = records.is_empty() && request.has_unreadable_records(store);
             Ok((!is_in_doubt).then_some(Message::History { shard, records }))
@@ -288,10 +293,7 @@ fn iter_endorsed_chunks(
     shard: ShardId,
     execution_heights: RangeInclusive<Height>,
 ) -> impl Iterator<Item = Result<Chunk, StoreError>> {
-    let build_key = |&height, byte| (shard, ChunkPointer { height, hash: Hash([byte; 32]) });
-    let keys =
-        build_key(execution_heights.start(), 0)..=build_key(execution_heights.end(), u8::MAX);
-    let endorsed = store.endorsed_chunks();
+    let (endorsed, keys) = (store.endorsed_chunks(), build_endorsed_keys(shard, execution_heights));
     endorsed.list_keys(keys).into_iter().rev().filter_map(|key| endorsed.get(&key).transpose())
 }
 

@@ -94,7 +94,16 @@ fn older_snapshot_does_not_displace_the_one_from_which_a_shard_recovered() -> Te
     simulation.inject_fault(POWER_LOSS, replicas.clone(), SECOND);
     simulation.run_for(SECOND / 2)?;
     replicas.iter().for_each(|&node| simulation.erase_disk(node));
-    // The endorsers must have pruned the earlier chunks, or the restored replica fills the gap.
+    // The endorsers must not supply the earlier chunks, or the replicas fill the gap.
+    let holders = replicas.clone();
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        let is_earlier_chunk = match message {
+            Message::History { shard, .. } => *shard == Some(SHARD),
+            Message::Chunks(chunks) => chunks.iter().any(|chunk| chunk.header.height < height),
+            _ => false,
+        };
+        (holders.contains(&from) || !is_earlier_chunk).then_some(Duration::ZERO)
+    }));
     finalize_blocks(&mut simulation, 64)?;
 
     simulation.inject_fault(POWER_LOSS, [replicas[0]], SECOND);

@@ -108,3 +108,39 @@ fn replica_with_a_corrupt_page_syncs_from_a_peer() -> TestResult {
     assert_eq!(simulation.counters().get("node.snapshot_installed"), 1);
     simulation.run_until(10 * SECOND, |state| is_current(state, replica))
 }
+
+#[test]
+fn replicas_apply_a_chunk_once_its_page_is_readable_again() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    let [first_id, second_id] = [1, 2].map(|number| create_id(&simulation, number));
+    submit_payment(&mut simulation, first_id);
+    finalize_blocks(&mut simulation, 32)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    let disks = Vec::from_iter(replicas.iter().map(|&node| simulation.get_disk(node).clone()));
+    let fail_reads = |disks: &[basalt_store::MemoryFileSystem], range: std::ops::Range<usize>| {
+        for disk in disks {
+            for (path, _) in disk.list_files().iter().filter(|(path, _)| path.ends_with(".pages")) {
+                disk.fail_reads(path, range.clone()).unwrap();
+            }
+        }
+    };
+    // The errors begin once the producer has built the chunk, and before any replica executes it.
+    let (failing_disks, mut has_failed) = (disks.clone(), false);
+    simulation.set_interceptor(build_filter(move |_, _, message| {
+        if let basalt_protocol::Message::AtHeight(_, message) = message
+            && let basalt_protocol::HeightMessage::ChunkAnnouncement { header, .. } = message
+            && header.shard == SHARD
+            && header.payments.record_count == 2
+            && !std::mem::replace(&mut has_failed, true)
+        {
+            fail_reads(&failing_disks, 0..usize::MAX);
+        }
+        Some(std::time::Duration::ZERO)
+    }));
+    let hash = submit_payment(&mut simulation, second_id);
+    simulation.run_for(12 * SECOND)?;
+    assert!(simulation.find_outcome(&hash).is_some());
+    assert!(replicas.iter().all(|&node| !is_current(&simulation, node)));
+    fail_reads(&disks, 0..0);
+    simulation.run_until(10 * SECOND, |state| replicas.iter().all(|&node| is_current(state, node)))
+}

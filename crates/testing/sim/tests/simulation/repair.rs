@@ -131,7 +131,16 @@ fn pruning_keeps_the_blocks_of_chunks_that_outlast_the_retention_window() -> Tes
         if has_chunk {
             store.get_shard(SHARD).unwrap().chunks().put(Height(6), &chunk).unwrap();
         }
-        policy.prune_store(&store, head, None, &Default::default(), &mut rand::rng()).unwrap();
+        policy
+            .prune_store(
+                &store,
+                head,
+                None,
+                &Default::default(),
+                &Default::default(),
+                &mut rand::rng(),
+            )
+            .unwrap();
         assert_eq!(
             [2, 6].map(|height| store.blocks().contains(&Height(height))),
             [false, has_chunk]
@@ -379,4 +388,20 @@ fn learner_that_lies_about_its_readiness_causes_no_departure_and_is_replaced() -
     wait_for_departure(&mut simulation, &[stopped, liar.into()], 40)?;
     simulation.set_interceptor(None);
     simulation.run_until_recovered()
+}
+
+#[test]
+fn learner_with_a_full_disk_stores_no_state_and_replaces_no_replica() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    let replicas = list_replicas(&simulation, SHARD);
+    let others = Vec::from_iter((0..16).map(PeerId).filter(|node| !replicas.contains(node)));
+    others.iter().for_each(|&node| simulation.set_disk_full(node, true));
+    simulation.inject_lasting_fault(FaultKind::Outage(Outage::Kill), replicas[..1].to_vec());
+    let learner = wait_for_learner(&mut simulation)?;
+    finalize_blocks(&mut simulation, REPAIR_AFTER_BLOCKS - 2)?;
+    let stored = simulation.get_store(learner).unwrap().get_shard(SHARD).unwrap();
+    assert_eq!(stored.snapshots().list_heights(), []);
+    assert_eq!(list_replicas(&simulation, SHARD), replicas);
+    others.iter().for_each(|&node| simulation.set_disk_full(node, false));
+    wait_for_departure(&mut simulation, &replicas[..1], 60)
 }

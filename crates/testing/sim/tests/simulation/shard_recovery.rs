@@ -473,3 +473,88 @@ fn shard_recovers_with_the_open_holds_of_its_snapshot() -> TestResult {
     })?;
     recover_shard(&mut simulation)
 }
+
+#[test]
+fn recovered_replicas_fetch_the_chunks_below_the_snapshot_from_their_endorsers() -> TestResult {
+    let mut scenario = build_scenario();
+    scenario.config.retention_blocks = None;
+    let mut simulation = start_simulation(scenario)?;
+    finalize_blocks(&mut simulation, RETENTION_BLOCKS)?;
+    let snapshot_height = certify_new_snapshot(&mut simulation)?.snapshot_height();
+    let blocks = get_latest_blocks(&simulation, MIN_ENDORSED_RETENTION_BLOCKS as usize - 8);
+    let heights = Vec::from_iter(list_chunks(blocks, SHARD).iter().map(|one| one.header.height));
+    assert!(heights[8] < snapshot_height);
+    // The backfill is slower than the endorsers' usual retention.
+    simulation.set_interceptor(build_filter(|_, _, message| {
+        (!matches!(message, Message::History { shard: Some(_), .. })).then_some(Duration::ZERO)
+    }));
+    let replicas = list_replicas(&simulation, SHARD);
+    wipe_disks(&mut simulation, &replicas)?;
+    finalize_blocks(&mut simulation, RETENTION_BLOCKS + 32)?;
+    simulation.set_interceptor(None);
+    simulation.run_until(60 * SECOND, |state| {
+        replicas.iter().all(|&node| {
+            let chunks = state.get_store(node).unwrap().get_shard(SHARD).unwrap().chunks();
+            heights.iter().all(|height| chunks.contains(height))
+        })
+    })
+}
+
+#[test]
+fn shard_recovers_once_its_endorsed_chunks_are_readable_again() -> TestResult {
+    let mut simulation = start_simulation(build_scenario())?;
+    certify_new_snapshot(&mut simulation)?;
+    finalize_blocks(&mut simulation, 4)?;
+    let replicas = list_replicas(&simulation, SHARD);
+    let fail_reads = |simulation: &Simulation, range: std::ops::Range<usize>| {
+        for disk in (0..VALIDATOR_COUNT).map(|node| simulation.get_disk(PeerId(node))) {
+            let files = disk.list_files();
+            for (path, _) in files.iter().filter(|(path, _)| path.starts_with("endorsed-chunks/")) {
+                disk.fail_reads(path, range.clone()).unwrap();
+            }
+        }
+    };
+    wipe_disks(&mut simulation, &replicas)?;
+    fail_reads(&simulation, 0..usize::MAX);
+    simulation.run_for(25 * SECOND)?;
+    let stalled_height = get_last_chunk_height(&simulation, SHARD);
+    assert!(stalled_height.saturating_add(20) < simulation.head().height());
+    fail_reads(&simulation, 0..0);
+    simulation.run_until(30 * SECOND, |state| get_last_chunk_height(state, SHARD) > stalled_height)
+}
+
+#[test]
+fn replica_with_an_empty_disk_fetches_old_chunks_whose_credits_are_pending() -> TestResult {
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
+    scenario.workload.recipients = Recipients::Shard(SHARD);
+    let mut simulation = start_simulation(scenario)?;
+    let stopped = list_replicas(&simulation, SHARD);
+    simulation.inject_lasting_fault(FaultKind::Outage(Outage::Kill), stopped);
+    finalize_blocks(&mut simulation, RETENTION_BLOCKS)?;
+    let (height, source) = simulation.head().ledger().iter_pending_chunks().next().unwrap();
+    assert!(height.0 < 16, "{height}");
+    let wiped = list_replicas(&simulation, source)[0];
+    simulation.inject_fault(FaultKind::Outage(Outage::Kill), [wiped], SECOND);
+    simulation.run_for(SECOND / 2)?;
+    simulation.erase_disk(wiped);
+    simulation.run_for(2 * SECOND)?;
+    simulation.run_until(60 * SECOND, |state| state.is_history_reported_complete(wiped))?;
+    let store = simulation.get_store(wiped).unwrap();
+    assert!(store.blocks().contains(&height));
+    assert!(store.get_shard(source).unwrap().chunks().contains(&height));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn history_that_endorsers_have_pruned_survives_the_loss_of_all_replicas() {
+    let mut scenario = Scenario::new(get_seed(), 16, 4);
+    scenario.config.retention_blocks = None;
+    let mut simulation = start_simulation(scenario).unwrap();
+    finalize_blocks(&mut simulation, RETENTION_BLOCKS + 32).unwrap();
+    let replicas = list_replicas(&simulation, SHARD);
+    wipe_disks(&mut simulation, &replicas).unwrap();
+    finalize_blocks(&mut simulation, 40).unwrap();
+    let chunks = simulation.get_store(replicas[0]).unwrap().get_shard(SHARD).unwrap().chunks();
+    assert!(chunks.contains(&Height(2)), "known issue: only the replicas keep old chunks");
+}
