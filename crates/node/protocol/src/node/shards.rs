@@ -49,6 +49,7 @@ impl Node {
             let (chain, identity) = (&context.chain, context.chain.identity());
             let learners = chain.head.following_duties().placement().get_learners(shard);
             if !learners.contains(&identity.id)
+                || context.is_disk_full
                 || !replica.follower.is_durable(chain)
                 || self.current.announced_rounds.insert(shard, rounds.clone()).as_ref()
                     == Some(rounds)

@@ -22,7 +22,7 @@ impl CycleSnapshotWriter {
             cycle.start_height > self.start_height
                 && follower.get_applied_height() >= Some(cycle.snapshot_height())
                 && context.chain.validator_id().is_some()
-                && !context.is_disk_full
+                && (!context.is_disk_full || is_pruning_blocked(context, shard))
         }) else {
             return;
         };
@@ -42,6 +42,15 @@ impl CycleSnapshotWriter {
             },
         );
     }
+}
+
+/// Returns whether nodes keep blocks below their retention window, because the certified snapshot of
+/// `shard` is older.
+fn is_pruning_blocked(context: &Context, shard: ShardId) -> bool {
+    let head = &context.chain.head;
+    let certified = head.state().snapshot_cycles().find_certified(shard);
+    certified.map_or(Height(0), |cycle| cycle.start_height)
+        < context.chain.config.get_retention().get_first_height(head.height())
 }
 
 /// Stores the snapshot with `summary`. Without `frozen`, it replays the stored chunks. If that is

@@ -95,7 +95,9 @@ impl Replica {
                 self.ingress.finish_verification(context, output)
             }
             ReplicaJobResult::ChunksApplied { view_height, mut applied } => {
-                applied.snapshot.take_if(|_| context.is_disk_full);
+                applied.snapshot.take_if(|frozen| {
+                    !self.snapshots.may_write_snapshot(context, frozen.summary().last_chunk.height)
+                });
                 self.finish_applying(&mut context.outbox, view_height, *applied)
             }
             ReplicaJobResult::ChunksSynced { view_height } => {

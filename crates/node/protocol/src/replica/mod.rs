@@ -171,7 +171,10 @@ impl Replica {
     pub fn poll(&mut self, context: &mut Context, is_caught_up: bool) {
         self.cycle_snapshot.poll(context, self.shard, &self.follower);
         self.follower.poll(context);
-        self.snapshots.poll(context, &mut self.follower, is_caught_up);
+        // A learner with a full disk downloads no state, and forfeits its turn unless it gets space.
+        if !context.is_disk_full || self.has_duties(&context.chain) {
+            self.snapshots.poll(context, &mut self.follower, is_caught_up);
+        }
         self.poll_chunk_search(context);
         self.forwarder.poll(context);
         self.receipts.poll(context);

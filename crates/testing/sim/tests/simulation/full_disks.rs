@@ -29,8 +29,10 @@ fn count_optional_records(simulation: &Simulation, node: PeerId, height: Height)
 #[test]
 fn chain_continues_while_disks_are_full() -> TestResult {
     for full_count in [3, VALIDATOR_COUNT] {
-        let mut simulation =
-            start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 4))?;
+        // With a retention, a full disk gets the snapshots that let it prune.
+        let mut scenario = Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 4);
+        scenario.config.retention_blocks = None;
+        let mut simulation = start_simulation(scenario)?;
         let nodes = Vec::from_iter((0..full_count).map(PeerId));
         nodes.iter().for_each(|&node| simulation.set_disk_full(node, true));
         finalize_blocks(&mut simulation, 4)?;
@@ -69,5 +71,21 @@ fn shard_with_free_disks_keeps_some_chunks_while_its_committees_refuse_transacti
     others.take(9).for_each(|node| simulation.set_disk_full(node, true));
     let gap = find_longest_gap(finalize_blocks(&mut simulation, FULL_BLOCK_COUNT as u32)?);
     assert!((4..=14).contains(&gap), "gap {gap}");
+    Ok(())
+}
+
+#[test]
+fn history_is_pruned_while_all_replicas_of_a_shard_have_full_disks() -> TestResult {
+    let mut simulation = start_simulation(Scenario::new(get_seed(), VALIDATOR_COUNT.into(), 4))?;
+    let replicas = list_replicas(&simulation, ShardId(0));
+    replicas.iter().for_each(|&node| simulation.set_disk_full(node, true));
+    finalize_blocks(&mut simulation, 240)?;
+    let min_height = Some(simulation.head().height().saturating_sub(170));
+    for node in replicas {
+        let store = simulation.get_store(node).unwrap();
+        let first_chunk = store.get_shard(ShardId(0)).unwrap().chunks().get_first_key();
+        let first_heights = [first_chunk, store.blocks().get_first_key()];
+        assert!(first_heights.iter().all(|&one| one > min_height), "{node}: {first_heights:?}");
+    }
     Ok(())
 }
