@@ -15,7 +15,9 @@ use tokio::{
 
 use crate::{
     network::Mesh,
-    transport::{Dialed, Reached, connect_tcp},
+    overload::Overload,
+    socket::connect_stream,
+    transport::{Dialed, Reached, RoundTrip},
 };
 
 /// Time between repeated dials to one region while none is answered.
@@ -78,6 +80,7 @@ pub(crate) struct DialLimits {
     started_at: Instant,
     start_handshakes: Throttle,
     later_handshakes: Throttle,
+    pub overload: Overload,
 }
 
 impl DialLimits {
@@ -88,6 +91,7 @@ impl DialLimits {
             started_at: Instant::now(),
             start_handshakes: Throttle::new(HANDSHAKE_SPACING, HANDSHAKE_BURST_COUNT),
             later_handshakes: Throttle::new(RECONNECTION_SPACING, HANDSHAKE_BURST_COUNT),
+            overload: Overload::default(),
         }
     }
 
@@ -107,6 +111,7 @@ pub(crate) struct DialTarget {
     /// The handshakes since the peer was last connected. Each presents the next local key.
     pub handshake_count: AtomicUsize,
     region_index: usize,
+    round_trip: RoundTrip,
     /// The time and the result of the latest successful name resolution.
     resolution: parking_lot::Mutex<Option<(Instant, Vec<SocketAddr>)>>,
 }
@@ -118,8 +123,16 @@ impl DialTarget {
         is_primary: bool,
         region_index: usize,
     ) -> Self {
-        let (handshake_count, resolution) = Default::default();
-        Self { address, peer_key, is_primary, handshake_count, region_index, resolution }
+        let (handshake_count, round_trip, resolution) = Default::default();
+        Self {
+            address,
+            peer_key,
+            is_primary,
+            handshake_count,
+            region_index,
+            round_trip,
+            resolution,
+        }
     }
 
     /// Dials once, not before `dial_time`. `is_retry` means that the previous dial failed.
@@ -137,7 +150,8 @@ impl DialTarget {
             mesh.dial_limits.wait_for_handshake_turn().await;
         }
         let failure_count = self.handshake_count.fetch_add(1, Ordering::Relaxed);
-        reached.connect(mesh.authenticator.build_dial_config(&self.peer_key, failure_count)).await
+        let config = mesh.authenticator.build_dial_config(&self.peer_key, failure_count);
+        reached.connect(config, &self.round_trip).await
     }
 
     /// Performs the first step of [`Self::dial_peer`], which checks that the peer answers.
@@ -154,6 +168,7 @@ impl DialTarget {
         if is_retry {
             retries.wait_for_turn().await;
         }
+        mesh.dial_limits.overload.wait_for_dial_turn().await;
         mesh.metrics.dials.inc();
         let reached = self.reach_peer(mesh, is_retry).await?;
         if is_retry {
@@ -166,7 +181,7 @@ impl DialTarget {
     pub async fn exchange_notices(&self, mesh: &Mesh, peer: PeerId) -> io::Result<()> {
         let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
         for address in self.resolve_address(false).await? {
-            result = connect_tcp(address).await;
+            result = self.round_trip.wait_for_answer(connect_stream(address)).await;
             if result.is_ok() {
                 break;
             }
@@ -181,7 +196,7 @@ impl DialTarget {
     async fn reach_peer<'a>(&self, mesh: &'a Mesh, is_retry: bool) -> io::Result<Reached<'a>> {
         let mut last_error = io::ErrorKind::AddrNotAvailable.into();
         for address in self.resolve_address(is_retry).await? {
-            match Reached::probe_address(mesh, address).await {
+            match Reached::probe_address(mesh, address, &self.round_trip).await {
                 Ok(reached) => return Ok(reached),
                 Err(error) => last_error = error,
             }

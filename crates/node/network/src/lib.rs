@@ -48,6 +48,7 @@ mod membership;
 mod metrics;
 mod network;
 mod outbound;
+mod overload;
 mod peer;
 mod peer_map;
 mod peer_table;

@@ -1,11 +1,12 @@
 //! The stages of a connection, over TCP or QUIC.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use basalt_types::PeerId;
 use tokio::{
     net::{TcpListener, TcpStream},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 use crate::{
@@ -19,9 +20,41 @@ use crate::{
 
 /// Time for the first answer of the peer. Over TCP, it covers one retransmission of the SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1900);
+/// An answer within this time still shows the round trip, for the next dial.
+const MAX_ANSWER_TIME: Duration = Duration::from_secs(8);
 /// From this MTU, the initial window of TCP holds several witness parts, and TCP uses less CPU than
 /// QUIC. It excludes jumbo frames, which rarely survive between regions.
 const MIN_TCP_ROUTE_MTU: u32 = 16_000;
+
+/// The time that the latest answer of an address took. The timeouts of a dial grow with it.
+#[derive(Clone, Default)]
+pub(crate) struct RoundTrip(Arc<AtomicU64>);
+
+impl RoundTrip {
+    fn get_duration(&self) -> Duration {
+        Duration::from_millis(self.0.load(Ordering::Relaxed))
+    }
+
+    /// Waits for `answer`. After a timeout it continues in the background, so that an unreachable peer
+    /// is probed as often as before, and the next dial of a slow one waits longer.
+    pub async fn wait_for_answer<T: Send + 'static>(
+        &self,
+        answer: impl Future<Output = io::Result<T>> + Send + 'static,
+    ) -> io::Result<T> {
+        let (round_trip, started_at) = (self.clone(), Instant::now());
+        let mut measured = Box::pin(async move {
+            let value = answer.await?;
+            let elapsed = started_at.elapsed().min(MAX_ANSWER_TIME);
+            round_trip.0.store(elapsed.as_millis() as u64, Ordering::Relaxed);
+            Ok(value)
+        });
+        let duration = (2 * self.get_duration()).clamp(CONNECT_TIMEOUT, MAX_ANSWER_TIME);
+        timeout(duration, &mut measured).await.unwrap_or_else(|_| {
+            tokio::spawn(timeout(MAX_ANSWER_TIME - duration, measured));
+            Err(io::ErrorKind::TimedOut.into())
+        })
+    }
+}
 
 /// An address that has answered. No cryptography has been spent on it yet.
 pub(crate) enum Reached<'a> {
@@ -31,35 +64,37 @@ pub(crate) enum Reached<'a> {
 
 impl<'a> Reached<'a> {
     /// Chooses the transport for `address`, and waits for the answer to one packet.
-    pub async fn probe_address(mesh: &'a Mesh, address: SocketAddr) -> io::Result<Self> {
+    pub async fn probe_address(
+        mesh: &'a Mesh,
+        address: SocketAddr,
+        round_trip: &RoundTrip,
+    ) -> io::Result<Self> {
         let (result, protocol) = match choose_quic_endpoint(mesh, address) {
             Some(endpoint) => {
-                let result = timeout(CONNECT_TIMEOUT, quic::probe_endpoint(address)).await;
-                (result.map(|result| result.map(|()| Self::Quic(endpoint, address))), "UDP")
+                let result = round_trip.wait_for_answer(quic::probe_endpoint(address)).await;
+                (result.map(|()| Self::Quic(endpoint, address)), "UDP")
             }
             None => {
-                let result = timeout(CONNECT_TIMEOUT, socket::connect_stream(address)).await;
-                (result.map(|result| result.map(Self::Tcp)), "TCP")
+                let result = round_trip.wait_for_answer(socket::connect_stream(address)).await;
+                (result.map(Self::Tcp), "TCP")
             }
         };
-        result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())).map_err(|error| {
+        result.map_err(|error| {
             io::Error::new(error.kind(), format!("{protocol} to {address}: {error}"))
         })
     }
 
-    pub async fn connect(self, config: DialConfig) -> io::Result<Dialed> {
+    pub async fn connect(self, config: DialConfig, round_trip: &RoundTrip) -> io::Result<Dialed> {
         match self {
             Self::Tcp(stream) => Ok(Dialed::Tcp(stream, config)),
             Self::Quic(endpoint, address) => {
                 let connect = endpoint.connect(address, config);
-                timeout(socket::ACKNOWLEDGEMENT_TIMEOUT, connect).await?.map(Dialed::Quic)
+                // A handshake with a validation of the address takes two round trips.
+                let duration = socket::ACKNOWLEDGEMENT_TIMEOUT + 2 * round_trip.get_duration();
+                timeout(duration, connect).await?.map(Dialed::Quic)
             }
         }
     }
-}
-
-pub(crate) async fn connect_tcp(address: SocketAddr) -> io::Result<TcpStream> {
-    timeout(CONNECT_TIMEOUT, socket::connect_stream(address)).await?
 }
 
 /// Returns `None` if `address` must be dialed over TCP.
@@ -198,6 +233,26 @@ impl Session {
                 connection.exchange_messages().await
             }
             Self::Quic { connection, .. } => connection.exchange_messages(mesh).await,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn timeout_follows_the_time_of_the_latest_answer() {
+        let round_trip = RoundTrip::default();
+        for (delay_ms, expected) in
+            [(3000, false), (3000, true), (10, true), (9000, false), (2000, false), (2000, true)]
+        {
+            let answer = async move {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                Ok(())
+            };
+            assert_eq!(round_trip.wait_for_answer(answer).await.is_ok(), expected, "{delay_ms} ms");
+            tokio::time::sleep(MAX_ANSWER_TIME).await;
         }
     }
 }

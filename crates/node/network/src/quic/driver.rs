@@ -14,17 +14,21 @@ use tokio::{sync::mpsc, time::Sleep};
 
 use super::{
     endpoint::{Incoming, SharedEngine},
+    probe::is_probe,
     udp::{READ_BUFFER_BYTES, Socket},
 };
-use crate::network::Mesh;
+use crate::{network::Mesh, overload::Backlog};
 
 /// A full read of such datagrams is no larger than one that the kernel has coalesced.
 const MAX_SHARING_DATAGRAM_BYTES: usize = 2048;
+/// Bounds the discarding of stale datagrams during a flood.
+const MAX_DISCARDED_READS: usize = 1024;
 
 pub(crate) struct Driver {
     socket: Socket,
     shared: Arc<SharedEngine>,
     read_buffer: Vec<u8>,
+    backlog: Backlog,
     /// Declared after `socket`, so that the end of this channel implies that the port is free.
     requests: mpsc::Sender<Incoming>,
 }
@@ -35,7 +39,8 @@ impl Driver {
         shared: Arc<SharedEngine>,
         requests: mpsc::Sender<Incoming>,
     ) -> Self {
-        Self { socket, shared, read_buffer: vec![0; BATCH_SIZE * READ_BUFFER_BYTES], requests }
+        let read_buffer = vec![0; BATCH_SIZE * READ_BUFFER_BYTES];
+        Self { socket, shared, read_buffer, backlog: Backlog::default(), requests }
     }
 
     /// Drives all connections until the endpoint is shut down or dropped.
@@ -62,7 +67,17 @@ impl Driver {
         context: &mut Context<'_>,
     ) -> bool {
         let mut sources = [RecvMeta::default(); BATCH_SIZE];
-        let count = self.socket.read_batch(&mut self.read_buffer, &mut sources);
+        let mut count = self.socket.read_batch(&mut self.read_buffer, &mut sources);
+        let (overload, read_at) = (&mesh.dial_limits.overload, tokio::time::Instant::now());
+        if self.backlog.record_read(count == BATCH_SIZE, read_at) {
+            overload.record_stale_datagrams(mesh.peers.iter().count(), read_at);
+            for _ in 0..MAX_DISCARDED_READS {
+                count = self.socket.read_batch(&mut self.read_buffer, &mut sources);
+                if count < BATCH_SIZE {
+                    break;
+                }
+            }
+        }
         let (mut engine, now) = (self.shared.engine.lock(), Instant::now());
         let mut requests = Vec::new();
         let mut buffers = self.read_buffer.chunks(READ_BUFFER_BYTES);
@@ -73,6 +88,9 @@ impl Driver {
             let mut shared = BytesMut::with_capacity(run.iter().map(|source| source.len).sum());
             for (source, buffer) in run.iter().zip(&mut buffers) {
                 for datagram in buffer[..source.len].chunks(source.stride.max(1)) {
+                    if is_probe(datagram) && !overload.admit_probe(read_at) {
+                        continue;
+                    }
                     shared.extend_from_slice(datagram);
                     requests.extend(engine.handle_datagram(mesh, source, shared.split(), now));
                 }

@@ -13,6 +13,10 @@ use super::settings::MIN_DATAGRAM_BYTES;
 /// the list of its versions (RFC 9000, section 6.3).
 const PROBE_HEADER: [u8; 6] = [0xc0, 0x1a, 0x2a, 0x3a, 0x4a, 8];
 
+pub(super) fn is_probe(datagram: &[u8]) -> bool {
+    datagram.starts_with(&PROBE_HEADER)
+}
+
 /// Sends one datagram to `address`, and waits without a timeout for an answer or an ICMP error.
 ///
 /// Each probe has its own socket. A packet that waits for ARP occupies its socket's send buffer

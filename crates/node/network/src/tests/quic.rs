@@ -11,7 +11,10 @@ async fn dial_raw_connection(config: NetworkConfig) -> io::Result<(Session, Netw
     let address = config.validators[0].addresses[0].parse().unwrap();
     let (network, _) = Network::start(&NetworkConfig { listen_address: None, ..config }).unwrap();
     let dial_config = network.mesh.authenticator.build_dial_config(&derive_public_key(0), 0);
-    let dialed = Reached::probe_address(&network.mesh, address).await?.connect(dial_config).await?;
+    let dialed = Reached::probe_address(&network.mesh, address, &<_>::default())
+        .await?
+        .connect(dial_config, &<_>::default())
+        .await?;
     assert!(matches!(dialed, Dialed::Quic(_)));
     Ok((dialed.authenticate(&network.mesh, PeerId(0)).await?, network))
 }
@@ -21,7 +24,12 @@ async fn sends_one_packet_per_dial_to_dead_peer() {
     let mesh = TestMesh::new(1, Quic);
     let node = TestNode::start(&mesh.build_config(0));
     let dead_peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    let result = Reached::probe_address(&node.network.mesh, dead_peer.local_addr().unwrap()).await;
+    let result = Reached::probe_address(
+        &node.network.mesh,
+        dead_peer.local_addr().unwrap(),
+        &<_>::default(),
+    )
+    .await;
     assert_eq!(result.err().map(|error| error.kind()), Some(io::ErrorKind::TimedOut));
     dead_peer.set_nonblocking(true).unwrap();
     assert_eq!(std::iter::from_fn(|| dead_peer.recv(&mut [0; 2000]).ok()).count(), 1);
@@ -101,7 +109,7 @@ async fn dials_loopback_over_tcp_and_accepts_quic_in_auto_mode() {
     let config = NetworkConfig { transport: Quic, ..mesh.build_config(1) };
     let node = TestNode::start(&mesh.build_config(0));
     let address = config.validators[0].addresses[0].parse().unwrap();
-    let reached = Reached::probe_address(&node.network.mesh, address).await;
+    let reached = Reached::probe_address(&node.network.mesh, address, &<_>::default()).await;
     assert!(matches!(reached, Ok(Reached::Tcp(_))));
     let _connection = dial_raw_connection(config).await.unwrap();
     assert!(node.network.is_connected(PeerId(1)));

@@ -22,7 +22,7 @@ use crate::{Message, context::Context};
 /// The number of signers, drawn by stake, that are pinged first.
 const SAMPLE_COUNT: usize = 8;
 /// The timeout of each of the two steps. It exceeds the round trips between regions, and so does not
-/// scale with the block interval.
+/// scale with the block interval. On slower links it is twice the shortest round trip.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -53,7 +53,9 @@ pub(crate) struct IsolationDetector {
 /// quorum would still appear slow after the isolation.
 fn send_pings(context: &mut Context, peers: &[ValidatorId], nonce: u64) -> Duration {
     context.send(peers.iter().copied(), Message::Ping { nonce });
-    let deadline = context.timers.now() + REPLY_TIMEOUT;
+    let round_trips = peers.iter().filter_map(|&peer| context.peers.pings.get_round_trip(peer));
+    let timeout = REPLY_TIMEOUT.max(2 * round_trips.min().unwrap_or_default());
+    let deadline = context.timers.now() + timeout;
     context.timers.arm_timer(deadline);
     deadline
 }
