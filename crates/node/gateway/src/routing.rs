@@ -16,9 +16,8 @@ use crate::replica::{
 use crate::sources::{RelayDelays, Source, SourceList};
 use crate::{Gateway, peer_ranking::Penalty};
 
-/// Maximum size of a query or a reply between two gateways. It fits the largest chunk, whose
-/// records can make it a tenth larger than its witness.
-pub const MAX_PEER_MESSAGE_BYTES: usize = (9 << 20) + (256 << 10);
+/// Maximum size of a query or a reply between two gateways. It fits the largest chunk.
+pub const MAX_PEER_MESSAGE_BYTES: usize = basalt_types::MAX_ENCODED_CHUNK_BYTES + (64 << 10);
 /// Maximum number of other nodes that one route asks, not counting those that answer `NotRetained`.
 const MAX_PEER_ATTEMPTS: usize = 4;
 /// A peer that takes longer is asked last for a while. The SDKs cancel a request before the longest

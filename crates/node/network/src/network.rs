@@ -50,6 +50,10 @@ pub enum NetworkError {
     Tls(#[from] rustls::Error),
 }
 
+/// The largest message that a peer before `LARGE_MESSAGE_WIRE_VERSION` accepts.
+pub(crate) const OLD_MAX_MESSAGE_BYTES: u32 = 10 << 20;
+const LARGE_MESSAGE_WIRE_VERSION: u16 = 7;
+
 pub(crate) struct Mesh {
     /// The entry of the local node is unused.
     pub peers: PeerTable,
@@ -147,6 +151,13 @@ impl Mesh {
                 self.metrics.record_drop(header.priority, "unknown_peer");
                 continue;
             };
+            // Such a peer would close the connection.
+            if header.message_bytes > OLD_MAX_MESSAGE_BYTES
+                && *peer.wire_version.lock() < Some(LARGE_MESSAGE_WIRE_VERSION)
+            {
+                self.metrics.record_drop(header.priority, "oversized");
+                continue;
+            }
             let writer = peer.outbound.lock().push(message.clone(), now, &self.metrics);
             if let Some(writer) = writer {
                 writer.wake();

@@ -123,6 +123,12 @@ impl Backlog {
         self.writer.get_or_insert_with(|| writer.clone()).clone_from(writer);
     }
 
+    /// Omits a first message that exceeds the limit by itself, or any later one would displace it.
+    fn count_displaceable_bytes(&self) -> usize {
+        let first_bytes = self.messages.front().map(|first| first.count_charged_bytes());
+        self.byte_count - first_bytes.filter(|&bytes| bytes > MAX_PEER_BACKLOG_BYTES).unwrap_or(0)
+    }
+
     fn pop_message(&mut self) -> Option<Arc<OutboundMessage>> {
         let message = self.messages.pop_front()?;
         self.byte_count -= message.count_charged_bytes();
@@ -169,7 +175,7 @@ impl OutboundQueue {
     ) -> Option<Waker> {
         let backlog = &mut self.backlogs[message.priority as usize];
         backlog.drop_expired_prefix(now, metrics);
-        while backlog.byte_count > MAX_PEER_BACKLOG_BYTES {
+        while backlog.count_displaceable_bytes() > MAX_PEER_BACKLOG_BYTES {
             backlog.pop_message();
             metrics.record_drop(message.priority, "peer_queue_full");
         }

@@ -39,8 +39,8 @@ pub use context::interface::{
 pub use context::job::{Completion, Job};
 pub use node::Node;
 pub use peer::message::{
-    HeadReply, HeightMessage, MAX_MESSAGE_BYTES, Message, Priority, Proposal, RelayRole, Request,
-    SignedVote, TimeClaim,
+    HeadReply, HeightMessage, MAX_CHUNK_MESSAGE_BYTES, MAX_MESSAGE_BYTES, Message, Priority,
+    Proposal, RelayRole, Request, SignedVote, TimeClaim,
 };
 pub use peer::multicast::{Multicast, MulticastContent};
 pub use recovery::{

@@ -7,9 +7,10 @@ use basalt_runtime::{
     Account, BuiltChunk, ExecutionError, HeaderError, ShardState, WitnessError, WitnessLimitError,
     build_chunk, compute_max_mandatory_witness_bytes, validate_witness, validate_witness_limit,
 };
+use basalt_types::encoding::count_encoded_bytes;
 use basalt_types::{
-    AccountId, Amount, CurrencyId, DEFAULT_CREDIT_LIMIT, Height, Parameters, ProtocolVersion,
-    ShardId,
+    AccountId, Amount, CurrencyId, DEFAULT_CREDIT_LIMIT, Height, MAX_ENCODED_CHUNK_BYTES,
+    Parameters, ProtocolVersion, ShardId,
 };
 use proptest::prelude::*;
 
@@ -263,7 +264,7 @@ fn the_bound_counts_segment_proofs_which_fit_the_slack_of_every_default_limit() 
 fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
     let config = TestConfig { currency_count: 32, ..TestConfig::default() };
     let key = derive_account_key(AccountId(0)).get_public_key();
-    let recipient = Account::new(key, (0..32).map(|id| (CurrencyId(id), Amount(1 << 49))));
+    let recipient = Account::new(key, (0..32).map(|id| (CurrencyId(id), Amount(1 << 48))));
     // Evenly spaced recipients share the fewest proof hashes.
     let (credit_count, spacing) = (7167 + 7168 / 2, 16);
     let accounts = (0..credit_count * spacing)
@@ -302,4 +303,58 @@ fn the_most_mandatory_credits_with_the_largest_leaves_fit_the_default_limit() {
     genesis.shards.resize(basalt_types::MAX_SHARD_COUNT, genesis.shards[0]);
     let limits = basalt_runtime::CreditLimits::fit_defaults(&genesis);
     assert_eq!(limits.map(|limits| limits.min_applied_credits), Some(5120));
+}
+
+/// Each amount is in the witness once, and in the body twice: in its leg, and in the recipient's record.
+#[test]
+fn full_chunk_of_large_amounts_in_every_currency_stays_within_its_bound() {
+    const RECIPIENT_COUNT: u64 = 20_000;
+    let config = TestConfig { shard_count: 2, currency_count: 32, ..TestConfig::default() };
+    let public_key = derive_account_key(AccountId(0)).get_public_key();
+    let payer = Account::new(public_key, (0..32).map(|id| (CurrencyId(id), Amount(u64::MAX / 2))));
+    let recipients = (0..RECIPIENT_COUNT).map(|_| Account::new(public_key, []));
+    let states = vec![
+        ShardState::from_accounts(ShardId(0), [payer].into_iter().chain(recipients)),
+        ShardState::from_accounts(ShardId(1), [Account::new(public_key, [])]),
+    ];
+    let fixture = TestLedger::from_genesis(config.build_genesis(&states), states);
+    let payments = Vec::from_iter((0..2 * RECIPIENT_COUNT).map(|nonce| {
+        let currencies = (0..16).map(|index| 16 * (nonce % 2) as u8 + index);
+        let legs = Vec::from_iter(currencies.map(|id| (0, 2 * (1 + nonce / 2), id, 1 << 49)));
+        fixture.sign_operation(
+            AccountId(0),
+            nonce,
+            basalt_runtime::testing::build_payment(&legs, None),
+        )
+    }));
+    let built = fixture.build_chunk(ShardId(0), &payments, usize::MAX);
+    assert!(built.chunk.body.transactions.len() < payments.len());
+    let chunk_bytes = count_encoded_bytes(&built.chunk);
+    assert!((10 << 20..=2 * built.witness.len()).contains(&chunk_bytes), "{chunk_bytes}");
+
+    let parameters = Parameters {
+        min_applied_credits: 1 << 15,
+        max_batch_credits: 1 << 15,
+        ..Parameters::default()
+    };
+    let fixture = TestLedger::new(&TestConfig { parameters, ..TestConfig::default() });
+    let max_witness_bytes =
+        basalt_runtime::get_max_witness_bytes(fixture.spec(), ProtocolVersion::LATEST);
+    assert!(2 * max_witness_bytes as usize + (256 << 10) < MAX_ENCODED_CHUNK_BYTES);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    #[test]
+    fn body_has_at_most_twice_the_bytes_of_its_witness(seed: u64) {
+        let mut chain = RandomChain::new(seed);
+        for _ in 0..8 {
+            let chunks = chain.build_chunks(0.8);
+            for built in &chunks {
+                prop_assert!(count_encoded_bytes(&built.chunk.body) <= 2 * built.witness.len());
+            }
+            chain.fixture.include_chunks(&chunks);
+        }
+    }
 }

@@ -22,8 +22,8 @@ async fn routes_a_statement_whose_credit_details_exceed_one_message() {
     let mut cluster = Cluster::start(&config);
     let (currency, reference) = (CurrencyId(0), "r".repeat(64).parse().unwrap());
     let operation = Operation::Transfer { to: ACCOUNT, currency, amount: Amount(1), reference };
-    // The credits of six chunks pile up, because each block omits the recipient's shard.
-    for first_nonce in [0, CHUNK_TRANSFERS] {
+    // The credits of twelve chunks pile up, because each block omits the recipient's shard.
+    for first_nonce in (0..4).map(|index| index * CHUNK_TRANSFERS) {
         let nonces = first_nonce..first_nonce + CHUNK_TRANSFERS;
         let transfers = [0, 1, 3].into_iter().flat_map(|from| {
             let (ledger, operation) = (&cluster.ledger, &operation);
@@ -34,7 +34,7 @@ async fn routes_a_statement_whose_credit_details_exceed_one_message() {
         cluster.finalize_block(&Vec::from_iter(transfers), &[ShardId(2)]);
     }
     cluster.finalize_blocks(1);
-    let details_bytes = encode(&cluster.history[2].chunks[2].1).len();
+    let details_bytes = encode(&cluster.history[4].chunks[2].1).len();
     assert!(details_bytes > MAX_PEER_MESSAGE_BYTES, "details_bytes={details_bytes}");
     for query in ["limit=1000", "limit=1000&order=descending"] {
         let expected = get_statement(&cluster, 2, query).await.unwrap();
@@ -43,7 +43,7 @@ async fn routes_a_statement_whose_credit_details_exceed_one_message() {
     }
 }
 
-/// An opening adds the most to a body beyond its witness: an outcome with an account, and a record.
+/// With one currency, openings add the most to a body beyond its witness.
 #[tokio::test]
 async fn routes_the_largest_chunk_and_its_largest_record() {
     let config = TestConfig { shard_count: 4, replicas_per_shard: 2, ..TestConfig::default() };

@@ -219,3 +219,22 @@ async fn both_ends_report_the_highest_wire_version(#[values(Tcp, Quic)] transpor
         .map(|(node, peer)| node.network.get_wire_version(PeerId(*peer)));
     assert_eq!(versions, [Some(*crate::WIRE_VERSIONS.end()); 2]);
 }
+
+#[tokio::test]
+async fn sends_a_large_message_only_to_a_peer_whose_wire_version_accepts_it() {
+    let large_bytes = crate::network::OLD_MAX_MESSAGE_BYTES as usize + 1;
+    for (version, first_bytes) in [(6, 1), (7, large_bytes)] {
+        let mesh = TestMesh::new(3, Tcp);
+        let config = NetworkConfig { max_message_bytes: u32::MAX, ..mesh.build_config(0) };
+        let node = TestNode::start(&config);
+        let mut stream =
+            dial_with_versions(&mesh.build_config(1), version..=version).await.unwrap();
+        wait_until(|| node.network.get_wire_version(PeerId(1)) == Some(version)).await;
+        let payloads = [vec![0; large_bytes], vec![0]];
+        payloads.into_iter().for_each(|payload| node.send_message(1, Priority::Sync, payload));
+        let expected = Header::new(Priority::Sync, FrameKind::Message, 0, &vec![0; first_bytes]);
+        let mut header = expected.encode();
+        run_with_timeout(stream.read_exact(&mut header)).await.unwrap();
+        assert_eq!(header, expected.encode(), "wire version {version}");
+    }
+}

@@ -16,8 +16,11 @@ use crate::{
     PayloadId, Route, SafetyMessage, VotingState, WitnessPart,
 };
 
-/// Maximum size of an encoded message: the largest witness or chunk, plus framing.
+/// Maximum size of an encoded message without chunks: the largest witness or batch, plus framing.
 pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
+/// The same with chunks. The largest can follow those of an almost full answer.
+pub const MAX_CHUNK_MESSAGE_BYTES: usize =
+    basalt_types::MAX_ENCODED_CHUNK_BYTES + basalt_history::MAX_ANSWER_BYTES + (64 << 10);
 
 /// The order in which a connection sends queued messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -327,6 +330,16 @@ impl Message {
                 | Self::RetentionBlocks(_)
                 | Self::Transactions { .. }
         )
+    }
+
+    /// Returns the maximum size of the encoding of this kind of message.
+    pub fn get_max_bytes(&self) -> usize {
+        match self {
+            Self::Chunks(_) | Self::Multicast { .. } | Self::History { .. } => {
+                MAX_CHUNK_MESSAGE_BYTES
+            }
+            _ => MAX_MESSAGE_BYTES,
+        }
     }
 
     /// Returns the name of the variant, for metrics.

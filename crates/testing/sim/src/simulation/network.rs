@@ -6,7 +6,7 @@ use std::hash::Hash;
 use std::rc::Rc;
 use std::time::Duration;
 
-use basalt_protocol::{HeightMessage, MAX_MESSAGE_BYTES, Message, Priority};
+use basalt_protocol::{HeightMessage, Message, Priority};
 use basalt_types::PeerId;
 use basalt_types::encoding::{count_encoded_bytes, encode};
 use rand::RngExt;
@@ -178,7 +178,7 @@ impl Simulation {
     pub(super) fn send_message(&mut self, envelope: Envelope, expires_at: Duration) {
         let Envelope { from, recipients, message } = envelope;
         let bytes = encode(&message);
-        assert!(bytes.len() <= MAX_MESSAGE_BYTES, "node {from} sent {} bytes", bytes.len());
+        assert!(bytes.len() <= message.get_max_bytes(), "node {from} sent {} bytes", bytes.len());
         (self.now, from, &recipients, &bytes).hash(&mut self.trace_hasher);
         tracing::trace!(
             "{:.3?} {from} -> {recipients:?}: {:.200}",
