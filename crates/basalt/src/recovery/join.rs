@@ -27,7 +27,7 @@ use clap::Args;
 
 use super::undone_operations::report_undone_operations;
 use super::{ApprovedRestart, unused_approval};
-use crate::{home_setup::open_read_only_store, output::print_line};
+use crate::{home_setup::open_read_only_store, opening_copy::RestartCopies, output::print_line};
 
 /// Number of digits of the incarnation id in the name of a directory.
 const ID_DIGIT_COUNT: usize = 12;
@@ -182,6 +182,7 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
         let archived_height = old_first_height.filter(|_| protocol.archive);
         let copy = DataCopy {
             spec: &spec,
+            opening_copies: RestartCopies::new(&home, &spec),
             member: &member,
             protocol,
             archived_height,
@@ -231,6 +232,7 @@ pub async fn join_restart(arguments: &JoinArguments) -> Result<()> {
 
 struct DataCopy<'a> {
     spec: &'a Arc<ChainSpec>,
+    opening_copies: RestartCopies,
     member: &'a Member,
     protocol: ProtocolConfig,
     /// The first height in the old data of an archive, which may be the only copy of it.
@@ -265,6 +267,7 @@ impl DataCopy<'_> {
         }
         let shards =
             Vec::from_iter(spec.iter_shards().filter(|&shard| is_needed(backups.head(), shard)));
+        let summaries = backups.head().ledger().shards().to_vec();
         create_directory(directory)?;
         let files = Arc::new(DiskFileSystem::new(directory));
         let store =
@@ -277,6 +280,12 @@ impl DataCopy<'_> {
             Err(error @ AuditError::IncompleteRestore(_)) => Some(error),
             result => result.map(|()| None)?,
         };
+        for stored in store.iter_shards().filter(|_| matches!(member, Member::Validator(_))) {
+            let (shard, state) = (stored.shard(), stored.load_state(spec, height)?);
+            if let Some(state) = state.filter(|one| one.summary() == summaries[shard.as_index()]) {
+                self.opening_copies.write_state(shard, &state.freeze())?;
+            }
+        }
         match member {
             Member::Validator(_) if self.has_never_voted => {
                 reset_vote_record(&store, height.next())?

@@ -158,3 +158,31 @@ async fn validators_with_full_disks_finalize_blocks_and_refuse_transactions() {
     network.ledger.submit_transaction(&batch[0]).await;
     assert_eq!(network.ledger.get_balance_changes([1]).await, [5]);
 }
+
+#[tokio::test]
+async fn recovers_a_shard_that_loses_its_data_right_after_a_restart_of_the_chain() {
+    // The 25 parts of a shard take 100 blocks to certify.
+    let options = NetworkOptions {
+        validator_count: 16,
+        shard_count: 4,
+        account_count: 400_000,
+        ..Default::default()
+    };
+    let mut network = Network::start(options).await;
+    let (shard, replicas) = find_smallest_shard(&network);
+    let ledger = &network.ledger;
+    join_all((0..12).map(|from| ledger.send_transfer(from, (from + 1) % 12, from + 1))).await;
+    crate::network_restore::export_backup(&network, "backup");
+    network.stop_all_nodes().await;
+    crate::network_restore::restart_validators(&mut network, "backup");
+    network.start_nodes(crate::network_restore::list_validators(&network)).await;
+    let ledger = &network.ledger;
+    join_all((0..12).map(|from| ledger.send_transfer(from, (from + 1) % 12, 100 * from + 1))).await;
+    let expected = ledger.get_balance_changes(0..12).await;
+    let shards = ledger.nodes[0].list_shards(ReadQuery::default()).await.unwrap().shards;
+    assert_eq!(shards[shard.as_index()].certified_snapshot_height, None);
+
+    wipe_nodes(&mut network, &replicas).await;
+    assert_eq!(network.ledger.get_balance_changes(0..12).await, expected);
+    join_all((0..12).map(|from| network.ledger.send_transfer(from, from + 12, 1))).await;
+}

@@ -295,7 +295,9 @@ impl Membership {
     fn delete_opening_states(&self, head: &ChainHead) {
         let (directory, cycles) =
             (self.home.home.opening_directory(), head.state().snapshot_cycles());
-        if self.home.shards.iter().all(|&shard| cycles.find_certified(shard).is_some())
+        // The block after a restart discards the certified snapshots.
+        if head.height() > head.spec().get_restart_height()
+            && head.spec().iter_shards().all(|shard| cycles.find_certified(shard).is_some())
             && directory.exists()
             && let Err(error) = std::fs::remove_dir_all(&directory)
         {
