@@ -10,7 +10,8 @@
 //! - The last spare seats would cost many copies, as without a quarter of stake: A prefix of either
 //!   draw with fewer, which still cover any one member.
 //! - No prefix has enough spare seats: The longest prefix of independent seats.
-//! - No prefix of that has a quorum of counted members, but all validators have: The full committee.
+//! - No prefix of that has a quorum of counted members, but all validators have: The full committee. The same
+//!   applies to reachable members.
 //! - A validator is missing from nearly all recent certificates of its committees: Its seats are not
 //!   counted, but it gets the witness.
 //! - A validator or its region does not answer probes, or answers late and blocks record it as late or
@@ -35,6 +36,7 @@ pub(super) fn choose_recipients(context: &Context, duties: &Duties, shard: Shard
     let (chain, unreachable) = (&context.chain, list_unreachable(context, duties, shard));
     let uncounted = &chain.endorsement_history.list_silent() | &unreachable;
     let is_counted = |id| !uncounted.contains(&id);
+    let is_reachable = |id| !unreachable.contains(&id);
     let committee = match chain.config.fixed_seat_count {
         Some(seat_count) => duties.draw_committee(shard, seat_count),
         None => {
@@ -44,11 +46,14 @@ pub(super) fn choose_recipients(context: &Context, duties: &Duties, shard: Shard
                 drawn
             } else {
                 let full = duties.find_full_committee(shard);
-                full.filter(|full| full.has_quorum(is_counted)).unwrap_or(drawn)
+                let is_only_quorum = |full: &Committee| {
+                    full.has_quorum(is_reachable) && !can_certify(&drawn, is_reachable)
+                };
+                full.filter(|full| full.has_quorum(is_counted) || is_only_quorum(full))
+                    .unwrap_or(drawn)
             }
         }
     };
-    let is_reachable = |id| !unreachable.contains(&id);
     // Without a reachable quorum, the chunk's only chance is that members have returned.
     let has_quorum = can_certify(&committee, is_reachable);
     let members =

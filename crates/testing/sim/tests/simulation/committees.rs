@@ -259,3 +259,23 @@ fn shard_keeps_its_chunks_while_a_third_of_stake_outside_it_is_stopped() -> Test
     }
     Ok(())
 }
+
+#[test]
+fn shard_keeps_its_chunks_without_a_third_of_stake_and_with_a_slow_endorser() -> TestResult {
+    // The stopped validators have 31.6% of stake, so every quorum of all validators needs the slow one.
+    let mut scenario = Scenario::new(get_seed(), 32, 8);
+    scenario.stakes[31] = 600;
+    let mut simulation = start_simulation(scenario)?;
+    let replicas = list_replicas(&simulation, ShardId(0));
+    let others = simulation.scenario().iter_nodes().filter(|node| !replicas.contains(node));
+    let stopped = Vec::from_iter(others.take(10));
+    let slow_disk = FaultKind::SlowDisk { latency: 3 * SECOND / 10 };
+    simulation.inject_fault(slow_disk, [basalt_types::PeerId(31)], 3600 * SECOND);
+    finalize_blocks(&mut simulation, 10)?;
+    simulation.inject_fault(FaultKind::Pause, stopped, 3600 * SECOND);
+    finalize_blocks(&mut simulation, 10)?;
+    let blocks = finalize_blocks(&mut simulation, 60)?;
+    let chunk_count = list_chunks(blocks, ShardId(0)).len();
+    assert!(chunk_count >= 50, "chunk_count {chunk_count}");
+    Ok(())
+}
