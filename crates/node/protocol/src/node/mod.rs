@@ -400,7 +400,8 @@ impl Node {
         let is_voting = self.recovery.get_voting_state(&context.chain) == VotingState::Voting;
         self.read_barrier.poll(context, is_voting);
         self.isolation_detector.poll(context, is_voting);
-        let is_caught_up = self.recovery.is_caught_up(&context.chain);
+        let is_caught_up =
+            self.recovery.is_caught_up(&context.chain) && !self.block_sync.is_lagging(context);
         self.backfill.poll(context, &self.replicas, is_caught_up);
         self.retention.poll(context);
         self.handover.poll(context, is_caught_up, self.backfill.has_gaps());
@@ -513,7 +514,8 @@ impl Node {
     fn report_status(&mut self) {
         let (height, voting_state) =
             (self.context.chain.head.height(), self.recovery.get_voting_state(&self.context.chain));
-        let is_caught_up = self.recovery.is_caught_up(&self.context.chain);
+        let is_caught_up = self.recovery.is_caught_up(&self.context.chain)
+            && !self.block_sync.is_lagging(&self.context);
         let is_isolated = self.isolation_detector.is_isolated();
         let has_hung_write = self.write_ahead.has_hung_write(&self.context.timers);
         let view_heights =

@@ -3,18 +3,24 @@
 //! Only a verified commit has an effect. A commit above the head suspends voting until the node has
 //! that block. This cannot halt a chain within the fault assumptions: the honest signers have
 //! synced the block in their vote records, and its parent in their block logs.
+//!
+//! Before version 5, a restore of the network left the commits of the replaced blocks valid. A header
+//! that [may be one](may_be_replaced) proves a fork only once a third of stake has shown such headers.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use basalt_kernel::Retry;
 use basalt_store::{Store, StoreError};
 use basalt_types::encoding::encode;
-use basalt_types::{CertificateError, ChainSpec, FinalizedBlock, FinalizedHeader, Height, PeerId};
+use basalt_types::{
+    CertificateError, ChainSpec, Feature, FinalizedBlock, FinalizedHeader, Height, PeerId,
+    ValidatorId,
+};
 
-use super::{HaltCause, SafetyMessage};
+use super::{HaltCause, SafetyMessage, has_honest_stake};
 use crate::context::{Context, job::JobResult};
 use crate::{Event, Lane, Message};
 
@@ -24,6 +30,8 @@ pub(super) const STALL_TIMEOUT_MS: u32 = 2000;
 const REPORT_INTERVAL_MS: u32 = 10_000;
 /// Time between two accepted headers of a banned peer. Each may cost a signature verification.
 const BANNED_HEAD_INTERVAL_MS: u32 = 10_000;
+/// A restore dates the new block of a height at least this long after the one that it replaces.
+const MIN_RESTORE_DURATION_MS: u64 = 5000;
 
 /// The charge for a comparison, which may read a block. A peer's quota covers 64 a block.
 const COMPARISON_COST_ITEMS: usize = 16;
@@ -49,6 +57,8 @@ pub(super) struct CertifiedHeads {
     queue: VecDeque<(PeerId, FinalizedHeader)>,
     /// When the next header of each banned peer is accepted.
     ignored_until: BTreeMap<PeerId, Duration>,
+    /// The validators that have shown a conflicting header which a restore may have replaced.
+    replaced_branch_holders: BTreeSet<ValidatorId>,
     is_comparing: bool,
     report_retry: Retry,
 }
@@ -132,7 +142,15 @@ impl CertifiedHeads {
             }
             HeadComparison::Invalid(error) => context.ban_peer(from, error),
             HeadComparison::Conflicting(heads) => {
+                let [own, other] = &*heads;
+                if may_be_replaced(other, own) && !self.add_replaced_branch_holder(context, from) {
+                    return None;
+                }
                 let cause = record_conflict(context, from, &heads);
+                // Validators of release 0.5.0 would take the replaced branch of an observer for a fork.
+                if may_be_replaced(own, other) && context.chain.find_own_id().is_none() {
+                    return Some(cause);
+                }
                 let validators =
                     context.chain.head.validators().iter_validators().map(PeerId::from);
                 let recipients = validators.filter(|&peer| peer != from).chain([from]);
@@ -141,6 +159,15 @@ impl CertifiedHeads {
             }
         }
         None
+    }
+
+    /// Returns whether the holders of such headers now include an honest validator.
+    fn add_replaced_branch_holder(&mut self, context: &Context, peer: PeerId) -> bool {
+        let validators = context.chain.get_latest_validators();
+        self.replaced_branch_holders.extend(validators.find_validator(peer));
+        self.replaced_branch_holders.retain(|&id| validators.find_validator(id.into()).is_some());
+        let stake = validators.sum_stake(self.replaced_branch_holders.iter().copied());
+        has_honest_stake(&validators, stake)
     }
 
     /// Handles a peer's claim that `heads` are certified and conflict. One such claim either halts
@@ -186,7 +213,8 @@ impl CertifiedHeads {
                 .find(|own| own.block.header.height == height)
                 .map(FinalizedBlock::to_finalized_header)
         };
-        let is_higher = height > self.get_certified_height();
+        let is_higher = height > self.get_certified_height()
+            && !self.own_head.as_ref().is_some_and(|own| may_be_replaced(&head, own));
         if !is_higher && own_header.as_ref().is_some_and(|own| !is_conflict(own, &head)) {
             return;
         }
@@ -218,6 +246,13 @@ fn record_conflict(context: &mut Context, peer: PeerId, heads: &[FinalizedHeader
 pub(super) fn is_comparable(context: &Context, head: &FinalizedHeader) -> bool {
     head.header.epoch >= context.chain.spec.get_latest_validators().epoch()
         && head.header.height > context.chain.spec.get_restart_height()
+}
+
+/// Returns whether `head` may be of a branch that a restore has replaced by that of `other`.
+pub(super) fn may_be_replaced(head: &FinalizedHeader, other: &FinalizedHeader) -> bool {
+    let (head, other) = (&head.header, &other.header);
+    !head.version.has(Feature::Restarts)
+        && other.timestamp_ms.saturating_sub(head.timestamp_ms) >= MIN_RESTORE_DURATION_MS
 }
 
 /// Returns whether `second` is, or extends, another block of the height of `first`.

@@ -11,7 +11,7 @@ use basalt_types::{FinalizedHeader, Hash, Height, PeerId, Round};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::broadcast::{sample_recipients, send_first_copy};
-use super::certified_heads::HeadComparison;
+use super::certified_heads::{HeadComparison, may_be_replaced};
 use super::{HaltRequest, ProcessId, Recovery, VotingState};
 use crate::consensus::{Consensus, write_ahead::VoteRecord};
 use crate::{Event, HeightMessage, Message, SignedVote, context::Context};
@@ -85,9 +85,12 @@ impl Recovery {
             context.chain.validator_id().and(context.chain.head.validators().find_validator(peer));
         match (message, validator) {
             (SafetyMessage::Head(head), _) => self.heads.handle_head(context, peer, *head),
-            // The first header is the sender's. Its comparison does not occupy the event loop.
+            // The first header is the sender's. Its comparison does not occupy the event loop, and shows
+            // which of two branches this node has.
             (SafetyMessage::Conflict(heads), _)
-                if context.peers.is_banned(&context.timers, peer) =>
+                if context.peers.is_banned(&context.timers, peer)
+                    || may_be_replaced(&heads[0], &heads[1])
+                    || may_be_replaced(&heads[1], &heads[0]) =>
             {
                 self.heads.handle_head(context, peer, heads[0].clone())
             }
@@ -145,6 +148,11 @@ impl Recovery {
 
     pub(super) fn poll_checks(&mut self, context: &mut Context, round: Round) {
         self.heads.poll(context);
+        let higher = self.heads.higher_head.as_ref().map(|(_, head)| head);
+        if let Some(head) = higher.or(self.heads.own_head.as_ref()) {
+            self.duplicates.observe_chain_time(context, head.header.timestamp_ms);
+        }
+        self.duplicates.is_id_final |= self.voting_state == VotingState::Voting;
         if context.timers.poll_deadline(self.next_check_at).is_pending() {
             return;
         }

@@ -4,8 +4,11 @@
 //! A process that learns of a higher id signs a halt request for it. A process halts only on a valid
 //! halt request for its own id, which proves that another holder of the key ran after it started. A
 //! faulty peer can therefore neither forge nor replay one, and two processes never halt each other.
+//!
+//! An id starts with the time of the process's start. Finalized timestamps raise it if the wall clock is
+//! behind, until the process votes or signs a halt request.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use basalt_types::{Hash, HashDomain, Signature, ValidatorId};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +20,8 @@ use crate::{Message, context::Context};
 /// The charge for signing a halt request on the event loop. A peer's quota covers 16 a block, and an
 /// honest peer asks for at most 2.
 const HALT_REQUEST_COST_ITEMS: usize = 64;
+/// Time from the first report of another process in which a starting one can still learn the chain's time.
+const SIGNING_DELAY_MS: u32 = 1000;
 
 /// Identifies one run of a node. Of two concurrent processes, the one with the lower id continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -44,6 +49,10 @@ struct PeerProcesses {
 
 pub(super) struct DuplicateDetector {
     pub own_process: ProcessId,
+    started_at: Duration,
+    /// Whether `own_process` no longer changes.
+    pub is_id_final: bool,
+    first_report_at: Option<Duration>,
     peers: BTreeMap<ValidatorId, PeerProcesses>,
 }
 
@@ -55,7 +64,17 @@ impl DuplicateDetector {
     pub fn new(context: &mut Context) -> Self {
         let own_process =
             ProcessId { started_unix_ms: context.timers.unix_ms(), nonce: context.rng.random() };
-        Self { own_process, peers: BTreeMap::new() }
+        let (started_at, peers) = (context.timers.now(), BTreeMap::new());
+        Self { own_process, started_at, is_id_final: false, first_report_at: None, peers }
+    }
+
+    /// Takes note that the chain has reached `timestamp_ms`.
+    pub fn observe_chain_time(&mut self, context: &Context, timestamp_ms: u64) {
+        if !self.is_id_final {
+            let uptime_ms = (context.timers.now() - self.started_at).as_millis() as u64;
+            let started_unix_ms = &mut self.own_process.started_unix_ms;
+            *started_unix_ms = timestamp_ms.saturating_sub(uptime_ms).max(*started_unix_ms);
+        }
     }
 
     /// Tells `process` of `from` about a halt request for it, or about a process with a higher id.
@@ -73,12 +92,16 @@ impl DuplicateDetector {
 
     /// Requests the halt of `process` if its id is higher. That has no effect if no such process runs.
     pub fn handle_other_process(
-        &self,
+        &mut self,
         context: &mut Context,
         from: ValidatorId,
         process: ProcessId,
     ) {
-        if process > self.own_process
+        let first_report_at = *self.first_report_at.get_or_insert(context.timers.now());
+        let signing_time = first_report_at + context.timers.scale_ms(SIGNING_DELAY_MS);
+        self.is_id_final |= context.timers.has_passed(signing_time);
+        if self.is_id_final
+            && process > self.own_process
             && context.peers.quotas.admit_request(
                 &context.timers,
                 from.into(),

@@ -445,7 +445,7 @@ fn compute_reconnect_time(context: &Context) -> Duration {
 }
 
 /// Returns whether `stake` is at least a third of that of `validators`, and so includes an honest one.
-fn has_honest_stake(validators: &ValidatorSet, stake: u64) -> bool {
+pub(crate) fn has_honest_stake(validators: &ValidatorSet, stake: u64) -> bool {
     validators.total_stake().strict_sub(stake) < validators.quorum_stake()
 }
 

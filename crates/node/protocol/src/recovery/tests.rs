@@ -352,6 +352,8 @@ fn halts_only_the_later_of_two_concurrent_processes() {
         |fixture: &Fixture| SafetyMessage::OtherProcess(fixture.recovery.duplicates.own_process);
     assert_eq!(later.receive_message(build_report(&earlier)), None);
     assert_eq!(later.receive_message(build_report(&later)), None);
+    assert_eq!(earlier.receive_message(build_report(&later)), None);
+    earlier.advance_clock(1000);
     let Some(SafetyMessage::HaltRequest(request)) = earlier.receive_message(build_report(&later))
     else {
         panic!("the earlier process must object");
@@ -365,6 +367,17 @@ fn halts_only_the_later_of_two_concurrent_processes() {
     let forged = HaltRequest { process: restarted.recovery.duplicates.own_process, ..request };
     restarted.receive_message(SafetyMessage::RelayedHaltRequest(forged));
     assert!(!restarted.recovery.is_halted && restarted.has_banned_peer());
+}
+
+#[test]
+fn process_whose_clock_is_behind_dates_its_start_by_the_chain() {
+    let mut copy = Fixture::start_process(0, true);
+    let running = SafetyMessage::OtherProcess(ProcessId { started_unix_ms: 50_000, nonce: 0 });
+    assert_eq!(copy.receive_message(running.clone()), None);
+    copy.receive_message(SafetyMessage::Head(copy.certify_header(9, 60_000, 3).into()));
+    copy.advance_clock(2000);
+    assert_eq!(copy.receive_message(running), None);
+    assert!(copy.recovery.duplicates.own_process.started_unix_ms > 50_000);
 }
 
 #[test]

@@ -19,6 +19,7 @@ use super::server::MAX_REQUEST_ITEMS;
 use crate::context::Outbox;
 use crate::context::height_context::HeightContext;
 use crate::context::job::JobResult;
+use crate::recovery::has_honest_stake;
 use crate::{Lane, Message, Request, context::Context};
 
 /// A peer's message for the next height often arrives just before the commit certificate.
@@ -38,6 +39,8 @@ const MAX_TRUSTED_HEAD_AGE_MS: u64 = 60_000;
 const MIN_OUTAGE_BLOCKS: usize = 3;
 /// The least time for which such a node declines to propose.
 const RECONNECT_MS: u32 = 4000;
+/// A node that is further behind is not ready.
+const MAX_LAG_BLOCKS: u32 = 8;
 
 /// Finalized blocks in ascending order, each with the head after it.
 pub(crate) type VerifiedBlocks = Vec<(FinalizedBlock, Arc<ChainHead>)>;
@@ -96,6 +99,22 @@ impl BlockSync {
     /// Returns whether a peer has claimed a higher head.
     pub fn is_behind(&self) -> bool {
         !self.claimed_heights.is_empty()
+    }
+
+    /// Returns whether the head is too old for the node to be ready. Claims are unverified, so they count
+    /// only with the head's timestamp or with a third of stake.
+    pub fn is_lagging(&self, context: &Context) -> bool {
+        let head = &context.chain.head;
+        let max_height = head.height().saturating_add(MAX_LAG_BLOCKS.into());
+        let claims = self.claimed_heights.iter().filter(|(_, height)| **height > max_height);
+        let claimants = Vec::from_iter(claims.map(|(&id, _)| id));
+        let (validators, max_age) =
+            (head.validators(), context.timers.scale_ms(1000 * MAX_LAG_BLOCKS));
+        let get_age_ms = || context.estimate_network_time_ms().saturating_sub(head.timestamp_ms());
+        let current = claimants.iter().filter_map(|&id| validators.find_validator(id.into()));
+        !claimants.is_empty()
+            && (u128::from(get_age_ms()) > max_age.as_millis()
+                || has_honest_stake(validators, validators.sum_stake(current)))
     }
 
     /// Returns whether the node has returned from an outage so recently that it may lack connections.

@@ -200,3 +200,58 @@ fn ignores_the_reset_report_of_the_previous_release() {
     let message = Message::Safety(basalt_types::encoding::decode(&report).unwrap());
     assert_eq!(list_answers(&mut TestNode::open(NODE), message), []);
 }
+
+/// Starts a node of `role` with the block of `own_ms`, on a chain of version 4. Returns it with the
+/// headers of that block and of the conflicting one of `other_ms`.
+fn start_on_branch(
+    role: Option<Role>,
+    [own_ms, other_ms]: [u64; 2],
+) -> (TestNode, [FinalizedHeader; 2]) {
+    let genesis = build_genesis_head(ProtocolVersion::V4);
+    let blocks =
+        [own_ms, other_ms].map(|ms| certify_versioned_block(&genesis, ProtocolVersion::V4, ms));
+    let (spec, store) = (genesis.spec().clone(), open_store(genesis.spec(), &[]));
+    store.blocks().put(HEIGHT, &blocks[0]).unwrap();
+    let node = match role {
+        Some(role) => TestNode::open_with_role(NODE, role, spec, store),
+        None => TestNode::open_with_store(NODE, spec, store),
+    };
+    (node, blocks.each_ref().map(FinalizedBlock::to_finalized_header))
+}
+
+#[test]
+fn branch_that_a_restore_may_have_replaced_halts_a_validator_only_with_a_third_of_stake() {
+    let (_, [own, replaced]) = start_on_branch(None, [6000, 1000]);
+    for proof in [
+        SafetyMessage::Head(replaced.clone().into()),
+        SafetyMessage::Conflict([replaced.clone(), own.clone()].into()),
+    ] {
+        let (mut node, _) = start_on_branch(None, [6000, 1000]);
+        // The first sender is an observer.
+        for (id, expected) in [(8, false), (1, false), (1, false), (2, false), (3, true)] {
+            node.receive_message(ValidatorId(id), Message::Safety(proof.clone()));
+            assert_eq!(node.node.recovery.is_halted, expected, "peer {id}");
+        }
+    }
+    let (mut node, [_, other]) = start_on_branch(None, [5999, 1000]);
+    node.receive_message(PEER, Message::Safety(SafetyMessage::Head(other.into())));
+    assert!(node.node.recovery.is_halted);
+}
+
+#[test]
+fn observer_of_a_replaced_branch_halts_alone() {
+    let role = Role::Observer { shards: Vec::new() };
+    let (mut node, [_, other]) = start_on_branch(Some(role), [1000, 6000]);
+    node.receive_message(PEER, Message::Safety(SafetyMessage::Head(other.into())));
+    assert!(node.node.recovery.is_halted);
+    assert_eq!(list_conflict_recipients(&node), []);
+}
+
+/// A verifier without the chain has nothing but the commit, which is valid on both branches.
+#[test]
+#[should_panic(expected = "known issue")]
+fn header_that_a_restore_has_replaced_before_version_5_does_not_verify() {
+    let (node, [_, replaced]) = start_on_branch(None, [6000, 1000]);
+    let result = node.node.head().spec().verify_commit(&replaced.header, &replaced.commit);
+    assert!(result.is_err(), "known issue: the replaced header verifies");
+}

@@ -153,3 +153,17 @@ fn stays_halted_by_a_fork_after_a_restart() {
         assert_eq!(find_halt_cause(&restarted).is_some(), expected);
     }
 }
+
+/// The head of this test is as old as the genesis, so one claim suffices.
+#[test]
+fn is_not_caught_up_while_a_peer_claims_a_much_higher_head() {
+    let mut voter = TestNode::start_voting(NODE);
+    for (height, expected) in [(8, true), (9, false), (8, true)] {
+        voter.receive_message(PEER, Message::Head(Height(height)));
+        let status = voter.actions.iter().rev().find_map(|action| match action {
+            Action::Report(Event::Status(status)) => Some(status.is_caught_up),
+            _ => None,
+        });
+        assert_eq!(status.unwrap_or(true), expected, "claimed height {height}");
+    }
+}
