@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use basalt_api::{AccountHistoryQuery, LockQuery, ShardHistoryQuery};
+use basalt_api::{AccountHistoryProof, AccountHistoryQuery, LockQuery, ShardHistoryQuery};
 use basalt_types::{AccountId, Height, ShardId, encoding::encode};
 use basalt_verify::testing::{ModelEvent, TestChain};
 use basalt_verify::{AccountEvent, ProofVerifier};
@@ -28,6 +28,20 @@ fn build_queries() -> (AccountHistoryQuery, ShardHistoryQuery) {
     )
 }
 
+/// Returns a page whose leaf has the watermark of its anchor instead of the inbox.
+fn prove_past_leaf(query: AccountHistoryQuery) -> AccountHistoryProof {
+    let prove_at = |height| {
+        let node = CHAIN.clone_through(Height(height));
+        let entry = node.prove_entry(CHAIN.spec().get_shard(ACCOUNT), Height(height))?;
+        let to_height = entry.chunk.inbox.watermark.saturating_sub(1).min(node.height());
+        let mut proof = node.prove_account_history(ACCOUNT, &query);
+        let leaf = proof.leaf.as_mut().filter(|_| to_height >= FROM_HEIGHT)?;
+        (leaf.inbox, leaf.details) = Default::default();
+        Some(AccountHistoryProof { last_entry: Some(entry), to_height, ..proof })
+    };
+    (FROM_HEIGHT.0..=CHAIN.height().0).find_map(prove_at).expect("some page has no top record")
+}
+
 /// A seed is the kind of a proof, followed by its encoding.
 pub fn build_proof_seeds() -> Seeds {
     let (account_query, shard_query) = build_queries();
@@ -36,6 +50,7 @@ pub fn build_proof_seeds() -> Seeds {
     vec![
         encode(&(0_u8, CHAIN.prove_account_history(ACCOUNT, &account_query))),
         encode(&(0_u8, CHAIN.prove_account_history(ACCOUNT, &short_query))),
+        encode(&(0_u8, prove_past_leaf(account_query))),
         encode(&(1_u8, CHAIN.prove_shard_history(SHARD, &shard_query))),
         encode(&(1_u8, CHAIN.prove_shard_history(SHARD, &inbox_query))),
         encode(&(2_u8, CHAIN.prove_locks(ACCOUNT, &LockQuery::default(), usize::MAX))),

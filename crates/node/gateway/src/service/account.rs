@@ -12,6 +12,7 @@ use basalt_verify::{check_leaf, sum_balances};
 use futures::future::try_join_all;
 
 use super::account_history::{MAX_READ_ATTEMPTS, PageRequest};
+use super::past_account::try_two_sources;
 use crate::routing::{Route, build_unavailable_problem};
 use crate::{
     Gateway,
@@ -54,15 +55,21 @@ impl Gateway {
         query: basalt_api::AccountQuery,
     ) -> Result<AccountResponse, Problem> {
         let head = self.select_head(Some(height)).await?.view;
-        if query.proof != Some(true)
-            && self.find_first_record_height().is_some_and(|first_height| first_height <= height)
-            && let Some(account) = self.derive_past_account(id, height, head).await?
-        {
+        let has_records = self.find_first_record_height().is_some_and(|first| first <= height);
+        let derived = match query.proof != Some(true) && has_records {
+            true => self.derive_past_account(id, height, head).await,
+            false => Ok(None),
+        };
+        let describe_account = |account| {
             let mut response = AccountResponse::from_account(&self.spec, id, height, &account);
             response.balances.retain(|_, _| query.balances != Some(false));
-            return Ok(response);
-        }
-        self.read_account_at(id, self.load_view(height).await?, query).await
+            response
+        };
+        let derived = derived.map(|account| account.map(describe_account));
+        let replay = async {
+            self.read_account_at(id, self.load_view(height).await?, query).await.map(Some)
+        };
+        Ok(try_two_sources(derived, Box::pin(replay)).await?.expect("a replay yields the account"))
     }
 
     /// Reads the account at `view` or, unless `query` names a height, at a later block.

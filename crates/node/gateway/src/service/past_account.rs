@@ -92,12 +92,20 @@ fn has_later_change(id: AccountId, height: Height, proof: &AccountHistoryProof) 
     records.flat_map(|record| &record.evidence.transactions).any(|one| changes_authority(id, one))
 }
 
-/// Makes an unavailable part `None`, for which the caller has another source. That source may give a
-/// final error, so an overload must not lead there.
-fn skip_unavailable<T>(result: Result<T, Problem>) -> Result<Option<T>, Problem> {
-    match result {
+/// Returns the value of `first`, or else the result of `second`, which is another source. A retryable
+/// error of `first` replaces a lack of history in `second`, and an overload starts no further work.
+pub(super) async fn try_two_sources<T>(
+    first: Result<Option<T>, Problem>,
+    second: impl Future<Output = Result<Option<T>, Problem>>,
+) -> Result<Option<T>, Problem> {
+    match first {
+        Ok(Some(value)) => Ok(Some(value)),
         Err(problem) if problem.code == ErrorCode::Overloaded => Err(problem),
-        result => Ok(result.ok()),
+        Err(problem) if problem.retryable => match second.await {
+            Ok(None) | Err(Problem { code: ErrorCode::NotRetained, .. }) => Err(problem),
+            result => result,
+        },
+        _ => second.await,
     }
 }
 
@@ -114,7 +122,7 @@ fn find_last_pointer(proof: &AccountHistoryProof) -> Height {
 
 impl Gateway {
     /// Derives the account after `height`, which has records, except for its pointers. Returns `None`
-    /// if it is not open there, or if a part is unavailable.
+    /// if it is not open there, or if its records do not determine it.
     pub(super) async fn derive_past_account(
         self: &Arc<Self>,
         id: AccountId,
@@ -122,8 +130,7 @@ impl Gateway {
         head: Arc<BlockView>,
     ) -> Result<Option<Account>, Problem> {
         let _permit = self.limits.listings.acquire().await?;
-        let account = run_in_memory_scope(self.build_past_account(id, height, head)).await;
-        Ok(skip_unavailable(account)?.flatten())
+        run_in_memory_scope(self.build_past_account(id, height, head)).await
     }
 
     async fn build_past_account(
@@ -146,10 +153,8 @@ impl Gateway {
         drop(proof);
         if authority.is_none() {
             let derived = Box::pin(self.derive_authority(id, height, pointer)).await;
-            authority = skip_unavailable(derived)?.flatten();
-        }
-        if authority.is_none() {
-            authority = Box::pin(self.search_unchanged_authority(id, height)).await?;
+            let search = Box::pin(self.search_unchanged_authority(id, height));
+            authority = try_two_sources(derived, search).await?;
         }
         let balances = history.closing_balances;
         Ok(authority.map(|authority| Account {
@@ -264,5 +269,26 @@ impl Gateway {
                 Some(proof) => check_leaf(&self.spec, summary, id, proof).is_ok(),
                 None => id.get_leaf_index(self.spec.shard_count()) >= summary.account_count.into(),
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn lack_of_history_is_final_only_if_the_other_source_has_not_failed_temporarily() {
+        let build_error = |code| Err::<Option<u8>, _>(Problem::new(code, "mock"));
+        let [lost, unavailable] =
+            [ErrorCode::NotRetained, ErrorCode::ShardUnavailable].map(build_error);
+        for (first, second, expected) in [
+            (&unavailable, &lost, &unavailable),
+            (&unavailable, &Ok(None), &unavailable),
+            (&unavailable, &Ok(Some(1)), &Ok(Some(1))),
+            (&lost, &unavailable, &unavailable),
+            (&Ok(None), &lost, &lost),
+        ] {
+            assert_eq!(try_two_sources(first.clone(), async { second.clone() }).await, *expected);
+        }
     }
 }
