@@ -13,4 +13,6 @@
   final error rest on an old answer.
 - **Test:** `feeds_statuses_and_proofs_skip_a_stall_whose_blocks_only_peers_have`, `feed_of_pruned_heights_asks_the_replicas_only_once`,
   `past_read_leaves_a_replica_that_sends_one_record_at_a_time`. They count queries, not time.
+- **Measured:** In the tester's set-up, on a debug build and a busy machine, the relay advanced by 4.1 heights/s with reads in groups of 8, and by 17.2 with
+  a sliding window and refilled buffers, in one run each. A status across a stall of 1,136 blocks took 2 s at the API.
 - **Cost:** A page may read 15 chunks that it does not use. An honest replica is asked last for a while after a long read.

@@ -15,6 +15,7 @@ what an archive or a backup already provides. What could be fixed was the answer
 No proof binds the future: replicas that really store the copy can delete it a second after any proof, and the former replica cannot tell that run from an honest
 one before it deletes its own. A proof of replication would only exclude relaying the sample, and liars need not relay. The only safe rule is never to delete, which
 makes every validator's disk grow with every shard that it has ever stored. `protocol.archive` selects that rule. The case needs every replica of a shard to be faulty.
+`history_outlasts_replicas_that_all_discard_it_after_their_confirmations` shows it, and is expected to fail.
 
 ## A removed validator with the only copy stops before its successor has backfilled
 

@@ -590,3 +590,19 @@ fn history_outlasts_the_disks_of_all_replicas_without_an_archive_or_a_backup() {
     let has_first_chunks = replicas.iter().any(|&node| has_chunk(&simulation, node, 2));
     assert!(has_first_chunks, "known issue: the chunks below the certified snapshot are lost");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn history_outlasts_replicas_that_all_discard_it_after_their_confirmations() {
+    let mut simulation = start_simulation(build_scenario(32, 8)).unwrap();
+    let former = list_replicas(&simulation, SHARD)[0];
+    replace_replica(&mut simulation, former).unwrap();
+    finalize_blocks(&mut simulation, 80).unwrap();
+    let replicas = list_replicas(&simulation, SHARD);
+    simulation.inject_fault(POWER_LOSS, replicas.clone(), SECOND);
+    simulation.run_for(SECOND / 2).unwrap();
+    replicas.iter().for_each(|&node| simulation.erase_disk(node));
+    finalize_blocks(&mut simulation, 40).unwrap();
+    let has_copy = replicas.into_iter().chain([former]).any(|node| has_chunk(&simulation, node, 2));
+    assert!(has_copy, "known issue: the former replica has deleted the last copy");
+}
