@@ -20,5 +20,8 @@ A past read that was refused for overload fell back to a replay, which can answe
 `test_events_of_one_payment_share_its_legs`. `joins_the_ranges_of_several_nodes_or_names_the_gap` now lets the cached pages expire after it prunes,
 because a page serves every height that it has. Its assertions are unchanged.
 
+Release 0.5.0 aborts in `account-reads`. With the fixes, in development builds, the reported cases peak at 152 MB (statuses), 173 MB (past reads, half of them
+refused) and 150 MB (stream), the feed grows by 85 MB, and `/healthz` takes at most 30 ms.
+
 **Cost.** A flood of large reads is served in turn, and gets `overloaded` after 8 s. `AccountEvent::transaction` is an `Arc`, with the same
 encoding. Each `LedgerEvent` of Rust's feed still has its own legs, about 1.5 KB for 16, while its block is being consumed.

@@ -134,7 +134,18 @@ describe("payments", { concurrency: true }, () => {
       validUntilMs: (await client.getChainTimeMs()) + 300_000,
     };
     await assert.rejects(sendOrder(sender, payment), { name: "RejectedError" });
-    await sendOrder(sender, payment, { cosigners: { [provider.id]: provider.key } });
+    const { debitHeight } = await sendOrder(sender, payment, {
+      cosigners: { [provider.id]: provider.key },
+    });
+    const [{ events }] = await collectItems(
+      client.iterateEvents({
+        accountId: provider.id,
+        fromHeight: debitHeight,
+        toHeight: debitHeight,
+      }),
+    );
+    assert.equal(events[0].operation.legs.length, 2);
+    assert.equal(events[1].operation.legs, events[0].operation.legs);
     assert.deepEqual(await Promise.all([sender, provider, recipient].map(getBalanceChange)), [
       -10n,
       1n,
