@@ -1,5 +1,6 @@
 """Every command that pays is interrupted, and repeated under a fault. Its report must be true."""
 
+import base64
 import itertools
 import json
 import re
@@ -266,15 +267,20 @@ def test_stale_node_hides_no_closure(basalt_binary, localnet, start_proxy):
     assert run_wallet(basalt_binary, localnet, *command).returncode == 1
 
 
-def test_lying_node_omits_no_closure(basalt_binary, localnet, client, start_proxy):
+@pytest.mark.parametrize(
+    "account_count",
+    [256, pytest.param(257, marks=pytest.mark.xfail(strict=True, reason="one node selects them"))],
+)
+def test_lying_node_omits_no_closure(basalt_binary, localnet, client, start_proxy, account_count):
     account = format_account_id(593)
+    unopened = [format_account_id(10**6 + index) for index in range(account_count - 1)]
     assert run_wallet(basalt_binary, localnet, "account", "close", account).returncode == 0
 
     def omit_closures(handler, response):
         return response.json() | {"closed": []} if "/flags" in handler.path else response
 
     with Client(client.genesis, [start_proxy(localnet.api_urls[0], omit_closures).url]) as misled:
-        assert misled.list_closed_accounts([account]) == [account]
+        assert misled.list_closed_accounts([account, *unopened]) == [account]
 
 
 def test_forbidden_submission_is_not_temporary(client, derive_sender, start_mock_node):
@@ -296,3 +302,28 @@ def test_batch_with_a_key_proof_is_divided_by_size(client, derive_sender):
     rotation = RotateKey(SigningKey(bytes([7]) * 32).public_key)
     attempts.append(client.prepare_attempt(*derive_sender(592), rotation))
     assert [one for one in client.submit_attempts(attempts) if isinstance(one, Exception)] == []
+
+
+@pytest.mark.xfail(strict=True, reason="an id is unique only for one sender")
+def test_paid_id_is_not_pending_under_another_account(client, derive_sender):
+    recipient, payment_id = format_account_id(597), client.generate_payment_id()
+    client.execute_order(*derive_sender(596), Transfer(recipient, "USD", 1), payment_id=payment_id)
+    assert client.get_payment(recipient, payment_id).state != "pending"
+
+
+@pytest.mark.xfail(strict=True, reason="only the hold's transaction shows a settler its terms")
+def test_settler_with_its_own_token_settles_a_pruned_hold(
+    basalt_binary, localnet, start_proxy, monkeypatch
+):
+    settler = format_account_id(578)
+    creation = ["hold", "create", "--leg=576,577,USD,1", f"--settler={settler}", "--expires-in=600"]
+    hold_id = run_wallet(basalt_binary, localnet, *creation).stdout.strip()
+    claims = base64.urlsafe_b64encode(json.dumps({"accounts": [settler]}).encode())
+    monkeypatch.setenv("BASALT_TOKEN", f"e30.{claims.decode().rstrip('=')}.e30")
+
+    def hide_hold(handler, response):
+        is_hidden = handler.path.startswith(f"/v1/transactions/{hold_id[:96]}")
+        return {"status": 410, "code": "not_retained"} if is_hidden else response
+
+    node = f"--node={start_proxy(localnet.api_urls[0], hide_hold).url}"
+    assert run_wallet(basalt_binary, localnet, "hold", "settle", hold_id, node).returncode == 0
