@@ -12,7 +12,7 @@
 | Payments that waited for a stalled shard made a payout to an idle one take 78 to 101 s. It now takes 2 s | All of their credits counted as a backlog and as demand | A payment counts only toward its slowest destination that is stalled or over 9 heights behind. It declares no demand elsewhere during a stall | `payments_that_wait_for_a_stalled_shard_are_no_backlog_and_no_demand_elsewhere` |
 | One sender's expensive expired holds kept a later one held for over 60 blocks. It now takes 2 | Releases stopped at the first that did not fit | Half of their bytes go by expiry, and the rest to the senders whose due releases cost least | `releases_a_cheap_hold_beside_the_earlier_expensive_ones_of_another_sender` in the runtime's `holds.rs` |
 
-**Failed attempts.** Exempting every light sender's decline from a destination's limit made `saturated_ring_of_shards_drains` exceed its backlog. Now only a sender's first decline has one further grant.
+**Failed attempts.** Exempting every light sender's decline from a destination's limit made `saturated_ring_of_shards_drains` exceed its backlog. One further grant for a sender's first decline lowered its share of refusals. Now light senders have half a grant within the old limit.
 Releasing round-robin among senders was rejected on paper: each sender's first release loads its whole list of holds, so a mass expiry would spend the share on lists.
 Declaring demand only for the destinations that lack a grant was rejected too, because a payment could alternate between two of them until it expired.
 

@@ -12,7 +12,7 @@ capacity, while relays forwarded an eighth of that or less. It counted transacti
 
 | Question | Options | Choice |
 |---|---|---|
-| Who pays for an account that several transactions access? | Each in full: 16-leg payments to the same local recipients would count 20 times too much, and never raise the allowance. Nobody, as before: voids count 13 times too little | The backlog and a selection count each part once. Fairness charges each transaction in full |
+| Who pays for an account that several transactions access? | Each in full: 16-leg payments to the same local recipients would count 20 times too much, and never raise the allowance. Nobody, as before: voids count 13 times too little | The backlog and a selection count each part once. Fairness charges each transaction in full. A single recipient counts only toward fairness, as before: counting it too made `chunk_budgets_do_not_overshoot_together` fail |
 | What is a height of bytes? | The planner's budget admits minutes of large operations. The current allowance refuses a burst of transfers that two blocks of growth would carry | The allowance after three blocks of growth at the backlog's mean size, up to the budget. It grows by 1 KiB a transaction, so it is the budget for transfers, and stays put above 1 KiB |
 | Other resources | A backlog in heights for each | The scarcest of witness, deliveries and memory sets one number of bytes per height, so the cutoffs for retries stay as they were |
 | A sender's queue | A `BTreeMap` for each sender costs 370 bytes for one entry | One `BTreeMap` by sender and nonce |
@@ -47,5 +47,8 @@ The mean CPU time is 3% higher, within the spread. **Two runs after the change h
 was not recorded. The suspects are other processes, and the verifier's new refusals on starved cores. This needs a repeat on idle cores.
 
 The shared arenas are probably not the cause. In four further pairs without and with them, each side had one such run (p99 3,088 and 3,338 ms), and the event loop had 7 and 10 inputs above 32 ms.
+
+Four more pairs ran at the same time on the same four cores, so that both sides saw the same interference. None had a refusal or a long tail. The p99 was 1,335 to 1,432 ms before and 1,322 to 1,536 ms after,
+and the mean CPU time rose from 19.2 to 20.1 s, or 5%. A later change took a transfer's local recipient out of the backlog's totals again, and was not measured.
 
 A comparison with the released binary was discarded. It needed 9.8 CPU seconds, probably because it is built with LTO, without which the curve arithmetic is not inlined.

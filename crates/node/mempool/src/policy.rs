@@ -290,8 +290,8 @@ impl Policy {
         let cutoff = self.credit_cutoffs[destination.as_index()];
         let is_admitted = if entry.expects_decline() {
             let max_count = grant.max(open_credits.saturating_sub(backlog.credit_count));
-            let is_first = self.backlog.get_sender(entry.get_sender()).decline_count.0 == 0;
-            backlog.declined_credit_count < max_count + grant * usize::from(is_first)
+            let reserved_count = grant.divide_by(2) * usize::from(!entry.has_light_sender);
+            backlog.declined_credit_count + reserved_count < max_count
         } else {
             let has_capacity = || {
                 backlog.credit_count < open_credits

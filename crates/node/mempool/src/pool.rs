@@ -278,6 +278,10 @@ impl Mempool {
             *part_bytes += limits.path_bytes * key.has_path().into();
             charged_bytes += *part_bytes;
         }
+        // A single recipient is often shared with an incoming credit, which the pool does not see.
+        if shared_parts.len() == 1 {
+            shared_parts = Box::default();
+        }
         let mut credits = SmallVec::new();
         for Credit { account, currency, .. } in transaction.list_credits() {
             let credit = CreditKey { destination: self.spec.get_shard(account), account, currency };
