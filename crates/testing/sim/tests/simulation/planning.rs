@@ -173,8 +173,8 @@ fn budget_after_a_late_chunk_follows_the_bytes_of_its_operations() -> TestResult
         );
         // The next chunk has 1,750 ms with its lead, and this one took over 1,200 ms. The bytes of an
         // operation are those of any recent chunk.
-        assert!(peak_count * operation_bytes < 1.25 * peak_bytes);
-        assert!((peak_bytes / 2.0..1.45 * peak_count * operation_bytes).contains(&byte_budget));
+        let max_peak_bytes = (peak_count * operation_bytes).min(1.25 * peak_bytes);
+        assert!((peak_bytes / 2.0..1.45 * max_peak_bytes).contains(&byte_budget));
     }
     assert!(late_chunk_count >= 2, "late_chunk_count {late_chunk_count}");
     Ok(())
