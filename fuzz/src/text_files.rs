@@ -139,10 +139,13 @@ pub fn build_proposal_seeds() -> Seeds {
     let build_approver = |account| {
         let digest = transaction.compute_digest(spec.signing_domain(), &hash, account);
         let keys = KeySet::new(2, secret_keys.iter().map(SecretKey::get_public_key)).unwrap();
-        let digest = basalt_types::bind_digest(digest, keys.find_covered_id());
+        let key_generation = account.0 % 3;
+        let covered_id =
+            transaction.replay_key.bind_key_generation(keys.find_covered_id(), key_generation);
+        let digest = basalt_types::bind_digest(digest, covered_id);
         let approvals =
             secret_keys.iter().map(|key| (key.get_public_key(), key.sign(&digest))).collect();
-        Approver { account, keys, approvals }
+        Approver { account, keys, key_generation, approvals }
     };
     vec![encode_json(&Proposal {
         version: 1,

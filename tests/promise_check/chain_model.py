@@ -74,7 +74,9 @@ class AccountModel:
     def get_key_set(self, height: int) -> Json | None:
         public_key = self.get_public_key(height)
         single_key = {"threshold": 1, "public_keys": [public_key]} if public_key else None
-        return self.get_status(height).keys or single_key
+        status = self.get_status(height)
+        keys = status.keys or single_key
+        return keys and keys | {"key_generation": status.key_generation}
 
     def get_balance(self, currency: str, height: int) -> int:
         history = self.balance_history[currency]
@@ -144,11 +146,11 @@ class ChainModel:
     def get_shard(self, account_id: str) -> int:
         return parse_account_id(account_id) % self.shard_count
 
+    def get_version(self, height: int) -> int:
+        return get_header_version(self.blocks[min(max(height, 1), self.last_height)]["header"])
+
     def has_records(self, height: int) -> bool:
-        return (
-            get_header_version(self.blocks[min(max(height, 1), self.last_height)]["header"])
-            >= RECORDS_VERSION
-        )
+        return self.get_version(height) >= RECORDS_VERSION
 
     def list_currencies(self, height: int) -> list[str]:
         return [
@@ -366,6 +368,7 @@ class ChainModel:
             self.add_event(sender_id, "account_opened", height, transaction_id, execution)
         elif operation["type"] == "rotate_key":
             sender.public_keys.append((height, operation["public_key"]))
+            self.operations.count_key_change(sender_id, execution, 1)
             self.add_event(sender_id, "key_rotated", height, transaction_id, execution)
         elif operation["type"] != "transfer":
             self.operations.apply_operation(transaction_id, execution)

@@ -176,6 +176,11 @@ class Checker:
             for record in records
             if record["type"] == "signature"
         }
+        self.key_generations = {
+            record["signature"]: record["key_generation"]
+            for record in records
+            if record["type"] == "signature" and "key_generation" in record
+        }
         self.chain = ChainModel(genesis, records, self.expect_true, self.statistics)
         self.currencies = [currency["code"] for currency in self.chain.currencies]
         self.max_expiry_blocks = genesis["parameters"]["max_expiry_blocks"]
@@ -514,6 +519,12 @@ class Checker:
         for account_id, keys in required_keys.items():
             signers = {self.signers.get(item) for other, item in signatures if other == account_id}
             if keys and (len(signers) != keys["threshold"] or signers - set(keys["public_keys"])):
+                return False
+            if keys and any(
+                self.key_generations.get(item, keys["key_generation"]) != keys["key_generation"]
+                for other, item in signatures
+                if other == account_id
+            ):
                 return False
         return True
 
@@ -1046,6 +1057,7 @@ class Checker:
             if response["balances"]
             else status.held,
             tuple(response.get("holds", ())),
+            response.get("key_generation", 0),
         )
         # The next block may already have other controllers.
         height = response["height"] + ("recovery" not in response)

@@ -41,6 +41,7 @@ class Status:
     recovery: Json | None = None
     held: Counter[str] = field(default_factory=Counter)
     holds: tuple[Json, ...] = ()
+    key_generation: int = 0
 
 
 class OperationModel:
@@ -94,6 +95,12 @@ class OperationModel:
     def update_status(self, account_id: str, execution: "Execution", **changes: Any) -> None:
         status = replace(self.get_status(account_id), **changes)
         self.chain.accounts[account_id].statuses.append((execution.debit_height, status))
+
+    def count_key_change(self, account_id: str, execution: "Execution", key_count: int) -> None:
+        """Raise the key generation of an account that is about to get `key_count` keys."""
+        status = self.get_status(account_id)
+        if self.chain.get_version(execution.debit_height) >= 6 and (status.keys or key_count == 1):
+            self.update_status(account_id, execution, key_generation=status.key_generation + 1)
 
     def get_parent_time_ms(self, execution_height: int) -> int:
         return int(self.chain.blocks[max(1, execution_height - 1)]["timestamp_ms"])
@@ -284,6 +291,7 @@ class OperationModel:
             self.chain.accounts[account_id].public_keys.append(
                 (execution.debit_height, compute_public_key(keys))
             )
+            self.count_key_change(account_id, execution, len(keys["public_keys"]))
             changes["keys"] = keys if len(keys["public_keys"]) > 1 else None
         if change == "unfreeze" or (
             change == "complete_recovery" and not (status.holds or +status.held)

@@ -41,6 +41,7 @@ class OperationWorkload:
         self.keys: dict[str, SigningKey] = {}  # By public key, like `key_sets`.
         self.key_sets: dict[str, Json] = {}
         self.current_keys: dict[str, Json] = {}  # By account id, as of the latest read.
+        self.key_generations: dict[str, int] = {}  # Likewise.
         self.controller_ids: dict[int, str] = {}  # By shard, as of the latest read.
         self.has_exceeded_hold_limit = False
 
@@ -83,6 +84,7 @@ class OperationWorkload:
         )
         if "public_key" in response:
             self.current_keys[account_id] = self.key_sets[response["public_key"]]
+            self.key_generations[account_id] = response.get("key_generation", 0)
         return response
 
     def sign_transaction(
@@ -93,11 +95,12 @@ class OperationWorkload:
         fields = fields | {"expiry_height": height + random.randint(min_validity_blocks, 20)}
         for account_id in list_signing_accounts(fields):
             key_set = self.current_keys[account_id]
+            key_generation = self.key_generations.get(account_id, 0)
             keys = [self.keys[public_key] for public_key in key_set["public_keys"]]
             key_set_hash = compute_public_key(key_set) if len(keys) > 1 else None
             for index in random.sample(range(len(keys)), key_set["threshold"]):
                 signature = self.workload.create_signature(
-                    fields, account_id, keys[index], key_set_hash
+                    fields, account_id, keys[index], key_set_hash, key_generation
                 )
                 signatures.append(
                     {"account": account_id, "key_index": index, "signature": signature}

@@ -306,15 +306,25 @@ class Workload:
         return self.sign_fields(fields, sender.key, height)
 
     def create_signature(
-        self, fields: Json, account_id: str, key: SigningKey, key_set_hash: str | None = None
+        self,
+        fields: Json,
+        account_id: str,
+        key: SigningKey,
+        key_set_hash: str | None = None,
+        key_generation: int = 0,
     ) -> str:
         incarnation_id = self.client.incarnation_id or self.chain_id
         digest = compute_digest(self.chain_id, incarnation_id, self.currencies, fields, account_id)
+        if key_generation and "sequence" in fields:
+            optional_hash = b"\1" + bytes.fromhex(key_set_hash) if key_set_hash else b"\0"
+            generation = key_generation.to_bytes(8, "little")
+            key_set_hash = compute_hash(137, optional_hash + generation).hex()
         if key_set_hash:
             digest = compute_hash(119, digest + bytes.fromhex(key_set_hash))
         signature = sign_digest(key, digest)
         self.client.write_record(
             {"type": "signature", "signature": signature[:32], "public_key": key.public_key.hex()}
+            | ({"key_generation": key_generation} if "sequence" in fields else {})
         )
         return signature
 

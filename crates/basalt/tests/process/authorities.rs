@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Ledger, Network, NetworkOptions, Workspace, wait_until};
 use crate::network_restore::{activate_change, export_backup, restart_validators};
+use crate::payouts::{Fault, start_faulty_node};
 use crate::wallet::{NETWORK, assert_failure, assert_unknown, run_json};
 
 const OWNER: AccountId = AccountId(4);
@@ -222,7 +223,7 @@ async fn executes_the_offline_approvals_of_a_proposal_once() {
         &format!("account {} requires 1", AccountId(6)),
     );
     run_json(workspace, "proposal approve next.json --account 6");
-    assert_failure(workspace, "proposal submit next.json", "must execute first");
+    assert_unknown(workspace, "proposal submit next.json", "must execute first");
 
     // Concurrent submitters choose different expiry heights, and so different ids.
     let [mut proposal, copy] = ["order.json", "copy.json"]
@@ -304,7 +305,8 @@ fn generate_keys(workspace: &Workspace, names: &[&str]) -> Vec<String> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn submits_a_proposal_under_the_current_keys_and_closures() {
-    let network = start_network().await;
+    let init_arguments = "--block-interval-ms 200 --protocol-version 5";
+    let network = Network::start(NetworkOptions { init_arguments, ..Default::default() }).await;
     let workspace = &network.workspace;
     let keys = generate_keys(workspace, &["a", "b", "c", "d"]);
     let set_keys = |key_indexes: [usize; 3], signers| {
@@ -318,21 +320,96 @@ async fn submits_a_proposal_under_the_current_keys_and_closures() {
     }
     let submission = "proposal submit order.json";
     set_keys([0, 2, 3], "--key a.key --key c.key");
-    assert_failure(workspace, submission, "has another key");
+    assert_unknown(workspace, submission, "has another key");
 
     // Both approving keys are in this set, but their approvals cover another.
     set_keys([0, 1, 3], "--key a.key --key c.key");
-    assert_failure(workspace, submission, "has another key");
+    assert_unknown(workspace, submission, "has another key");
 
     // The ledger now accepts the approvals, so a refusal would lead the owner to pay again.
     set_keys([0, 1, 2], "--key a.key --key b.key");
     run_json(workspace, "account close 5");
-    assert_failure(workspace, submission, "is closed");
+    assert_unknown(workspace, submission, "is closed");
     run_json(workspace, "account reopen 5");
     assert_eq!(run_json(workspace, submission)["is_repeat"], false);
     run_json(workspace, "account close 5");
     assert_eq!(run_json(workspace, submission)["is_repeat"], true);
     assert_eq!(network.ledger.get_balance(5, "USD").await, 1_000_000_000 + 700);
+
+    // The setup of a key set before version 6 leaves no generation, and the next change starts one.
+    activate_change(&network, "change.json", "--activate-version 6").await;
+    let height = network.ledger.wait_for_blocks(3).await;
+    set_keys([0, 1, 3], "--key a.key --key b.key");
+    let last_height = network.ledger.wait_for_blocks(2).await;
+    for (height, expected) in [(height, 0), (last_height, 1)] {
+        let query = AccountQuery { height: Some(height), ..Default::default() };
+        assert_eq!(network.ledger.read_account(OWNER, query).await.key_generation, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_change_revokes_queued_and_cosigned_approvals_for_ever() {
+    let network = start_network().await;
+    let (workspace, ledger) = (&network.workspace, &network.ledger);
+    let keys = generate_keys(workspace, &["a", "b"]);
+    run_json(workspace, &format!("account set-keys 6 {}", keys[0]));
+    let propose = |name: &str, options: &str| {
+        run_json(
+            workspace,
+            &format!("pay --leg 4,5,USD,1 --leg 6,5,USD,2 --propose {name} {options}"),
+        );
+        run_json(workspace, &format!("proposal approve {name}"));
+        run_json(workspace, &format!("proposal approve {name} --key a.key"));
+    };
+    propose("first.json", "");
+    propose("queued.json", "--sequence 1");
+    run_json(workspace, &format!("account set-keys 6 {} --key a.key", keys[1]));
+    run_json(workspace, &format!("account set-keys 6 {} --key b.key", keys[0]));
+    assert_failure(workspace, "proposal submit first.json", "never will");
+    propose("renewed.json", "");
+    run_json(workspace, "proposal submit renewed.json");
+    assert_failure(workspace, "proposal submit queued.json", "never will");
+
+    // The ledger refuses them too, whoever submits them.
+    let queued: Proposal = serde_json::from_str(&workspace.read_file("queued.json")).unwrap();
+    let expiry_height = ledger.get_account(OWNER).await.height.saturating_add(20);
+    let transaction = Transaction { expiry_height, ..queued.verify(&ledger.spec).unwrap() };
+    let signatures = (0..).zip(&queued.approvers).map(|(signer_index, approver)| {
+        let signature = *approver.approvals.values().next().unwrap();
+        basalt_types::KeySignature { signer_index, key_index: 0, signature }
+    });
+    let signed = SignedTransaction { transaction, signatures: signatures.collect() };
+    assert_refused(ledger, &signed, ErrorCode::InvalidSignature).await;
+    assert_eq!(ledger.get_balance(5, "USD").await, 1_000_000_000 + 300);
+    workspace.run_command(&format!("audit {NETWORK}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proposal_pays_only_after_a_check_of_its_recipients() {
+    let network = start_network().await;
+    let workspace = &network.workspace;
+    run_json(
+        workspace,
+        "hold create --leg 4,5,USD,1 --settler 6 --expires-in 600 --propose hold.json",
+    );
+    run_json(workspace, "transfer --from 4 --to 7 --amount 1 --propose order.json");
+    for name in ["hold", "order"] {
+        run_json(workspace, &format!("proposal approve {name}.json"));
+    }
+    run_json(workspace, "account close 5");
+    assert_unknown(workspace, "proposal submit hold.json", "is closed");
+    let url = start_faulty_node(
+        network.ledger.nodes[0].api_url(),
+        Fault::FailsAccountReads(AccountId(7)),
+    )
+    .await;
+    assert_unknown(workspace, &format!("proposal submit order.json --node {url} --timeout 3"), "");
+    assert_eq!(network.ledger.get_account(OWNER).await.sequence, 0);
+
+    // Only a node can show whether a change has added this currency.
+    workspace.write_file("added.json", workspace.read_file("order.json").replace("USD", "GBP"));
+    let node = format!("--node http://127.0.0.1:{} --timeout 1", network.get_spare_port());
+    assert_unknown(workspace, &format!("proposal submit added.json {node}"), "added currencies");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -312,6 +312,8 @@ pub enum Fault {
     DropsSubmissions,
     /// The node answers every look-up of payments with a temporary error.
     FailsLookups,
+    /// The node answers every read of this account with a temporary error.
+    FailsAccountReads(basalt_types::AccountId),
 }
 
 /// Returns the URL of a proxy for `node_url` that has `fault`.
@@ -353,8 +355,11 @@ pub async fn start_faulty_node(node_url: &str, fault: Fault) -> String {
         if let (Fault::DelaysBatches(gate), routes::TRANSACTION_BATCH) = (fault, path) {
             _ = gate.acquire().await.map(SemaphorePermit::forget);
         }
-        if let (Fault::DropsSubmissions, routes::TRANSACTIONS)
-        | (Fault::FailsLookups, routes::PAYMENT_STATUS) = (fault, path)
+        if matches!(
+            (fault, path),
+            (Fault::DropsSubmissions, routes::TRANSACTIONS)
+                | (Fault::FailsLookups, routes::PAYMENT_STATUS)
+        ) || matches!(fault, Fault::FailsAccountReads(id) if path.ends_with(&format!("/{id}")))
         {
             let problem = Problem::new(ErrorCode::Internal, "mock");
             return (StatusCode::INTERNAL_SERVER_ERROR, Json(problem)).into_response();

@@ -67,6 +67,9 @@ pub struct AccountResponse {
     /// The `sequence` of the next transaction with offline approvals. Omitted while it is 0.
     #[serde(default, skip_serializing_if = "is_default")]
     pub sequence: u64,
+    /// The number of key changes, which the signatures of a `sequence` cover. Omitted while it is 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub key_generation: u64,
     /// Whether the controller has stopped the account from signing. Omitted if false.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_frozen: bool,
@@ -111,6 +114,7 @@ impl AccountResponse {
             next_nonce: account.authority.nonces.get_next_nonce(),
             nonce_floor: account.authority.nonces.floor(),
             sequence: account.authority.get_sequence(),
+            key_generation: account.authority.get_key_generation(),
             is_frozen,
             is_closed,
             recovery,

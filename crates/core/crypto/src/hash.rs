@@ -50,6 +50,7 @@ pub enum HashDomain {
     PaymentBranch = 42,
     Multicast = 34,
     KeyPossession = 130,
+    KeyGeneration = 137,
     Readiness = 80,
     ShardConfirmation = 81,
     Change = 96,

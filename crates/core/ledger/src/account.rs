@@ -77,6 +77,11 @@ impl<Ranges: RangeList> Authority<Ranges> {
         self.extension().map_or(0, |extension| extension.sequence)
     }
 
+    /// Returns the number that the account's signatures of a sequence cover.
+    pub fn get_key_generation(&self) -> u64 {
+        self.extension().map_or(0, |extension| extension.key_generation)
+    }
+
     /// Returns the account's open holds, if it has any.
     #[inline]
     pub fn find_holds(&self) -> Option<&HoldList> {

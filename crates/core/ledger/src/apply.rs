@@ -1,8 +1,8 @@
 //! The only code that changes an account. Each role supplies its own [`AccountStore`].
 
 use basalt_types::{
-    AccountChange, AccountId, Amount, Balances, ChainSpec, Height, OpenHold, Operation, Parameters,
-    ReplayKey, StoredRecord, Transaction,
+    AccountChange, AccountId, Amount, Balances, ChainSpec, Feature, Height, OpenHold, Operation,
+    Parameters, ProtocolVersion, ReplayKey, StoredRecord, Transaction,
 };
 
 use crate::{Authority, Effect, ExecutionTime, NonceError, Posting, RangeList, RecoveryRequest};
@@ -47,6 +47,21 @@ pub fn use_replay_key<Ranges: RangeList>(
             authority.update_extension(|extension| extension.sequence += 1);
             Ok(())
         }
+    }
+}
+
+/// Counts any change of keys that `change` is about to make under `version`. That from one key to several
+/// is exempt, because no return to either can avoid a counted change.
+pub fn raise_key_generation<Ranges: RangeList>(
+    authority: &mut Authority<Ranges>,
+    change: &AccountChange,
+    version: ProtocolVersion,
+) {
+    if let AccountChange::SetKeys(keys) | AccountChange::CompleteRecovery(keys) = change
+        && version.has(Feature::KeyGenerations)
+        && (authority.get_keys().1.len() > 1 || keys.public_keys().len() == 1)
+    {
+        authority.update_extension(|extension| extension.key_generation += 1);
     }
 }
 
@@ -120,11 +135,18 @@ pub fn apply_transaction_posting(
     posting: Posting,
     transaction: &Transaction,
     time: ExecutionTime,
+    version: ProtocolVersion,
 ) -> Option<()> {
+    let mut apply_change = |change: &AccountChange| {
+        let authority = store.find_account_mut(posting.account)?.authority?;
+        raise_key_generation(authority, change, version);
+        change_authority(authority, change, time);
+        Some(())
+    };
     match (posting.effect, &transaction.operation) {
-        (Effect::AccountChange, Operation::ChangeAccount { change, .. }) => {
-            change_authority(store.find_account_mut(posting.account)?.authority?, change, time);
-            Some(())
+        (Effect::AccountChange, Operation::ChangeAccount { change, .. }) => apply_change(change),
+        (Effect::KeyRotation(public_key), _) => {
+            apply_change(&AccountChange::SetKeys(public_key.into()))
         }
         (
             Effect::Reserve(..) | Effect::Release(..) | Effect::HoldCreation | Effect::HoldRemoval,
@@ -164,15 +186,8 @@ pub fn apply_posting(
                 .update_balance(spec, account, currency, |value| value.checked_add(amount.0))?;
         }
         Effect::Opening(public_key) => store.push_account(Authority::new(public_key)),
-        Effect::KeyRotation(public_key) => {
-            let authority = store.find_account_mut(account)?.authority?;
-            change_authority(
-                authority,
-                &AccountChange::SetKeys(public_key.into()),
-                ExecutionTime::default(),
-            );
-        }
-        Effect::AccountChange
+        Effect::KeyRotation(_)
+        | Effect::AccountChange
         | Effect::Reserve(..)
         | Effect::Release(..)
         | Effect::HoldCreation

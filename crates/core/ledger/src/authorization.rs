@@ -17,7 +17,7 @@ use crate::{Authority, RangeList, TransactionError, TransactionRules};
 #[allow(missing_docs)]
 pub struct SigningKey {
     pub public_key: PublicKey,
-    /// The id of its account's keys, if that has several.
+    /// The id of its account's keys, if that has several, with any [generation](basalt_types::ReplayKey::bind_key_generation).
     pub key_set_id: Option<PublicKey>,
 }
 
@@ -105,6 +105,8 @@ fn resolve_key_list<'a, Ranges: RangeList + 'a>(
             return Err(TransactionError::SignatureCount { account, signature_count, threshold });
         }
         let key_set_id = (account_keys.len() > 1).then_some(authority.public_key);
+        let key_set_id =
+            transaction.replay_key.bind_key_generation(key_set_id, authority.get_key_generation());
         for entry in remaining.split_off(..count).expect("the list has the counted entries") {
             let key = account_keys.get(usize::from(entry.key_index));
             let public_key = *key.ok_or(TransactionError::InvalidSignature)?;

@@ -30,7 +30,7 @@ pub use account::{
 };
 pub use apply::{
     AccountMut, AccountStore, apply_posting, apply_record, apply_transaction_posting,
-    change_authority, change_holds, use_replay_key,
+    change_authority, change_holds, raise_key_generation, use_replay_key,
 };
 pub use authorization::{
     SigningKey, SigningKeys, VerifiedTransaction, resolve_signing_keys, verify_signatures,

@@ -3,7 +3,9 @@
 //! Neither a change of the controllers nor a restart edits leaves. So a stored request can be void, and
 //! only [`AccountStatus::new`] may interpret it. A freeze or a closure outlasts both, and any new role.
 
-use basalt_types::encoding::{read_varint, write_varint};
+use std::io::{self, Read, Write};
+
+use basalt_types::encoding::{build_invalid_data, read_value, read_varint, write_varint};
 use basalt_types::{
     AccountId, Balances, ChainSpec, Height, KeySet, MAX_INCLUSION_DELAY_BLOCKS, ProtocolVersion,
     PublicKey,
@@ -32,13 +34,14 @@ pub struct RecoveryRequest {
 }
 
 /// The fields that most authorities lack. An authority never stores the default value.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub struct AuthorityExtension {
     /// Present if the account has several keys. The authority's `public_key` is then their id.
     pub keys: Option<KeySet>,
+    /// The number of key changes from version 6 on, except those from one key to several.
+    pub key_generation: u64,
     /// The number that the next transaction with a sequence must have. Nothing resets it.
-    #[borsh(serialize_with = "write_varint", deserialize_with = "read_varint")]
     pub sequence: u64,
     pub is_frozen: bool,
     pub is_closed: bool,
@@ -47,6 +50,46 @@ pub struct AuthorityExtension {
     pub held: Balances,
     /// The open holds that the account has sent.
     pub holds: HoldList,
+}
+
+/// The first byte of an extension has this flag if `keys` follows.
+const KEYS_FLAG: u8 = 1;
+/// It has this one if `key_generation` is not 0, and follows those.
+const KEY_GENERATION_FLAG: u8 = 2;
+
+impl BorshSerialize for AuthorityExtension {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { keys, key_generation, sequence, is_frozen, is_closed, recovery, held, holds } =
+            self;
+        let has_generation = *key_generation > 0;
+        writer
+            .write_all(&[KEYS_FLAG * u8::from(keys.is_some())
+                + KEY_GENERATION_FLAG * u8::from(has_generation)])?;
+        keys.iter().try_for_each(|keys| keys.serialize(writer))?;
+        if has_generation {
+            write_varint(key_generation, writer)?;
+        }
+        write_varint(sequence, writer)?;
+        (is_frozen, is_closed, recovery, held, holds).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for AuthorityExtension {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let flags: u8 = read_value(reader)?;
+        if flags > KEYS_FLAG + KEY_GENERATION_FLAG {
+            return Err(build_invalid_data("the flags of an extension must be 0 to 3"));
+        }
+        let keys = (flags & KEYS_FLAG != 0).then(|| read_value(reader)).transpose()?;
+        let key_generation = (flags & KEY_GENERATION_FLAG != 0).then(|| read_varint(reader));
+        let key_generation = match key_generation.transpose()? {
+            Some(0) => return Err(build_invalid_data("a key_generation of 0 must be omitted")),
+            value => value.unwrap_or(0),
+        };
+        let sequence = read_varint(reader)?;
+        let (is_frozen, is_closed, recovery, held, holds) = read_value(reader)?;
+        Ok(Self { keys, key_generation, sequence, is_frozen, is_closed, recovery, held, holds })
+    }
 }
 
 impl AuthorityExtension {

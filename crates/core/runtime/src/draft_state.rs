@@ -56,7 +56,14 @@ impl<'a> DraftState<'a> {
             self.hold_count =
                 self.hold_count.saturating_add_signed(posting.effect.get_hold_count_change());
             // Only a forged supply can overflow a balance, and `apply_chunk` reports that.
-            let _ = apply_transaction_posting(spec, self, posting, transaction, time);
+            let _ = apply_transaction_posting(
+                spec,
+                self,
+                posting,
+                transaction,
+                time,
+                self.input.version,
+            );
         }
     }
 

@@ -582,6 +582,7 @@ impl Executor<'_> {
                     posting,
                     transaction,
                     self.input.get_time(),
+                    self.input.version,
                 )
                 .is_some(),
                 false => matches!(posting.effect, Effect::Credit(..)),

@@ -98,7 +98,14 @@ impl SubtreeReplay {
             }
             for posting in transaction.list_postings(outcome) {
                 if is_stored(posting.account) {
-                    apply_transaction_posting(spec, store, posting, transaction, time)?;
+                    apply_transaction_posting(
+                        spec,
+                        store,
+                        posting,
+                        transaction,
+                        time,
+                        header.version,
+                    )?;
                 }
             }
         }

@@ -301,7 +301,9 @@ impl TestLedger {
         let hash = transaction.compute_hash(self.spec().chain_id());
         let digest =
             transaction.compute_digest(self.spec().signing_domain(), &hash, transaction.from);
-        let key_set_id = key_set.find_covered_id();
+        let generation = self.get_account(transaction.from).authority.get_key_generation();
+        let key_set_id =
+            transaction.replay_key.bind_key_generation(key_set.find_covered_id(), generation);
         let digest = basalt_types::bind_digest(digest, key_set_id);
         let signatures =
             Signatures::from_iter(

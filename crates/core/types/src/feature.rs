@@ -82,6 +82,8 @@ pub enum Feature {
     TurnCycles,
     /// The completion of a recovery needs the proofs of its keys too.
     CompletionKeyProofs,
+    /// A change of an account's keys permanently revokes its signatures of sequence numbers.
+    KeyGenerations,
     /// The pause after a restart admits the settlement of a hold that is about to expire.
     ExpiringSettlements,
 }
@@ -123,9 +125,10 @@ impl Feature {
             | Self::Controllers
             | Self::Holds
             | Self::KeyProofs => ProtocolVersion::V5,
-            Self::TurnCycles | Self::CompletionKeyProofs | Self::ExpiringSettlements => {
-                ProtocolVersion::V6
-            }
+            Self::TurnCycles
+            | Self::KeyGenerations
+            | Self::CompletionKeyProofs
+            | Self::ExpiringSettlements => ProtocolVersion::V6,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, HashDomain, MAX_KEY_COUNT, PublicKey, encoding::build_invalid_data};
+use crate::{Hash, HashDomain, MAX_KEY_COUNT, PublicKey, ReplayKey, encoding::build_invalid_data};
 
 /// Keys that do not form a [`KeySet`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -105,6 +105,24 @@ impl KeySet {
 #[inline]
 pub fn bind_digest(digest: Hash, key_set_id: Option<PublicKey>) -> Hash {
     key_set_id.map_or(digest, |id| Hash::from_value(HashDomain::KeySetSignature, &(digest, id)))
+}
+
+impl ReplayKey {
+    /// Returns the `key_set_id` of [`bind_digest`] for an account with `key_generation`. Approvals of a
+    /// sequence cover that number, so that keys which return to an account do not revive them.
+    #[inline]
+    pub fn bind_key_generation(
+        self,
+        key_set_id: Option<PublicKey>,
+        key_generation: u64,
+    ) -> Option<PublicKey> {
+        if key_generation == 0 || self.get_sequence().is_none() {
+            return key_set_id;
+        }
+        Some(PublicKey(
+            Hash::from_value(HashDomain::KeyGeneration, &(key_set_id, key_generation)).0,
+        ))
+    }
 }
 
 impl BorshSerialize for KeySet {

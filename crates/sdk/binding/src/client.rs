@@ -568,8 +568,6 @@ impl Client {
     pub fn submit_proposal(&self, proposal_json: &str) -> Result<Call> {
         let proposal: Proposal = serde_json::from_str(proposal_json)?;
         create_call(&self.connection, async move |client, _| {
-            parse_with_currencies(&client, |codes| resolve_operation(&proposal.operation, codes))
-                .await?;
             Ok(ReceiptJson::new(client.spec(), &client.submit_proposal(&proposal).await?))
         })
     }

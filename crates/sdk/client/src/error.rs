@@ -39,6 +39,13 @@ pub enum ClientError {
     /// A batch stopped early. Its journal has every attempt that may have executed.
     #[error("the batch was interrupted: {0}")]
     BatchInterrupted(Box<dyn std::error::Error + Send + Sync>),
+    /// The proposal has not executed and cannot now, but whoever has its approvals can execute it
+    /// once `cause` has ended.
+    #[error(
+        "{cause}; the approvals can still execute until valid_until_ms {valid_until_ms}, so do not pay \
+         the order in another way before a transaction has used sequence {sequence}"
+    )]
+    ProposalBlocked { cause: Box<Rejection>, sequence: u64, valid_until_ms: u64 },
     /// The ids before `next_id` have expired, and the later ones were not looked up.
     #[error("payment id {payment_id} has too many expired successors; continue with {next_id}")]
     TooManySuccessors { payment_id: PaymentId, next_id: PaymentId },
@@ -75,6 +82,12 @@ pub enum Rejection {
         "the proposal has not executed, and never will: valid_until_ms {valid_until_ms} has passed"
     )]
     ProposalExpired { valid_until_ms: u64 },
+    #[error(
+        "the proposal has not executed, and never will: account {account} has changed its keys"
+    )]
+    ApprovalsRevoked { account: AccountId },
+    #[error("account {account} is closed")]
+    ClosedRecipient { account: AccountId },
     #[error("account {account} is frozen")]
     FrozenSender { account: AccountId },
     #[error(
@@ -159,6 +172,7 @@ impl ClientError {
             }
             Self::Unknown { .. }
             | Self::BatchInterrupted(_)
+            | Self::ProposalBlocked { .. }
             | Self::TooManySuccessors { .. }
             | Self::ChainRestarted { .. } => Disposition::Unknown,
         }

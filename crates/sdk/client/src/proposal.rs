@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use basalt_api::{OperationJson, list_new_keys, requires_key_proofs};
+use basalt_api::{AccountResponse, OperationJson, list_new_keys, requires_key_proofs};
 use basalt_runtime::{TransactionRules, validate_transaction};
 use basalt_types::{
-    AccountId, ChainSpec, Hash, Height, KeySet, KeySignature, ProvenKey, PublicKey, ReplayKey,
-    Sequence, Signature, Signatures, Transaction, bind_digest, ed25519::build_message,
+    AccountId, ChainSpec, Hash, Height, KeySet, KeySignature, Operation, ProvenKey, PublicKey,
+    ReplayKey, Sequence, Signature, Signatures, Transaction, bind_digest, ed25519::build_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +22,15 @@ pub struct Approver {
     pub account: AccountId,
     /// The keys that the account had when the proposal was created, which the approvals cover.
     pub keys: KeySet,
+    /// The account's `key_generation` at that time, which they cover too.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub key_generation: u64,
     /// The signature of each key that has approved.
     pub approvals: BTreeMap<PublicKey, Signature>,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 impl Approver {
@@ -36,8 +43,8 @@ impl Approver {
 /// A transaction with a sequence number, and the approvals that it has so far. It holds no secret, and
 /// its JSON is the format of a proposal file.
 ///
-/// Whoever has all approvals can execute it, once, until `valid_until_ms`. Only another transaction
-/// with the same sequence number revokes them. They count only while their account has the same keys.
+/// Whoever has all approvals can execute it, once, until `valid_until_ms`. Another transaction with the
+/// same sequence number revokes them, and from protocol version 6 on so does a change of an approver's keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
@@ -99,8 +106,8 @@ impl Proposal {
         if !self.approvers.iter().map(|approver| approver.account).eq(transaction.list_signers()) {
             return Err(build_rejection("approvers must be the sender and then the co-signers"));
         }
-        for Approver { account, keys, approvals } in &self.approvers {
-            let digest = self.compute_digest(&transaction, *account, keys);
+        for approver @ Approver { account, keys, approvals, .. } in &self.approvers {
+            let digest = self.compute_digest(&transaction, approver);
             for (&public_key, signature) in approvals {
                 if keys.find_key_index(public_key).is_none()
                     || !public_key.verify(&digest, signature)
@@ -114,15 +121,23 @@ impl Proposal {
         Ok(transaction)
     }
 
-    /// Returns the account of each credit that the proposal causes if it applies.
+    /// Returns the account of each credit that the proposal causes if it applies, or that the
+    /// settlement of its hold causes.
     pub fn list_recipients(&self, spec: &ChainSpec) -> Result<Vec<AccountId>, Rejection> {
-        Ok(self.verify(spec)?.list_credits().map(|credit| credit.account).collect())
+        let transaction = self.verify(spec)?;
+        Ok(match &transaction.operation {
+            Operation::Hold(hold) => hold.legs.iter().map(|leg| leg.to).collect(),
+            _ => transaction.list_credits().map(|credit| credit.account).collect(),
+        })
     }
 
-    fn compute_digest(&self, transaction: &Transaction, account: AccountId, keys: &KeySet) -> Hash {
+    fn compute_digest(&self, transaction: &Transaction, approver: &Approver) -> Hash {
         let domain = basalt_types::SigningDomain::new(self.chain_id, self.incarnation_id);
         let hash = transaction.compute_hash(&self.chain_id);
-        bind_digest(transaction.compute_digest(&domain, &hash, account), keys.find_covered_id())
+        let Approver { account, ref keys, key_generation, .. } = *approver;
+        let covered_id =
+            transaction.replay_key.bind_key_generation(keys.find_covered_id(), key_generation);
+        bind_digest(transaction.compute_digest(&domain, &hash, account), covered_id)
     }
 
     /// Adds the approval of `signer` for `account`. The caller must have checked the terms.
@@ -141,7 +156,7 @@ impl Proposal {
         if keys.find_key_index(public_key).is_none() {
             return Err(Rejection::UnlistedKey { account, public_key }.into());
         }
-        let digest = self.compute_digest(&transaction, account, keys);
+        let digest = self.compute_digest(&transaction, &self.approvers[index]);
         let signature = signer
             .sign_messages(&[build_message(&digest)])
             .await
@@ -170,18 +185,31 @@ impl Proposal {
         Ok(())
     }
 
-    /// Returns exactly the required number of the verified approvals of each account, which must still
-    /// have the keys that they cover. `current_keys` has those of each approver.
-    pub(crate) fn select_signatures(
-        &self,
-        current_keys: &[KeySet],
-    ) -> Result<Signatures, Rejection> {
-        let mut signatures = Signatures::default();
-        for ((signer_index, approver), keys) in (0..).zip(&self.approvers).zip(current_keys) {
-            let (account, key_count) = (approver.account, approver.approvals.len());
-            if *keys != approver.keys {
-                return Err(Rejection::KeyMismatch { account, expected: keys.compute_id() });
+    /// Checks that each of `states` has the keys that the approvals of its account cover.
+    pub(crate) fn check_keys(&self, states: &[AccountResponse]) -> Result<(), Rejection> {
+        let find_state = |approver: &Approver| states.iter().find(|one| one.id == approver.account);
+        let pairs = self.approvers.iter().filter_map(|one| Some((one, find_state(one)?)));
+        if let Some((_, state)) =
+            pairs.clone().find(|(approver, state)| state.key_generation > approver.key_generation)
+        {
+            return Err(Rejection::ApprovalsRevoked { account: state.id });
+        }
+        match pairs.clone().find(|(approver, state)| {
+            state.get_key_set() != approver.keys || state.key_generation != approver.key_generation
+        }) {
+            Some((_, state)) => {
+                Err(Rejection::KeyMismatch { account: state.id, expected: state.public_key })
             }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns exactly the required number of the verified approvals of each account.
+    pub(crate) fn select_signatures(&self) -> Result<Signatures, Rejection> {
+        let mut signatures = Signatures::default();
+        for (signer_index, approver) in (0..).zip(&self.approvers) {
+            let (account, keys, key_count) =
+                (approver.account, &approver.keys, approver.approvals.len());
             let threshold = keys.threshold();
             if key_count < threshold.into() {
                 return Err(Rejection::TooFewKeys { account, key_count, threshold });

@@ -3,7 +3,13 @@
 //! Its approvals do not cover the expiry height, so each submitter makes another transaction id of
 //! them. The sender's sequence number shows whether one has executed, and its statement shows which.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        LazyLock,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
 
 use basalt_api::{AccountResponse, OperationJson, list_new_keys};
 use basalt_runtime::TransactionRules;
@@ -20,8 +26,20 @@ use crate::{
     SubmissionError, SubmissionResult, deadline::apply_deadline, scan::Scanner,
 };
 
+/// A proposal's lifetime is shortened by less than 1%, and by less than this.
+const MAX_LIFETIME_OFFSET_MS: u64 = 600_000;
+
+/// Returns a value slightly below `lifetime_ms`. Only `valid_until_ms` separates two proposals with
+/// equal terms, of which the second would otherwise pass for a repeat of the first.
+fn draw_lifetime_ms(lifetime_ms: u64) -> u64 {
+    static NEXT_OFFSET: LazyLock<AtomicU32> = LazyLock::new(|| rand::random::<u32>().into());
+    // Forked processes share the counter.
+    let offset = NEXT_OFFSET.fetch_add(1, Ordering::Relaxed).wrapping_add(std::process::id() << 8);
+    lifetime_ms - u64::from(offset) % (lifetime_ms / 100).clamp(1, MAX_LIFETIME_OFFSET_MS)
+}
+
 impl Client {
-    /// Creates a proposal that can execute for `lifetime`, at most 7 days. It submits nothing.
+    /// Creates a proposal that can execute for nearly `lifetime`, at most 7 days. It submits nothing.
     ///
     /// It has the next sequence number of `from`, so it excludes any other open proposal, unless
     /// `sequence` names a later number. `new_keys` must have each key that `operation` introduces.
@@ -52,11 +70,17 @@ impl Client {
         let draft = self.build_attempt(from, self.generate_payment_id(), operation).transaction;
         let mut approvers = Vec::new();
         for account in draft.list_signers() {
-            let keys = match account == from {
-                true => state.get_key_set(),
-                false => self.get_signer_account(account).await?.get_key_set(),
+            let state = match account == from {
+                true => &state,
+                false => &self.get_signer_account(account).await?,
             };
-            approvers.push(Approver { account, keys, approvals: Default::default() });
+            let (keys, key_generation) = (state.get_key_set(), state.key_generation);
+            approvers.push(Approver {
+                account,
+                keys,
+                key_generation,
+                approvals: Default::default(),
+            });
         }
         let find_proof = |&key| Some(new_keys.iter().find(|one| one.public_key() == key)?.proof());
         let proposal = Proposal {
@@ -65,7 +89,7 @@ impl Client {
             incarnation_id: *self.spec.incarnation_id(),
             from,
             sequence,
-            valid_until_ms: self.get_chain_time_ms().await? + lifetime_ms as u64,
+            valid_until_ms: self.get_chain_time_ms().await? + draw_lifetime_ms(lifetime_ms as u64),
             operation: OperationJson::from_operation(&self.spec, &draft.operation),
             created_after: state.height,
             key_proofs: list_new_keys(&draft.operation).iter().filter_map(find_proof).collect(),
@@ -77,10 +101,12 @@ impl Client {
 
     /// Executes an approved proposal, and waits until it is final. A repeat, from any process, executes
     /// nothing and returns the first outcome. After [`ClientError::Unknown`], repeat this call.
+    /// It refuses a closed recipient. No error is `Rejected` while these approvals can still execute.
     pub async fn submit_proposal(&self, proposal: &Proposal) -> SubmissionResult {
         if proposal.operation.to_operation(&self.spec).is_err() {
             // A change may have added its currency after the client's latest epoch.
-            self.fetch_head_height(None).await?;
+            let head = self.fetch_head_height(None).await;
+            head.map_err(|error| self.build_interruption(error.into()))?;
         }
         let transaction = proposal.verify(&self.spec).map_err(ClientError::from)?;
         let mut signed = SignedAttempt {
@@ -147,7 +173,7 @@ impl Client {
         proposal: &Proposal,
         state: &AccountResponse,
     ) -> Result<Signatures, ClientError> {
-        let &Proposal { from, sequence, valid_until_ms, .. } = proposal;
+        let &Proposal { sequence, valid_until_ms, .. } = proposal;
         if proposal.incarnation_id != *self.spec.incarnation_id() {
             let cause =
                 "the chain has restarted since the proposal was created, which voids its approvals";
@@ -156,15 +182,41 @@ impl Client {
         if get_timestamp_ms(state) > valid_until_ms {
             return Err(Rejection::ProposalExpired { valid_until_ms }.into());
         }
-        let mut current_keys = vec![state.get_key_set()];
-        for cosigner in &proposal.approvers[1..] {
-            current_keys.push(match self.is_outside_scope(cosigner.account) {
-                // The node then finds a replaced key.
-                true => cosigner.keys.clone(),
-                false => self.get_signer_account(cosigner.account).await?.get_key_set(),
-            });
+        self.check_current_state(proposal, state).await.map_err(|error| match error {
+            // No later state lets these signatures execute.
+            ClientError::Rejected(
+                Rejection::ApprovalsRevoked { .. } | Rejection::TooFewKeys { .. },
+            ) => error,
+            ClientError::Rejected(cause) => {
+                ClientError::ProposalBlocked { cause: cause.into(), sequence, valid_until_ms }
+            }
+            _ => error,
+        })
+    }
+
+    async fn check_current_state(
+        &self,
+        proposal: &Proposal,
+        state: &AccountResponse,
+    ) -> Result<Signatures, ClientError> {
+        let (&Proposal { from, sequence, .. }, mut states) = (proposal, vec![state.clone()]);
+        // Outside the token's scope, the node finds a replaced key.
+        for cosigner in
+            proposal.approvers[1..].iter().filter(|one| !self.is_outside_scope(one.account))
+        {
+            states.push(self.get_signer_account(cosigner.account).await?);
         }
-        let signatures = proposal.select_signatures(&current_keys)?;
+        // The approvals may have executed between the reads of the sender and of a co-signer.
+        if states.iter().any(|other| other.height > state.height)
+            && proposal.check_keys(&states).is_err()
+            && self.get_signer_account(from).await?.sequence != state.sequence
+        {
+            let cause =
+                NodeError::Undecided(format!("sequence {sequence} may have just been used"));
+            return Err(ClientError::from_several_nodes(cause));
+        }
+        proposal.check_keys(&states)?;
+        let signatures = proposal.select_signatures()?;
         if state.sequence < sequence {
             return Err(Rejection::SequenceAhead { sequence, expected: state.sequence }.into());
         }
@@ -172,6 +224,10 @@ impl Client {
             return Err(Rejection::FrozenSender { account: from }.into());
         }
         self.check_roles(from, &proposal.verify(&self.spec)?.operation).await?;
+        let recipients = proposal.list_recipients(&self.spec)?;
+        if let Some(&account) = self.list_closed_accounts(&recipients).await?.first() {
+            return Err(Rejection::ClosedRecipient { account }.into());
+        }
         Ok(signatures)
     }
 
@@ -218,4 +274,19 @@ impl Client {
 /// Returns the time of the block that proves `state`.
 fn get_timestamp_ms(state: &AccountResponse) -> u64 {
     state.proof.as_ref().expect("a verified account has its proof").shard.header.0.timestamp_ms
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn consecutive_proposals_have_distinct_lifetimes_near_the_requested_one() {
+        let lifetimes = HashSet::<u64>::from_iter((0..1000).map(|_| draw_lifetime_ms(3_600_000)));
+        assert_eq!(lifetimes.len(), 1000);
+        assert!(lifetimes.iter().all(|lifetime_ms| (3_564_000..=3_600_000).contains(lifetime_ms)));
+        assert_eq!(draw_lifetime_ms(1), 1);
+    }
 }

@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use basalt_client::{Approver, Proposal};
+use basalt_client::{Approver, ClientError, Proposal};
 use basalt_files::{NetworkFile, lock_parent, read_json, read_spec, write_json};
 use basalt_types::{AccountId, ChainSpec, Operation, ProvenKey, PublicKey};
 use clap::{Args, Subcommand};
 
-use crate::output::{Output, format_time, print_progress};
+use crate::output::{Output, UnknownOutcome, format_time, print_progress};
 use crate::signers::load_signer;
 use crate::status::{describe_operation, describe_transaction};
 use crate::wallet::{
@@ -126,7 +126,13 @@ fn describe_approvals(proposal: &Proposal) -> String {
     let describe = |approver: &Approver| {
         let (account, count, threshold) =
             (approver.account, approver.approvals.len(), approver.keys.threshold());
-        format!("Account {account} has {count} of the {threshold} approvals that it needs")
+        let generation = match approver.key_generation {
+            0 => String::new(),
+            generation => format!(" in key generation {generation}"),
+        };
+        format!(
+            "Account {account} has {count} of the {threshold} approvals that it needs{generation}"
+        )
     };
     Vec::from_iter(proposal.approvers.iter().map(describe)).join("\n")
 }
@@ -182,25 +188,9 @@ async fn approve_proposal(
     Ok(Output::new(describe_approvals(&proposal), &proposal))
 }
 
-/// Fails if a recipient has closed since `proposal` was written. A repeat still gets its first outcome.
-async fn check_recipients(wallet: &Wallet, proposal: &Proposal) -> anyhow::Result<()> {
-    let recipients = proposal.list_recipients(wallet.spec())?;
-    // A closure is advisory. If no node answers, the submission reports what is known of the outcome.
-    if let Ok(closed) = wallet.client.list_closed_accounts(&recipients).await
-        && let Some(account) = closed.first()
-        && let Ok(sender) = wallet.get_opened_account(proposal.from).await
-        && sender.sequence <= proposal.sequence
-    {
-        bail!(
-            "account {account} is closed; the approvals stay valid until sequence {} is used",
-            proposal.sequence
-        );
-    }
-    Ok(())
-}
-
 async fn submit_proposal(files: &[PathBuf], network: &NetworkArguments) -> anyhow::Result<Output> {
-    let wallet = Wallet::open(network)?;
+    // Without the network, nothing shows whether an earlier submission has executed the approvals.
+    let wallet = Wallet::open(network).context(UnknownOutcome)?;
     let read_copies = || {
         let mut proposal: Proposal = read_json(&files[0])?;
         for path in files {
@@ -210,8 +200,10 @@ async fn submit_proposal(files: &[PathBuf], network: &NetworkArguments) -> anyho
         }
         Ok(proposal)
     };
-    let proposal = wallet.parse_with_current_currencies(read_copies).await?;
-    wallet.apply_timeout(check_recipients(&wallet, &proposal)).await?;
+    let proposal = wallet.parse_with_current_currencies(read_copies).await.map_err(|error| {
+        let is_unavailable = matches!(error.downcast_ref(), Some(ClientError::Unavailable { .. }));
+        if is_unavailable { error.context(UnknownOutcome) } else { error }
+    })?;
     let receipt = wallet
         .apply_timeout(wallet.client.submit_proposal(&proposal))
         .await

@@ -33,21 +33,22 @@ pub(crate) fn get_account_key(public_key: PublicKey) -> &'static SecretKey {
     &ACCOUNT_KEYS.iter().find(|(key, _)| *key == public_key).expect("accounts use ACCOUNT_KEYS").1
 }
 
-/// Signs `transaction` for each signer, whose threshold and keys `get_keys` returns. The expiry height
+/// Signs `transaction` for each signer, whose threshold, keys and key generation `get_keys` returns. The expiry height
 /// selects among the keys.
 pub(crate) fn sign_with_keys<'a>(
     transaction: Transaction,
     domain: &SigningDomain,
-    get_keys: impl Fn(AccountId) -> (u8, &'a [PublicKey]),
+    get_keys: impl Fn(AccountId) -> ((u8, &'a [PublicKey]), u64),
 ) -> SignedTransaction {
     let (hash, mut signatures) =
         (transaction.compute_hash(domain.chain_id()), Signatures::default());
     for (signer_index, account) in (0..).zip(transaction.list_signers()) {
-        let (digest, (threshold, keys)) =
+        let (digest, ((threshold, keys), key_generation)) =
             (transaction.compute_digest(domain, &hash, account), get_keys(account));
         let key_set = basalt_types::KeySet::new(threshold, keys.iter().copied());
-        let digest =
-            basalt_types::bind_digest(digest, key_set.ok().and_then(|set| set.find_covered_id()));
+        let key_set_id = key_set.ok().and_then(|set| set.find_covered_id());
+        let covered_id = transaction.replay_key.bind_key_generation(key_set_id, key_generation);
+        let digest = basalt_types::bind_digest(digest, covered_id);
         let indexed_keys =
             (0..).zip(keys).cycle().skip(transaction.expiry_height.0 as usize % keys.len());
         for (key_index, &key) in indexed_keys.take(threshold.into()) {

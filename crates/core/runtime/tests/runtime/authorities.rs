@@ -133,7 +133,7 @@ fn rejects_a_witness_with_one_false_signature_of_several() {
 }
 
 #[test]
-fn a_single_key_restores_the_plain_authority() {
+fn a_single_key_leaves_only_the_key_generation() {
     let (mut fixture, (keys, set)) = (start_ledger(), create_keys(1));
     let public_key = fixture.get_account(OWNER).public_key();
     execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set.clone()));
@@ -142,7 +142,12 @@ fn a_single_key_restores_the_plain_authority() {
     let rotation = build_next(&fixture, OWNER, Operation::RotateKey { public_key });
     fixture.advance(&[fixture.sign_with_key_set(rotation, &set, &keys[2..])]);
     let account = fixture.get_account(OWNER);
-    assert_eq!((account.public_key(), account.authority.extension()), (public_key, None));
+    let expected = basalt_ledger::AuthorityExtension { key_generation: 1, ..Default::default() };
+    assert_eq!(
+        (account.public_key(), account.authority.extension()),
+        (public_key, Some(&expected))
+    );
+    assert_eq!(decode::<Account>(&encode(account)).as_ref(), Ok(account));
 }
 
 #[test]
@@ -152,7 +157,8 @@ fn approvals_of_a_sequence_execute_once_under_any_expiry_height() {
         let replay_key = ReplayKey::Sequence(Sequence { number, valid_until_ms });
         let transaction =
             Transaction { replay_key, ..build_next(fixture, OWNER, build_transfer(OTHER, amount)) };
-        fixture.sign_with_key(transaction, &derive_account_key(OWNER))
+        let key = derive_account_key(OWNER);
+        fixture.sign_with_key_set(transaction, &key.get_public_key().into(), &[key])
     };
     let approved = sign(&fixture, 0, 600_000, u64::MAX);
     fixture.advance(&[]);
@@ -164,7 +170,8 @@ fn approvals_of_a_sequence_execute_once_under_any_expiry_height() {
     // A decline has used the number, and new keys do not reset it.
     let own_keys = fixture.get_account(OWNER).public_key().into();
     execute_change(&mut fixture, OWNER, AccountChange::SetKeys(own_keys));
-    assert_invalid(&fixture, &approved, NonceError::SequenceUsed { number: 0, expected: 1 }.into());
+    let used = sign(&fixture, 0, 600_000, u64::MAX);
+    assert_invalid(&fixture, &used, NonceError::SequenceUsed { number: 0, expected: 1 }.into());
     assert_invalid(
         &fixture,
         &sign(&fixture, 2, 600_000, 1),
@@ -183,6 +190,33 @@ fn approvals_of_a_sequence_execute_once_under_any_expiry_height() {
     assert_invalid(&fixture, &sign(&fixture, 1, max_valid_until_ms + 1, 1), error);
     let candidates = [sign(&fixture, 1, timestamp_ms, 1), sign(&fixture, 2, max_valid_until_ms, 1)];
     assert_eq!(fixture.advance(&candidates)[0].chunk.body.outcomes, [APPLIED; 2]);
+}
+
+#[test]
+fn keys_that_return_do_not_revive_approvals() {
+    let (mut fixture, (keys, set)) = (start_ledger(), create_keys(3));
+    assert_eq!(execute_change(&mut fixture, OWNER, AccountChange::SetKeys(set.clone())), APPLIED);
+    let replay_key = ReplayKey::Sequence(Sequence { number: 0, valid_until_ms: 600_000 });
+    let transfer =
+        Transaction { replay_key, ..build_next(&fixture, OWNER, build_transfer(OTHER, 5)) };
+    let approved = fixture.sign_with_key_set(transfer, &set, &keys);
+    let other_set = create_keys(2).1;
+    for (from, to, key_count) in [(&set, &other_set, 3), (&other_set, &set, 2)] {
+        let change = build_next(&fixture, OWNER, build_change(AccountChange::SetKeys(to.clone())));
+        let change = fixture.sign_with_key_set(change, from, &keys[..key_count]);
+        assert_eq!(fixture.advance(&[change])[0].chunk.body.outcomes, [APPLIED]);
+    }
+    assert_eq!(fixture.get_account(OWNER).authority.get_key_generation(), 2);
+    let built = fixture.build_chunk(ShardId(0), std::slice::from_ref(&approved), usize::MAX);
+    assert_eq!((built.chunk.body.outcomes, built.invalid), (vec![], vec![approved.hash]));
+
+    // A faulty producer claims that the approvals are those of the current generation.
+    let renewed = fixture.sign_with_key_set(approved.signed.transaction.clone(), &set, &keys);
+    let forged = VerifiedTransaction { signed: approved.signed.clone(), ..(*renewed).clone() };
+    let built = fixture.build_chunk(ShardId(0), &[Arc::new(forged)], usize::MAX);
+    let result = validate_witness(&fixture.context, &built.witness);
+    assert_eq!(result.err(), Some(ExecutionError::InvalidSignature.into()));
+    assert_eq!(fixture.advance(&[renewed])[0].chunk.body.outcomes, [APPLIED]);
 }
 
 #[test]

@@ -425,7 +425,8 @@ fn a_recovery_lets_the_controller_void_a_hold_that_does_not_debit_its_sender() {
     assert!(is_frozen(&fixture, OWNER));
     assert_eq!(execute(&mut fixture, CONTROLLER, Settlement::void(hold)), APPLIED);
     change_account(&mut fixture, OWNER, completion);
-    assert_eq!(fixture.get_account(OWNER).authority.extension(), None);
+    let expected = basalt_ledger::AuthorityExtension { key_generation: 2, ..Default::default() };
+    assert_eq!(fixture.get_account(OWNER).authority.extension(), Some(&expected));
 }
 
 /// Sends `hold_count` holds of `from`, and returns how many applied before the limit declined the rest.

@@ -11,9 +11,12 @@ use basalt_api::{
 };
 use basalt_ledger::{
     Account, Authority, Effect, ExecutionTime, Posting, TransactionRules, change_authority,
-    change_holds, use_replay_key,
+    change_holds, raise_key_generation, use_replay_key,
 };
-use basalt_types::{AccountChange, AccountId, ChainSpec, Height, Operation, Outcome, Transaction};
+use basalt_types::{
+    AccountChange, AccountId, ChainSpec, Feature, Height, Operation, Outcome, ProtocolVersion,
+    Transaction,
+};
 use basalt_verify::check_leaf;
 use tokio::time::Instant;
 
@@ -31,12 +34,13 @@ const MAX_APPLIED_ITEMS: usize = 1 << 16;
 type AuthorityChanges = (Height, Vec<(Transaction, Outcome)>);
 
 /// Applies `changes` of `id` to its `authority`, which is absent before its opening. Returns `None`
-/// if they contradict it, or do not determine it.
+/// if they contradict it, or do not determine it. A change of keys needs the `version` of its chunk.
 fn apply_changes(
     spec: &ChainSpec,
     id: AccountId,
     authority: &mut Option<Authority>,
     (execution_height, transactions): &AuthorityChanges,
+    version: Option<ProtocolVersion>,
 ) -> Option<()> {
     let nonce_height = get_last_inclusion_height(*execution_height);
     for (transaction, outcome) in transactions {
@@ -49,6 +53,7 @@ fn apply_changes(
                 Effect::Opening(public_key) => *authority = Some(Authority::new(public_key)),
                 Effect::KeyRotation(public_key) => {
                     let change = AccountChange::SetKeys(public_key.into());
+                    raise_key_generation(authority.as_mut()?, &change, version?);
                     change_authority(authority.as_mut()?, &change, ExecutionTime::default());
                 }
                 Effect::AccountChange => match &transaction.operation {
@@ -56,6 +61,9 @@ fn apply_changes(
                     Operation::ChangeAccount { change, .. }
                         if !matches!(change, AccountChange::RequestRecovery(_)) =>
                     {
+                        if change.find_keys().is_some() {
+                            raise_key_generation(authority.as_mut()?, change, version?);
+                        }
                         change_authority(authority.as_mut()?, change, ExecutionTime::default());
                     }
                     _ => return None,
@@ -222,7 +230,14 @@ impl Gateway {
             changes.push((entry.chunk.execution_height, transactions));
         }
         let mut authority = proof.map(|proof| proof.account.authority);
-        let apply_next = |changes| apply_changes(&self.spec, id, &mut authority, changes);
+        // A record lacks its version, which matters once the chain has activated key generations.
+        let (first_version, head) = (self.spec.genesis().version, self.chain.get_head());
+        let last_version =
+            head.map_or(ProtocolVersion::LATEST, |head| head.view.finalized.block.header.version);
+        let has_generations = |version: ProtocolVersion| version.has(Feature::KeyGenerations);
+        let version = (has_generations(first_version) == has_generations(last_version))
+            .then_some(first_version);
+        let apply_next = |changes| apply_changes(&self.spec, id, &mut authority, changes, version);
         Ok(changes.iter().rev().try_for_each(apply_next).and(authority))
     }
 

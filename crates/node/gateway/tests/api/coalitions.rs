@@ -109,7 +109,8 @@ async fn no_coalition_makes_an_executed_transfer_rejected_or_expired() {
     }
     cluster.network.lock().queried_nodes.clear();
     let response = cluster.get_transaction(ROUTER, &conflicting, "min_height=3").await.unwrap();
-    assert_eq!((response.status.state, cluster.network.lock().queried_nodes.len()), (Expired, 1));
+    // One query proves the absence, and one reads the sender's sequence number.
+    assert_eq!((response.status.state, cluster.network.lock().queried_nodes.len()), (Expired, 2));
 }
 
 #[tokio::test]

@@ -186,7 +186,13 @@ impl ProbeClient<'_> {
                 let is_target = account == accounts.target;
                 let digest = bind_digest(
                     digest,
-                    state.get_key_set().find_covered_id().filter(|_| is_target),
+                    transaction
+                        .replay_key
+                        .bind_key_generation(
+                            state.get_key_set().find_covered_id(),
+                            state.key_generation,
+                        )
+                        .filter(|_| is_target),
                 );
                 let keys = accounts.draw_signing_keys(account, state).into_iter();
                 keys.map(move |(key_index, key)| KeySignature {

@@ -128,7 +128,7 @@ impl Forger<'_> {
             let replay_key = Nonce(authority.nonces.get_next_nonce().0 + nonce_offset).into();
             let transaction = Transaction { from, replay_key, expiry_height, operation };
             Some(sign_with_keys(transaction, spec.signing_domain(), |_| {
-                keys.unwrap_or(authority.get_keys())
+                (keys.unwrap_or(authority.get_keys()), authority.get_key_generation())
             }))
         };
         let build_change = |change| Operation::ChangeAccount { account, change };
@@ -216,8 +216,10 @@ impl Forger<'_> {
 
     fn sign_transaction(&self, transaction: Transaction) -> SignedTransaction {
         let spec = &self.context.spec;
-        let get_keys =
-            |account| self.state.find_authority(spec, account).expect("a signer exists").get_keys();
+        let get_keys = |account| {
+            let authority = self.state.find_authority(spec, account).expect("a signer exists");
+            (authority.get_keys(), authority.get_key_generation())
+        };
         sign_with_keys(transaction, spec.signing_domain(), get_keys)
     }
 

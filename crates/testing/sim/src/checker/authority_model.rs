@@ -22,6 +22,7 @@ pub(crate) struct Request {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct AuthorityValue {
     pub keys: KeySet,
+    pub key_generation: u64,
     pub sequence: u64,
     pub is_frozen: bool,
     is_closed: bool,
@@ -35,6 +36,7 @@ impl AuthorityValue {
     pub fn new(public_key: PublicKey) -> Arc<Self> {
         Arc::new(Self {
             keys: public_key.into(),
+            key_generation: 0,
             sequence: 0,
             is_frozen: false,
             is_closed: false,
@@ -62,7 +64,17 @@ impl AuthorityValue {
         let amounts = (0..).map(CurrencyId).zip(stored.held.values().iter().copied());
         let (held, holds) =
             (amounts.filter(|&(_, amount)| amount > 0).collect(), stored.holds.as_slice().to_vec());
-        Arc::new(Self { keys, sequence, is_frozen, is_closed, request, held, holds })
+        let key_generation = stored.key_generation;
+        Arc::new(Self {
+            keys,
+            key_generation,
+            sequence,
+            is_frozen,
+            is_closed,
+            request,
+            held,
+            holds,
+        })
     }
 }
 
@@ -70,24 +82,31 @@ impl AuthorityValue {
 pub(super) fn has_valid_signatures(
     signed: &SignedTransaction,
     domain: &SigningDomain,
-    signers: &[(AccountId, &KeySet)],
+    signers: &[(AccountId, &AuthorityValue)],
 ) -> bool {
     let mut covered = signed.transaction.clone();
     if matches!(covered.replay_key, ReplayKey::Sequence(_)) {
         covered.expiry_height = Height(0);
     }
     let (hash, entries) = (covered.compute_hash(domain.chain_id()), signed.signatures.as_slice());
-    let required_count: usize = signers.iter().map(|(_, keys)| usize::from(keys.threshold())).sum();
-    let has_signed = |(index, &(account, keys)): (u8, &(AccountId, &KeySet))| {
+    let required_count: usize =
+        signers.iter().map(|(_, one)| usize::from(one.keys.threshold())).sum();
+    let has_signed = |(index, &(account, authority)): (u8, &(AccountId, &AuthorityValue))| {
+        let keys = &authority.keys;
         let digest = match index {
             0 => domain.compute_transaction_digest(&hash),
             _ => {
                 Hash::from_value(HashDomain::CoSignature, &(domain.incarnation_id(), hash, account))
             }
         };
-        let digest = match keys.public_keys() {
-            [_] => digest,
-            _ => Hash::from_value(HashDomain::KeySetSignature, &(digest, keys.compute_id())),
+        let set_id = (keys.public_keys().len() > 1).then(|| keys.compute_id());
+        let digest = match (covered.replay_key, authority.key_generation, set_id) {
+            (ReplayKey::Sequence(_), generation @ 1.., _) => {
+                let id = Hash::from_value(HashDomain::KeyGeneration, &(set_id, generation));
+                Hash::from_value(HashDomain::KeySetSignature, &(digest, id))
+            }
+            (_, _, Some(id)) => Hash::from_value(HashDomain::KeySetSignature, &(digest, id)),
+            (_, _, None) => digest,
         };
         let valid = entries.iter().filter(|entry| {
             let key = keys.public_keys().get(usize::from(entry.key_index));

@@ -129,6 +129,7 @@ pub(crate) struct Model {
     pub currency_count: u8,
     /// Whether a transaction has executed with records.
     pub has_records: bool,
+    has_key_generations: bool,
     pub roles: Roles,
     /// Every account, indexed by height, shard and leaf.
     history: Vec<Vec<Vec<AccountValue>>>,
@@ -161,6 +162,7 @@ impl Model {
             spec: chain.spec.clone(),
             currency_count: CURRENCY_CODES.len() as u8,
             has_records: false,
+            has_key_generations: false,
             roles: Roles::new(&chain.spec, 0),
             history: vec![accounts.collect()],
             used_nonces: BTreeMap::new(),
@@ -338,6 +340,7 @@ impl Model {
                 let hash = self.authorize_transaction(signed, execution_height)?;
                 // In version 4, a recipient is unknown only if it is so before the including block.
                 let has_current_recipients = chunk.header.version.has_unknown_recipients();
+                self.has_key_generations = chunk.header.version.has(Feature::KeyGenerations);
                 self.has_records = chunk.header.version.has(Feature::AccountRecords);
                 let expected = self.execute_transaction(
                     &signed.transaction,
@@ -459,9 +462,8 @@ impl Model {
             (list_signers(&signed.transaction), self.spec.get_signing_domain(height));
         let local_signers =
             signers.iter().filter(|&&one| self.spec.get_shard(one) == self.spec.get_shard(from));
-        let keys = Vec::from_iter(
-            local_signers.filter_map(|&one| Some((one, &self.find_authority(one)?.keys))),
-        );
+        let keys =
+            Vec::from_iter(local_signers.filter_map(|&one| Some((one, self.find_authority(one)?))));
         let is_invalid_leg = |leg: &Leg| leg.currency.0 >= self.currency_count || leg.amount.0 == 0;
         let may_have_cosigners =
             find_deadline_ms(&signed.transaction).is_some() && replay_key.get_nonce().is_none();
@@ -551,7 +553,10 @@ impl Model {
                 ));
             }
             Operation::RotateKey { public_key } => {
-                self.get_authority_mut(from).keys = public_key.into();
+                let increment = u64::from(self.has_key_generations);
+                let authority = self.get_authority_mut(from);
+                authority.keys = public_key.into();
+                authority.key_generation += increment;
                 self.rotation_heights.insert(from, height);
             }
             Operation::ChangeAccount { account, ref change } => {
@@ -560,8 +565,16 @@ impl Model {
                 }
                 let (spec, roles) = (self.spec.clone(), self.roles.clone());
                 let time = (execution_height, self.get_parent_timestamp_ms(execution_height));
+                let key_count = self.get_keys(account).1.len();
                 let outcome =
                     roles.execute_change(&spec, self.get_authority_mut(account), change, time);
+                if let AccountChange::SetKeys(keys) | AccountChange::CompleteRecovery(keys) = change
+                    && self.has_key_generations
+                    && outcome == Outcome::Applied
+                    && (key_count > 1 || keys.public_keys().len() == 1)
+                {
+                    self.get_authority_mut(account).key_generation += 1;
+                }
                 self.rotation_heights.insert(account, height);
                 let name = match (change, outcome.get_decline_reason()) {
                     (_, Some(DeclineReason::RecoveryNotDue)) => "authority.early_recovery",

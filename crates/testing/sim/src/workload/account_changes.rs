@@ -79,7 +79,7 @@ impl Wallets {
         ReplayKey::Sequence(Sequence { number, valid_until_ms: model.timestamp_ms() + lifetime_ms })
     }
 
-    /// Sometimes signs again with one key fewer or more than the threshold.
+    /// Sometimes signs again with one key fewer or more than the threshold, or for the previous key generation.
     pub(super) fn draw_signatures(
         &mut self,
         model: &Model,
@@ -87,11 +87,16 @@ impl Wallets {
     ) -> SignedTransaction {
         let Some(authority) = model.find_authority(signed.transaction.from) else { return signed };
         let (threshold, keys) = (authority.keys.threshold(), authority.keys.public_keys());
-        let count = match self.rng.random_range(0..10) {
-            0 if threshold > 1 => threshold - 1,
-            1 if keys.len() > threshold.into() => threshold + 1,
+        let (generation, has_sequence) =
+            (authority.key_generation, signed.transaction.replay_key.get_sequence().is_some());
+        let (count, generation) = match self.rng.random_range(0..10) {
+            0 if threshold > 1 => (threshold - 1, generation),
+            1 if keys.len() > threshold.into() => (threshold + 1, generation),
+            2 if has_sequence && generation > 0 => (threshold, generation - 1),
             _ => return signed,
         };
-        sign_with_keys(signed.transaction, self.spec.signing_domain(), |_| (count, keys))
+        sign_with_keys(signed.transaction, self.spec.signing_domain(), |_| {
+            ((count, keys), generation)
+        })
     }
 }

@@ -87,7 +87,12 @@ impl Wallets {
     }
 
     pub fn sign_transaction(&self, model: &Model, transaction: Transaction) -> SignedTransaction {
-        sign_with_keys(transaction, self.spec.signing_domain(), |account| model.get_keys(account))
+        sign_with_keys(transaction, self.spec.signing_domain(), |account| {
+            (
+                model.get_keys(account),
+                model.find_authority(account).map_or(0, |one| one.key_generation),
+            )
+        })
     }
 
     /// Returns new transactions of one shard, or a recent transaction for resubmission.

@@ -225,6 +225,7 @@ async fn get_account(
         nonce_floor: Nonce(0),
         keys: None,
         sequence: 0,
+        key_generation: 0,
         is_frozen: false,
         is_closed: false,
         recovery: None,
