@@ -28,7 +28,7 @@ export const PHASE_PROBLEMS = {
   resuming: "The chain time is behind the validators' clocks. Payments resume once those have been steady for 10 minutes, or operators confirm the time. If the clocks are wrong, correct them now.",
   isolated: "Most validators do not answer this node, so it refuses transactions. Either it is cut off, or they have stopped.",
   disk_full: "This node's disk is full. It votes, but takes no transactions until it has space.",
-  disk_stalled: "A write to this node's disk does not end, so it neither stores blocks nor votes.",
+  disk_stalled: "A read or a write of this node's disk does not end, so part of its work has stopped.",
   retired: "This validator was removed and lacks current blocks. Its peers may have released it.",
   released: "This validator was removed, and no shard depends on it. Stop the node.",
   halted: "This node has stopped, because it found a second process with its key or a fork. Its log has the cause.",

@@ -76,6 +76,7 @@ impl Reporter {
         }
         let phase =
             Phase::from_status(status, self.head_advanced_at.elapsed(), self.block_interval)
+                .apply_disk_time(basalt_store::get_longest_operation_time())
                 .apply_retirement(self.retirement);
         self.metrics.record_readiness(phase.is_ready());
         if std::mem::replace(&mut *self.phase.lock(), phase) != phase {
@@ -85,6 +86,7 @@ impl Reporter {
                     "this validator was removed and lacks current blocks; peers refuse its \
                      connections once they have released it"
                 ),
+                Phase::DiskStalled => warn!("a read or a write of the data directory hangs"),
                 Phase::Released => {
                     info!("this validator was removed, and no shard depends on it; stop the node")
                 }

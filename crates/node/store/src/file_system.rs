@@ -6,6 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crate::watchdog::watch_operation;
+
 /// Size of the unit that a disk writes either completely or not at all.
 pub const SECTOR_BYTES: usize = 512;
 
@@ -129,7 +131,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(path))?.sync_all()
+        watch_operation(|| fs::File::open(self.root.join(path))?.sync_all())
     }
 
     fn describe_path(&self, path: &str) -> String {
@@ -163,11 +165,11 @@ impl File for fs::File {
     }
 
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        watch_operation(|| self.read_exact_at(buffer, offset))
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        watch_operation(|| self.write_all_at(bytes, offset))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
@@ -175,6 +177,6 @@ impl File for fs::File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        watch_operation(|| self.sync_data())
     }
 }

@@ -29,6 +29,7 @@ mod store;
 mod value_file;
 mod volume;
 mod vote_log;
+mod watchdog;
 
 pub use error::{Result, StoreError};
 pub use file_system::{DiskFileSystem, File, FileSystem, FileSystemLock, SECTOR_BYTES};
@@ -42,3 +43,4 @@ pub use snapshots::{MAX_PART_BYTES, SnapshotStore};
 pub use store::{Store, StoreOptions};
 pub use value_file::ValueFile;
 pub use vote_log::VoteLog;
+pub use watchdog::get_longest_operation_time;

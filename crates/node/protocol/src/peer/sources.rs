@@ -30,10 +30,14 @@ impl Context {
 
     /// Chooses whom to ask for past blocks: a current validator in three of four attempts.
     pub fn choose_block_source(&mut self, attempt_index: u32) -> Option<PeerId> {
-        let retired = (attempt_index % 4 == 3).then(|| self.list_unreleased_validators());
-        let retired = retired.and_then(|retired| retired.choose(&mut self.rng).copied());
+        let others = (attempt_index % 4 == 3).then(|| {
+            let retired = self.list_unreleased_validators().into_iter().map(PeerId::from);
+            let others = retired.chain(self.observers.iter().copied());
+            Vec::from_iter(others.filter(|&peer| !self.peers.is_banned(&self.timers, peer)))
+        });
+        let other = others.and_then(|others| others.choose(&mut self.rng).copied());
         let validators = self.chain.head.validators().iter_validators();
-        retired.or_else(|| self.choose_peer(validators, attempt_index)).map(PeerId::from)
+        other.or_else(|| self.choose_peer(validators, attempt_index).map(PeerId::from))
     }
 
     /// Chooses a peer that may store `shard` and is not its replica.

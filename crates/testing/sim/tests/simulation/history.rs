@@ -248,3 +248,19 @@ fn backfill_stays_near_the_retention_window_although_peers_have_everything() -> 
     assert!((20..160).contains(&lowest_height.borrow().0), "{lowest_height:?}");
     Ok(())
 }
+
+#[test]
+fn validator_backfills_the_blocks_and_checkpoints_that_only_an_observer_serves() -> TestResult {
+    let mut simulation = start_network(true)?;
+    finalize_blocks(&mut simulation, 50)?;
+    let node = list_replicas(&simulation, SHARD)[0];
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        let is_dropped =
+            from != OBSERVER && matches!(message, Message::History { shard: None, .. });
+        (!is_dropped).then_some(Duration::ZERO)
+    }));
+    simulation.inject_fault(FaultKind::Outage(Outage::EmptyDisk), [node], SECOND);
+    simulation.run_for(60 * SECOND)?;
+    assert_early_history(&simulation, node);
+    Ok(())
+}
