@@ -28,15 +28,15 @@ pub fn list_followed_shards(head: &ChainHead, validator: ValidatorId) -> BTreeSe
 
 impl RetentionPolicy {
     /// Deletes what is no longer needed at `head`. Returns what the store still has of the shards that
-    /// `validator` no longer follows. `recoveries` has the last chunk of each shard when its replicas
-    /// lost their state, because they then fetch the chunks that endorsers had at that time.
+    /// `validator` no longer follows. The endorsed chunks of [`MIN_ENDORSED_RETENTION_BLOCKS`] heights
+    /// stay from each of `reserved`, because a recovered replica is fetching them.
     pub fn prune_store(
         &self,
         store: &Store,
         head: &ChainHead,
         validator: Option<ValidatorId>,
         confirmations: &Confirmations,
-        recoveries: &BTreeSet<(ShardId, Height)>,
+        reserved: &BTreeSet<(ShardId, Height)>,
         rng: &mut impl RngExt,
     ) -> Result<Vec<Inquiry>, StoreError> {
         let spec = head.spec();
@@ -44,9 +44,9 @@ impl RetentionPolicy {
         let durable_heights: Vec<_> =
             spec.iter_shards().map(|shard| head.state().get_durable_height(spec, shard)).collect();
         let cycles = head.state().snapshot_cycles();
-        let is_needed_by_recovery = |shard, height: Height| {
-            let end = height.saturating_add(MIN_ENDORSED_RETENTION_BLOCKS);
-            recoveries.range((shard, height)..(shard, end)).next().is_some()
+        let is_reserved = |shard, height: Height| {
+            let first_height = height.saturating_sub(MIN_ENDORSED_RETENTION_BLOCKS - 1);
+            reserved.range((shard, first_height)..=(shard, height)).next().is_some()
         };
         store.endorsed_chunks().compact(|&(shard, pointer)| {
             let last_chunk_height = head.ledger().shards()[shard.as_index()].last_chunk.height;
@@ -62,7 +62,7 @@ impl RetentionPolicy {
                 || heights.any(|height| {
                     (height > safe_height && height <= last_chunk_height)
                         || pending_chunks.contains(&(height, shard))
-                        || is_needed_by_recovery(shard, height)
+                        || is_reserved(shard, height)
                 })
         })?;
         store

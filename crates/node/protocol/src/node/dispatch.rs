@@ -101,8 +101,11 @@ impl Node {
                 };
                 self.server.handle_batch_request(context, peer, ids, find_batch)
             }
-            (Message::Request(request @ Request::Inventory { shard, .. }), Some(from)) => {
-                self.retention.record_recovery(context, from, shard);
+            (
+                Message::Request(request @ Request::Inventory { shard, first_height }),
+                Some(from),
+            ) => {
+                self.retention.reserve_chunks(context, from, shard, first_height);
                 self.server.handle_request(context, peer, request)
             }
             (Message::Request(request), _) => self.server.handle_request(context, peer, request),

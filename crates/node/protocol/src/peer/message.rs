@@ -163,7 +163,8 @@ pub enum Request {
     SnapshotOffer { shard: ShardId },
     /// One part of the snapshot at `height`.
     SnapshotPart { shard: ShardId, height: Height, index: u32 },
-    /// The execution heights, from `first_height`, at which a validator has endorsed a chunk.
+    /// The execution heights, from `first_height`, at which a validator has endorsed a chunk. It keeps
+    /// those of the first 64 heights for a few blocks, if a replica asks.
     Inventory { shard: ShardId, first_height: Height },
     /// Past records, for a backfill. An empty answer lets the requester move on to another peer.
     History(HistoryRequest),

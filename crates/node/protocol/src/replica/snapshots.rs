@@ -108,6 +108,11 @@ impl Snapshots {
         }
     }
 
+    /// Returns whether the replica is recovering the shard from the holders of its slices.
+    pub fn is_recovering(&self) -> bool {
+        self.holders.is_some()
+    }
+
     /// Returns whether a snapshot that is newer than the state is being downloaded.
     pub fn is_downloading_state(&self) -> bool {
         self.download.as_ref().is_some_and(|download| !download.is_backfill)
@@ -363,10 +368,6 @@ impl Snapshots {
             shard: self.shard,
             height: cycle.snapshot_height(),
         });
-        // This makes the endorsers keep the chunks below the snapshot, and needs no answer.
-        let request = Request::Inventory { shard: self.shard, first_height: Height(u64::MAX) };
-        let validators = Vec::from_iter(context.chain.head.validators().iter_validators());
-        context.send(validators, Message::Request(request));
         self.holders.take_if(|holders| holders.cycle != cycle);
         let chain = &context.chain;
         self.holders

@@ -16,6 +16,7 @@ use basalt_history::{
 };
 use basalt_types::{Height, PeerId, ShardId, ValidatorId};
 
+use super::reservation::Reservation;
 use crate::context::{Context, job::JobResult};
 use crate::{Event, HistoryReport, Lane, Message, Request, replica::Replica};
 
@@ -77,6 +78,7 @@ struct Task {
     endorser_request_count: u32,
     /// Number of requests for chunks since the last complete answer.
     chunk_attempt_count: u32,
+    reservation: Reservation,
     /// Number of requests so far.
     request_count: u32,
     next_scan_at: Duration,
@@ -128,6 +130,10 @@ impl Backfill {
             || replicas.values().any(|replica| replica.snapshots.is_downloading_state());
         for shard in [None].into_iter().chain(replicas.keys().copied().map(Some)) {
             let task = self.0.entry(shard).or_insert_with(|| Task::new(context, shard));
+            if let Some(shard) = shard {
+                let is_recovering = replicas[&shard].snapshots.is_recovering();
+                task.reservation.poll(context, shard, is_recovering, &task.statuses);
+            }
             let (Phase::Waiting(deadline) | Phase::Requesting { deadline, .. }) = task.phase else {
                 continue;
             };
@@ -278,6 +284,7 @@ impl Task {
             is_asking_endorser: false,
             endorser_request_count: 0,
             chunk_attempt_count: 0,
+            reservation: Reservation::default(),
             request_count: 0,
             next_scan_at: Duration::ZERO,
             inspected_height: None,

@@ -7,5 +7,6 @@ pub(crate) mod handover;
 pub(crate) mod large_part;
 pub(crate) mod part_sources;
 mod request_queue;
+mod reservation;
 pub(crate) mod retention;
 pub(crate) mod server;

@@ -9,34 +9,36 @@ use crate::context::{Context, job::JobResult};
 use crate::{Lane, Message, Request};
 
 const PRUNE_INTERVAL_BLOCKS: u64 = 16;
-/// The time that a recovered replica has to fetch the endorsed chunks below its snapshot.
-const RECOVERY_RETENTION_BLOCKS: u64 = 1024;
-
-/// A replica's latest search for endorsed chunks.
-struct ShardRecovery {
-    last_chunk_height: Height,
-    expiry_height: Height,
-}
+/// The time for which an inventory request keeps the first endorsed chunks that it asks about.
+const RESERVATION_BLOCKS: u64 = 12;
+/// A recovering replica asks about the chunks above its snapshot, and about those below it.
+const MAX_RESERVATIONS: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Retention {
     pruned_at: Height,
     is_pruning: bool,
     pub confirmations: Confirmations,
-    /// One for each replica, so that a faulty one cannot replace that of another.
-    recoveries: BTreeMap<(ShardId, ValidatorId), ShardRecovery>,
+    /// For each replica, the first height and the expiry of its latest reservations, oldest first.
+    reservations: BTreeMap<(ShardId, ValidatorId), Vec<(Height, Height)>>,
 }
 
 impl Retention {
-    /// Keeps the endorsed chunks of the last blocks of `shard`, if `from` is its replica or learner.
-    /// The shard's next chunk would otherwise end their retention.
-    pub fn record_recovery(&mut self, context: &Context, from: ValidatorId, shard: ShardId) {
+    /// Keeps the endorsed chunks of 64 heights from `first_height`, if `from` is a replica or a learner
+    /// of `shard`. The next chunk of a recovered shard would otherwise end their retention.
+    pub fn reserve_chunks(
+        &mut self,
+        context: &Context,
+        from: ValidatorId,
+        shard: ShardId,
+        first_height: Height,
+    ) {
         let head = &context.chain.head;
         if head.placement().iter_followed_shards(from).any(|followed| followed == shard) {
-            let last_chunk_height = head.ledger().shards()[shard.as_index()].last_chunk.height;
-            let expiry_height = head.height().saturating_add(RECOVERY_RETENTION_BLOCKS);
-            let recovery = ShardRecovery { last_chunk_height, expiry_height };
-            self.recoveries.insert((shard, from), recovery);
+            let reservations = self.reservations.entry((shard, from)).or_default();
+            reservations.retain(|&(height, _)| height != first_height);
+            reservations.push((first_height, head.height().saturating_add(RESERVATION_BLOCKS)));
+            reservations.drain(..reservations.len().saturating_sub(MAX_RESERVATIONS));
         }
     }
 
@@ -51,14 +53,19 @@ impl Retention {
         let confirmations = std::mem::take(&mut self.confirmations);
         let (head, policy) = (context.chain.head.clone(), context.chain.config.get_retention());
         let validator = context.chain.validator_id();
-        self.recoveries.retain(|_, recovery| recovery.expiry_height > head.height());
-        let recoveries = self.recoveries.iter().map(|(key, one)| (key.0, one.last_chunk_height));
-        let recoveries = recoveries.collect();
+        self.reservations.retain(|_, reservations| {
+            reservations.retain(|&(_, expiry_height)| expiry_height > head.height());
+            !reservations.is_empty()
+        });
+        let reserved = self.reservations.iter().flat_map(|(&(shard, _), reservations)| {
+            reservations.iter().map(move |&(first_height, _)| (shard, first_height))
+        });
+        let reserved = reserved.collect();
         let mut rng = context.rng.clone();
         rng.set_stream(head.height().0);
         context.outbox.spawn_job(Lane::Maintenance, "prune_store", move |store| {
             policy
-                .prune_store(store, &head, validator, &confirmations, &recoveries, &mut rng)
+                .prune_store(store, &head, validator, &confirmations, &reserved, &mut rng)
                 .map(JobResult::StorePruned)
         });
     }

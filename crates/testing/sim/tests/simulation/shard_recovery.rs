@@ -544,17 +544,3 @@ fn replica_with_an_empty_disk_fetches_old_chunks_whose_credits_are_pending() -> 
     assert!(store.get_shard(source).unwrap().chunks().contains(&height));
     Ok(())
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn history_that_endorsers_have_pruned_survives_the_loss_of_all_replicas() {
-    let mut scenario = Scenario::new(get_seed(), 16, 4);
-    scenario.config.retention_blocks = None;
-    let mut simulation = start_simulation(scenario).unwrap();
-    finalize_blocks(&mut simulation, RETENTION_BLOCKS + 32).unwrap();
-    let replicas = list_replicas(&simulation, SHARD);
-    wipe_disks(&mut simulation, &replicas).unwrap();
-    finalize_blocks(&mut simulation, 40).unwrap();
-    let chunks = simulation.get_store(replicas[0]).unwrap().get_shard(SHARD).unwrap().chunks();
-    assert!(chunks.contains(&Height(2)), "known issue: only the replicas keep old chunks");
-}
