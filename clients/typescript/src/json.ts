@@ -58,7 +58,9 @@ export function checkText(value: unknown, name: string): string {
  * its class. A spread or `Object.entries` would drop getters and inherited fields.
  */
 export function copyFields<T extends object>(value: T | undefined): Partial<T> {
-  const names = new Set<string>();
+  // These limit a payment, so they are also read from a `Proxy`, and refused as methods.
+  const limits = ["validUntilMs", "reference"];
+  const names = new Set(limits.filter((name) => value?.[name as keyof T] !== undefined));
   for (let owner: object | undefined = value; owner; owner = Object.getPrototypeOf(owner)) {
     for (const [name, field] of Object.entries(Object.getOwnPropertyDescriptors(owner))) {
       const isMethod = typeof field.value === "function" && !field.enumerable;

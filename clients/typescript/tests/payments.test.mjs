@@ -165,7 +165,11 @@ describe("payments", { concurrency: true }, () => {
       describe() {}
     }
     const inherited = Object.create({ type: "payment", legs, validUntilMs: 1 });
-    for (const order of [new ExpiredQuote(), inherited]) {
+    const proxy = new Proxy(
+      { type: "payment", legs },
+      { get: (target, name) => (name === "validUntilMs" ? 1 : target[name]) },
+    );
+    for (const order of [new ExpiredQuote(), inherited, proxy]) {
       await assert.rejects(sendOrder(payer, order), /deadline/);
     }
     assert.equal(await getBalanceChange(payer), 0n);
