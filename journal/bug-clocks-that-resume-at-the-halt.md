@@ -10,7 +10,7 @@ A node whose trust had expired also ran on after such a start, and a clock in 19
 **Fix.** For 10 minutes that measurement is provisional, if it resumes a halted chain: few blocks have followed the stored head, and no third of stake has measured the time. A step within them makes the process new again, so it behaves as if the clocks had been corrected before its start.
 It claims its downtime from the stored head, so the bound of 31 minutes for each restart holds. Trust follows the wall clock until its first confirmation, which is never saved as older than the head.
 
-**Failed first fix.** Every process's measurement was provisional. A model that tested the fix restarted half of the validators one by one, and a wrong step of 15 s then moved the chain time by 25 minutes for good.
+**Failed first fix.** Every process's measurement was provisional. A model that tested the fix restarted half of the validators one by one, and a wrong step of 15 s then moved the chain time by 25 minutes for good. It also found that a clock in 1970 made a fresh confirmation implausible for good; that is now judged at each check.
 
 **Limit.** Until the correction, no node can know that its clock is wrong. `deploy/basalt.service` waits for the clock.
 

@@ -27,15 +27,16 @@ fn build_time(time_ms: u64) -> Now {
 
 #[test]
 fn trust_expires_if_the_wall_clock_is_corrected_before_the_first_confirmation() {
-    let is_expired_after_step = |reply_count: u16| {
+    let is_expired_after_step = |(confirmed_ms, reply_count): (u64, u16)| {
         let mut context = Fixture::start_process(0, true).context;
-        let mut trust = trust::Trust::new(&context, 0);
+        let mut trust = trust::Trust::new(&context, confirmed_ms);
         (1..=reply_count).for_each(|id| trust.handle_reply(ValidatorId(id), Height(0)));
         trust.poll(&mut context);
         context.timers.set_time(Now { unix_ms: trust::MAX_TRUST_AGE_MS, ..build_time(1) });
         trust.is_expired(&context)
     };
-    assert_eq!([0, 3].map(is_expired_after_step), [true, false]);
+    let cases = [(0, 0), (0, 3), (trust::MAX_TRUST_AGE_MS, 0)];
+    assert_eq!(cases.map(is_expired_after_step), [true, false, false]);
 }
 
 impl Fixture {

@@ -24,8 +24,9 @@ const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Trust {
     expires_at: Duration,
-    /// The same by the wall clock, which may be corrected after the start. `None` after a confirmation.
-    expires_at_unix_ms: Option<u64>,
+    /// The saved confirmation and the time of the stored head, until this process has a confirmation.
+    /// The wall clock may be corrected after the start.
+    saved_times_ms: Option<[u64; 2]>,
     /// When the next confirmation is due, or its replies are evaluated again.
     evaluate_at: Duration,
     query_at: Duration,
@@ -33,17 +34,20 @@ pub(crate) struct Trust {
     reported_heights: BTreeMap<ValidatorId, Height>,
 }
 
+fn compute_age_ms([confirmed_ms, head_ms]: [u64; 2], unix_ms: u64) -> u64 {
+    let is_plausible = confirmed_ms <= unix_ms.saturating_add(MAX_CONFIRMATION_LEAD_MS);
+    unix_ms.saturating_sub(head_ms.max(if is_plausible { confirmed_ms } else { 0 }))
+}
+
 impl Trust {
     /// The validators were current at `confirmed_ms`, and at the time of the stored head.
     pub fn new(context: &Context, confirmed_ms: u64) -> Self {
         let (now, unix_ms) = (context.timers.now(), context.timers.unix_ms());
-        let is_plausible = confirmed_ms <= unix_ms.saturating_add(MAX_CONFIRMATION_LEAD_MS);
-        let confirmed_ms = if is_plausible { confirmed_ms } else { 0 };
-        let confirmed_ms = confirmed_ms.max(context.chain.head.timestamp_ms());
-        let age_ms = unix_ms.saturating_sub(confirmed_ms);
+        let saved_times_ms = [confirmed_ms, context.chain.head.timestamp_ms()];
+        let age_ms = compute_age_ms(saved_times_ms, unix_ms);
         Self {
             expires_at: now + Duration::from_millis(MAX_TRUST_AGE_MS.saturating_sub(age_ms)),
-            expires_at_unix_ms: Some(confirmed_ms.saturating_add(MAX_TRUST_AGE_MS)),
+            saved_times_ms: Some(saved_times_ms),
             evaluate_at: now,
             // The node's first probe gets the first replies.
             query_at: now + QUERY_INTERVAL,
@@ -53,7 +57,9 @@ impl Trust {
 
     pub fn is_expired(&self, context: &Context) -> bool {
         context.timers.now() >= self.expires_at
-            || self.expires_at_unix_ms.is_some_and(|end_ms| context.timers.unix_ms() >= end_ms)
+            || self.saved_times_ms.is_some_and(|times| {
+                compute_age_ms(times, context.timers.unix_ms()) >= MAX_TRUST_AGE_MS
+            })
     }
 
     pub fn handle_reply(&mut self, from: ValidatorId, height: Height) {
@@ -73,7 +79,7 @@ impl Trust {
         if has_honest_stake(&validators, stake) {
             self.reported_heights.clear();
             self.expires_at = now + Duration::from_millis(MAX_TRUST_AGE_MS);
-            self.expires_at_unix_ms = None;
+            self.saved_times_ms = None;
             self.evaluate_at = now + CONFIRMATION_INTERVAL;
             self.query_at = self.evaluate_at;
             // A reset clock must not make the saved confirmation older than the head.

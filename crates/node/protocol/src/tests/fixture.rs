@@ -17,7 +17,8 @@ use crate::{
 pub const HEIGHT: Height = Height(1);
 
 /// Eight validators with equal stakes, and two shards.
-/// Some tests rely on the duties that this genesis draws.
+/// Some tests rely on the duties that this genesis draws, such as a watcher that proposes in round 1.
+/// `accounts_per_shard` serves only to select such a draw.
 pub static LEDGER: LazyLock<TestLedger> = LazyLock::new(|| {
     TestLedger::new(&TestConfig {
         shard_count: 2,
