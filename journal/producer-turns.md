@@ -49,4 +49,5 @@ With two candidates, each producer competes instead of waiting. None of this was
 ## Tests
 
 `turns.rs` of the simulator runs five producer attacks with one faulty replica in one to four regions under versions 5 and 6, beside slow disks, with a quarter of stake stopped, and with two colluders. It requires
-every transfer that an honest replica accepted to execute within 7 blocks, or 14 with colluders.
+every transfer that an honest replica accepted to execute within 7 blocks, or 14 with colluders. The attack `withheld-certificates` turned out to make nobody wait, because other aggregators deliver the
+certificate, so two further tests drop half of the endorsements instead.

@@ -13,12 +13,13 @@ use super::payloads::{Audience, PayloadEncoder};
 use super::prefetcher::{CLOSING_DIVISOR, SentSegments};
 use super::recipients::choose_recipients;
 use super::{BuildInput, ChunkJobResult, ChunkSource};
-use crate::context::Context;
+use crate::context::{Context, height_context::MAX_DISPLACEMENT_RUN_BLOCKS};
 use crate::{Lane, Manifest, PayloadFormat, WitnessPart};
 
-/// A shard without chunks gets one without transactions at this interval, because its committees may
-/// refuse them although the producer does not. It is odd, since every second producer may be waiting.
-const EMPTY_CHUNK_INTERVAL_BLOCKS: u64 = 7;
+/// After a gap that displacements do not explain, one chunk in this many has no transactions, because the
+/// committees may refuse them although the producer does not. The parent's hash selects it, since a fixed
+/// interval could match the only honest turn of each cycle.
+const EMPTY_CHUNK_DIVISOR: u8 = 4;
 
 /// What is fixed when a producer starts to build.
 pub(super) struct ChunkSetup {
@@ -127,8 +128,9 @@ pub(super) fn start_build(
         plan.byte_budget.max(min_budget + min_budget / CLOSING_DIVISOR).min(max_bytes);
     let last_chunk_height = parent.ledger().shards()[shard.as_index()].last_chunk.height;
     let gap_blocks = height.height().count_blocks_since(last_chunk_height);
-    let is_empty =
-        context.refuses_transactions() || gap_blocks.is_multiple_of(EMPTY_CHUNK_INTERVAL_BLOCKS);
+    let is_empty = context.refuses_transactions()
+        || gap_blocks > MAX_DISPLACEMENT_RUN_BLOCKS as u64 + 2
+            && parent_hash.0[0].is_multiple_of(EMPTY_CHUNK_DIVISOR);
     let setup = ChunkSetup {
         recipients,
         encoder,

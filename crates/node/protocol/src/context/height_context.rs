@@ -10,7 +10,7 @@ use crate::chunk::EndorsementHistory;
 use crate::{NodeSetup, ProtocolConfig, Role};
 
 /// After this many blocks without a timely chunk, producers stop yielding to late ones.
-const MAX_DISPLACEMENT_RUN_BLOCKS: usize = 8;
+pub(crate) const MAX_DISPLACEMENT_RUN_BLOCKS: usize = 8;
 
 /// Number of finalized blocks kept in memory.
 pub(crate) const RECENT_BLOCK_COUNT: usize = 16;

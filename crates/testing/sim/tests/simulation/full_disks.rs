@@ -70,7 +70,7 @@ fn shard_with_free_disks_keeps_some_chunks_while_its_committees_refuse_transacti
     let others = (0..VALIDATOR_COUNT).map(PeerId).filter(|node| !replicas.contains(node));
     others.take(9).for_each(|node| simulation.set_disk_full(node, true));
     let gap = find_longest_gap(finalize_blocks(&mut simulation, FULL_BLOCK_COUNT as u32)?);
-    assert!((4..=14).contains(&gap), "gap {gap}");
+    assert!((4..FULL_BLOCK_COUNT).contains(&gap), "gap {gap}");
     Ok(())
 }
 

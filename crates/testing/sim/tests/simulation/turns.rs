@@ -1,5 +1,8 @@
 //! Faulty replicas cannot keep the honest ones of their shard from executing transfers.
 
+use std::time::Duration;
+
+use basalt_protocol::{HeightMessage, Message};
 use basalt_sim::{Attack, FaultKind, Outage, Scenario, Simulation, Violation};
 use basalt_types::{AccountId, PeerId, ProtocolVersion, ShardId, ValidatorId};
 use rayon::prelude::*;
@@ -58,6 +61,27 @@ fn measure_delay(simulation: &mut Simulation, honest: &[PeerId]) -> Result<u64, 
 fn start_attack(simulation: &mut Simulation, nodes: &[PeerId], attack: Attack) {
     simulation
         .start_attacks(&Vec::from_iter(nodes.iter().map(|node| ValidatorId(node.0))), &[attack]);
+}
+
+/// Leaves the chunks of `faulty` producers with half of their endorsements, for which the next producer waits.
+fn withhold_quorums(simulation: &mut Simulation, faulty: Vec<PeerId>) {
+    let duties = simulation.head().duties().clone();
+    simulation.set_interceptor(build_filter(move |from, _, message| {
+        let Message::AtHeight(height, HeightMessage::Endorsement { shard, .. }) = message else {
+            return Some(Duration::ZERO);
+        };
+        let is_faulty = faulty.contains(&duties.predict_chunk_producer(*shard, *height).into());
+        (!is_faulty || from.0 % 2 == 0).then_some(Duration::ZERO)
+    }));
+}
+
+#[test]
+fn nobody_waits_for_a_faulty_replica_that_has_every_second_turn() -> TestResult {
+    let mut simulation = start_network(ProtocolVersion::V5, 2)?;
+    let replicas = list_replicas_by_region(&simulation);
+    withhold_quorums(&mut simulation, vec![replicas[0]]);
+    assert_eq!(find_longest_gap(finalize_blocks(&mut simulation, 20)?), 1);
+    Ok(())
 }
 
 #[test]
@@ -122,4 +146,31 @@ fn any_two_of_four_replicas_cannot_displace_all_other_chunks() -> TestResult {
         assert!(delay <= 14, "{attack:?}, partner_index {partner_index}: {delay} blocks");
         Ok(())
     })
+}
+
+#[test]
+fn three_of_seven_replicas_that_cancel_three_turns_leave_the_last_one_its_transfers() -> TestResult
+{
+    let mut scenario = Scenario { region_count: 1, ..Scenario::new(get_seed(), 28, SHARD_COUNT) };
+    scenario.workload.requests_per_second = 0;
+    let mut simulation = start_simulation(scenario)?;
+    let get_producer = |turn| {
+        simulation.head().duties().predict_chunk_producer(SHARD, basalt_types::Height(turn)).into()
+    };
+    let (faulty, honest): ([PeerId; 3], [PeerId; 4]) =
+        ([0, 2, 4].map(get_producer), [1, 3, 5, 6].map(get_producer));
+    withhold_quorums(&mut simulation, faulty.into());
+    simulation.run_until(120 * SECOND, |state| {
+        let blocks = state.blocks().iter().rev().take(7).collect::<Vec<_>>();
+        blocks
+            .iter()
+            .map(|record| record.finalized.block.body.find_chunk(SHARD).is_some())
+            .eq([true, false, false, false, false, false, false])
+    })?;
+    finalize_blocks(&mut simulation, 1)?;
+    let transfer = build_transfer(&simulation, [AccountId(SHARD_COUNT.into()), AccountId(1)], 0, 1);
+    let hash = simulation.submit_transaction(honest[3], transfer);
+    finalize_blocks(&mut simulation, 6)?;
+    assert!(simulation.find_outcome(&hash).is_some());
+    Ok(())
 }
