@@ -268,7 +268,7 @@ def test_stops_at_sigterm(client, start_example, get_received_amount):
 def test_refuses_only_an_unpaid_row_with_a_closed_recipient(
     client, derive_sender, get_received_amount
 ):
-    (sender, key), (recipient, recipient_key) = derive_sender(730), derive_sender(731)
+    (sender, key), (recipient, recipient_key) = derive_sender(696), derive_sender(697)
     rows = [Row(Transfer(recipient, "USD", 5))]
     Payout(client, sender, "before-closure", rows).pay_rows(key)
     closure = ChangeAccount(recipient, "close")

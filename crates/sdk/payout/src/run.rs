@@ -155,7 +155,9 @@ impl<'a> Payout<'a> {
     /// Records what a run has proved without sending, which may be pruned before the next one. It does
     /// nothing unless the payout is paid or the journal already has it.
     pub fn save_progress(&mut self) -> Result<(), PayoutError> {
-        if (self.state.is_recorded || self.is_paid()) && self.start_height.is_some() {
+        if (self.state.is_recorded || (self.is_reconciled && self.is_paid()))
+            && self.start_height.is_some()
+        {
             self.save_state()?;
         }
         Ok(())
