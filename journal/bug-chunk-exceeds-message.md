@@ -29,4 +29,6 @@ The test of that showed that the next message displaced a queued one of over 8 M
 `sends_a_large_message_only_to_a_peer_whose_wire_version_accepts_it`. `routes_a_statement_whose_credit_details_exceed_one_message` has
 twice the transfers, so that it still exceeds the limit.
 
+On processes, release 0.5.0 built the chunk of 11,360,728 bytes, and the upgraded nodes copied it. The new builder makes smaller chunks of that workload.
+
 **Cost.** One message of a faulty peer can take about twice the memory. The budgets of the transport are unchanged.

@@ -260,22 +260,46 @@ fn shard_keeps_its_chunks_while_a_third_of_stake_outside_it_is_stopped() -> Test
     Ok(())
 }
 
-#[test]
-fn shard_keeps_its_chunks_without_a_third_of_stake_and_with_a_slow_endorser() -> TestResult {
-    // The stopped validators have 31.6% of stake, so every quorum of all validators needs the slow one.
+/// Returns how many of 60 blocks have a chunk of shard 0, while validators with 31.25% of stake are stopped.
+/// Every quorum of all validators then needs one whose endorsements take `delay_ms`.
+fn count_chunks_with_slow_endorser(delay_ms: u32) -> Result<usize, basalt_sim::Violation> {
+    use basalt_protocol::{HeightMessage::Endorsement, Message::AtHeight};
+
+    let delay_endorsements = |delay_ms: u32| {
+        build_filter(move |from, _, message| match message {
+            AtHeight(_, Endorsement { shard, .. }) if from.0 == 31 => {
+                (shard.0 == 0).then_some(delay_ms * SECOND / 1000)
+            }
+            _ => Some(std::time::Duration::ZERO),
+        })
+    };
     let mut scenario = Scenario::new(get_seed(), 32, 8);
-    scenario.stakes[31] = 600;
+    // The replicas have at most an eighth of stake, and so no drawn seats.
+    (scenario.stakes[30], scenario.stakes[31]) = (1200, 800);
     let mut simulation = start_simulation(scenario)?;
     let replicas = list_replicas(&simulation, ShardId(0));
     let others = simulation.scenario().iter_nodes().filter(|node| !replicas.contains(node));
     let stopped = Vec::from_iter(others.take(10));
-    let slow_disk = FaultKind::SlowDisk { latency: 3 * SECOND / 10 };
-    simulation.inject_fault(slow_disk, [basalt_types::PeerId(31)], 3600 * SECOND);
-    finalize_blocks(&mut simulation, 10)?;
+    // It misses every certificate that does not need it, and so counts as silent.
+    simulation.set_interceptor(delay_endorsements(900));
+    finalize_blocks(&mut simulation, 40)?;
+    simulation.set_interceptor(delay_endorsements(delay_ms));
     simulation.inject_fault(FaultKind::Pause, stopped, 3600 * SECOND);
     finalize_blocks(&mut simulation, 10)?;
-    let blocks = finalize_blocks(&mut simulation, 60)?;
-    let chunk_count = list_chunks(blocks, ShardId(0)).len();
-    assert!(chunk_count >= 50, "chunk_count {chunk_count}");
+    Ok(list_chunks(finalize_blocks(&mut simulation, 60)?, ShardId(0)).len())
+}
+
+#[test]
+fn shard_keeps_its_chunks_without_a_third_of_stake_and_with_a_slow_endorser() -> TestResult {
+    let chunk_count = count_chunks_with_slow_endorser(200)?;
+    assert!(chunk_count >= 54, "chunk_count {chunk_count}");
     Ok(())
+}
+
+/// Each certificate that needs the slow validator is a block late, which costs the shard that block.
+#[test]
+#[should_panic(expected = "known issue")]
+fn shard_keeps_its_chunks_without_a_third_of_stake_and_with_a_late_endorser() {
+    let chunk_count = count_chunks_with_slow_endorser(700).unwrap();
+    assert!(chunk_count >= 54, "known issue: chunk_count {chunk_count}");
 }
