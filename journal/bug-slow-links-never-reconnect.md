@@ -10,6 +10,9 @@
 handshake gets two such round trips more. The probe for isolation waits for twice the shortest known round trip. A timeout that grows with each failure was the
 alternative, but it would delay every reconnection after a partition.
 
-**Test.** `timeout_follows_the_time_of_the_latest_answer`.
+A query between gateways had a fixed 2 s too. It now gets the round trip of a peer that answers its pings late in addition.
 
-**Open.** Queries between gateways still have a fixed 2 s, so on such links a node without the shard answers many reads with a retryable error.
+**Tests.** `timeout_follows_the_time_of_the_latest_answer` and `reads_a_balance_over_links_whose_round_trip_exceeds_the_query_timeout`.
+No test covers the probe for isolation.
+
+**Cost.** A slow peer, which is asked last, can hold a query for up to 8 s longer.

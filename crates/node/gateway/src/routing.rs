@@ -161,7 +161,7 @@ impl<'a> Route<'a> {
                     Some(count) if self.attempt_count == 0 && !self.queue.is_empty() => {
                         URGENT_TIMEOUT + URGENT_TIME_PER_ITEM * count as u32
                     }
-                    _ => query.get_timeout(),
+                    _ => query.get_timeout() + gateway.silent_peers.get_late_round_trip(source),
                 };
                 let result = tokio::select! {
                     biased;

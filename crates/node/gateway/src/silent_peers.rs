@@ -8,7 +8,7 @@ use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
 use basalt_types::PeerId;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Gateway, replica::encode_ping, sources::Source};
 
@@ -20,8 +20,8 @@ const LATE_PING_TIMEOUT: Duration = Duration::from_millis(6500);
 enum PingState {
     /// The first ping is not overdue.
     Pending,
-    /// The peer has answered its previous ping after `PING_TIMEOUT`.
-    Late,
+    /// The peer has answered its previous ping after this time, which exceeds `PING_TIMEOUT`.
+    Late(Duration),
     Unanswered,
 }
 
@@ -36,6 +36,14 @@ impl SilentPeers {
 
     pub fn contains_source(&self, source: Source) -> bool {
         source.get_peer().is_some_and(|peer| self.contains_peer(peer))
+    }
+
+    /// Returns the round trip to `source` if it answers its pings late, and otherwise zero.
+    pub fn get_late_round_trip(&self, source: Source) -> Duration {
+        match source.get_peer().and_then(|peer| self.0.lock().get(&peer).copied()) {
+            Some(PingState::Late(round_trip)) => round_trip,
+            _ => Duration::ZERO,
+        }
     }
 
     /// Returns whether `source` is silent, and does not even answer late.
@@ -58,6 +66,7 @@ impl Gateway {
             let Self { backend, silent_peers, .. } = &*gateway;
             let mut state = PingState::Unanswered;
             loop {
+                let sent_at = Instant::now();
                 let mut reply = pin!(backend.query_peer(peer, encode_ping()));
                 if timeout(PING_TIMEOUT, &mut reply).await.is_ok()
                     || !backend.is_peer_connected(peer)
@@ -66,7 +75,7 @@ impl Gateway {
                 }
                 silent_peers.0.lock().insert(peer, state);
                 state = match timeout(LATE_PING_TIMEOUT, reply).await {
-                    Ok(Some(_)) => PingState::Late,
+                    Ok(Some(_)) => PingState::Late(sent_at.elapsed()),
                     _ => PingState::Unanswered,
                 };
                 silent_peers.0.lock().insert(peer, state);

@@ -128,3 +128,20 @@ async fn waits_for_the_only_replica_even_if_it_answers_every_ping_late() {
     };
     timeout(Duration::from_secs(120), read_chunk).await.unwrap();
 }
+
+#[tokio::test]
+async fn reads_a_balance_over_links_whose_round_trip_exceeds_the_query_timeout() {
+    let mut cluster = start_gateways_at(ProtocolVersion::V4);
+    cluster.finalize_blocks(2);
+    let delays = (0..cluster.nodes.len()).map(|node| (node, Duration::from_millis(2200)));
+    cluster.network.lock().reply_delays = delays.clone().collect();
+    cluster.network.lock().ping_delays = delays.collect();
+    let path = basalt_api::routes::format_account_path(basalt_types::AccountId(0));
+    let read_balance = async || {
+        let url = cluster.format_url(OBSERVER, &format!("{path}?min_height=1"));
+        cluster.client.get(url).send().await.unwrap().status()
+    };
+    // The first read starts the pings that measure the round trip.
+    read_balance().await;
+    assert_eq!(read_balance().await, 200);
+}
