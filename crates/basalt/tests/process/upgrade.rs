@@ -450,11 +450,11 @@ async fn continue_and_activate(
     let height = network.ledger.wait_for_blocks(5).await;
     let (balances, statuses) = network.check_payments(height).await;
     assert_eq!(network.ledger.get_block(height).await.header.version, recorded_version);
-    // No earlier release opens a directory of version 4.
+    // No earlier release opens a directory of version 5.
     let read_version = |home: &str| {
         fs::read(network.workspace.resolve_path(home).join("data/chain-id")).unwrap()[8]
     };
-    assert_eq!(HOMES.map(read_version), HOMES.map(|_| 4));
+    assert_eq!(HOMES.map(read_version), HOMES.map(|_| 5));
 
     for command in [
         format!("change propose {NETWORK} --output version.json --activate-version {next_version}"),

@@ -24,7 +24,7 @@
 ///
 /// It covers the stored values too: a release that stores anything that its predecessor cannot
 /// decode must raise it, because an undecodable value counts as corrupt.
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 /// The version that every new file states. Later versions differ only by the stored values and by
 /// further files, so only `chain-id` states them.
 pub(crate) const FILE_VERSION: u32 = 2;

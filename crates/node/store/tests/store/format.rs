@@ -68,7 +68,7 @@ fn writes_the_bytes_of_the_fixtures() {
     assert_eq!(file_system.list_files().len(), 6);
     for (path, actual) in read_files(&file_system) {
         let mut expected = read_fixture(&path);
-        set_version(&mut expected, if path == "chain-id" { 4 } else { 2 });
+        set_version(&mut expected, if path == "chain-id" { 5 } else { 2 });
         assert_eq!(actual, expected, "{path}");
     }
 }
@@ -82,7 +82,7 @@ fn reads_a_version_1_store_and_raises_its_version() {
         assert_eq!(store.checkpoints().get(&Height(key)).unwrap(), Some(build_value(key, 8)));
     }
     let mut expected = read_fixture("chain-id");
-    set_version(&mut expected, 4);
+    set_version(&mut expected, 5);
     assert_eq!(read_files(&file_system)["chain-id"], expected);
     assert_eq!(read_files(&file_system).len(), 6);
 }
@@ -96,9 +96,9 @@ fn refuses_a_newer_format_version_in_any_file_before_changing_one() {
     unknown_file.write_bytes(0, &[b"BSLTNEWT".as_slice(), &[0; 8]].concat()).unwrap();
     for (path, _) in original.list_files() {
         let file_system = original.deep_copy();
-        file_system.corrupt_file(&path, |bytes| set_version(bytes, 5)).unwrap();
+        file_system.corrupt_file(&path, |bytes| set_version(bytes, 6)).unwrap();
         let path = format!("/{path}");
-        let expected = StoreError::UnsupportedVersion { path, version: 5, supported_version: 4 };
+        let expected = StoreError::UnsupportedVersion { path, version: 6, supported_version: 5 };
         let expected_files = read_files(&file_system);
         assert_eq!(try_open_store(&file_system).err(), Some(expected));
         assert_eq!(read_files(&file_system), expected_files);
